@@ -1,0 +1,1 @@
+//! A test bucket that speaks S3 and misbehaves on request.

@@ -1,0 +1,76 @@
+//! The name of an entity.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+const MAX_BYTES: usize = 128;
+
+/// A name that is known to be valid, and so safe inside a bucket key. Cheap to clone.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct EntityName(Arc<str>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a database name is 1 to 128 of A-Z a-z 0-9 . _ - and does not start with a dot")]
+pub struct BadName;
+
+impl EntityName {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// Spreads names over key prefixes and over nodes. Part of the format: it can never change.
+    pub fn spread(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(self.0.as_bytes())
+    }
+}
+
+impl FromStr for EntityName {
+    type Err = BadName;
+
+    fn from_str(name: &str) -> Result<Self, BadName> {
+        let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+        let valid = (1..=MAX_BYTES).contains(&name.len())
+            && !name.starts_with('.')
+            && name.bytes().all(allowed);
+        if valid { Ok(Self(name.into())) } else { Err(BadName) }
+    }
+}
+
+impl TryFrom<String> for EntityName {
+    type Error = BadName;
+
+    fn try_from(name: String) -> Result<Self, BadName> {
+        name.parse()
+    }
+}
+
+impl fmt::Display for EntityName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl fmt::Debug for EntityName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_that_could_escape_a_key_are_refused() {
+        for bad in ["", ".", "..", ".hidden", "a/b", "a b", "ü", &"x".repeat(129)] {
+            assert_eq!(bad.parse::<EntityName>(), Err(BadName), "{bad:?}");
+        }
+        for good in ["a", "Agent_7.v2-x", &"x".repeat(128)] {
+            assert_eq!(good.parse::<EntityName>().unwrap().as_str(), good);
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! The real clock, bucket, network and disk behind a node's traits.

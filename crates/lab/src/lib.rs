@@ -1,0 +1,1 @@
+//! Load, faults and checking for a Roost fleet.

@@ -1,0 +1,127 @@
+//! Everything outside a node. A server supplies the real things and the simulator its own, so
+//! node code reads no clock, draws no random number and starts no task except through here.
+//!
+//! Any future here may be dropped at any time. That never undoes what was already sent.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+pub use futures::future::BoxFuture;
+pub use roost_protocol::Instant;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone)]
+pub struct World {
+    pub host: Arc<dyn Host>,
+    pub bucket: Arc<dyn Bucket>,
+    pub network: Arc<dyn Network>,
+    pub disk: Arc<dyn Disk>,
+}
+
+/// Lanes have their own threads and their own bucket connections, so none can starve another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// The lease, the log and seals.
+    Log,
+    /// Requests, their SQL, and the wakes that they wait for.
+    Requests,
+    /// Checkpoints, packs and clean-up. Tasks here may compute for many milliseconds on end.
+    Background,
+}
+
+pub trait Host: Send + Sync {
+    /// A monotonic clock that counts suspended time.
+    fn now(&self) -> Instant;
+    /// The wall clock, since 1970. It may jump, so it decides nothing; it is for SQL and for people.
+    fn wall_clock(&self) -> Duration;
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    /// Lets the lane's other tasks, and its I/O, have a turn.
+    fn yield_now(&self) -> BoxFuture<'static, ()>;
+    fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>);
+    /// Unpredictable enough for keys.
+    fn random(&self) -> u64;
+}
+
+/// One attempt at each operation: an implementation never retries. Keys are relative to the fleet's prefix.
+pub trait Bucket: Send + Sync {
+    /// `None` if there is no such object. A range that passes the object's end is cut short.
+    fn get(
+        &self,
+        lane: Lane,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> BoxFuture<'static, Result<Option<Object>, BucketError>>;
+
+    fn put(&self, lane: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put>;
+
+    /// All keys under `prefix` (which ends in `/`) that sort after `after`, in order.
+    fn list(
+        &self,
+        lane: Lane,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>>;
+
+    /// Succeeds if all the keys (at most 1,000) are gone, whether or not they were there.
+    fn delete(&self, lane: Lane, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>>;
+}
+
+#[derive(Clone, Debug)]
+pub struct Object {
+    pub bytes: Bytes,
+    pub version: Version,
+}
+
+/// Whatever the store wants back in a compare-and-swap: an ETag or a generation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version(pub String);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Condition {
+    Absent,
+    Matches(Version),
+}
+
+/// The four outcomes of a conditional write.
+#[derive(Clone, Debug)]
+pub enum Put {
+    Won(Version),
+    /// The condition did not hold, perhaps because an earlier copy of this same write had landed.
+    Lost,
+    /// Not applied, and it never will be: a 409, a 503, or no connection.
+    TryAgain(BucketError),
+    /// It may have been applied, or may be much later.
+    Unknown(BucketError),
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum BucketError {
+    #[error("the bucket asks us to slow down")]
+    Throttled,
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// Calls to other nodes. The far side hands each message to `Node::answer_peer`.
+pub trait Network: Send + Sync {
+    /// Delivers the message at most once. Has no time limit of its own once the message is sent.
+    fn call(&self, address: &str, message: Bytes) -> BoxFuture<'static, Result<Bytes, CallError>>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    #[error("nothing listens at the peer's address")]
+    Refused,
+    #[error("the message was not sent")]
+    NotSent,
+    #[error("the connection broke, and the message may have arrived")]
+    Broken,
+}
+
+/// One scratch file. It may fail, fill up or return anything: its reader checks what it gets.
+pub trait Disk: Send + Sync {
+    fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, std::io::Result<Bytes>>;
+    fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, std::io::Result<()>>;
+}

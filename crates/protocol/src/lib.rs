@@ -1,0 +1,6 @@
+//! Roost's decisions, as small state machines. No I/O, no clock and no randomness: time is an argument.
+
+pub mod placement;
+mod time;
+
+pub use time::Instant;

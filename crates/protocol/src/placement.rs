@@ -1,0 +1,92 @@
+//! Which node is an entity's home. Only a hint: the entity's record decides who owns it.
+
+use std::cmp::Reverse;
+
+use roost_format::EntityName;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const RANGES: u64 = 16_384;
+
+/// The homes of all names, for one list of node names. Nodes are given by their index in that list.
+///
+/// Names hash into ranges, and rendezvous hashing gives each range to a node, so a node that
+/// comes or goes moves only its own share.
+#[derive(Debug)]
+pub struct Placement {
+    /// For each range: its home, and the node that would follow it.
+    ranges: Vec<[u16; 2]>,
+}
+
+impl Placement {
+    pub fn new<S: AsRef<str>>(nodes: &[S]) -> Self {
+        if nodes.is_empty() {
+            return Self { ranges: Vec::new() };
+        }
+        let seeds: Vec<u64> = nodes.iter().map(|node| weight(node.as_ref(), 0)).collect();
+        Self { ranges: (0..RANGES).map(|range| best_two(&seeds, range)).collect() }
+    }
+
+    /// `None` only if there are no nodes.
+    pub fn home(&self, name: &EntityName) -> Option<usize> {
+        self.choices(name).map(|[home, _]| home)
+    }
+
+    /// The home that `name` would have without `node`.
+    pub fn heir(&self, name: &EntityName, node: usize) -> Option<usize> {
+        self.choices(name)?.into_iter().find(|&choice| choice != node)
+    }
+
+    fn choices(&self, name: &EntityName) -> Option<[usize; 2]> {
+        self.ranges.get((name.spread() % RANGES) as usize).map(|pair| pair.map(usize::from))
+    }
+}
+
+/// Orders nodes for a duty about `subject`, the same way on every node.
+pub fn rank<T>(nodes: &mut [T], subject: u64, name_of: impl Fn(&T) -> &str) {
+    nodes.sort_by_cached_key(|node| Reverse(weight(name_of(node), subject)));
+}
+
+fn weight(node: &str, subject: u64) -> u64 {
+    xxh3_64_with_seed(node.as_bytes(), subject)
+}
+
+fn best_two(seeds: &[u64], range: u64) -> [u16; 2] {
+    let mut best = [(0, 0); 2];
+    for (index, &seed) in (0u16..).zip(seeds) {
+        let candidate = (xxh3_64_with_seed(&range.to_le_bytes(), seed), index);
+        if candidate > best[0] {
+            best = [candidate, best[0]];
+        } else if candidate > best[1] {
+            best[1] = candidate;
+        }
+    }
+    best.map(|(_, index)| index)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn names() -> impl Iterator<Item = EntityName> {
+        (0..20_000).map(|n| format!("agent-{n}").parse().unwrap())
+    }
+
+    #[test]
+    fn a_node_that_leaves_moves_only_its_own_entities_and_to_their_heirs() {
+        let nodes: Vec<String> = (0..12).map(|n| format!("n{n}")).collect();
+        let (before, after) = (Placement::new(&nodes), Placement::new(&nodes[..11]));
+        for name in names() {
+            let expected = before.heir(&name, 11);
+            assert_eq!(after.home(&name), expected);
+        }
+    }
+
+    #[test]
+    fn homes_are_spread_evenly() {
+        let nodes: Vec<String> = (0..10).map(|n| format!("n{n}")).collect();
+        let placement = Placement::new(&nodes);
+        let mut counts = [0; 10];
+        names().for_each(|name| counts[placement.home(&name).unwrap()] += 1);
+        assert!(counts.iter().all(|count| (1_700..2_300).contains(count)), "{counts:?}");
+    }
+}

@@ -1,0 +1,3 @@
+//! The `roost` command.
+
+fn main() {}
