@@ -1,1 +1,3 @@
 //! Load, faults and checking for a Roost fleet.
+
+pub mod timeline;
