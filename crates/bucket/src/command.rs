@@ -1,0 +1,75 @@
+//! The bucket as a process.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use crate::{BucketConfig, Latency};
+
+/// Serve a test bucket that speaks S3. It injects nothing unless asked.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// The address to serve on; port 0 picks a free one
+    #[arg(long, value_name = "ADDR")]
+    pub listen: SocketAddr,
+    /// The directory that holds the objects
+    #[arg(long, value_name = "DIR")]
+    pub data: PathBuf,
+    /// How long a request takes
+    #[arg(long, value_enum, default_value_t = Latency::None)]
+    pub latency: Latency,
+    /// PUTs, LISTs and deleted keys a second, beyond which callers get 503
+    #[arg(long, value_name = "RATE")]
+    pub writes_per_s: Option<f64>,
+    /// GETs and HEADs a second, beyond which callers get 503
+    #[arg(long, value_name = "RATE")]
+    pub reads_per_s: Option<f64>,
+    /// The speed of one request
+    #[arg(long, value_name = "SPEED")]
+    pub stream_mb_s: Option<f64>,
+    /// The speed of all requests together
+    #[arg(long, value_name = "SPEED")]
+    pub total_mb_s: Option<f64>,
+    /// Requests that hang for a while
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    pub stall_fraction: f64,
+    /// For how many seconds they hang
+    #[arg(long, value_name = "MIN,MAX", default_value = "2,8", value_parser = parse_pair)]
+    pub stall_s: [f64; 2],
+    /// Requests that are applied, although the caller gets an error
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    pub lost_reply_fraction: f64,
+    /// Writes that get an error, and are applied 1 to 30 s later
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    pub late_write_fraction: f64,
+    /// Conditional writes that get 409 and are not applied
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    pub conflict_fraction: f64,
+}
+
+impl Args {
+    pub fn config(&self) -> BucketConfig {
+        BucketConfig {
+            latency: self.latency,
+            writes_per_s: self.writes_per_s,
+            reads_per_s: self.reads_per_s,
+            stream_mb_s: self.stream_mb_s,
+            total_mb_s: self.total_mb_s,
+            stall_fraction: self.stall_fraction,
+            stall_s: self.stall_s,
+            lost_reply_fraction: self.lost_reply_fraction,
+            late_write_fraction: self.late_write_fraction,
+            conflict_fraction: self.conflict_fraction,
+        }
+    }
+}
+
+fn parse_pair(text: &str) -> anyhow::Result<[f64; 2]> {
+    let (min, max) = text.split_once(',').ok_or_else(|| anyhow::anyhow!("expected MIN,MAX"))?;
+    Ok([min.trim().parse()?, max.trim().parse()?])
+}
+
+/// Serves until the process is killed.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    args.config().validate()?;
+    anyhow::bail!("the bucket cannot serve yet")
+}

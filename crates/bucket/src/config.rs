@@ -1,0 +1,124 @@
+//! The bucket's standing behaviour: the `[bucket]` table of a workload.
+
+use anyhow::ensure;
+use serde::{Deserialize, Serialize};
+
+/// How long a request takes, its transfer aside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Latency {
+    /// As fast as the machine allows.
+    None,
+    /// 50 ms plus a log-normal (median 50 ms, sigma 0.9), capped at 600 ms.
+    Cloud,
+    /// Uniform from 50 to 600 ms.
+    Harsh,
+}
+
+/// The default is that of workloads, a cloud bucket on an ordinary day. A limit of `None` is no limit.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BucketConfig {
+    pub latency: Latency,
+    /// PUTs, LISTs, parts and deleted keys, for the whole bucket, with one second of burst.
+    pub writes_per_s: Option<f64>,
+    /// The same for GETs and HEADs.
+    pub reads_per_s: Option<f64>,
+    /// One request's speed, in millions of bytes a second.
+    pub stream_mb_s: Option<f64>,
+    /// The speed of all requests together, shared evenly among those in flight.
+    pub total_mb_s: Option<f64>,
+    /// Requests that hang for a while.
+    pub stall_fraction: f64,
+    /// The shortest and the longest of those hangs.
+    pub stall_s: [f64; 2],
+    /// Requests that are applied, although the caller gets an error.
+    pub lost_reply_fraction: f64,
+    /// Writes whose caller gets an error, and which are applied 1 to 30 s later.
+    pub late_write_fraction: f64,
+    /// Conditional writes that get 409 and are not applied.
+    pub conflict_fraction: f64,
+}
+
+impl Default for BucketConfig {
+    fn default() -> Self {
+        Self {
+            latency: Latency::Cloud,
+            writes_per_s: Some(3_500.0),
+            reads_per_s: Some(5_500.0),
+            stream_mb_s: Some(80.0),
+            stall_fraction: 0.002,
+            ..Self::inject_nothing()
+        }
+    }
+}
+
+impl BucketConfig {
+    const STALL_S_MAX: f64 = 3_600.0;
+
+    /// No delay, no limit and no fault.
+    pub const fn inject_nothing() -> Self {
+        Self {
+            latency: Latency::None,
+            writes_per_s: None,
+            reads_per_s: None,
+            stream_mb_s: None,
+            total_mb_s: None,
+            stall_fraction: 0.0,
+            stall_s: [2.0, 8.0],
+            lost_reply_fraction: 0.0,
+            late_write_fraction: 0.0,
+            conflict_fraction: 0.0,
+        }
+    }
+
+    pub fn validate(&self) -> anyhow::Result<()> {
+        for (name, limit) in self.limits() {
+            ensure!(limit.is_none_or(|l| l.is_finite() && l > 0.0), "{name} must be above zero");
+        }
+        for (name, fraction) in self.fractions() {
+            ensure!((0.0..=1.0).contains(&fraction), "{name} must be between 0 and 1");
+        }
+        let [shortest, longest] = self.stall_s;
+        ensure!(
+            0.0 <= shortest && shortest <= longest && longest <= Self::STALL_S_MAX,
+            "stall_s must be [shortest, longest], within 0 to {} s",
+            Self::STALL_S_MAX
+        );
+        Ok(())
+    }
+
+    /// The flags that give [`Args`](crate::Args) this config; `--listen` and `--data` are the caller's to add.
+    pub fn to_args(&self) -> Vec<String> {
+        let latency = match self.latency {
+            Latency::None => "none",
+            Latency::Cloud => "cloud",
+            Latency::Harsh => "harsh",
+        };
+        let [shortest, longest] = self.stall_s;
+        let limits = self.limits().into_iter().filter_map(|(name, limit)| Some((name, limit?)));
+        limits
+            .chain(self.fractions())
+            .map(|(name, value)| format!("--{}={value}", name.replace('_', "-")))
+            .chain([format!("--latency={latency}"), format!("--stall-s={shortest},{longest}")])
+            .collect()
+    }
+
+    fn limits(&self) -> [(&'static str, Option<f64>); 4] {
+        [
+            ("writes_per_s", self.writes_per_s),
+            ("reads_per_s", self.reads_per_s),
+            ("stream_mb_s", self.stream_mb_s),
+            ("total_mb_s", self.total_mb_s),
+        ]
+    }
+
+    fn fractions(&self) -> [(&'static str, f64); 4] {
+        [
+            ("stall_fraction", self.stall_fraction),
+            ("lost_reply_fraction", self.lost_reply_fraction),
+            ("late_write_fraction", self.late_write_fraction),
+            ("conflict_fraction", self.conflict_fraction),
+        ]
+    }
+}

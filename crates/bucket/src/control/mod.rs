@@ -1,0 +1,37 @@
+//! Steering a running bucket: a JSON command, POSTed to a path that no bucket name can have.
+//!
+//! Commands are never delayed, limited or counted.
+//!
+//! ```text
+//! curl localhost:9000/_control -d '"stats"'
+//! curl localhost:9000/_control -d '{"inject": {"callers": {"one": "node-3"}, "fault": "cut"}}'
+//! curl localhost:9000/_control -d '"lift_all"'
+//! ```
+
+mod client;
+
+pub use client::Control;
+use serde::{Deserialize, Serialize};
+
+use crate::{BucketConfig, Callers, Fault, FaultId};
+
+pub(crate) const PATH: &str = "/_control";
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+enum Command {
+    Stats,
+    SetConfig(BucketConfig),
+    Inject {
+        callers: Callers,
+        fault: Fault,
+    },
+    Lift(FaultId),
+    LiftAll,
+    /// Answered with the next `[key, size]` pairs in order, and with none at the end.
+    Sizes {
+        bucket: String,
+        prefix: String,
+        after: Option<String>,
+    },
+}
