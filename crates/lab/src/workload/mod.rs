@@ -1,0 +1,169 @@
+//! A workload file: the fleet, the bucket, the load, the faults and the marks to meet.
+
+mod fault;
+mod group;
+mod scale;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use roost_bucket::BucketConfig;
+use serde::Deserialize;
+
+pub use fault::Fault;
+pub use group::{Group, ReadMix, Sizes, WriteMix};
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub name: String,
+    pub seed: u64,
+    pub warmup_s: f64,
+    pub duration_s: f64,
+    pub fleet: Fleet,
+    #[serde(default)]
+    pub bucket: BucketConfig,
+    #[serde(rename = "group")]
+    pub groups: Vec<Group>,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<Fault>,
+    /// Marks by the name of the report's field.
+    #[serde(default)]
+    pub expect: BTreeMap<String, Mark>,
+    /// 1 unless the workload was [scaled](Self::scaled).
+    #[serde(skip, default = "full_scale")]
+    pub scale: f64,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fleet {
+    pub nodes: usize,
+    #[serde(default = "default_lease_s")]
+    pub lease_s: f64,
+    #[serde(default = "default_cache_mb")]
+    pub cache_mb: u64,
+    #[serde(default = "default_disk_mb")]
+    pub disk_mb: u64,
+}
+
+/// Inclusive bounds on one field of the report.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Mark {
+    pub min: Option<f64>,
+    pub max: Option<f64>,
+}
+
+fn full_scale() -> f64 {
+    1.0
+}
+
+fn default_lease_s() -> f64 {
+    10.0
+}
+
+fn default_cache_mb() -> u64 {
+    512
+}
+
+fn default_disk_mb() -> u64 {
+    4096
+}
+
+impl Workload {
+    pub fn from_file(path: &Path) -> Result<Self> {
+        let read = || Self::parse(&std::fs::read_to_string(path)?);
+        read().with_context(|| format!("reading the workload {}", path.display()))
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
+        let workload: Self = toml::from_str(text)?;
+        workload.validate()?;
+        Ok(workload)
+    }
+
+    pub fn warmup(&self) -> Duration {
+        Duration::from_secs_f64(self.warmup_s)
+    }
+
+    /// Warm-up and the timed part together.
+    pub fn length(&self) -> Duration {
+        Duration::from_secs_f64(self.warmup_s + self.duration_s)
+    }
+
+    /// The first fleet and all the nodes that join it later.
+    pub fn nodes_ever(&self) -> usize {
+        let named = self.faults.iter().flat_map(|fault| &fault.nodes);
+        named.map(|node| node + 1).fold(self.fleet.nodes, usize::max)
+    }
+
+    fn validate(&self) -> Result<()> {
+        ensure!(is_amount(self.warmup_s), "warmup_s must not be negative");
+        ensure!(is_positive(self.duration_s), "duration_s must be positive");
+        ensure!(is_positive(self.fleet.lease_s), "lease_s must be positive");
+        ensure!(self.fleet.nodes > 0, "a fleet needs a node");
+        ensure!(self.nodes_ever() <= usize::from(u16::MAX), "too many nodes");
+        ensure!((1..=256).contains(&self.groups.len()), "a workload has 1 to 256 groups");
+        self.bucket.validate()?;
+
+        let mut names = BTreeSet::new();
+        for group in &self.groups {
+            ensure!(names.insert(&group.name), "two groups are named {}", group.name);
+            group.validate(&self.fleet).with_context(|| format!("in group {}", group.name))?;
+        }
+        for fault in &self.faults {
+            fault.validate(self).with_context(|| format!("in the fault at {} s", fault.at_s))?;
+        }
+        for (field, mark) in &self.expect {
+            ensure!(mark.min.or(mark.max).is_some(), "the mark on {field} needs a min or a max");
+        }
+        Ok(())
+    }
+}
+
+fn is_amount(value: f64) -> bool {
+    value.is_finite() && value >= 0.0
+}
+
+fn is_positive(value: f64) -> bool {
+    value.is_finite() && value > 0.0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SMOKE: &str = include_str!("../../../../workloads/smoke.toml");
+
+    #[test]
+    fn every_workload_in_the_repository_is_valid_at_any_scale() {
+        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+        for file in std::fs::read_dir(folder).unwrap() {
+            let workload = Workload::from_file(&file.unwrap().path()).unwrap();
+            for scale in [1.0, 0.1, 0.001] {
+                workload.clone().scaled(scale).unwrap().validate().unwrap();
+            }
+        }
+    }
+
+    #[test]
+    fn mistakes_are_refused_with_a_reason() {
+        for (right, wrong, reason) in [
+            ("zipf = 0.6", "zipff = 0.6", "unknown field"),
+            ("append = 70", "apend = 70", "unknown field"),
+            ("active = 100", "active = 301", "active"),
+            ("median = 48", "median = 480", "median"),
+            ("nodes = [1]", "nodes = [3]", "no node 3"),
+            ("for_s = 15", "", "for_s"),
+            ("for_s = 15", "for_s = 15\nwipe = true", "wipe"),
+            ("at_s = 22", "at_s = 46", "at_s"),
+            ("write_mix = { interactive = 1 }", "", "write_mix"),
+        ] {
+            let error = Workload::parse(&SMOKE.replace(right, wrong)).unwrap_err();
+            assert!(format!("{error:#}").contains(reason), "{wrong}: {error:#}");
+        }
+    }
+}
