@@ -2,7 +2,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::Damage;
+use crate::compress::{compress, decompress_into};
 
 /// Every entity has pages of this size.
 pub const PAGE_BYTES: usize = 4096;
@@ -13,3 +17,24 @@ pub type Page = Arc<[u8; PAGE_BYTES]>;
 /// A page's number. As in SQLite, the first is 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PageNo(pub u32);
+
+/// A page as it is stored. Each is compressed alone, so that it can be read alone, and can move
+/// from one object to another as it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackedPage(pub(crate) Bytes);
+
+impl PackedPage {
+    pub fn pack(page: &[u8; PAGE_BYTES]) -> Self {
+        Self(compress(page))
+    }
+
+    pub fn unpack(&self) -> Result<Page, Damage> {
+        let mut page = [0; PAGE_BYTES];
+        decompress_into(&self.0, &mut page)?;
+        Ok(Arc::new(page))
+    }
+
+    pub fn stored_bytes(&self) -> usize {
+        self.0.len()
+    }
+}

@@ -1,0 +1,50 @@
+//! The one compression that Roost uses: zstd at its fastest ordinary level.
+
+use std::cell::RefCell;
+use std::io::Read;
+
+use bytes::Bytes;
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::Damage;
+
+const LEVEL: i32 = 1;
+
+/// Up to here a frame's word for its own size is taken, and the memory set aside at once.
+const TRUSTED_BYTES: u64 = 1 << 20;
+const MAX_BYTES: u64 = 1 << 30;
+
+thread_local! {
+    // Setting up a context costs more than compressing a page.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+pub(crate) fn compress(bytes: &[u8]) -> Bytes {
+    let packed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(bytes));
+    // Copied, because the buffer was sized for the worst case and the result is kept for long.
+    Bytes::copy_from_slice(&packed.expect("compressing in memory cannot fail"))
+}
+
+/// Fills `out` exactly.
+pub(crate) fn decompress_into(packed: &[u8], out: &mut [u8]) -> Result<(), Damage> {
+    match DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(packed, out)) {
+        Ok(len) if len == out.len() => Ok(()),
+        _ => Err(Damage::Malformed),
+    }
+}
+
+pub(crate) fn decompress(packed: &[u8]) -> Result<Vec<u8>, Damage> {
+    let stated = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten();
+    let stated = stated.filter(|&len| len <= MAX_BYTES).ok_or(Damage::Malformed)?;
+    if stated <= TRUSTED_BYTES {
+        let mut out = vec![0; stated as usize];
+        return decompress_into(packed, &mut out).map(|()| out);
+    }
+    let mut out = Vec::new();
+    zstd::Decoder::with_buffer(packed)
+        .and_then(|frame| frame.take(stated).read_to_end(&mut out))
+        .map_err(|_| Damage::Malformed)?;
+    Ok(out)
+}

@@ -1,0 +1,83 @@
+//! The wrapping of every stored structure: what it is, its format version, and a checksum.
+//!
+//! ```text
+//! kind: 4 bytes | version: 1 byte | body, in postcard | CRC-32 of all before: 4 bytes
+//! ```
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const VERSION: u8 = 1;
+
+/// Why stored bytes cannot be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Damage {
+    #[error("its checksum is wrong")]
+    Checksum,
+    #[error("it is not the object that belongs there")]
+    Misplaced,
+    #[error("it has format version {0}, and this node only knows {VERSION}: upgrade the node")]
+    Newer(u8),
+    #[error("it is malformed")]
+    Malformed,
+    #[error("it is missing")]
+    Missing,
+}
+
+/// A structure that is stored in an envelope.
+pub trait Stored: Serialize + DeserializeOwned {
+    const KIND: [u8; 4];
+
+    fn encode(&self) -> Bytes {
+        let mut bytes = Self::KIND.to_vec();
+        bytes.push(VERSION);
+        postcard::to_io(self, &mut bytes).expect("writing to memory cannot fail");
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        bytes.into()
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, Damage> {
+        let (covered, checksum) = bytes.split_last_chunk().ok_or(Damage::Malformed)?;
+        if crc32fast::hash(covered) != u32::from_le_bytes(*checksum) {
+            return Err(Damage::Checksum);
+        }
+        match covered.strip_prefix(&Self::KIND).ok_or(Damage::Misplaced)? {
+            [VERSION, body @ ..] => postcard::from_bytes(body).map_err(|_| Damage::Malformed),
+            [version, ..] if *version > VERSION => Err(Damage::Newer(*version)),
+            _ => Err(Damage::Malformed),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+    struct Note(String);
+
+    impl Stored for Note {
+        const KIND: [u8; 4] = *b"note";
+    }
+
+    #[test]
+    fn every_flipped_bit_and_every_truncation_is_noticed() {
+        let note = Note("hello".into());
+        let bytes = note.encode();
+        assert_eq!(Note::decode(&bytes), Ok(note));
+        for bit in 0..bytes.len() * 8 {
+            let mut damaged = bytes.to_vec();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(Note::decode(&damaged).is_err());
+            assert!(Note::decode(&bytes[..bit / 8]).is_err());
+        }
+    }
+
+    #[test]
+    fn a_newer_format_is_refused_as_such() {
+        let mut bytes = b"note\x02".to_vec();
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        assert_eq!(Note::decode(&bytes), Err(Damage::Newer(2)));
+    }
+}
