@@ -1,9 +1,12 @@
 //! The bucket as a process.
 
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use crate::{BucketConfig, Latency};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::{BucketConfig, Latency, Server};
 
 /// Serve a test bucket that speaks S3. It injects nothing unless asked.
 #[derive(Clone, Debug, clap::Args)]
@@ -68,8 +71,16 @@ fn parse_pair(text: &str) -> anyhow::Result<[f64; 2]> {
     Ok([min.trim().parse()?, max.trim().parse()?])
 }
 
-/// Serves until the process is killed.
+/// Serves until the process is killed, which is safe at any moment. Once it is ready it prints
+/// `listening on ADDR`.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    args.config().validate()?;
-    anyhow::bail!("the bucket cannot serve yet")
+    // The usual soft limit of 1,024 is too few for a fleet's connections. If it cannot be raised,
+    // the server lives within it.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let server = Server::start_blocking(args.listen, &args.data, args.config())?;
+    writeln!(io::stdout(), "listening on {}", server.address())?;
+    loop {
+        std::thread::park();
+    }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::Latency;
 
 /// Whom a fault hits.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Callers {
     All,

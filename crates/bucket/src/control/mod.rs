@@ -9,9 +9,11 @@
 //! ```
 
 mod client;
+mod serve;
 
 pub use client::Control;
 use serde::{Deserialize, Serialize};
+pub(crate) use serve::serve;
 
 use crate::{BucketConfig, Callers, Fault, FaultId};
 

@@ -1,0 +1,45 @@
+//! What all requests share.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Context;
+use tokio::sync::Semaphore;
+
+use crate::inject::Injector;
+use crate::store::Store;
+use crate::tally::Tally;
+use crate::{BucketConfig, Stats};
+
+/// A request outlives its connection, so a long stall piles up as many as callers care to send.
+const REQUESTS_MAX: usize = 250_000;
+/// A body waits in memory until its request takes effect.
+const BODY_KIB_MAX: usize = 8 << 20;
+
+pub(crate) struct Bucket {
+    pub store: Store,
+    pub injector: Injector,
+    pub tally: Tally,
+    pub room_for_requests: Arc<Semaphore>,
+    pub room_for_body_kib: Arc<Semaphore>,
+}
+
+impl Bucket {
+    pub fn open(data: &Path, config: BucketConfig) -> anyhow::Result<Self> {
+        Ok(Self {
+            injector: Injector::new(config)?,
+            store: Store::open(data).with_context(|| format!("opening {}", data.display()))?,
+            tally: Tally::default(),
+            room_for_requests: Arc::new(Semaphore::new(REQUESTS_MAX)),
+            room_for_body_kib: Arc::new(Semaphore::new(BODY_KIB_MAX)),
+        })
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats {
+            stored: self.store.stored(),
+            in_flight: (REQUESTS_MAX - self.room_for_requests.available_permits()) as u64,
+            ..self.tally.snapshot()
+        }
+    }
+}

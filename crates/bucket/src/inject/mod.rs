@@ -1,0 +1,181 @@
+//! The config and faults in force, and what they mean for one caller. Knows no S3 and no objects.
+
+mod fate;
+mod link;
+mod throttle;
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use anyhow::ensure;
+pub(crate) use fate::{Access, Fate, Mishap};
+use link::Link;
+pub(crate) use link::Transfer;
+use parking_lot::Mutex;
+use throttle::Throttle;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use crate::{BucketConfig, Callers, Fault, FaultId};
+
+const FAULTS_MAX: usize = 4_096;
+/// TCP doubles its pause between resends, so after a cut it takes up to as long again to try anew.
+const RESEND_PAUSE_MAX: Duration = Duration::from_secs(10);
+
+/// The two request limits.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Limit {
+    Writes,
+    Reads,
+}
+
+pub(crate) struct Injector {
+    rules: Mutex<Rules>,
+    lifted: Notify,
+    link: Link,
+}
+
+impl Injector {
+    pub fn new(config: BucketConfig) -> anyhow::Result<Self> {
+        config.validate()?;
+        let rules = Rules { config, faults: Vec::new(), injected: 0, throttles: HashMap::new() };
+        Ok(Self { rules: Mutex::new(rules), lifted: Notify::new(), link: Link::new(&config) })
+    }
+
+    pub fn set_config(&self, config: BucketConfig) -> anyhow::Result<()> {
+        config.validate()?;
+        let mut rules = self.rules.lock();
+        rules.config = config;
+        self.link.configure(&config);
+        Ok(())
+    }
+
+    pub fn inject(&self, callers: Callers, fault: Fault) -> anyhow::Result<FaultId> {
+        fault.validate()?;
+        let mut rules = self.rules.lock();
+        ensure!(rules.faults.len() < FAULTS_MAX, "too many faults are in force");
+        rules.injected += 1;
+        let id = FaultId(rules.injected);
+        rules.faults.push(Injected { id, callers, fault });
+        Ok(id)
+    }
+
+    pub fn lift(&self, chosen: impl Fn(FaultId) -> bool) {
+        let Rules { faults, throttles, .. } = &mut *self.rules.lock();
+        faults.retain(|injected| !chosen(injected.id));
+        throttles.retain(|(callers, _), _| {
+            *callers == Callers::All || faults.iter().any(|injected| injected.callers == *callers)
+        });
+        self.lifted.notify_waiters();
+    }
+
+    /// Returns once the caller is neither stalled nor cut off.
+    pub async fn hold(&self, caller: &str) {
+        let mut cut_since = None;
+        loop {
+            // Made before looking, so that a lift in between is not missed.
+            let lifted = self.lifted.notified();
+            let blockage = self.rules.lock().blockage(caller);
+            if blockage == Some(Fault::Cut) {
+                cut_since.get_or_insert_with(Instant::now);
+            }
+            if blockage.is_some() {
+                lifted.await;
+            } else if let Some(since) = cut_since.take() {
+                sleep(since.elapsed().min(RESEND_PAUSE_MAX).mul_f64(rand::random())).await;
+            } else {
+                return;
+            }
+        }
+    }
+
+    /// How many of `wanted` requests the limit lets through. They are charged for.
+    pub fn admit(&self, caller: &str, limit: Limit, wanted: usize) -> usize {
+        self.rules.lock().admit(caller, limit, wanted, Instant::now())
+    }
+
+    pub fn fate(&self, caller: &str, access: Access) -> Fate {
+        let config = self.rules.lock().config_for(caller);
+        Fate::draw(&config, access, &mut rand::rng())
+    }
+
+    pub fn transfer(&self, bytes: u64) -> Transfer {
+        self.link.begin(bytes)
+    }
+}
+
+struct Injected {
+    id: FaultId,
+    callers: Callers,
+    fault: Fault,
+}
+
+struct Rules {
+    config: BucketConfig,
+    /// Oldest first.
+    faults: Vec<Injected>,
+    injected: u64,
+    throttles: HashMap<(Callers, Limit), Throttle>,
+}
+
+impl Rules {
+    fn hitting(&self, caller: &str) -> impl Iterator<Item = &Injected> {
+        self.faults.iter().filter(move |injected| match &injected.callers {
+            Callers::All => true,
+            Callers::One(name) => name == caller,
+        })
+    }
+
+    fn blockage(&self, caller: &str) -> Option<Fault> {
+        let in_force =
+            |fault: &Fault| self.hitting(caller).any(|injected| injected.fault == *fault);
+        [Fault::Cut, Fault::Stall].into_iter().find(in_force)
+    }
+
+    fn config_for(&self, caller: &str) -> BucketConfig {
+        let mut config = self.config;
+        for injected in self.hitting(caller) {
+            match injected.fault {
+                Fault::Latency(latency) => config.latency = latency,
+                Fault::SingleStalls { fraction } => config.stall_fraction = fraction,
+                Fault::LostReplies { fraction } => config.lost_reply_fraction = fraction,
+                Fault::LateWrites { fraction } => config.late_write_fraction = fraction,
+                Fault::Conflicts { fraction } => config.conflict_fraction = fraction,
+                Fault::Stall | Fault::Cut | Fault::Throttle { .. } => {}
+            }
+        }
+        config
+    }
+
+    fn admit(&mut self, caller: &str, limit: Limit, wanted: usize, now: Instant) -> usize {
+        let per_s = match limit {
+            Limit::Writes => self.config.writes_per_s,
+            Limit::Reads => self.config.reads_per_s,
+        };
+        let Some(mut whole_per_s) = per_s else { return wanted };
+        let mut own_factor = None;
+        for injected in self.hitting(caller) {
+            match (injected.fault, &injected.callers) {
+                (Fault::Throttle { factor }, Callers::All) => whole_per_s *= factor,
+                (Fault::Throttle { factor }, Callers::One(_)) => {
+                    *own_factor.get_or_insert(1.0) *= factor;
+                }
+                _ => {}
+            }
+        }
+        let own = own_factor.map(|factor| (Callers::one(caller), whole_per_s * factor));
+        let rates = [Some((Callers::All, whole_per_s)), own];
+        let mut admitted = wanted;
+        for (callers, per_s) in rates.iter().flatten() {
+            admitted = admitted.min(self.throttle(callers, limit, now).available(now, *per_s));
+        }
+        for (callers, _) in rates.iter().flatten() {
+            self.throttle(callers, limit, now).spend(admitted);
+        }
+        admitted
+    }
+
+    fn throttle(&mut self, callers: &Callers, limit: Limit, now: Instant) -> &mut Throttle {
+        self.throttles.entry((callers.clone(), limit)).or_insert_with(|| Throttle::full(now))
+    }
+}

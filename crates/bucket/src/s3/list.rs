@@ -1,0 +1,61 @@
+//! ListObjectsV2.
+
+use s3s::dto::{CommonPrefix, ListObjectsV2Input, ListObjectsV2Output, Object};
+use s3s::{S3Request, S3Result};
+
+use super::conditions::quoted;
+use super::passage::{Charge, Passage};
+use crate::store::{Entry, Query, Store};
+
+const PAGE_KEYS_MAX: i32 = 1_000;
+
+pub(super) async fn list(request: S3Request<ListObjectsV2Input>) -> S3Result<ListObjectsV2Output> {
+    let (passage, input) = Passage::of(request);
+    passage.admit(Charge::List, input.prefix.as_deref().unwrap_or_default()).await?;
+    passage.read(move |store| page(store, input)).await
+}
+
+/// A continuation token is simply the last key or common prefix of its page.
+fn page(store: &Store, input: ListObjectsV2Input) -> ListObjectsV2Output {
+    let max_keys = input.max_keys.unwrap_or(PAGE_KEYS_MAX).clamp(0, PAGE_KEYS_MAX);
+    let limit = max_keys as usize;
+    let mut entries = store.list(Query {
+        bucket: &input.bucket,
+        prefix: input.prefix.as_deref().unwrap_or_default(),
+        after: input.continuation_token.as_deref().or(input.start_after.as_deref()),
+        delimiter: input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty()),
+        limit: limit + 1,
+    });
+    let more = entries.len() > limit;
+    entries.truncate(limit);
+    let next_token = entries.last().filter(|_| more).map(|entry| entry.key.clone());
+    let key_count = entries.len() as i32;
+
+    let (mut contents, mut common_prefixes) = (Vec::new(), Vec::new());
+    for Entry { key, object } in entries {
+        match object {
+            None => common_prefixes.push(CommonPrefix { prefix: Some(key) }),
+            Some(object) => contents.push(Object {
+                key: Some(key),
+                size: Some(object.size as i64),
+                e_tag: quoted(object.etag),
+                last_modified: Some(object.modified().into()),
+                ..Default::default()
+            }),
+        }
+    }
+    ListObjectsV2Output {
+        name: Some(input.bucket),
+        prefix: input.prefix,
+        delimiter: input.delimiter,
+        start_after: input.start_after,
+        continuation_token: input.continuation_token,
+        max_keys: Some(max_keys),
+        key_count: Some(key_count),
+        is_truncated: Some(next_token.is_some()),
+        next_continuation_token: next_token,
+        contents: Some(contents),
+        common_prefixes: Some(common_prefixes),
+        ..Default::default()
+    }
+}

@@ -1,0 +1,120 @@
+//! Putting, getting and deleting objects.
+
+use std::sync::Arc;
+
+use s3s::dto::{
+    self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
+    DeletedObject, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput,
+    PutObjectInput, PutObjectOutput, StreamingBlob,
+};
+use s3s::{S3Request, S3Result, s3_error};
+
+use super::body::Body;
+use super::conditions::{self, quoted};
+use super::passage::{Charge, Passage, slow_down};
+use crate::inject::Access;
+use crate::store::{Condition, Object, path};
+
+const BATCH_KEYS_MAX: usize = 1_000;
+
+pub(super) async fn put(mut request: S3Request<PutObjectInput>) -> S3Result<PutObjectOutput> {
+    let headers = std::mem::take(&mut request.headers);
+    let (passage, input) = Passage::of(request);
+    let body = Body::receive(&passage.bucket, &headers, input.body).await?;
+    let (condition, access) = conditions::of_write(input.if_match, input.if_none_match)?;
+    passage.admit(Charge::Put, &input.key).await?;
+    passage.upload(&input.key, body.size()).await;
+    let path = path(&input.bucket, &input.key);
+    let written = passage.write(access, move |store| {
+        Ok(store.commit(&path, store.stage(&path, body.chunks())?, &condition)?)
+    });
+    Ok(PutObjectOutput { e_tag: quoted(written.await?), ..Default::default() })
+}
+
+pub(super) async fn get(request: S3Request<GetObjectInput>) -> S3Result<GetObjectOutput> {
+    let (passage, input) = Passage::of(request);
+    refuse_dates(input.if_modified_since.or(input.if_unmodified_since))?;
+    let object = find(&passage, &input.bucket, &input.key).await?;
+    conditions::check_read(object.etag, input.if_match, input.if_none_match)?;
+    let partial = input.range.map(|range| range.check(object.size)).transpose()?;
+    let partial = partial.filter(|range| !range.is_empty());
+    let range = partial.clone().unwrap_or(0..object.size);
+    Ok(GetObjectOutput {
+        content_length: Some((range.end - range.start) as i64),
+        content_range: partial.map(|r| format!("bytes {}-{}/{}", r.start, r.end - 1, object.size)),
+        e_tag: quoted(object.etag),
+        last_modified: Some(object.modified().into()),
+        body: Some(StreamingBlob::wrap(passage.download(input.key, object, range))),
+        ..Default::default()
+    })
+}
+
+pub(super) async fn head(request: S3Request<HeadObjectInput>) -> S3Result<HeadObjectOutput> {
+    let (passage, input) = Passage::of(request);
+    refuse_dates(input.if_modified_since.or(input.if_unmodified_since))?;
+    let object = find(&passage, &input.bucket, &input.key).await?;
+    conditions::check_read(object.etag, input.if_match, input.if_none_match)?;
+    Ok(HeadObjectOutput {
+        content_length: Some(object.size as i64),
+        e_tag: quoted(object.etag),
+        last_modified: Some(object.modified().into()),
+        ..Default::default()
+    })
+}
+
+async fn find(passage: &Passage, bucket: &str, key: &str) -> S3Result<Arc<Object>> {
+    passage.admit(Charge::Get, key).await?;
+    let path = path(bucket, key);
+    passage.read(move |store| store.get(&path)).await?.ok_or_else(|| s3_error!(NoSuchKey))
+}
+
+/// Ignoring a condition would be worse than refusing it.
+fn refuse_dates(condition: Option<dto::Timestamp>) -> S3Result<()> {
+    match condition {
+        Some(_) => Err(s3_error!(NotImplemented, "Conditions on dates are not supported.")),
+        None => Ok(()),
+    }
+}
+
+pub(super) async fn delete(request: S3Request<DeleteObjectInput>) -> S3Result<DeleteObjectOutput> {
+    let (passage, input) = Passage::of(request);
+    let (condition, access) = conditions::of_write(input.if_match, None)?;
+    passage.admit(Charge::Delete, &input.key).await?;
+    let path = path(&input.bucket, &input.key);
+    passage.write(access, move |store| Ok(store.delete(&path, &condition)?)).await?;
+    Ok(DeleteObjectOutput::default())
+}
+
+/// As on S3, a batch that runs into the limit succeeds, with a SlowDown for each key that is left.
+pub(super) async fn delete_batch(
+    request: S3Request<DeleteObjectsInput>,
+) -> S3Result<DeleteObjectsOutput> {
+    let (passage, DeleteObjectsInput { bucket, delete, .. }) = Passage::of(request);
+    if !(1..=BATCH_KEYS_MAX).contains(&delete.objects.len()) {
+        return Err(s3_error!(MalformedXML, "A batch has 1 to {BATCH_KEYS_MAX} keys."));
+    }
+    if delete.objects.iter().any(|object| object.e_tag.is_some()) {
+        return Err(s3_error!(NotImplemented, "Conditions in a batch are not supported."));
+    }
+    let keys: Vec<_> = delete.objects.iter().map(|object| &*object.key).collect();
+    let (admitted, refused) = keys.split_at(passage.admit_some(Charge::Delete, &keys).await?);
+    let paths: Vec<_> = admitted.iter().map(|key| path(&bucket, key)).collect();
+    let deleted = passage.write(Access::Write, move |store| {
+        Ok(paths.iter().try_for_each(|path| store.delete(path, &Condition::Always))?)
+    });
+    deleted.await?;
+
+    let throttled = slow_down();
+    let success = |&key: &&str| DeletedObject { key: Some(key.into()), ..Default::default() };
+    let failure = |&key: &&str| dto::Error {
+        key: Some(key.into()),
+        code: Some(throttled.code().as_str().into()),
+        message: throttled.message().map(Into::into),
+        version_id: None,
+    };
+    Ok(DeleteObjectsOutput {
+        deleted: (delete.quiet != Some(true)).then(|| admitted.iter().map(success).collect()),
+        errors: Some(refused.iter().map(failure).collect()),
+        ..Default::default()
+    })
+}

@@ -1,0 +1,152 @@
+//! The listening socket and the threads behind it.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::FutureExt;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::{self, Runtime};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::bucket::Bucket;
+use crate::s3::Front;
+use crate::{BucketConfig, Control, control};
+
+const REQUEST_THREADS_MAX: usize = 4;
+const DISK_THREADS_MAX: usize = 64;
+/// A whole fleet connects in the same instant. The kernel may cap this further.
+const BACKLOG: u32 = 16_384;
+/// Descriptors that connections may not take, so that the store can always open its files.
+const FILES_RESERVED: u64 = 160;
+const CONNECTIONS_MAX: u64 = 1 << 20;
+/// Each of thousands of connections keeps a buffer that may grow to this size.
+const CONNECTION_BUFFER_BYTES: usize = 128 << 10;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+/// Space that no new object has wanted for this long goes back to the file system.
+const RECLAIM_AFTER: Duration = Duration::from_secs(3);
+const RECLAIM_EVERY: Duration = Duration::from_millis(500);
+
+/// A bucket inside this process, on threads of its own. Dropping it stops it.
+pub struct Server {
+    address: SocketAddr,
+    runtime: Option<Runtime>,
+}
+
+impl Server {
+    /// Serves the objects in `data`, which is created if need be. Port 0 picks a free port.
+    pub async fn start(
+        listen: SocketAddr,
+        data: &Path,
+        config: BucketConfig,
+    ) -> anyhow::Result<Self> {
+        let data = data.to_owned();
+        spawn_blocking(move || Self::start_blocking(listen, &data, config)).await?
+    }
+
+    pub(crate) fn start_blocking(
+        listen: SocketAddr,
+        data: &Path,
+        config: BucketConfig,
+    ) -> anyhow::Result<Self> {
+        let bucket = Arc::new(Bucket::open(data, config)?);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(cores.min(REQUEST_THREADS_MAX))
+            .max_blocking_threads(DISK_THREADS_MAX)
+            .thread_name("bucket")
+            .enable_all()
+            .build()?;
+        let listener = bind(&runtime, listen).with_context(|| format!("listening on {listen}"))?;
+        let address = listener.local_addr()?;
+        runtime.spawn(reclaim(bucket.clone()));
+        runtime.spawn(accept(listener, bucket));
+        Ok(Self { address, runtime: Some(runtime) })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// What an S3 client wants as its endpoint.
+    pub fn endpoint(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    pub fn control(&self) -> Control {
+        Control::new(self.address)
+    }
+
+    /// Drops the requests in flight, and returns once the port and the directory are free again.
+    pub async fn stop(mut self) {
+        let runtime = self.runtime.take();
+        _ = spawn_blocking(move || drop(runtime)).await;
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+fn bind(runtime: &Runtime, address: SocketAddr) -> std::io::Result<TcpListener> {
+    let _entered = runtime.enter();
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Out of descriptors, new connections wait in the backlog while the old ones are served.
+async fn accept(listener: TcpListener, bucket: Arc<Bucket>) {
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    let files = files.unwrap_or(u64::MAX).min(CONNECTIONS_MAX);
+    let room = Arc::new(Semaphore::new((files - FILES_RESERVED.min(files / 2)) as usize));
+    let front = Front::new(bucket.clone());
+    loop {
+        if room.available_permits() == 0 {
+            bucket.tally.own_failure("out of file descriptors for connections");
+        }
+        let place = room.clone().acquire_owned().await.expect("the semaphore is never closed");
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                _ = tokio::spawn(serve(stream, front.clone(), bucket.clone(), place))
+            }
+            Err(error) => {
+                bucket.tally.own_failure(format_args!("accepting a connection: {error}"));
+                sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn serve(stream: TcpStream, front: Front, bucket: Arc<Bucket>, _place: OwnedSemaphorePermit) {
+    let route = service_fn(|request| match request.uri().path() {
+        control::PATH => control::serve(bucket.clone(), request.into_body()).map(Ok).boxed(),
+        _ => front.serve(request),
+    });
+    // Whatever goes wrong here is the caller's affair: it hung up, or does not speak HTTP.
+    _ = stream.set_nodelay(true);
+    _ = http1::Builder::new()
+        .max_buf_size(CONNECTION_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(stream), route)
+        .await;
+}
+
+async fn reclaim(bucket: Arc<Bucket>) {
+    loop {
+        sleep(RECLAIM_EVERY).await;
+        let bucket = bucket.clone();
+        _ = spawn_blocking(move || bucket.store.reclaim(RECLAIM_AFTER)).await;
+    }
+}
