@@ -1,1 +1,14 @@
-//! The real clock, bucket, network and disk behind a node's traits.
+//! The real clock, threads, bucket, network and disk behind [`roost_node::world`]'s traits.
+//! Nothing here knows what a node does with them.
+
+mod bucket;
+mod disk;
+mod lanes;
+mod network;
+mod port;
+
+pub use bucket::{BadLocation, CloudBucket, Location, ProbeError, probe};
+pub use disk::ScratchFile;
+pub use lanes::{Lanes, Runtimes};
+pub use network::{MAX_MESSAGE_BYTES, PeerServer, TcpNetwork};
+pub use port::{Listener, Port};

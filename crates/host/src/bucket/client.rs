@@ -1,0 +1,135 @@
+//! Configures `object_store` to make exactly one attempt at each request.
+
+use std::env;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut};
+use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
+use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
+use object_store::{ClientConfigKey, ObjectStore, Result, RetryConfig};
+
+use super::aws_profile::Profile;
+use super::location::{Cloud, Location};
+
+/// Only a backstop: the node gives up on a request long before this.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// S3 closes a connection after about 20 idle seconds, and a write sent just then has no known outcome.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_IDLE_CONNECTIONS: usize = 64;
+
+pub(super) fn build(location: &Location, endpoint: Option<&str>) -> Result<Arc<dyn ObjectStore>> {
+    Ok(match location.cloud {
+        Cloud::Amazon => Arc::new(amazon(&location.bucket, endpoint).build()?),
+        Cloud::Google => Arc::new(google(&location.bucket, endpoint).build()?),
+        Cloud::Azure => Arc::new(azure(&location.bucket, endpoint).build()?),
+    })
+}
+
+/// A retry would report a write that had in fact landed as a conflict, and hide that it was in doubt.
+fn no_retries() -> RetryConfig {
+    RetryConfig { max_retries: 0, ..RetryConfig::default() }
+}
+
+/// Set one by one, so that the environment's other options, such as a proxy, still hold.
+fn options(endpoint: Option<&str>) -> Vec<(ClientConfigKey, String)> {
+    let seconds = |duration: Duration| format!("{}s", duration.as_secs());
+    let mut options = vec![
+        (ClientConfigKey::Timeout, seconds(REQUEST_TIMEOUT)),
+        (ClientConfigKey::ConnectTimeout, seconds(CONNECT_TIMEOUT)),
+        (ClientConfigKey::PoolIdleTimeout, seconds(IDLE_TIMEOUT)),
+        (ClientConfigKey::PoolMaxIdlePerHost, MAX_IDLE_CONNECTIONS.to_string()),
+    ];
+    if endpoint.is_some_and(is_plain_http) {
+        options.push((ClientConfigKey::AllowHttp, true.to_string()));
+    }
+    options
+}
+
+fn amazon(bucket: &str, endpoint: Option<&str>) -> AmazonS3Builder {
+    use AmazonS3ConfigKey::{AccessKeyId, Client, Endpoint, Region, S3Endpoint};
+
+    let mut builder = AmazonS3Builder::from_env();
+    if let Some(endpoint) = endpoint {
+        builder = builder.with_config(S3Endpoint, endpoint);
+    }
+    let endpoint = builder.get_config_value(&S3Endpoint).or(builder.get_config_value(&Endpoint));
+    let endpoint = endpoint.as_deref();
+
+    let profile = Profile::load();
+    if let (None, Some(region)) = (builder.get_config_value(&Region), profile.region) {
+        builder = builder.with_region(region);
+    }
+    let has_role = env::var_os("AWS_WEB_IDENTITY_TOKEN_FILE").is_some();
+    if !has_role && builder.get_config_value(&AccessKeyId).is_none() {
+        if let Some(keys) = profile.keys {
+            builder = builder.with_access_key_id(keys.id).with_secret_access_key(keys.secret);
+            builder = keys.token.into_iter().fold(builder, AmazonS3Builder::with_token);
+        } else if endpoint.is_some_and(is_loopback) {
+            // A store on this machine is a test store; asking instance metadata would only hang.
+            builder = builder.with_access_key_id("roost").with_secret_access_key("roost");
+        }
+    }
+    if endpoint.is_some_and(is_plain_http) && builder.get_config_value(&AccessKeyId).is_some() {
+        // Nothing will use TLS, so a machine without root certificates can still run.
+        builder = builder.with_config(Client(ClientConfigKey::NoSystemCertificates), "true");
+    }
+    options(endpoint)
+        .into_iter()
+        .fold(builder, |builder, (key, value)| builder.with_config(Client(key), value))
+        .with_bucket_name(bucket)
+        .with_conditional_put(S3ConditionalPut::ETagMatch)
+        // Every object carries checksums of its own, so hashing it again would buy nothing.
+        .with_unsigned_payload(true)
+        .with_retry(no_retries())
+}
+
+fn google(bucket: &str, endpoint: Option<&str>) -> GoogleCloudStorageBuilder {
+    let mut builder = GoogleCloudStorageBuilder::from_env();
+    if let Some(endpoint) = endpoint {
+        builder = builder.with_base_url(endpoint);
+        if is_loopback(endpoint) && !any_variable_starts_with("GOOGLE_") {
+            builder = builder.with_skip_signature(true);
+        }
+    }
+    options(endpoint)
+        .into_iter()
+        .fold(builder, |builder, (key, value)| {
+            builder.with_config(GoogleConfigKey::Client(key), value)
+        })
+        .with_bucket_name(bucket)
+        .with_retry(no_retries())
+}
+
+fn azure(container: &str, endpoint: Option<&str>) -> MicrosoftAzureBuilder {
+    let mut builder = MicrosoftAzureBuilder::from_env();
+    if let Some(endpoint) = endpoint {
+        builder = builder.with_endpoint(endpoint.to_owned());
+        if is_loopback(endpoint) && !any_variable_starts_with("AZURE_") {
+            builder = builder.with_account("roost").with_skip_signature(true);
+        }
+    }
+    options(endpoint)
+        .into_iter()
+        .fold(builder, |builder, (key, value)| {
+            builder.with_config(AzureConfigKey::Client(key), value)
+        })
+        .with_container_name(container)
+        .with_retry(no_retries())
+}
+
+fn any_variable_starts_with(prefix: &str) -> bool {
+    env::vars_os().any(|(name, _)| name.to_string_lossy().starts_with(prefix))
+}
+
+fn is_plain_http(endpoint: &str) -> bool {
+    endpoint.starts_with("http://")
+}
+
+fn is_loopback(endpoint: &str) -> bool {
+    let Ok(url) = endpoint.parse::<http::Uri>() else { return false };
+    let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+}

@@ -1,0 +1,79 @@
+//! Where a fleet keeps its objects: `s3://NAME[/PREFIX]`, `gs://...` or `az://...`.
+
+use std::fmt;
+use std::str::FromStr;
+
+use object_store::path::Path;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Cloud {
+    Amazon,
+    Google,
+    Azure,
+}
+
+const SCHEMES: [(&str, Cloud); 3] =
+    [("s3", Cloud::Amazon), ("gs", Cloud::Google), ("az", Cloud::Azure)];
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Location {
+    pub(super) cloud: Cloud,
+    pub(super) bucket: String,
+    /// Empty, or ends in `/`.
+    pub(super) prefix: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a bucket is s3://NAME, gs://NAME or az://NAME, with an optional /PREFIX")]
+pub struct BadLocation;
+
+impl FromStr for Location {
+    type Err = BadLocation;
+
+    fn from_str(url: &str) -> Result<Self, BadLocation> {
+        let (scheme, rest) = url.split_once("://").ok_or(BadLocation)?;
+        let (_, cloud) = *SCHEMES.iter().find(|(name, _)| *name == scheme).ok_or(BadLocation)?;
+        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+        if bucket.is_empty() || !bucket.bytes().all(allowed) {
+            return Err(BadLocation);
+        }
+        let mut prefix = Path::parse(prefix).map_err(|_| BadLocation)?.to_string();
+        if !prefix.is_empty() {
+            prefix.push('/');
+        }
+        Ok(Self { cloud, bucket: bucket.to_owned(), prefix })
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (scheme, _) =
+            SCHEMES.iter().find(|(_, cloud)| *cloud == self.cloud).ok_or(fmt::Error)?;
+        write!(f, "{scheme}://{}/{}", self.bucket, self.prefix)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prefix_means_the_same_with_or_without_its_last_slash() {
+        for (url, plain) in [
+            ("s3://b", "s3://b/"),
+            ("s3://b/", "s3://b/"),
+            ("gs://b/x/y", "gs://b/x/y/"),
+            ("az://b/x/", "az://b/x/"),
+        ] {
+            assert_eq!(url.parse::<Location>().unwrap().to_string(), plain);
+        }
+    }
+
+    #[test]
+    fn anything_else_is_refused() {
+        for url in ["b", "s3://", "http://b", "s3://b/x//y", "s3://b/../x", "s3://a b"] {
+            assert_eq!(url.parse::<Location>(), Err(BadLocation), "{url}");
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! The bucket: S3, Google Cloud Storage or Azure, through `object_store`.
+
+mod aws_profile;
+mod client;
+mod location;
+mod outcome;
+mod probe;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{GetOptions, GetRange, ObjectStore, PutMode, UpdateVersion};
+use roost_node::world::{BoxFuture, Bucket, BucketError, Condition, Lane, Object, Put, Version};
+
+use self::location::Cloud;
+pub use self::location::{BadLocation, Location};
+use self::outcome::Cause;
+pub use self::probe::{ProbeError, probe};
+use crate::Lanes;
+
+/// The real [`Bucket`]. Each lane has a client, and so connections, of its own.
+pub struct CloudBucket {
+    location: Location,
+    lanes: Lanes,
+    log: Arc<dyn ObjectStore>,
+    requests: Arc<dyn ObjectStore>,
+    background: Arc<dyn ObjectStore>,
+}
+
+impl CloudBucket {
+    /// Reads the environment for credentials, but sends nothing yet.
+    pub fn new(
+        location: Location,
+        endpoint: Option<&str>,
+        lanes: Lanes,
+    ) -> object_store::Result<Self> {
+        let client = || client::build(&location, endpoint);
+        Ok(Self { log: client()?, requests: client()?, background: client()?, location, lanes })
+    }
+
+    fn store(&self, lane: Lane) -> Arc<dyn ObjectStore> {
+        match lane {
+            Lane::Log => self.log.clone(),
+            Lane::Requests => self.requests.clone(),
+            Lane::Background => self.background.clone(),
+        }
+    }
+
+    fn path(&self, key: &str) -> Path {
+        Path::parse(format!("{}{key}", self.location.prefix))
+            .expect("the prefix was checked, and keys are made of valid names")
+    }
+}
+
+impl Bucket for CloudBucket {
+    fn get(
+        &self,
+        lane: Lane,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
+        let (store, path, cloud) = (self.store(lane), self.path(key), self.location.cloud);
+        self.lanes.within(lane, async move {
+            match read(&*store, &path, range).await {
+                Ok((meta, bytes)) => {
+                    Ok(Some(Object { bytes, version: version(cloud, meta.e_tag, meta.version)? }))
+                }
+                Err(error) if Cause::of(&error) == Cause::NoSuchKey => Ok(None),
+                Err(error) => Err(outcome::failure(&error)),
+            }
+        })
+    }
+
+    fn put(&self, lane: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
+        let (store, path, cloud) = (self.store(lane), self.path(key), self.location.cloud);
+        let mode = match when.clone() {
+            Condition::Absent => PutMode::Create,
+            Condition::Matches(Version(version)) => PutMode::Update(match cloud {
+                Cloud::Google => UpdateVersion { e_tag: None, version: Some(version) },
+                Cloud::Amazon | Cloud::Azure => {
+                    UpdateVersion { e_tag: Some(version), version: None }
+                }
+            }),
+        };
+        self.lanes.within(lane, async move {
+            match store.put_opts(&path, bytes.into(), mode.into()).await {
+                Ok(put) => {
+                    version(cloud, put.e_tag, put.version).map_or_else(Put::Unknown, Put::Won)
+                }
+                Err(error) => outcome::of_failed_put(&error, &when),
+            }
+        })
+    }
+
+    fn list(
+        &self,
+        lane: Lane,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
+        let (store, prefix) = (self.store(lane), self.path(prefix));
+        let after = after.map(|key| self.path(key));
+        let fleet_prefix_bytes = self.location.prefix.len();
+        self.lanes.within(lane, async move {
+            let listing = match &after {
+                Some(after) => store.list_with_offset(Some(&prefix), after),
+                None => store.list(Some(&prefix)),
+            };
+            let mut keys: Vec<String> = listing
+                .map_ok(|meta| meta.location.as_ref()[fleet_prefix_bytes..].to_owned())
+                .map_err(|error| outcome::failure(&error))
+                .try_collect()
+                .await?;
+            // Not every store lists in order.
+            keys.sort_unstable();
+            Ok(keys)
+        })
+    }
+
+    fn delete(&self, lane: Lane, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {
+        let store = self.store(lane);
+        let paths: Vec<_> = keys.iter().map(|key| Ok(self.path(key))).collect();
+        self.lanes.within(lane, async move {
+            let mut results = store.delete_stream(stream::iter(paths).boxed());
+            while let Some(result) = results.next().await {
+                if let Err(error) = result
+                    && Cause::of(&error) != Cause::NoSuchKey
+                {
+                    return Err(outcome::failure(&error));
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+async fn read(
+    store: &dyn ObjectStore,
+    path: &Path,
+    range: Option<Range<u64>>,
+) -> object_store::Result<(object_store::ObjectMeta, Bytes)> {
+    if range.as_ref().is_none_or(|range| !range.is_empty()) {
+        let options = GetOptions { range: range.map(GetRange::Bounded), ..GetOptions::default() };
+        match store.get_opts(path, options).await {
+            Ok(found) => return Ok((found.meta.clone(), found.bytes().await?)),
+            Err(error) if Cause::of(&error) == Cause::PastTheEnd => {}
+            Err(error) => return Err(error),
+        }
+    }
+    // Stores refuse a range that holds no bytes, so all that is left to learn is the version.
+    let found = store.get_opts(path, GetOptions { head: true, ..GetOptions::default() }).await?;
+    Ok((found.meta, Bytes::new()))
+}
+
+/// Google compares generations in a conditional write, and the others ETags.
+fn version(
+    cloud: Cloud,
+    e_tag: Option<String>,
+    generation: Option<String>,
+) -> Result<Version, BucketError> {
+    let version = if cloud == Cloud::Google { generation } else { e_tag };
+    version.map(Version).ok_or_else(|| BucketError::Failed("the reply names no version".into()))
+}

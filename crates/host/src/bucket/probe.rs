@@ -1,0 +1,109 @@
+//! The start-up check that the bucket's conditional writes really are conditional.
+//!
+//! Some stores accept the headers and ignore them; on one of those, two nodes would own the same
+//! entity. The probe holds two races on a fresh key: writers race to create it, and then to swap
+//! the version that won. A race with exactly one winner shows that the condition can hold, and that
+//! it stops holding once used. That is two round trips. It cannot prove a store atomic, only catch
+//! one that is not.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use roost_node::world::{Bucket, BucketError, Condition, Lane, Put, Version};
+use tokio::time::{Instant, sleep, timeout};
+
+const RACERS: usize = 3;
+/// How long one request may go on failing. It outlasts the stalls that a fleet is meant to ride out.
+const PATIENCE: Duration = Duration::from_secs(60);
+const FIRST_TIMEOUT: Duration = Duration::from_secs(1);
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// Fewer failures than this are everyday, and not worth a warning.
+const QUIET_FAILURES: u32 = 3;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ProbeError {
+    #[error("it let several writers {0} at once, so it does not enforce conditional writes")]
+    SeveralWinners(&'static str),
+    #[error("it let no writer {0}, so it does not support conditional writes")]
+    NoWinner(&'static str),
+    #[error("it keeps failing: {0}")]
+    Unusable(BucketError),
+}
+
+pub async fn probe(bucket: Arc<dyn Bucket>) -> Result<(), ProbeError> {
+    let key = format!("probes/{:032x}", rand::random::<u128>());
+    let verdict = async {
+        let created = race(&*bucket, &key, Condition::Absent, "create one key").await?;
+        race(&*bucket, &key, Condition::Matches(created), "swap one version").await
+    };
+    let verdict = verdict.await.map(drop);
+
+    // A few bytes left behind harm nothing, so a node that may start does not wait for this.
+    let clean_up = tokio::spawn(async move {
+        persist(|| bucket.delete(Lane::Requests, vec![key.clone()])).await.ok();
+    });
+    if verdict.is_err() {
+        timeout(FIRST_TIMEOUT, clean_up).await.ok();
+    }
+    verdict
+}
+
+/// Returns the winner's version.
+async fn race(
+    bucket: &dyn Bucket,
+    key: &str,
+    when: Condition,
+    goal: &'static str,
+) -> Result<Version, ProbeError> {
+    let entries: Vec<Bytes> = (0..RACERS).map(|racer| format!("{goal} {racer}").into()).collect();
+    let racers = entries.iter().map(|entry| {
+        persist(|| async {
+            match bucket.put(Lane::Log, key, entry.clone(), when.clone()).await {
+                Put::Won(version) => Ok(Some(version)),
+                Put::Lost => Ok(None),
+                Put::TryAgain(error) | Put::Unknown(error) => Err(error),
+            }
+        })
+    });
+    let mut winners = try_join_all(racers).await?.into_iter().flatten();
+    match (winners.next(), winners.next()) {
+        (Some(version), None) => Ok(version),
+        (Some(_), Some(_)) => Err(ProbeError::SeveralWinners(goal)),
+        // The winner's reply may have gone missing, so that it then lost to its own write.
+        (None, _) => match persist(|| bucket.get(Lane::Log, key, None)).await? {
+            Some(object) if entries.contains(&object.bytes) => Ok(object.version),
+            _ => Err(ProbeError::NoWinner(goal)),
+        },
+    }
+}
+
+/// Sends a request again, when it fails or is slow, until it gets a definite answer.
+async fn persist<T, F>(request: impl Fn() -> F) -> Result<T, ProbeError>
+where
+    F: Future<Output = Result<T, BucketError>>,
+{
+    let deadline = Instant::now() + PATIENCE;
+    let (mut limit, mut pause, mut failures) = (FIRST_TIMEOUT, FIRST_PAUSE, 0);
+    loop {
+        let error = match timeout(limit, request()).await {
+            Ok(Ok(answer)) => return Ok(answer),
+            Ok(Err(error)) => error,
+            Err(_) => {
+                limit += FIRST_TIMEOUT;
+                BucketError::Failed("no answer in time".into())
+            }
+        };
+        if Instant::now() >= deadline {
+            return Err(ProbeError::Unusable(error));
+        }
+        failures += 1;
+        if failures == QUIET_FAILURES {
+            tracing::warn!(%error, "the bucket is failing the start-up probe; still trying");
+        }
+        sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+        pause = LONGEST_PAUSE.min(pause * 2);
+    }
+}

@@ -1,0 +1,175 @@
+//! One tokio runtime for each lane, and the clocks.
+
+use std::future::poll_fn;
+use std::io;
+use std::num::NonZeroUsize;
+use std::pin::pin;
+use std::time::{Duration, SystemTime};
+
+use roost_node::world::{BoxFuture, Host, Instant, Lane};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+/// Threads for disk I/O and name look-ups, started only when needed.
+const MAX_BLOCKING_THREADS: usize = 16;
+
+/// Linux's monotonic clock stops while the machine is suspended, and would let a stale owner read.
+#[cfg(target_os = "linux")]
+const CLOCK: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const CLOCK: ClockId = ClockId::Monotonic;
+
+/// Owns the lanes' threads.
+pub struct Runtimes {
+    log: Runtime,
+    requests: Runtime,
+    background: Runtime,
+}
+
+impl Runtimes {
+    pub fn start(request_threads: NonZeroUsize) -> io::Result<Self> {
+        let builder = |name: &str, threads: usize| {
+            let mut builder = Builder::new_multi_thread();
+            builder.thread_name(name).worker_threads(threads);
+            builder.max_blocking_threads(MAX_BLOCKING_THREADS).enable_all();
+            builder
+        };
+        let background_threads = if request_threads.get() >= 4 { 2 } else { 1 };
+        Ok(Self {
+            log: builder("log", 1).build()?,
+            requests: builder("requests", request_threads.get()).build()?,
+            background: builder("background", background_threads)
+                .on_thread_start(lower_thread_priority)
+                .build()?,
+        })
+    }
+
+    pub fn lanes(&self) -> Lanes {
+        Lanes {
+            log: self.log.handle().clone(),
+            requests: self.requests.handle().clone(),
+            background: self.background.handle().clone(),
+        }
+    }
+
+    /// Runs `main` on this thread. What it spawns runs on the Requests lane.
+    pub fn block_on<T>(&self, main: impl Future<Output = T>) -> T {
+        self.requests.block_on(main)
+    }
+}
+
+/// A third of a request thread's share, and no less: background tasks take locks that requests want.
+fn lower_thread_priority() {
+    // Elsewhere the priority belongs to the whole process.
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::nice(5) {
+        tracing::warn!(%error, "background work runs at normal priority");
+    }
+}
+
+/// The real [`Host`].
+#[derive(Clone)]
+pub struct Lanes {
+    log: Handle,
+    requests: Handle,
+    background: Handle,
+}
+
+impl Lanes {
+    /// All lanes on the caller's runtime, for tests and short-lived commands.
+    pub fn shared() -> Self {
+        Self { log: Handle::current(), requests: Handle::current(), background: Handle::current() }
+    }
+
+    pub(crate) fn handle(&self, lane: Lane) -> &Handle {
+        match lane {
+            Lane::Log => &self.log,
+            Lane::Requests => &self.requests,
+            Lane::Background => &self.background,
+        }
+    }
+
+    /// Whoever polls the result, the sockets, timers and tasks that `work` creates belong to `lane`.
+    /// Unlike spawning, this costs no task and no hop between threads.
+    pub(crate) fn within<T>(
+        &self,
+        lane: Lane,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> BoxFuture<'static, T> {
+        let handle = self.handle(lane).clone();
+        Box::pin(async move {
+            let mut work = pin!(work);
+            poll_fn(|context| {
+                let _entered = handle.enter();
+                work.as_mut().poll(context)
+            })
+            .await
+        })
+    }
+}
+
+impl Host for Lanes {
+    fn now(&self) -> Instant {
+        let reading = clock_gettime(CLOCK);
+        Instant::from_origin(Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32))
+    }
+
+    fn wall_clock(&self) -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        // The timer is made at the first poll, so that it belongs to the lane that waits for it.
+        let deadline = tokio::time::Instant::now().checked_add(duration);
+        Box::pin(async move {
+            match deadline {
+                Some(deadline) => tokio::time::sleep_until(deadline).await,
+                None => std::future::pending().await,
+            }
+        })
+    }
+
+    fn yield_now(&self) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::task::yield_now())
+    }
+
+    fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
+        self.handle(lane).spawn(task);
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn the_log_lane_runs_while_every_request_thread_is_stuck() {
+        let runtimes = Runtimes::start(NonZeroUsize::MIN).unwrap();
+        let lanes = runtimes.lanes();
+        let (release, stuck) = mpsc::channel();
+        let (finish, finished) = mpsc::channel();
+        let request = async move { finish.send(stuck.recv()).unwrap() };
+        lanes.spawn(Lane::Requests, Box::pin(request));
+        let nap = lanes.sleep(Duration::from_millis(10));
+        let log = async move {
+            nap.await;
+            release.send(()).unwrap();
+        };
+        lanes.spawn(Lane::Log, Box::pin(log));
+        finished.recv().unwrap().unwrap();
+    }
+
+    #[test]
+    fn what_a_future_starts_belongs_to_its_lane_whoever_polls_it() {
+        let runtimes = Runtimes::start(NonZeroUsize::MIN).unwrap();
+        let thread_name = async { std::thread::current().name().map(str::to_owned) };
+        let work = runtimes.lanes().within(Lane::Log, async { tokio::spawn(thread_name).await });
+        assert_eq!(runtimes.block_on(work).unwrap().as_deref(), Some("log"));
+    }
+}

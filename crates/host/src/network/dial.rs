@@ -1,0 +1,78 @@
+//! Opening a peer connection, from either end.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use roost_node::world::CallError;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::timeout;
+
+use super::frame::{self, HELLO};
+use crate::port::socket_for;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
+/// The kernel's own probe, which frees an idle connection whose other end vanished without a word.
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(300);
+
+/// The kernel accepts connections even for a frozen process. Waiting for the peer's hello keeps
+/// calls to one of those "not sent" instead of "may have arrived".
+pub async fn dial(address: &str, source: IpAddr) -> Result<TcpStream, CallError> {
+    let not_sent = |error: io::Error| {
+        tracing::debug!(address, %error, "cannot reach a peer");
+        CallError::NotSent
+    };
+    let connected = timeout(CONNECT_TIMEOUT, connect(address, source)).await;
+    let mut stream = match connected.unwrap_or_else(|late| Err(late.into())) {
+        Ok(stream) => stream,
+        Err(error) if is_refusal(&error) => return Err(CallError::Refused),
+        Err(error) => return Err(not_sent(error)),
+    };
+    greet(&mut stream).await.map_err(not_sent)?;
+    Ok(stream)
+}
+
+/// A name counts as refusing only if all of its addresses do.
+async fn connect(address: &str, source: IpAddr) -> io::Result<TcpStream> {
+    let mut failure = None;
+    for target in lookup_host(address).await? {
+        let socket = socket_for(target)?;
+        if !source.is_unspecified() && source.is_ipv4() == target.is_ipv4() {
+            socket.bind(SocketAddr::new(source, 0))?;
+        }
+        match socket.connect(target).await {
+            // Dialling a dead port on this machine can pick that very port as the source.
+            Ok(stream) if stream.local_addr()? == target => {
+                failure.get_or_insert(io::ErrorKind::ConnectionRefused.into());
+            }
+            Ok(stream) => return Ok(stream),
+            Err(error) if failure.as_ref().is_none_or(is_refusal) => failure = Some(error),
+            Err(_) => {}
+        }
+    }
+    Err(failure.unwrap_or_else(|| io::ErrorKind::AddrNotAvailable.into()))
+}
+
+fn is_refusal(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::ConnectionRefused
+}
+
+pub async fn greet(stream: &mut TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(&*stream);
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
+    // Otherwise megabytes of a large message would queue in the kernel, where nothing can pass them.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_notsent_lowat(4 * frame::PART_BYTES as u32).ok();
+
+    let mut theirs = [0; HELLO.len()];
+    let exchange = async {
+        stream.write_all(&HELLO).await?;
+        stream.read_exact(&mut theirs).await
+    };
+    timeout(HELLO_TIMEOUT, exchange).await??;
+    if theirs == HELLO { Ok(()) } else { Err(frame::garbage("not a Roost peer of this version")) }
+}

@@ -1,0 +1,78 @@
+//! The bytes on a peer connection.
+//!
+//! Each side first sends [`HELLO`]. Then come frames: a kind (1 byte), a call id (8) and a length
+//! (4), little-endian, and that many bytes. A reply bears the id of its call.
+
+use std::{io, iter};
+
+use bytes::{Buf, BufMut};
+
+/// Its last byte is the version of this framing.
+pub const HELLO: [u8; 8] = *b"roost\r\n\x01";
+pub const HEADER_BYTES: usize = 13;
+/// The most that one frame carries, and so the most that a small message waits behind.
+pub const PART_BYTES: usize = 64 << 10;
+pub const MAX_MESSAGE_BYTES: usize = 80 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct CallId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Whole = 1,
+    /// Each direction carries one large message at a time, so parts need no numbers.
+    Part = 2,
+    LastPart = 3,
+    Ping = 4,
+    Pong = 5,
+    /// In place of a reply: the peer was full, and did not look at the message.
+    Declined = 6,
+    /// In place of a reply: the peer handled the message, but has no room to send its answer.
+    Abandoned = 7,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Header {
+    pub kind: Kind,
+    pub id: CallId,
+    pub len: usize,
+}
+
+impl Header {
+    /// `None` if more bytes are needed.
+    pub fn parse(mut bytes: &[u8]) -> io::Result<Option<Self>> {
+        use Kind::*;
+
+        if bytes.len() < HEADER_BYTES {
+            return Ok(None);
+        }
+        let (code, id, len) = (bytes.get_u8(), bytes.get_u64_le(), bytes.get_u32_le() as usize);
+        let kinds = [Whole, Part, LastPart, Ping, Pong, Declined, Abandoned];
+        match kinds.into_iter().find(|kind| *kind as u8 == code) {
+            Some(kind) if len <= PART_BYTES => Ok(Some(Self { kind, id: CallId(id), len })),
+            _ => Err(garbage("not a frame")),
+        }
+    }
+}
+
+pub fn append(frames: &mut Vec<u8>, kind: Kind, id: CallId, payload: &[u8]) {
+    assert!(payload.len() <= PART_BYTES);
+    frames.reserve(HEADER_BYTES + payload.len());
+    frames.put_u8(kind as u8);
+    frames.put_u64_le(id.0);
+    frames.put_u32_le(payload.len() as u32);
+    frames.put_slice(payload);
+}
+
+/// The headers of frames made by [`append`].
+pub fn headers(mut frames: &[u8]) -> impl Iterator<Item = Header> {
+    iter::from_fn(move || {
+        let header = Header::parse(frames).expect("we wrote these frames")?;
+        frames.advance(HEADER_BYTES + header.len);
+        Some(header)
+    })
+}
+
+pub fn garbage(what: &'static str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}

@@ -1,0 +1,126 @@
+//! Calls between nodes.
+//!
+//! A node keeps one TCP connection to each peer that it calls, and all its calls share it. A sender
+//! writes to the socket itself when that is free, so a call wakes no other thread on its way out.
+//! Large messages travel in parts, and small ones pass between the parts.
+
+mod connection;
+mod dial;
+mod frame;
+mod inbox;
+mod outbox;
+mod server;
+
+use std::net::IpAddr;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::Shared;
+use parking_lot::Mutex;
+use roost_node::world::{BoxFuture, CallError, Lane, Network};
+use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+use self::connection::Connection;
+pub use self::frame::MAX_MESSAGE_BYTES;
+pub use self::server::PeerServer;
+use crate::Lanes;
+
+const TICK: Duration = Duration::from_millis(500);
+const MAX_PEERS: usize = 4096;
+
+/// A peer is listed from the start of a dial until that fails or its connection ends.
+type Peers = Mutex<FxHashMap<String, Peer>>;
+
+#[derive(Clone)]
+enum Peer {
+    Dialling(Shared<oneshot::Receiver<Result<Arc<Connection>, CallError>>>),
+    Connected(Arc<Connection>),
+}
+
+/// The real [`Network`].
+pub struct TcpNetwork {
+    peers: Arc<Peers>,
+    source: IpAddr,
+    runtime: Handle,
+}
+
+impl TcpNetwork {
+    /// Connections come from the address `source`, unless that is unspecified.
+    pub fn new(source: IpAddr, lanes: &Lanes) -> Self {
+        let (peers, runtime) = (Arc::default(), lanes.handle(Lane::Requests).clone());
+        runtime.spawn(watch(Arc::downgrade(&peers)));
+        Self { peers, source, runtime }
+    }
+
+    fn peer(&self, address: &str) -> Option<Peer> {
+        let mut peers = self.peers.lock();
+        if let Some(peer) = peers.get(address) {
+            return Some(peer.clone());
+        }
+        if peers.len() >= MAX_PEERS {
+            return None;
+        }
+        let (report, dialled) = oneshot::channel();
+        let peer = Peer::Dialling(dialled.shared());
+        peers.insert(address.to_owned(), peer.clone());
+        self.runtime.spawn(connect(self.peers.clone(), address.to_owned(), self.source, report));
+        Some(peer)
+    }
+}
+
+impl Network for TcpNetwork {
+    fn call(&self, address: &str, message: Bytes) -> BoxFuture<'static, Result<Bytes, CallError>> {
+        let peer = self.peer(address);
+        Box::pin(async move {
+            let connection = match peer.ok_or(CallError::NotSent)? {
+                Peer::Connected(connection) => connection,
+                Peer::Dialling(dialled) => dialled.await.map_err(|_| CallError::NotSent)??,
+            };
+            connection.call(message).await
+        })
+    }
+}
+
+/// One connection's whole life. Its peer is unlisted before any caller hears of a failure, so
+/// that a retry dials afresh.
+async fn connect(
+    peers: Arc<Peers>,
+    address: String,
+    source: IpAddr,
+    report: oneshot::Sender<Result<Arc<Connection>, CallError>>,
+) {
+    let (reader, writer) = match dial::dial(&address, source).await {
+        Ok(stream) => stream.into_split(),
+        Err(error) => {
+            peers.lock().remove(&address);
+            report.send(Err(error)).ok();
+            return;
+        }
+    };
+    let connection = Arc::new(Connection::new(writer));
+    peers.lock().insert(address.clone(), Peer::Connected(connection.clone()));
+    report.send(Ok(connection.clone())).ok();
+
+    let reason = connection.run(reader).await;
+    tracing::debug!(address, %reason, "the connection to a peer ended");
+    peers.lock().remove(&address);
+    connection.close();
+}
+
+/// One timer for all connections, so that a large fleet costs no more wake-ups than a small one.
+async fn watch(peers: Weak<Peers>) {
+    loop {
+        tokio::time::sleep(TICK).await;
+        let Some(peers) = peers.upgrade() else { return };
+        let peers: Vec<Peer> = peers.lock().values().cloned().collect();
+        for peer in peers {
+            if let Peer::Connected(connection) = peer {
+                connection.tick();
+            }
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Calls between peers over real sockets, and what each kind of failure is reported as.
+
+use std::future::pending;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
+use roost_host::{Lanes, MAX_MESSAGE_BYTES, PeerServer, Port, TcpNetwork};
+use roost_node::world::{CallError, Network};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, mpsc};
+
+const HELLO: &[u8; 8] = b"roost\r\n\x01";
+
+fn network() -> TcpNetwork {
+    TcpNetwork::new(Ipv4Addr::LOCALHOST.into(), &Lanes::shared())
+}
+
+fn port() -> (Port, String) {
+    let port = Port::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0))).unwrap();
+    let address = port.address().unwrap().to_string();
+    (port, address)
+}
+
+fn peer<F>(answer: impl Fn(Bytes) -> F + Send + Sync + 'static) -> (PeerServer, String)
+where
+    F: Future<Output = Bytes> + Send + 'static,
+{
+    let (port, address) = port();
+    (PeerServer::start(port, answer).unwrap(), address)
+}
+
+fn echo() -> String {
+    peer(async |message| message).1
+}
+
+/// A socket that the test drives by hand.
+async fn impostor() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+async fn greet(listener: &TcpListener) -> TcpStream {
+    let (mut stream, _) = listener.accept().await.unwrap();
+    stream.write_all(HELLO).await.unwrap();
+    stream.read_exact(&mut [0; 8]).await.unwrap();
+    stream
+}
+
+fn message(seed: usize, len: usize) -> Bytes {
+    (0..len).map(|at| ((at + seed) % 251) as u8).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_calls_of_every_size_get_their_own_replies() {
+    let (network, address) = (network(), echo());
+    let sizes = [0, 1, 300, 9_000, 65_535, 65_536, 65_537, 131_072, 500_000];
+    let calls = (0..900).map(|seed| {
+        let sent = message(seed, sizes[seed % sizes.len()]);
+        let call = network.call(&address, sent.clone());
+        tokio::spawn(async move { assert!(call.await.unwrap() == sent) })
+    });
+    join_all(calls).await.into_iter().for_each(Result::unwrap);
+}
+
+#[tokio::test]
+async fn a_small_call_passes_a_large_one() {
+    let (arrived, mut arrivals) = mpsc::unbounded_channel();
+    let (_server, address) = peer(move |message| {
+        arrived.send(message.len()).unwrap();
+        async { message }
+    });
+    let network = network();
+    let large = network.call(&address, vec![7; MAX_MESSAGE_BYTES].into());
+    let small = network.call(&address, Bytes::from("hi"));
+    let (large, small) = tokio::join!(biased; large, small);
+    assert_eq!((large.unwrap().len(), small.unwrap().len()), (MAX_MESSAGE_BYTES, 2));
+    assert_eq!(arrivals.recv().await, Some(2));
+}
+
+#[tokio::test]
+async fn what_is_too_large_fails_alone() {
+    let too_large = || Bytes::from(vec![0; MAX_MESSAGE_BYTES + 1]);
+    let (_server, address) =
+        peer(move |asked| async move { if asked == "everything" { too_large() } else { asked } });
+    let network = network();
+    assert_eq!(network.call(&address, too_large()).await, Err(CallError::NotSent));
+    assert_eq!(network.call(&address, "everything".into()).await, Err(CallError::Broken));
+    assert_eq!(network.call(&address, "hi".into()).await.unwrap(), "hi");
+}
+
+#[tokio::test]
+async fn a_peer_refuses_until_it_listens() {
+    let (network, (port, address)) = (network(), port());
+    assert_eq!(network.call(&address, "hi".into()).await, Err(CallError::Refused));
+    PeerServer::start(port, async |message| message).unwrap();
+    assert_eq!(network.call(&address, "hi".into()).await.unwrap(), "hi");
+}
+
+#[tokio::test]
+async fn nothing_is_sent_to_a_peer_that_never_says_hello() {
+    let (_frozen, address) = impostor().await;
+    assert_eq!(network().call(&address, "hi".into()).await, Err(CallError::NotSent));
+}
+
+#[tokio::test]
+async fn a_peer_that_dies_with_the_message_breaks_the_call() {
+    let (listener, address) = impostor().await;
+    let network = network();
+    let dies = async move { greet(&listener).await.read_u8().await.unwrap() };
+    let (result, _) = tokio::join!(network.call(&address, "hi".into()), dies);
+    assert_eq!(result, Err(CallError::Broken));
+    assert_eq!(network.call(&address, "hi".into()).await, Err(CallError::Refused));
+}
+
+#[tokio::test]
+async fn silence_breaks_the_calls_that_left_and_returns_those_that_did_not() {
+    let (listener, address) = impostor().await;
+    let network = network();
+    let left = network.call(&address, "hi".into());
+    let stuck = network.call(&address, vec![0; MAX_MESSAGE_BYTES].into());
+    let (left, stuck, _silent) = tokio::join!(left, stuck, greet(&listener));
+    assert_eq!((left, stuck), (Err(CallError::Broken), Err(CallError::NotSent)));
+}
+
+#[tokio::test]
+async fn a_slow_answer_outlives_a_silent_peer() {
+    let go = Arc::new(Notify::new());
+    let (_server, slow) = peer({
+        let go = go.clone();
+        move |message| go.clone().notified_owned().map(|()| message)
+    });
+    let (listener, silent) = impostor().await;
+    let network = network();
+    let waiting = tokio::spawn(network.call(&slow, "hi".into()));
+    let (broken, _stream) = tokio::join!(network.call(&silent, "hi".into()), greet(&listener));
+    assert_eq!(broken, Err(CallError::Broken));
+    go.notify_one();
+    assert_eq!(waiting.await.unwrap().unwrap(), "hi");
+}
+
+#[tokio::test]
+async fn garbage_costs_only_its_own_connection() {
+    let address = echo();
+    let huge_frame = [&HELLO[..], &[1; 9], &[0xff; 4]].concat();
+    let unknown_kind = [&HELLO[..], &[0; 13]].concat();
+    for garbage in [&b"GET / HTTP/1.1\r\n\r\n"[..], b"roost\r\n\x02", &huge_frame, &unknown_kind] {
+        let mut stream = TcpStream::connect(&address).await.unwrap();
+        stream.write_all(garbage).await.unwrap();
+        // Ends, by a close or a reset, only when the peer hangs up.
+        stream.read_to_end(&mut Vec::new()).await.ok();
+    }
+    assert_eq!(network().call(&address, "hi".into()).await.unwrap(), "hi");
+}
+
+#[tokio::test]
+async fn a_finishing_peer_declines_new_messages_and_waits_for_those_in_hand() {
+    let (arrived, mut arrivals) = mpsc::unbounded_channel();
+    let (server, address) = peer(move |_| {
+        arrived.send(()).unwrap();
+        pending()
+    });
+    let network = network();
+    tokio::spawn(network.call(&address, "first".into()));
+    arrivals.recv().await;
+    tokio::select! {
+        biased;
+        () = server.finish() => panic!("a message is still in hand"),
+        second = network.call(&address, "second".into()) => assert_eq!(second, Err(CallError::NotSent)),
+    }
+}
