@@ -82,3 +82,73 @@ fn mishap(config: &BucketConfig, access: Access, rng: &mut impl Rng) -> Option<M
         hits(config.lost_reply_fraction).then_some(Mishap::LostReply)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+
+    const DRAWS: usize = 100_000;
+
+    fn draw(config: BucketConfig, access: Access) -> Vec<Fate> {
+        let mut rng = StdRng::seed_from_u64(1);
+        (0..DRAWS).map(|_| Fate::draw(&config, access, &mut rng)).collect()
+    }
+
+    #[track_caller]
+    fn assert_share(fates: &[Fate], expected: f64, holds: impl Fn(&Fate) -> bool) {
+        let share = fates.iter().filter(|fate| holds(fate)).count() as f64 / DRAWS as f64;
+        let four_sigma = 4.0 * (expected * (1.0 - expected) / DRAWS as f64).sqrt();
+        assert!((share - expected).abs() <= four_sigma, "{share} instead of {expected}");
+    }
+
+    fn ms(fate: &Fate) -> f64 {
+        fate.reply_after.as_secs_f64() * 1e3
+    }
+
+    #[test]
+    fn cloud_latency_has_its_floor_median_sigma_cap_and_stalls() {
+        let fates = draw(BucketConfig::default(), Access::Read);
+        assert_share(&fates, 0.0, |fate| ms(fate) < 50.0);
+        assert_share(&fates, 0.5 * 0.998, |fate| ms(fate) < 100.0);
+        assert_share(&fates, 0.8413 * 0.998, |fate| ms(fate) < 50.0 + 50.0 * 0.9f64.exp());
+        assert_share(&fates, 0.998, |fate| ms(fate) <= 600.0);
+        assert_share(&fates, 0.002, |fate| (2_050.0..=8_600.0).contains(&ms(fate)));
+    }
+
+    #[test]
+    fn harsh_latency_is_uniform_and_so_is_the_effect_inside_it() {
+        let config = BucketConfig { latency: Latency::Harsh, ..BucketConfig::inject_nothing() };
+        let fates = draw(config, Access::Write);
+        assert_share(&fates, 1.0, |fate| (50.0..=600.0).contains(&ms(fate)));
+        assert_share(&fates, 0.2, |fate| ms(fate) < 160.0);
+        assert_share(&fates, 1.0, |fate| fate.effect_after <= fate.reply_after);
+        assert_share(&fates, 0.25, |fate| fate.effect_after < fate.reply_after / 4);
+    }
+
+    #[test]
+    fn each_mishap_gets_its_fraction_of_the_requests_it_can_befall() {
+        let config = BucketConfig {
+            conflict_fraction: 0.1,
+            late_write_fraction: 0.2,
+            lost_reply_fraction: 0.3,
+            ..BucketConfig::inject_nothing()
+        };
+        for (access, conflicts, late_writes) in [
+            (Access::Read, 0.0, 0.0),
+            (Access::Write, 0.0, 0.2),
+            (Access::ConditionalWrite, 0.1, 0.2),
+        ] {
+            let fates = draw(config, access);
+            assert_share(&fates, conflicts, |fate| fate.mishap == Some(Mishap::Conflict));
+            assert_share(&fates, 0.3, |fate| fate.mishap == Some(Mishap::LostReply));
+            assert_share(
+                &fates,
+                late_writes,
+                |fate| matches!(fate.mishap, Some(Mishap::LateWrite(by)) if (1..30).contains(&by.as_secs())),
+            );
+        }
+    }
+}

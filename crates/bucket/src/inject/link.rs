@@ -138,3 +138,63 @@ impl Odometer {
         Duration::try_from_secs_f64(bytes / self.speed()).unwrap_or(Duration::MAX)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    fn link(stream_mb_s: Option<f64>, total_mb_s: Option<f64>) -> Link {
+        Link::new(&BucketConfig { stream_mb_s, total_mb_s, ..BucketConfig::inject_nothing() })
+    }
+
+    async fn assert_done_at(link: &Link, bytes_and_ms: &[(u64, u128)]) {
+        let began = Instant::now();
+        let transfers = bytes_and_ms.iter().map(|&(bytes, ms)| (link.begin(bytes), bytes, ms));
+        join_all(transfers.map(async |(mut transfer, bytes, expected_ms)| {
+            transfer.pass(bytes).await;
+            let ms = began.elapsed().as_millis();
+            assert!(ms.abs_diff(expected_ms) <= 2, "{bytes} bytes took {ms} ms");
+        }))
+        .await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn streams_do_not_slow_each_other_without_a_total() {
+        assert_done_at(&link(Some(10.0), None), &[(1_000_000, 100), (5_000_000, 500)]).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_total_is_shared_evenly_and_the_last_transfer_is_held_to_its_stream() {
+        // Three move at 4 MB/s each, then two at 6, then one at 10.
+        let transfers = [(400_000, 100), (1_600_000, 300), (6_600_000, 800)];
+        assert_done_at(&link(Some(10.0), Some(12.0)), &transfers).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_abandoned_transfer_gives_up_its_share() {
+        let link = link(None, Some(10.0));
+        drop(link.begin(1 << 30));
+        assert_done_at(&link, &[(1_000_000, 100)]).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn transfers_too_small_to_wait_for_still_add_up() {
+        let (link, began) = (link(None, Some(10.0)), Instant::now());
+        for _ in 0..1_000 {
+            link.begin(1_000).pass(1_000).await;
+        }
+        assert!(began.elapsed() >= Duration::from_millis(99));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn removing_the_limits_ends_the_waits() {
+        let link = link(Some(0.001), None);
+        let mut transfer = link.begin(1 << 30);
+        link.configure(&BucketConfig::inject_nothing());
+        let began = Instant::now();
+        transfer.pass(1 << 30).await;
+        assert_eq!(began.elapsed(), Duration::ZERO);
+    }
+}

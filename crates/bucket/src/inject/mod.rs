@@ -179,3 +179,34 @@ impl Rules {
         self.throttles.entry((callers.clone(), limit)).or_insert_with(|| Throttle::full(now))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn each_limit_refills_at_its_rate_and_saves_up_one_second() {
+        let injector = Injector::new(BucketConfig::default()).unwrap();
+        assert_eq!(injector.admit("a", Limit::Writes, 3_000), 3_000);
+        assert_eq!(injector.admit("b", Limit::Writes, 3_000), 500);
+        assert_eq!(injector.admit("a", Limit::Reads, 9_999), 5_500);
+        advance(Duration::from_millis(500)).await;
+        assert_eq!(injector.admit("a", Limit::Writes, 9_999), 1_750);
+        advance(Duration::from_secs(60)).await;
+        assert_eq!(injector.admit("a", Limit::Writes, 9_999), 3_500);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_throttled_caller_gets_its_part_and_draws_on_the_whole() {
+        let injector = Injector::new(BucketConfig::default()).unwrap();
+        injector.inject(Callers::All, Fault::Throttle { factor: 0.5 }).unwrap();
+        injector.inject(Callers::one("a"), Fault::Throttle { factor: 0.5 }).unwrap();
+        assert_eq!(injector.admit("a", Limit::Writes, 9_999), 875);
+        assert_eq!(injector.admit("b", Limit::Writes, 9_999), 875);
+        injector.lift(|_| true);
+        advance(Duration::from_secs(1)).await;
+        assert_eq!(injector.admit("a", Limit::Writes, 9_999), 3_500);
+    }
+}

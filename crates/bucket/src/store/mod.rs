@@ -173,3 +173,61 @@ impl Store {
         self.write_locks[xxh3_64(path.as_bytes()) as usize % WRITE_LOCKS].lock()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    fn stage(store: &Store, body: &'static str) -> Object {
+        store.stage("b/k", &[body.into()]).unwrap()
+    }
+
+    fn body(store: &Store) -> Option<Bytes> {
+        store.get("b/k").map(|object| object.read(0..object.size).unwrap())
+    }
+
+    #[test]
+    fn a_kill_before_the_commit_leaves_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        stage(&Store::open(dir.path()).unwrap(), "staged");
+        assert_eq!(body(&Store::open(dir.path()).unwrap()), None);
+    }
+
+    #[test]
+    fn a_kill_in_mid_overwrite_leaves_the_new_object_and_no_trace_of_the_old() {
+        for slots in [["old", "new"], ["new", "old"]] {
+            let dir = tempfile::tempdir().unwrap();
+            let store = Store::open(dir.path()).unwrap();
+            for (mut object, body) in slots.map(|body| (stage(&store, body), body)) {
+                object.publish(if body == "new" { 2 } else { 1 }).unwrap();
+            }
+            drop(store);
+
+            let store = Store::open(dir.path()).unwrap();
+            assert_eq!(body(&store).unwrap(), "new");
+            store.delete("b/k", &Condition::Always).unwrap();
+            drop(store);
+            assert_eq!(body(&Store::open(dir.path()).unwrap()), None);
+        }
+    }
+
+    /// Over HTTP racers are seldom microseconds apart. Here they are.
+    #[test]
+    fn one_of_many_threads_released_together_creates_the_object() {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, start) = (Store::open(dir.path()).unwrap(), Barrier::new(8));
+        let race = |round| {
+            let path = format!("b/{round}");
+            let staged = store.stage(&path, &[]).unwrap();
+            start.wait();
+            store.commit(&path, staged, &Condition::Absent).is_ok()
+        };
+        let wins: usize = std::thread::scope(|scope| {
+            let racers = [(); 8].map(|()| scope.spawn(|| (0..2_000).filter(|&n| race(n)).count()));
+            racers.into_iter().map(|racer| racer.join().unwrap()).sum()
+        });
+        assert_eq!(wins, 2_000);
+    }
+}

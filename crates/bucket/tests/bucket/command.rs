@@ -1,0 +1,47 @@
+//! A config's ways in: a workload's table and the command line.
+
+use clap::Parser;
+use roost_bucket::{Args, BucketConfig, Latency};
+use serde_json::{from_value, json};
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    args: Args,
+}
+
+fn parse(flags: Vec<String>) -> BucketConfig {
+    let fixed = ["bucket", "--listen=127.0.0.1:0", "--data=objects"].map(String::from);
+    Command::parse_from(fixed.into_iter().chain(flags)).args.config()
+}
+
+#[test]
+fn the_bare_command_injects_nothing() {
+    assert_eq!(parse(Vec::new()), BucketConfig::inject_nothing());
+}
+
+#[test]
+fn a_config_survives_the_command_line() {
+    let unusual = BucketConfig {
+        latency: Latency::Harsh,
+        writes_per_s: Some(0.5),
+        reads_per_s: Some(2.0),
+        stream_mb_s: Some(3.0),
+        total_mb_s: Some(4.0),
+        stall_fraction: 0.1,
+        stall_s: [0.25, 9.0],
+        lost_reply_fraction: 0.2,
+        late_write_fraction: 0.3,
+        conflict_fraction: 0.4,
+    };
+    for config in [unusual, BucketConfig::default(), BucketConfig::inject_nothing()] {
+        assert_eq!(parse(config.to_args()), config);
+    }
+}
+
+#[test]
+fn a_table_takes_the_workload_defaults_and_no_unknown_field() {
+    let config: BucketConfig = from_value(json!({"total_mb_s": 200})).unwrap();
+    assert_eq!(config, BucketConfig { total_mb_s: Some(200.0), ..BucketConfig::default() });
+    assert!(from_value::<BucketConfig>(json!({"total_mbs": 200})).is_err());
+}
