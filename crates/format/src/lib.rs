@@ -1,5 +1,6 @@
 //! The bytes in the bucket: every key's name and every object's layout. No I/O.
 
+mod changes;
 mod compress;
 mod entity;
 mod envelope;
@@ -12,6 +13,7 @@ pub mod seed;
 mod segment;
 mod term;
 
+pub use changes::{BadChanges, Changes, ChangesBuilder};
 pub use entity::{EntityRecord, Layer};
 pub use envelope::{Damage, Stored};
 pub use ids::{Epoch, Slot, TermId, TxId};

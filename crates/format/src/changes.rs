@@ -1,0 +1,273 @@
+//! What one commit did to an entity's pages.
+//!
+//! ```text
+//! changes = page_count:u32 entry*                     integers are little-endian
+//! entry   = page:u32 0:u16 byte*4096                  a whole page
+//!         | page:u32 n:u16 (offset:u16 len:u16 byte*len)*n
+//! ```
+//!
+//! Entries are in page order. The object that carries them has the checksum and the version.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
+
+use crate::{PAGE_BYTES, Page, PageNo};
+
+const WORD_BYTES: usize = 8;
+/// Most of a changed page is unchanged, and is skipped in blocks that compare as vectors.
+const BLOCK_BYTES: usize = 64;
+
+/// The new length of the database, and each changed page, whole or as byte ranges.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Changes(Bytes);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadChanges {
+    #[error("a commit's changes end too early")]
+    Truncated,
+    #[error("a commit changes page {} out of order or past the database's end", .0.0)]
+    Misplaced(PageNo),
+    #[error("a commit changes bytes past the end of page {}", .0.0)]
+    BadRange(PageNo),
+    #[error("a commit changes part of page {}, which no earlier commit holds", .0.0)]
+    MissingPage(PageNo),
+}
+
+impl Changes {
+    /// The bytes are checked when they are applied.
+    pub fn from_bytes(bytes: Bytes) -> Self {
+        Self(bytes)
+    }
+
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.0
+    }
+
+    /// Whether no page's content changes.
+    pub fn is_empty(&self) -> bool {
+        self.0.len() <= size_of::<u32>()
+    }
+
+    /// Replays the commit on the pages changed since a cut, drops those past the database's new
+    /// end, and returns its page count. After an error `pages` is as it was.
+    pub fn apply(&self, pages: &mut BTreeMap<PageNo, Page>) -> Result<u32, BadChanges> {
+        self.walk(|number, edit| match edit {
+            Edit::Range { .. } if !pages.contains_key(&number) => {
+                Err(BadChanges::MissingPage(number))
+            }
+            _ => Ok(()),
+        })?;
+        let page_count = self.walk(|number, edit| {
+            match edit {
+                Edit::Whole(page) => drop(pages.insert(number, Arc::new(*page))),
+                Edit::Range { offset, bytes } => {
+                    let page = pages.get_mut(&number).expect("checked by the first walk");
+                    Arc::make_mut(page)[offset..][..bytes.len()].copy_from_slice(bytes);
+                }
+            }
+            Ok(())
+        })?;
+        while pages.last_key_value().is_some_and(|(last, _)| last.0 > page_count) {
+            pages.pop_last();
+        }
+        Ok(page_count)
+    }
+
+    fn walk(
+        &self,
+        mut visit: impl FnMut(PageNo, Edit<'_>) -> Result<(), BadChanges>,
+    ) -> Result<u32, BadChanges> {
+        let truncated = |_| BadChanges::Truncated;
+        let mut rest = &self.0[..];
+        let page_count = rest.try_get_u32_le().map_err(truncated)?;
+        let mut previous = PageNo(0);
+        while !rest.is_empty() {
+            let number = PageNo(rest.try_get_u32_le().map_err(truncated)?);
+            if number <= previous || number.0 > page_count {
+                return Err(BadChanges::Misplaced(number));
+            }
+            previous = number;
+            let ranges = rest.try_get_u16_le().map_err(truncated)?;
+            if ranges == 0 {
+                let (page, after) = rest.split_first_chunk().ok_or(BadChanges::Truncated)?;
+                rest = after;
+                visit(number, Edit::Whole(page))?;
+            }
+            for _ in 0..ranges {
+                let offset = usize::from(rest.try_get_u16_le().map_err(truncated)?);
+                let len = usize::from(rest.try_get_u16_le().map_err(truncated)?);
+                if offset + len > PAGE_BYTES {
+                    return Err(BadChanges::BadRange(number));
+                }
+                let bytes = rest.split_off(..len).ok_or(BadChanges::Truncated)?;
+                visit(number, Edit::Range { offset, bytes })?;
+            }
+        }
+        Ok(page_count)
+    }
+}
+
+enum Edit<'a> {
+    Whole(&'a [u8; PAGE_BYTES]),
+    Range { offset: usize, bytes: &'a [u8] },
+}
+
+/// Writes [`Changes`]. Pages are given in ascending order.
+pub struct ChangesBuilder {
+    out: Vec<u8>,
+    page_count: u32,
+    previous: PageNo,
+}
+
+impl ChangesBuilder {
+    pub fn new(page_count: u32) -> Self {
+        let mut out = Vec::with_capacity(1024);
+        out.extend(page_count.to_le_bytes());
+        Self { out, page_count, previous: PageNo(0) }
+    }
+
+    pub fn whole(&mut self, number: PageNo, page: &[u8; PAGE_BYTES]) {
+        self.begin_entry(number);
+        self.out.extend_from_slice(page);
+    }
+
+    /// Records where `new` differs from `old`: nothing if nowhere, the whole page if that is shorter.
+    pub fn ranges(&mut self, number: PageNo, old: &[u8; PAGE_BYTES], new: &[u8; PAGE_BYTES]) {
+        let entry = self.out.len();
+        self.begin_entry(number);
+        let body = self.out.len();
+        let mut count = 0u16;
+        let mut from = 0;
+        while let Some(range) = next_difference(old, new, from) {
+            self.out.extend((range.start as u16).to_le_bytes());
+            self.out.extend((range.len() as u16).to_le_bytes());
+            from = range.end.next_multiple_of(WORD_BYTES);
+            self.out.extend_from_slice(&new[range]);
+            count += 1;
+        }
+        if count == 0 {
+            self.out.truncate(entry);
+        } else if self.out.len() - body >= PAGE_BYTES {
+            self.out.truncate(body);
+            self.out.extend_from_slice(new);
+        } else {
+            self.out[body - size_of::<u16>()..body].copy_from_slice(&count.to_le_bytes());
+        }
+    }
+
+    pub fn finish(self) -> Changes {
+        Changes(self.out.into())
+    }
+
+    fn begin_entry(&mut self, number: PageNo) {
+        assert!(self.previous < number && number.0 <= self.page_count, "misplaced {number:?}");
+        self.previous = number;
+        self.out.extend(number.0.to_le_bytes());
+        self.out.extend(0u16.to_le_bytes());
+    }
+}
+
+/// The next run of differing words at or after the word boundary `from`, trimmed to differing bytes.
+fn next_difference(
+    old: &[u8; PAGE_BYTES],
+    new: &[u8; PAGE_BYTES],
+    from: usize,
+) -> Option<Range<usize>> {
+    let differing_bits = |at: usize| {
+        let word = |page: &[u8]| page[at..].first_chunk().copied().map_or(0, u64::from_le_bytes);
+        word(old) ^ word(new)
+    };
+    let (old_blocks, _) = old[from..].as_chunks::<BLOCK_BYTES>();
+    let (new_blocks, _) = new[from..].as_chunks::<BLOCK_BYTES>();
+    let same_blocks = old_blocks.iter().zip(new_blocks).take_while(|(a, b)| a == b).count();
+
+    let mut words = (from + same_blocks * BLOCK_BYTES..PAGE_BYTES).step_by(WORD_BYTES);
+    let first = words.find(|&at| differing_bits(at) != 0)?;
+    let last = words.take_while(|&at| differing_bits(at) != 0).last().unwrap_or(first);
+    let start = first + differing_bits(first).trailing_zeros() as usize / 8;
+    let end = last + WORD_BYTES - differing_bits(last).leading_zeros() as usize / 8;
+    Some(start..end)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const BLANK: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
+
+    fn blank_pages(count: u32) -> BTreeMap<PageNo, Page> {
+        (1..=count).map(|number| (PageNo(number), Arc::new(BLANK))).collect()
+    }
+
+    fn from_blank(new: &[u8; PAGE_BYTES]) -> Changes {
+        let mut builder = ChangesBuilder::new(1);
+        builder.ranges(PageNo(1), &BLANK, new);
+        builder.finish()
+    }
+
+    #[test]
+    fn one_changed_byte_costs_one_byte_and_its_headers() {
+        for at in [0, 7, 63, 64, 2001, PAGE_BYTES - 1] {
+            let mut new = BLANK;
+            new[at] = 1;
+            assert_eq!(from_blank(&new).as_bytes().len(), 4 + 6 + 4 + 1);
+        }
+        assert!(from_blank(&BLANK).is_empty());
+    }
+
+    #[test]
+    fn pages_past_the_new_end_are_dropped() {
+        let mut pages = blank_pages(5);
+        assert_eq!(ChangesBuilder::new(2).finish().apply(&mut pages), Ok(2));
+        assert_eq!(pages, blank_pages(2));
+    }
+
+    #[test]
+    fn ranges_of_an_absent_page_are_refused_and_change_nothing() {
+        let mut new = BLANK;
+        new[9] = 1;
+        let mut builder = ChangesBuilder::new(2);
+        builder.whole(PageNo(1), &new);
+        builder.ranges(PageNo(2), &BLANK, &new);
+        let mut pages = blank_pages(1);
+        assert_eq!(builder.finish().apply(&mut pages), Err(BadChanges::MissingPage(PageNo(2))));
+        assert_eq!(pages, blank_pages(1));
+    }
+
+    proptest! {
+        #[test]
+        fn ranges_rebuild_the_new_page(edits in vec((0..PAGE_BYTES, 1..900usize, any::<u8>()), 0..40)) {
+            let mut new = BLANK;
+            for (at, len, byte) in edits {
+                new[at..PAGE_BYTES.min(at + len)].fill(byte);
+            }
+            let changes = from_blank(&new);
+            let mut pages = blank_pages(1);
+            prop_assert_eq!(changes.apply(&mut pages), Ok(1));
+            prop_assert_eq!(*pages[&PageNo(1)], new);
+            prop_assert!(changes.as_bytes().len() <= 4 + 6 + PAGE_BYTES);
+        }
+
+        #[test]
+        fn damaged_changes_never_panic(at in 0..30usize, byte in any::<u8>(), len in 0..40usize) {
+            let mut new = BLANK;
+            new[100..110].fill(1);
+            new[4090..].fill(2);
+            let mut bytes = from_blank(&new).as_bytes().to_vec();
+            bytes[at] = byte;
+            bytes.truncate(len);
+            let mut pages = blank_pages(1);
+            if Changes::from_bytes(bytes.into()).apply(&mut pages).is_err() {
+                prop_assert_eq!(pages, blank_pages(1));
+            }
+        }
+    }
+}
