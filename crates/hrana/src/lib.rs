@@ -1,1 +1,20 @@
-//! The Hrana protocol's messages and their JSON.
+//! Hrana, libSQL's protocol, over HTTP and in JSON: requests to read, and replies to write.
+//! It knows no SQL and no HTTP.
+
+mod reply;
+mod request;
+mod value;
+
+use serde::{Deserialize, Serialize};
+
+pub use reply::{BatchReply, Column, Description, Effect, Error, Reply, Rows, TooLarge};
+pub use request::{Batch, Condition, NamedArg, Pipeline, Sql, Statement, Step, StreamRequest};
+pub use value::{Value, ValueRef};
+
+/// Where a request was posted, which decides the shape of its body and of its reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Endpoint {
+    PipelineV2,
+    PipelineV3,
+    Cursor,
+}

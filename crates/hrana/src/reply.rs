@@ -1,0 +1,337 @@
+//! A reply's JSON, written straight into one buffer while its statements run.
+
+use crate::value::{write_integer, write_json, write_text};
+use crate::{Endpoint, ValueRef};
+
+/// A message can quote its statement, and a short request can run a long stored statement often.
+const MAX_MESSAGE_BYTES: usize = 1024;
+
+/// Why one request of a pipeline, or one step of a batch, failed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Error {
+    pub code: &'static str,
+    pub message: String,
+}
+
+impl Error {
+    pub fn new(code: &'static str, message: impl Into<String>) -> Self {
+        Self { code, message: message.into() }
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        out.extend(br#"{"message":"#);
+        write_json(out, &self.message[..self.message.floor_char_boundary(MAX_MESSAGE_BYTES)]);
+        out.extend(br#","code":"#);
+        write_json(out, self.code);
+        out.push(b'}');
+    }
+}
+
+/// The reply has outgrown its limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TooLarge {
+    pub max_bytes: usize,
+}
+
+impl From<TooLarge> for Error {
+    fn from(TooLarge { max_bytes }: TooLarge) -> Self {
+        let message = format!("the reply would be over {max_bytes} bytes; ask for fewer rows");
+        Self::new("RESPONSE_TOO_LARGE", message)
+    }
+}
+
+/// What a statement that succeeded did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Effect {
+    pub affected_row_count: u64,
+    pub last_insert_rowid: Option<i64>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Column<'a> {
+    pub name: Option<&'a [u8]>,
+    pub declared_type: Option<&'a [u8]>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Description<'a> {
+    pub parameters: Vec<Option<&'a [u8]>>,
+    pub columns: Vec<Column<'a>>,
+    pub is_explain: bool,
+    pub is_readonly: bool,
+}
+
+/// A whole HTTP body. Each method answers the pipeline's next request; a cursor has just a batch.
+pub struct Reply {
+    out: Vec<u8>,
+    is_cursor: bool,
+    max_bytes: usize,
+}
+
+impl Reply {
+    pub fn new(endpoint: Endpoint, max_bytes: usize) -> Self {
+        let is_cursor = endpoint == Endpoint::Cursor;
+        let mut out = Vec::with_capacity(1024);
+        if !is_cursor {
+            out.extend(br#"{"results":["#);
+        }
+        Self { out, is_cursor, max_bytes }
+    }
+
+    /// Answers a request whose response is only its `kind`, such as `close`.
+    pub fn plain(&mut self, kind: &'static str, outcome: Result<(), Error>) {
+        self.respond(kind, |_| outcome);
+    }
+
+    pub fn autocommit(&mut self, is_autocommit: bool) {
+        self.respond("get_autocommit", |out| {
+            out.extend(br#","is_autocommit":"#);
+            write_json(out, &is_autocommit);
+            Ok(())
+        });
+    }
+
+    pub fn describe(&mut self, description: &Description<'_>) {
+        let max_bytes = self.max_bytes;
+        self.respond("describe", |out| {
+            out.extend(br#","result":{"params":["#);
+            for &name in &description.parameters {
+                separate(out);
+                out.extend(br#"{"name":"#);
+                write_optional_text(out, name);
+                out.push(b'}');
+            }
+            out.extend(b"],");
+            write_columns(out, description.columns.iter().copied());
+            out.extend(br#","is_explain":"#);
+            write_json(out, &description.is_explain);
+            out.extend(br#","is_readonly":"#);
+            write_json(out, &description.is_readonly);
+            out.push(b'}');
+            Ok(check_size(out, max_bytes)?)
+        });
+    }
+
+    pub fn execute(&mut self, run: impl FnOnce(&mut Rows<'_>) -> Result<Effect, Error>) {
+        let max_bytes = self.max_bytes;
+        self.respond("execute", |out| {
+            out.extend(br#","result":"#);
+            Rows { out, cursor_step: None, max_bytes }.fill(run)
+        });
+    }
+
+    pub fn batch(&mut self, run: impl FnOnce(&mut BatchReply<'_>)) {
+        let (is_cursor, max_bytes) = (self.is_cursor, self.max_bytes);
+        let write_steps = |out: &mut Vec<u8>| {
+            let mut batch = BatchReply { out, errors: Vec::new(), step: 0, is_cursor, max_bytes };
+            run(&mut batch);
+            batch.errors
+        };
+        if is_cursor {
+            write_steps(&mut self.out);
+            return;
+        }
+        self.respond("batch", |out| {
+            out.extend(br#","result":{"step_results":["#);
+            let errors = write_steps(out);
+            out.extend(br#"],"step_errors":["#);
+            for error in errors {
+                separate(out);
+                match error {
+                    Some(error) => error.write(out),
+                    None => out.extend(b"null"),
+                }
+            }
+            out.extend(b"]}");
+            Ok(())
+        });
+    }
+
+    /// `baton` is `None` if the stream is closed.
+    pub fn finish(self, baton: Option<&str>) -> Vec<u8> {
+        let write_baton = |out: &mut Vec<u8>| {
+            out.extend(br#""baton":"#);
+            write_json(out, &baton);
+            out.extend(br#","base_url":null}"#);
+        };
+        if self.is_cursor {
+            let mut body = vec![b'{'];
+            write_baton(&mut body);
+            body.push(b'\n');
+            body.extend(self.out);
+            body
+        } else {
+            let mut body = self.out;
+            body.extend(b"],");
+            write_baton(&mut body);
+            body
+        }
+    }
+
+    fn respond(&mut self, kind: &str, fields: impl FnOnce(&mut Vec<u8>) -> Result<(), Error>) {
+        assert!(!self.is_cursor, "a cursor answers only a batch");
+        let out = &mut self.out;
+        separate(out);
+        let start = out.len();
+        out.extend(br#"{"type":"ok","response":{"type":"#);
+        write_json(out, kind);
+        match fields(out) {
+            Ok(()) => out.push(b'}'),
+            Err(error) => {
+                out.truncate(start);
+                out.extend(br#"{"type":"error","error":"#);
+                error.write(out);
+            }
+        }
+        out.push(b'}');
+    }
+}
+
+/// Answers a batch's steps, in order.
+pub struct BatchReply<'a> {
+    out: &'a mut Vec<u8>,
+    /// A pipeline lists these after all the results.
+    errors: Vec<Option<Error>>,
+    step: usize,
+    is_cursor: bool,
+    max_bytes: usize,
+}
+
+impl BatchReply<'_> {
+    /// Returns whether the step succeeded. One that fails leaves none of its rows, since some
+    /// clients take a first row for success.
+    pub fn step(&mut self, run: impl FnOnce(&mut Rows<'_>) -> Result<Effect, Error>) -> bool {
+        let start = self.out.len();
+        if !self.is_cursor {
+            separate(self.out);
+        }
+        let cursor_step = self.is_cursor.then_some(self.step);
+        let outcome = Rows { out: self.out, cursor_step, max_bytes: self.max_bytes }.fill(run);
+        let succeeded = outcome.is_ok();
+        if !succeeded {
+            self.out.truncate(start);
+            self.write_no_result(outcome.as_ref().err());
+        }
+        self.advance(outcome.err());
+        succeeded
+    }
+
+    pub fn skip(&mut self) {
+        self.write_no_result(None);
+        self.advance(None);
+    }
+
+    fn write_no_result(&mut self, error: Option<&Error>) {
+        if !self.is_cursor {
+            separate(self.out);
+            self.out.extend(b"null");
+        } else if let Some(error) = error {
+            self.out.extend(br#"{"type":"step_error","step":"#);
+            write_integer(self.out, self.step);
+            self.out.extend(br#","error":"#);
+            error.write(self.out);
+            self.out.extend(b"}\n");
+        }
+    }
+
+    fn advance(&mut self, error: Option<Error>) {
+        self.errors.push(error);
+        self.step += 1;
+    }
+}
+
+/// Takes one statement's result: its columns once, and then its rows.
+pub struct Rows<'a> {
+    out: &'a mut Vec<u8>,
+    cursor_step: Option<usize>,
+    max_bytes: usize,
+}
+
+impl Rows<'_> {
+    pub fn columns<'c>(&mut self, columns: impl Iterator<Item = Column<'c>>) {
+        if let Some(step) = self.cursor_step {
+            self.out.extend(br#"{"type":"step_begin","step":"#);
+            write_integer(self.out, step);
+            self.out.push(b',');
+            write_columns(self.out, columns);
+            self.out.extend(b"}\n");
+        } else {
+            self.out.push(b'{');
+            write_columns(self.out, columns);
+            self.out.extend(br#","rows":["#);
+        }
+    }
+
+    pub fn row<'v>(&mut self, values: impl Iterator<Item = ValueRef<'v>>) -> Result<(), TooLarge> {
+        if self.cursor_step.is_some() {
+            self.out.extend(br#"{"type":"row","row":"#);
+        } else {
+            separate(self.out);
+        }
+        self.out.push(b'[');
+        for value in values {
+            separate(self.out);
+            value.write(self.out);
+            self.check_size()?;
+        }
+        self.out.push(b']');
+        if self.cursor_step.is_some() {
+            self.out.extend(b"}\n");
+        }
+        Ok(())
+    }
+
+    pub fn check_size(&self) -> Result<(), TooLarge> {
+        check_size(self.out, self.max_bytes)
+    }
+
+    fn fill(mut self, run: impl FnOnce(&mut Self) -> Result<Effect, Error>) -> Result<(), Error> {
+        let effect = run(&mut self)?;
+        let Self { out, cursor_step, .. } = self;
+        match cursor_step {
+            Some(_) => out.extend(br#"{"type":"step_end""#),
+            None => out.push(b']'),
+        }
+        out.extend(br#","affected_row_count":"#);
+        write_integer(out, effect.affected_row_count);
+        out.extend(br#","last_insert_rowid":"#);
+        let mut digits = itoa::Buffer::new();
+        write_json(out, &effect.last_insert_rowid.map(|rowid| digits.format(rowid)));
+        out.push(b'}');
+        if cursor_step.is_some() {
+            out.push(b'\n');
+        }
+        Ok(())
+    }
+}
+
+fn check_size(out: &[u8], max_bytes: usize) -> Result<(), TooLarge> {
+    if out.len() <= max_bytes { Ok(()) } else { Err(TooLarge { max_bytes }) }
+}
+
+/// Comes before each element of an array.
+fn separate(out: &mut Vec<u8>) {
+    if out.last() != Some(&b'[') {
+        out.push(b',');
+    }
+}
+
+fn write_columns<'c>(out: &mut Vec<u8>, columns: impl Iterator<Item = Column<'c>>) {
+    out.extend(br#""cols":["#);
+    for column in columns {
+        separate(out);
+        out.extend(br#"{"name":"#);
+        write_optional_text(out, column.name);
+        out.extend(br#","decltype":"#);
+        write_optional_text(out, column.declared_type);
+        out.push(b'}');
+    }
+    out.push(b']');
+}
+
+fn write_optional_text(out: &mut Vec<u8>, text: Option<&[u8]>) {
+    match text {
+        Some(text) => write_text(out, text),
+        None => out.extend(b"null"),
+    }
+}

@@ -1,0 +1,218 @@
+//! What a client asks of a stream.
+//!
+//! Hrana tags its unions with a `type` field. Serde would copy each such object into a tree before
+//! reading it, so each is read as a flat `Wire*` struct instead, and then checked.
+
+use serde::Deserialize;
+
+use crate::{Endpoint, Value};
+
+/// The body of a request to any endpoint. A cursor's is a pipeline of one batch.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Pipeline {
+    pub baton: Option<String>,
+    pub requests: Vec<StreamRequest>,
+}
+
+impl Pipeline {
+    pub fn parse(endpoint: Endpoint, body: &[u8]) -> Result<Self, serde_json::Error> {
+        // One check of the whole body is faster than one for each string in it.
+        let body = str::from_utf8(body).map_err(serde::de::Error::custom)?;
+        match endpoint {
+            Endpoint::PipelineV2 | Endpoint::PipelineV3 => serde_json::from_str(body),
+            Endpoint::Cursor => {
+                let WireCursor { baton, batch } = serde_json::from_str(body)?;
+                Ok(Self { baton, requests: vec![StreamRequest::Batch(batch)] })
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "WireRequest")]
+pub enum StreamRequest {
+    Close,
+    Execute(Statement),
+    Batch(Batch),
+    Sequence(Sql),
+    Describe(Sql),
+    StoreSql { id: i32, sql: String },
+    CloseSql { id: i32 },
+    GetAutocommit,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Sql {
+    Text(String),
+    Stored(i32),
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "WireStatement")]
+pub struct Statement {
+    pub sql: Sql,
+    pub args: Vec<Value>,
+    pub named_args: Vec<NamedArg>,
+    pub want_rows: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct NamedArg {
+    pub name: String,
+    pub value: Value,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Batch {
+    pub steps: Vec<Step>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Step {
+    pub condition: Option<Condition>,
+    #[serde(rename = "stmt")]
+    pub statement: Statement,
+}
+
+/// Its depth is bounded by the JSON reader's.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "WireCondition")]
+pub enum Condition {
+    Ok(usize),
+    Error(usize),
+    Not(Box<Condition>),
+    And(Vec<Condition>),
+    Or(Vec<Condition>),
+    IsAutocommit,
+}
+
+impl Condition {
+    /// `succeeded` has an entry for each earlier step: `None` if it was skipped.
+    pub fn holds(&self, succeeded: &[Option<bool>], autocommit: bool) -> bool {
+        let holds = |inner: &Self| inner.holds(succeeded, autocommit);
+        match self {
+            Self::Ok(step) => succeeded.get(*step) == Some(&Some(true)),
+            Self::Error(step) => succeeded.get(*step) == Some(&Some(false)),
+            Self::Not(inner) => !holds(inner),
+            Self::And(all) => all.iter().all(holds),
+            Self::Or(any) => any.iter().any(holds),
+            Self::IsAutocommit => autocommit,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct WireCursor {
+    baton: Option<String>,
+    batch: Batch,
+}
+
+#[derive(Deserialize)]
+struct WireRequest {
+    #[serde(rename = "type")]
+    kind: RequestKind,
+    stmt: Option<Statement>,
+    batch: Option<Batch>,
+    sql: Option<String>,
+    sql_id: Option<i32>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum RequestKind {
+    Close,
+    Execute,
+    Batch,
+    Sequence,
+    Describe,
+    StoreSql,
+    CloseSql,
+    GetAutocommit,
+}
+
+impl TryFrom<WireRequest> for StreamRequest {
+    type Error = &'static str;
+
+    fn try_from(wire: WireRequest) -> Result<Self, Self::Error> {
+        let id = wire.sql_id.ok_or("missing field `sql_id`");
+        Ok(match wire.kind {
+            RequestKind::Close => Self::Close,
+            RequestKind::Execute => Self::Execute(wire.stmt.ok_or("missing field `stmt`")?),
+            RequestKind::Batch => Self::Batch(wire.batch.ok_or("missing field `batch`")?),
+            RequestKind::Sequence => Self::Sequence(one_sql(wire.sql, wire.sql_id)?),
+            RequestKind::Describe => Self::Describe(one_sql(wire.sql, wire.sql_id)?),
+            RequestKind::StoreSql => {
+                Self::StoreSql { id: id?, sql: wire.sql.ok_or("missing field `sql`")? }
+            }
+            RequestKind::CloseSql => Self::CloseSql { id: id? },
+            RequestKind::GetAutocommit => Self::GetAutocommit,
+        })
+    }
+}
+
+fn one_sql(text: Option<String>, id: Option<i32>) -> Result<Sql, &'static str> {
+    match (text, id) {
+        (Some(text), None) => Ok(Sql::Text(text)),
+        (None, Some(id)) => Ok(Sql::Stored(id)),
+        _ => Err("exactly one of `sql` and `sql_id` must be given"),
+    }
+}
+
+#[derive(Deserialize)]
+struct WireStatement {
+    sql: Option<String>,
+    sql_id: Option<i32>,
+    args: Option<Vec<Value>>,
+    named_args: Option<Vec<NamedArg>>,
+    want_rows: Option<bool>,
+}
+
+impl TryFrom<WireStatement> for Statement {
+    type Error = &'static str;
+
+    fn try_from(wire: WireStatement) -> Result<Self, Self::Error> {
+        Ok(Self {
+            sql: one_sql(wire.sql, wire.sql_id)?,
+            args: wire.args.unwrap_or_default(),
+            named_args: wire.named_args.unwrap_or_default(),
+            want_rows: wire.want_rows.unwrap_or(true),
+        })
+    }
+}
+
+#[derive(Deserialize)]
+struct WireCondition {
+    #[serde(rename = "type")]
+    kind: ConditionKind,
+    step: Option<usize>,
+    cond: Option<Box<Condition>>,
+    conds: Option<Vec<Condition>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum ConditionKind {
+    Ok,
+    Error,
+    Not,
+    And,
+    Or,
+    IsAutocommit,
+}
+
+impl TryFrom<WireCondition> for Condition {
+    type Error = &'static str;
+
+    fn try_from(wire: WireCondition) -> Result<Self, &'static str> {
+        let step = wire.step.ok_or("missing field `step`");
+        let several = wire.conds.ok_or("missing field `conds`");
+        Ok(match wire.kind {
+            ConditionKind::Ok => Self::Ok(step?),
+            ConditionKind::Error => Self::Error(step?),
+            ConditionKind::Not => Self::Not(wire.cond.ok_or("missing field `cond`")?),
+            ConditionKind::And => Self::And(several?),
+            ConditionKind::Or => Self::Or(several?),
+            ConditionKind::IsAutocommit => Self::IsAutocommit,
+        })
+    }
+}
