@@ -1,1 +1,30 @@
-//! One entity's SQLite.
+//! One entity's SQLite. It knows no bucket, no HTTP, no file, no thread and no clock.
+//!
+//! A [`Request`] runs inside the caller's task, against a snapshot of a [`Database`]. What it
+//! commits stays private until the caller publishes its [`Write`], and then is one transaction
+//! number and one set of changed byte ranges.
+//!
+//! - `stream`: batons, the streams that hold a connection, and the running of a request on one.
+//! - `sql`: what a statement may do, for how long, and how it is run.
+//! - `pages`: the versions of the database, and one connection's view of them.
+//! - `vfs`: SQLite's C interface, and the stacks on which it can wait. All `unsafe` is there.
+
+mod database;
+mod engine;
+mod error;
+mod limits;
+mod outside;
+mod pages;
+mod pool;
+mod sql;
+mod stream;
+#[allow(unsafe_code)]
+mod vfs;
+
+pub use database::Database;
+pub use engine::{Engine, Request};
+pub use error::{BadRequest, Closed, ExecuteError};
+pub use limits::Limits;
+pub use outside::{Environment, PageSource, SourceError};
+pub use pages::Cut;
+pub use stream::{Executed, Write};

@@ -1,0 +1,131 @@
+//! One entity's database, for the length of one epoch.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_format::{EntityName, Epoch, TxId};
+use tokio::sync::Semaphore;
+
+use crate::engine::Common;
+use crate::pages::History;
+use crate::pool::Pool;
+use crate::stream::{self, Streams, Ticket};
+use crate::{Cut, ExecuteError, Executed, PageSource, Request, vfs};
+
+/// Dropping it closes it.
+pub struct Database(Arc<Shared>);
+
+/// What a database's requests and connections share.
+pub(crate) struct Shared {
+    pub engine: Arc<Common>,
+    pub name: EntityName,
+    pub epoch: Epoch,
+    /// One permit: the writer's turn. Waiters get it in the order in which they came.
+    pub turn: Arc<Semaphore>,
+    /// Never held while SQL runs or anything is awaited.
+    pub state: Mutex<State>,
+}
+
+pub(crate) struct State {
+    pub history: History,
+    pub streams: Streams,
+    pub pool: Pool,
+    pub closed: bool,
+}
+
+impl Database {
+    pub(crate) fn new(
+        engine: Arc<Common>,
+        name: EntityName,
+        epoch: Epoch,
+        history: History,
+    ) -> Self {
+        let state =
+            State { history, streams: Streams::default(), pool: Pool::default(), closed: false };
+        let turn = Arc::new(Semaphore::new(1));
+        Self(Arc::new(Shared { engine, name, epoch, turn, state: Mutex::new(state) }))
+    }
+
+    /// Runs a request in the caller's task, which it yields about every millisecond.
+    ///
+    /// `key` is the same for every retry of one request. A retry does not run, and gets the first
+    /// reply with no [`Write`](crate::Write), while the first is running or unpublished, or is the
+    /// latest request of a transaction. Once a write is published, remembering it is up to the caller.
+    ///
+    /// The future may be dropped at any time. Nothing of the request is then published, and a
+    /// transaction that it was running in is lost.
+    pub async fn execute(&self, request: &Request, key: u128) -> Result<Executed, ExecuteError> {
+        let shared = &self.0;
+        assert_eq!(request.name, shared.name, "the request was parsed for another entity");
+        let _slot = shared.engine.request_quota.try_acquire().or(Err(ExecuteError::Busy))?;
+        match Ticket::admit(shared, request, key).await? {
+            stream::Admitted::Repeat(answer) => Ok(answer.into()),
+            stream::Admitted::Run(ticket, start) => {
+                let run = || stream::run(request, ticket, start);
+                let Common { env, limits, .. } = &*shared.engine;
+                vfs::run(&**env, limits.memory_bytes, run).await.or(Err(ExecuteError::Busy))?
+            }
+        }
+    }
+
+    /// The latest published transaction.
+    pub fn txid(&self) -> TxId {
+        self.0.state.lock().history.head().txid
+    }
+
+    pub fn page_count(&self) -> u32 {
+        self.0.state.lock().history.head().page_count
+    }
+
+    /// How many pages have changed since the base.
+    pub fn changed_pages(&self) -> usize {
+        self.0.state.lock().history.changed_pages()
+    }
+
+    /// Whether closing the database now would lose an interactive transaction.
+    pub fn has_open_transactions(&self) -> bool {
+        self.0.state.lock().streams.has_open_transactions()
+    }
+
+    /// Ends the streams and connections that have been idle too long. Call it about once a second.
+    pub fn expire_streams(&self) {
+        let Common { env, limits, .. } = &*self.0.engine;
+        let now = env.now();
+        let mut state = self.0.state.lock();
+        let expired = (state.streams.expire(now, limits), state.pool.expire(now, limits));
+        drop(state);
+        drop(expired);
+    }
+
+    /// All pages changed since the base. The next change to any page is published whole, so the
+    /// commits after a cut can be replayed without a page from before it.
+    pub fn cut(&self) -> Cut {
+        let version = self.0.state.lock().history.cut();
+        version.to_cut()
+    }
+
+    /// Swaps in a base that holds the database as of an earlier cut, and forgets the changed
+    /// pages that have not changed since. A cut older than the present base is ignored.
+    pub fn rebase(&self, cut_txid: TxId, new_base: Arc<dyn PageSource>) {
+        let replaced = self.0.state.lock().history.rebase(cut_txid, new_base);
+        drop(replaced);
+    }
+
+    /// Rolls back open transactions and frees the connections. From now on nothing is executed or
+    /// published, but a cut can still be taken.
+    pub fn close(&self) {
+        let mut state = self.0.state.lock();
+        state.closed = true;
+        self.0.turn.close();
+        let freed = (std::mem::take(&mut state.streams), std::mem::take(&mut state.pool));
+        drop(state);
+        drop(freed);
+    }
+}
+
+impl Drop for Database {
+    /// Connections refer to the database that keeps them, so they would never be freed otherwise.
+    fn drop(&mut self) {
+        self.close();
+    }
+}

@@ -1,0 +1,93 @@
+//! What all the databases of a node share.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_format::{EntityName, Epoch, TxId};
+use roost_hrana::{Endpoint, Pipeline, StreamRequest};
+use tokio::sync::Semaphore;
+
+use crate::pages::History;
+use crate::stream::{Baton, BatonKey, Hold};
+use crate::{BadRequest, Database, Environment, Limits, PageSource, vfs};
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Engine(pub(crate) Arc<Common>);
+
+pub(crate) struct Common {
+    pub env: Arc<dyn Environment>,
+    pub baton_key: BatonKey,
+    pub limits: Limits,
+    pub request_quota: Semaphore,
+    pub held_stream_quota: Arc<Semaphore>,
+    pub pool_quota: Arc<Semaphore>,
+}
+
+impl Engine {
+    /// Every node of a fleet has the same `baton_key`, so that a baton works through any of them.
+    pub fn new(env: Arc<dyn Environment>, baton_key: [u8; 32], limits: Limits) -> Self {
+        vfs::initialize();
+        Self(Arc::new(Common {
+            env,
+            baton_key: BatonKey::new(baton_key),
+            request_quota: Semaphore::new(limits.requests_per_node),
+            held_stream_quota: Arc::new(Semaphore::new(limits.held_streams_per_node)),
+            pool_quota: Arc::new(Semaphore::new(limits.pooled_connections_per_node)),
+            limits,
+        }))
+    }
+
+    /// Needs no database, so a bad request never wakes one.
+    pub fn parse(
+        &self,
+        name: &EntityName,
+        endpoint: Endpoint,
+        body: &Bytes,
+    ) -> Result<Request, BadRequest> {
+        let pipeline = Pipeline::parse(endpoint, body).map_err(|error| BadRequest {
+            code: "BAD_REQUEST",
+            message: format!("the body is not a Hrana request: {error}"),
+        })?;
+        let baton = match &pipeline.baton {
+            Some(text) => self.0.baton_key.verify(name, text)?,
+            None => Baton::default(),
+        };
+        Ok(Request {
+            name: name.clone(),
+            endpoint,
+            baton,
+            requests: pipeline.requests,
+            body_hash: xxhash_rust::xxh3::xxh3_64(body),
+        })
+    }
+
+    /// `base` holds the entity's `page_count` pages as of `txid`. None is read yet.
+    pub fn open(
+        &self,
+        name: EntityName,
+        epoch: Epoch,
+        txid: TxId,
+        page_count: u32,
+        base: Arc<dyn PageSource>,
+    ) -> Database {
+        Database::new(self.0.clone(), name, epoch, History::new(txid, page_count, base))
+    }
+}
+
+/// A well-formed request with a genuine baton. It can be executed any number of times.
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub(crate) name: EntityName,
+    pub(crate) endpoint: Endpoint,
+    pub(crate) baton: Baton,
+    pub(crate) requests: Vec<StreamRequest>,
+    pub(crate) body_hash: u64,
+}
+
+impl Request {
+    /// Whether it continues a transaction that was open when its baton was issued.
+    pub fn in_transaction(&self) -> bool {
+        matches!(self.baton.hold, Hold::Connection { in_transaction: true, .. })
+    }
+}

@@ -1,0 +1,30 @@
+//! The ways in which a request gets no reply. An SQL error is part of a reply, and is not here.
+
+use crate::SourceError;
+
+/// The client is at fault, and the same request will fail again.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct BadRequest {
+    pub code: &'static str,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the database is closed")]
+pub struct Closed;
+
+/// Nothing of the request was published. If it had begun to run inside a transaction, that
+/// transaction is lost.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ExecuteError {
+    #[error(transparent)]
+    Source(#[from] SourceError),
+    /// A bound was hit. The request may be sent again.
+    #[error("the database is busy")]
+    Busy,
+    #[error("the database is closed")]
+    Closed,
+    #[error(transparent)]
+    BadRequest(#[from] BadRequest),
+}

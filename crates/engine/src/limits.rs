@@ -1,0 +1,68 @@
+//! Every bound that the engine keeps.
+
+use std::time::Duration;
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Limits {
+    pub database_bytes: u64,
+    /// The pages that one request, or one transaction, changes. VACUUM changes them all.
+    pub transaction_bytes: usize,
+    /// One text, blob or row.
+    pub value_bytes: usize,
+    pub reply_bytes: usize,
+    /// What SQLite allocates for one request, sorting and temporary tables included.
+    pub memory_bytes: usize,
+    /// The SQL that one stream has stored. It travels in the baton.
+    pub stored_sql_bytes: usize,
+
+    /// One statement, less its waits for pages and for the writer's turn.
+    pub statement_time: Duration,
+    pub turn_wait: Duration,
+    pub transaction_time: Duration,
+    /// Between the requests of a transaction.
+    pub transaction_idle: Duration,
+    /// The same, while another writer waits for it.
+    pub blocking_transaction_idle: Duration,
+    /// Between the requests of a stream that has TEMP objects.
+    pub temp_idle: Duration,
+    /// How long a database keeps its last unused connection.
+    pub connection_idle: Duration,
+
+    /// Requests that are running or waiting. Each has a stack, which costs two memory mappings.
+    pub requests_per_node: usize,
+    pub requests_per_database: usize,
+    /// Streams that keep a connection between requests, for a transaction or for TEMP objects.
+    pub held_streams_per_node: usize,
+    pub held_streams_per_database: usize,
+    pub pooled_connections_per_node: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            database_bytes: 4 << 30,
+            transaction_bytes: 64 * MIB,
+            value_bytes: 16 * MIB,
+            reply_bytes: 32 * MIB,
+            memory_bytes: 256 * MIB,
+            stored_sql_bytes: 256 * KIB,
+
+            statement_time: Duration::from_secs(10),
+            turn_wait: Duration::from_secs(10),
+            transaction_time: Duration::from_secs(300),
+            transaction_idle: Duration::from_secs(30),
+            blocking_transaction_idle: Duration::from_secs(5),
+            temp_idle: Duration::from_secs(300),
+            connection_idle: Duration::from_secs(30),
+
+            requests_per_node: 8192,
+            requests_per_database: 1024,
+            held_streams_per_node: 8192,
+            held_streams_per_database: 128,
+            pooled_connections_per_node: 12_000,
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! What the engine needs from whoever runs it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use roost_format::{Page, PageNo};
+
+/// Time and chance. The engine has no other source of either, so a simulation can replay it.
+pub trait Environment: Send + Sync {
+    /// A monotonic clock, from any origin.
+    fn now(&self) -> Duration;
+    /// Since 1970. It is SQL's `'now'`, and decides nothing.
+    fn wall_clock(&self) -> Duration;
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    /// Lets other tasks have the thread.
+    fn yield_now(&self) -> BoxFuture<'static, ()>;
+    fn random(&self) -> u64;
+}
+
+/// The pages of a database at one transaction. They never change.
+///
+/// It is asked only for pages that existed at that transaction.
+pub trait PageSource: Send + Sync {
+    /// The page, if it can be had without waiting.
+    fn cached(&self, page: PageNo) -> Option<Page>;
+    fn fetch(self: Arc<Self>, page: PageNo) -> BoxFuture<'static, Result<Page, SourceError>>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SourceError {
+    /// Trying again may help.
+    #[error("a page is unavailable: {0}")]
+    Unavailable(String),
+    #[error("the database is damaged: {0}")]
+    Damaged(String),
+}

@@ -1,0 +1,125 @@
+//! The published versions of a database.
+
+use std::sync::Arc;
+
+use roost_format::{Changes, ChangesBuilder, Page, PageNo, TxId};
+
+use super::map::{Changed, PageMap};
+use super::overlay::Overlay;
+use crate::PageSource;
+
+/// Where SQLite's header counts changes to the schema.
+const SCHEMA_COOKIE: std::ops::Range<usize> = 40..44;
+
+/// The database at one transaction. A clone is a snapshot, and is cheap.
+#[derive(Clone)]
+pub struct Version {
+    pub txid: TxId,
+    /// The latest transaction that changed any page.
+    pub content_txid: TxId,
+    pub page_count: u32,
+    pub changed: PageMap,
+    pub base: Arc<dyn PageSource>,
+}
+
+/// All that separates the database at `txid` from its base.
+#[derive(Clone, Debug)]
+pub struct Cut {
+    pub txid: TxId,
+    pub page_count: u32,
+    /// In page order, each with the latest transaction to change it.
+    pub pages: Vec<(PageNo, TxId, Page)>,
+}
+
+impl Version {
+    pub fn to_cut(&self) -> Cut {
+        let mut pages = Vec::with_capacity(self.changed.len());
+        self.changed.for_each(|number, Changed { txid, page }| {
+            pages.push((number, *txid, page.clone()));
+        });
+        Cut { txid: self.txid, page_count: self.page_count, pages }
+    }
+}
+
+pub struct History {
+    head: Version,
+    base_txid: TxId,
+    cut_txid: TxId,
+    /// The schema has not changed after this transaction.
+    schema_txid: TxId,
+    /// Unknown until the first commit, since the base's header may not be in memory.
+    schema_cookie: Option<[u8; 4]>,
+}
+
+impl History {
+    pub fn new(txid: TxId, page_count: u32, base: Arc<dyn PageSource>) -> Self {
+        let changed = PageMap::default();
+        let head = Version { txid, content_txid: txid, page_count, changed, base };
+        Self { head, base_txid: txid, cut_txid: txid, schema_txid: txid, schema_cookie: None }
+    }
+
+    pub fn head(&self) -> &Version {
+        &self.head
+    }
+
+    pub fn changed_pages(&self) -> usize {
+        self.head.changed.len()
+    }
+
+    pub fn schema_changed_after(&self, txid: TxId) -> bool {
+        self.schema_txid > txid
+    }
+
+    /// Makes the next version. A page's first change after a cut is recorded whole.
+    pub fn commit(&mut self, overlay: Option<Overlay>) -> Changes {
+        let txid = self.head.txid.next();
+        self.head.txid = txid;
+        let Some(Overlay { page_count, pages }) = overlay else {
+            return ChangesBuilder::new(self.head.page_count).finish();
+        };
+        if let Some(header) = pages.get(&PageNo(1)) {
+            let cookie = header[SCHEMA_COOKIE].try_into().ok();
+            if std::mem::replace(&mut self.schema_cookie, cookie) != cookie {
+                self.schema_txid = txid;
+            }
+        }
+
+        let head = &mut self.head;
+        for number in page_count + 1..=head.page_count {
+            head.changed.remove(PageNo(number));
+        }
+        head.page_count = page_count;
+        head.content_txid = txid;
+        let mut changes = ChangesBuilder::new(page_count);
+        for (number, page) in pages {
+            match head.changed.get(number) {
+                Some(old) if old.txid > self.cut_txid => changes.ranges(number, &old.page, &page),
+                _ => changes.whole(number, &page),
+            }
+            head.changed.insert(number, Changed { txid, page });
+        }
+        changes.finish()
+    }
+
+    pub fn cut(&mut self) -> Version {
+        self.cut_txid = self.head.txid;
+        self.head.clone()
+    }
+
+    /// Returns the version that it replaced, to be freed outside the database's lock.
+    pub fn rebase(&mut self, txid: TxId, base: Arc<dyn PageSource>) -> Option<Version> {
+        assert!(txid <= self.cut_txid, "no cut was taken at {txid}");
+        if txid < self.base_txid {
+            return None;
+        }
+        self.base_txid = txid;
+        let mut changed = PageMap::default();
+        self.head.changed.for_each(|number, entry| {
+            if entry.txid > txid {
+                changed.insert(number, entry.clone());
+            }
+        });
+        let rebased = Version { changed, base, ..self.head };
+        Some(std::mem::replace(&mut self.head, rebased))
+    }
+}

@@ -1,0 +1,233 @@
+//! The file that one connection sees.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_format::{Changes, PAGE_BYTES, PageNo, TxId};
+
+use super::history::{History, Version};
+use super::overlay::Overlay;
+use super::turn::Turn;
+use crate::database::Shared;
+use crate::{ExecuteError, vfs};
+
+/// Why SQLite may not do what it asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// The whole request has failed: see [`View::failure`].
+    Failed,
+    TurnNotGiven,
+    /// Another writer has committed since the snapshot was taken.
+    StaleSnapshot,
+    TransactionTooLarge,
+}
+
+/// Three layers: what SQLite's open transaction has written, over what this request has committed,
+/// over a snapshot.
+pub struct View {
+    shared: Arc<Shared>,
+    uncommitted: Option<Overlay>,
+    committed: Option<Overlay>,
+    /// Held only while SQLite has its shared lock, so an idle connection keeps no old base alive.
+    snapshot: Option<Version>,
+    /// Taken with SQLite's reserved lock, and kept until the request's commits are published.
+    turn: Option<Turn>,
+    in_write_transaction: bool,
+    seen: TxId,
+    waited: Duration,
+    failure: Option<ExecuteError>,
+}
+
+impl View {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self {
+            shared,
+            uncommitted: None,
+            committed: None,
+            snapshot: None,
+            turn: None,
+            in_write_transaction: false,
+            seen: TxId::default(),
+            waited: Duration::ZERO,
+            failure: None,
+        }
+    }
+
+    pub fn shared(&self) -> &Shared {
+        &self.shared
+    }
+
+    /// The newest transaction that anything in the connection, its schema included, came from.
+    pub fn seen(&self) -> TxId {
+        self.seen
+    }
+
+    /// All the time spent waiting, for pages and for turns.
+    pub fn waited(&self) -> Duration {
+        self.waited
+    }
+
+    /// Once there is one, the connection is fit only to be closed, and never waits again.
+    pub fn failure(&self) -> Option<&ExecuteError> {
+        self.failure.as_ref()
+    }
+
+    pub fn fail(&mut self, error: ExecuteError) -> Refusal {
+        self.failure.get_or_insert(error);
+        Refusal::Failed
+    }
+
+    pub fn begin_read(&mut self) {
+        let head = self.shared.state.lock().history.head().clone();
+        self.seen = head.txid;
+        self.snapshot = Some(head);
+    }
+
+    pub fn end_read(&mut self) {
+        self.end_write();
+        self.snapshot = None;
+    }
+
+    pub fn page_count(&self) -> u32 {
+        match (self.uncommitted.as_ref().or(self.committed.as_ref()), &self.snapshot) {
+            (Some(overlay), _) => overlay.page_count,
+            (None, Some(snapshot)) => snapshot.page_count,
+            (None, None) => 0,
+        }
+    }
+
+    /// Lends a page that exists to `copy`, waiting for it if need be.
+    pub fn read(&mut self, number: PageNo, copy: impl FnOnce(&[u8])) -> Result<(), Refusal> {
+        let snapshot = self.snapshot.as_ref().expect("SQLite reads under its shared lock");
+        let changed = (self.uncommitted.iter().chain(&self.committed))
+            .find_map(|overlay| overlay.pages.get(&number))
+            .or_else(|| snapshot.changed.get(number).map(|changed| &changed.page));
+        if let Some(page) = changed {
+            copy(&page[..]);
+        } else if let Some(page) = snapshot.base.cached(number) {
+            copy(&page[..]);
+        } else {
+            let base = snapshot.base.clone();
+            let fetched = self.wait(async move { base.fetch(number).await })?;
+            copy(&fetched.map_err(|error| self.fail(error.into()))?[..]);
+        }
+        Ok(())
+    }
+
+    /// The turn is kept even if the snapshot proves stale, so that a second try cannot fail.
+    pub fn begin_write(&mut self) -> Result<(), Refusal> {
+        if self.in_write_transaction {
+            return Ok(());
+        }
+        self.take_turn()?;
+        let snapshot = self.snapshot.as_ref().expect("SQLite writes under its shared lock");
+        if snapshot.content_txid != self.shared.state.lock().history.head().content_txid {
+            return Err(Refusal::StaleSnapshot);
+        }
+        self.in_write_transaction = true;
+        Ok(())
+    }
+
+    pub fn write(&mut self, number: PageNo, page: &[u8; PAGE_BYTES]) -> Result<(), Refusal> {
+        let committed_pages = self.committed.as_ref().map_or(0, |overlay| overlay.pages.len());
+        let max_pages = self.shared.engine.limits.transaction_bytes / PAGE_BYTES;
+        let overlay = self.uncommitted();
+        if committed_pages + overlay.pages.len() >= max_pages
+            && !overlay.pages.contains_key(&number)
+        {
+            return Err(Refusal::TransactionTooLarge);
+        }
+        overlay.write(number, Arc::new(*page));
+        Ok(())
+    }
+
+    pub fn resize(&mut self, page_count: u32) {
+        self.uncommitted().resize(page_count);
+    }
+
+    pub fn commit(&mut self) {
+        match (&mut self.committed, self.uncommitted.take()) {
+            (Some(committed), Some(later)) => committed.absorb(later),
+            (Some(_), None) => {}
+            (None, first) => self.committed = first,
+        }
+    }
+
+    /// Drops whatever was not committed, so a rollback is complete even if SQLite's own fails.
+    pub fn end_write(&mut self) {
+        self.uncommitted = None;
+        self.in_write_transaction = false;
+    }
+
+    pub fn has_commits(&self) -> bool {
+        self.committed.is_some()
+    }
+
+    /// Makes the request's commits the next version. A transaction that is open goes on from there.
+    pub fn publish(&mut self, history: &mut History) -> Changes {
+        assert!(self.has_turn(), "only the holder of the turn publishes");
+        let commits = self.committed.take();
+        // With no commits of its own beneath it, an open transaction may be reading an older version.
+        let follows_commits = self.snapshot.take_if(|_| commits.is_some()).is_some();
+        if commits.is_some() {
+            self.seen = history.head().txid.next();
+        }
+        let changes = history.commit(commits);
+        if follows_commits {
+            self.snapshot = Some(history.head().clone());
+        }
+        changes
+    }
+
+    pub fn has_turn(&self) -> bool {
+        self.turn.is_some()
+    }
+
+    pub fn take_turn(&mut self) -> Result<(), Refusal> {
+        if self.turn.is_none() {
+            self.turn = Turn::try_take(&self.shared);
+        }
+        if self.turn.is_none() {
+            let shared = self.shared.clone();
+            match self.wait(Turn::wait_for(&shared))? {
+                Ok(turn) => self.turn = Some(turn),
+                Err(ExecuteError::Busy) => return Err(Refusal::TurnNotGiven),
+                Err(error) => return Err(self.fail(error)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives up the turn, unless a write transaction is still open.
+    pub fn spare_turn(&mut self) -> Option<Turn> {
+        assert!(!self.has_commits(), "commits are published before the turn is passed on");
+        self.turn.take_if(|_| !self.in_write_transaction)
+    }
+
+    /// Takes the turn away from a view that is about to be discarded.
+    pub fn seize_turn(&mut self) -> Option<Turn> {
+        self.fail(ExecuteError::Closed);
+        self.turn.take()
+    }
+
+    pub fn give_turn(&mut self, turn: Turn) {
+        self.turn = Some(turn);
+    }
+
+    /// Suspends the request, and SQLite with it, until `future` is ready.
+    pub fn wait<T: Send>(&mut self, future: impl Future<Output = T> + Send) -> Result<T, Refusal> {
+        if self.failure.is_some() {
+            return Err(Refusal::Failed);
+        }
+        let began = self.shared.engine.env.now();
+        let output = vfs::wait(future).map_err(|_| self.fail(ExecuteError::Closed))?;
+        self.waited += self.shared.engine.env.now().saturating_sub(began);
+        Ok(output)
+    }
+
+    fn uncommitted(&mut self) -> &mut Overlay {
+        assert!(self.in_write_transaction, "SQLite writes under its reserved lock");
+        let page_count = self.page_count();
+        self.uncommitted.get_or_insert_with(|| Overlay::over(page_count))
+    }
+}

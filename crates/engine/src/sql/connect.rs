@@ -1,0 +1,76 @@
+//! Getting a connection for a request, and making it small again afterwards.
+
+use std::sync::Arc;
+
+use roost_format::PAGE_BYTES;
+
+use super::{Context, Settings, run_own};
+use crate::database::Shared;
+use crate::pages::View;
+use crate::vfs::{Connection, SqliteError, codes};
+use crate::{ExecuteError, SourceError};
+
+/// SQLite's cache only saves copying a page that we have in memory anyway, so it is small.
+const CACHE_PAGES: usize = 64;
+/// What a connection may keep cached between requests.
+const IDLE_CACHE_BYTES: usize = 40 << 10;
+
+/// A connection in autocommit, with a stream's settings and nothing left of any other stream.
+pub fn connect(shared: &Arc<Shared>, settings: &Settings) -> Result<Connection, ExecuteError> {
+    let connection = match take_pooled(shared) {
+        Some(connection) => connection,
+        None => open(shared)?,
+    };
+    settings.apply(&connection).map_err(|error| unusable(&connection, error))?;
+    Ok(connection)
+}
+
+/// Returns the bytes that it still has cached: the pages of an open transaction, and TEMP tables.
+pub fn trim(connection: &Connection) -> usize {
+    let bytes = connection.cache_bytes();
+    if bytes <= IDLE_CACHE_BYTES {
+        return bytes;
+    }
+    connection.empty_cache();
+    connection.cache_bytes()
+}
+
+/// SQLite notices a new schema when a statement runs, but would describe or reject a statement by
+/// the old one. So a connection that has missed a change of schema is not used again.
+fn take_pooled(shared: &Shared) -> Option<Connection> {
+    loop {
+        let mut state = shared.state.lock();
+        let connection = state.pool.take()?;
+        let outdated = state.history.schema_changed_after(connection.context().view.seen());
+        drop(state);
+        if !outdated {
+            return Some(connection);
+        }
+    }
+}
+
+fn open(shared: &Arc<Shared>) -> Result<Connection, ExecuteError> {
+    let limits = &shared.engine.limits;
+    let context = Context::new(View::new(shared.clone()));
+    let connection = Connection::open(context, limits.value_bytes).or(Err(ExecuteError::Busy))?;
+    let max_pages = limits.database_bytes / PAGE_BYTES as u64;
+    for pragma in [
+        "PRAGMA temp_store = MEMORY",
+        "PRAGMA foreign_keys = ON",
+        "PRAGMA journal_mode = MEMORY",
+        "PRAGMA synchronous = OFF",
+        &format!("PRAGMA cache_size = {CACHE_PAGES}"),
+        &format!("PRAGMA max_page_count = {max_pages}"),
+    ] {
+        run_own(&connection, pragma).map_err(|error| unusable(&connection, error))?;
+    }
+    Ok(connection)
+}
+
+fn unusable(connection: &Connection, error: SqliteError) -> ExecuteError {
+    match (connection.context().view.failure(), error.code()) {
+        (Some(failure), _) => failure.clone(),
+        (None, codes::SQLITE_NOMEM | codes::SQLITE_INTERRUPT) => ExecuteError::Busy,
+        (None, _) => SourceError::Damaged(error.message).into(),
+    }
+}

@@ -1,0 +1,78 @@
+//! SQLite's errors, under the codes that libSQL's clients know and with messages that say what to do.
+
+use roost_hrana::Error;
+
+use crate::vfs::{Connection, SqliteError, codes};
+
+pub const PARSE_ERROR: &str = "SQL_PARSE_ERROR";
+
+/// Whether SQLite may answer this error by rolling back a whole transaction that nobody asked it to.
+pub fn may_end_transaction(error: &SqliteError) -> bool {
+    // `OR ROLLBACK` and `RAISE(ROLLBACK)` are the client's own wish.
+    error.code() != codes::SQLITE_CONSTRAINT
+}
+
+pub fn explain(connection: &Connection, error: SqliteError) -> Error {
+    let mut context = connection.context();
+    let denial = context.sandbox.denial.take();
+    let limits = &context.view.shared().engine.limits;
+    let message = match error.extended_code {
+        codes::SQLITE_AUTH => denial.unwrap_or_else(|| error.message.clone()),
+        codes::SQLITE_BUSY_SNAPSHOT => "another stream has written since this transaction first \
+            read; roll back and start again, with BEGIN IMMEDIATE"
+            .to_owned(),
+        codes::SQLITE_BUSY => format!(
+            "database is locked: other streams have been writing for {:?}; try again",
+            limits.turn_wait
+        ),
+        codes::SQLITE_INTERRUPT => {
+            format!("the statement was stopped after running for {:?}", limits.statement_time)
+        }
+        codes::SQLITE_FULL => format!(
+            "a database may hold {} bytes, and one request or transaction may change {}",
+            limits.database_bytes, limits.transaction_bytes
+        ),
+        codes::SQLITE_NOMEM => format!(
+            "the statement needs over {} bytes of memory, or is nested too deeply",
+            limits.memory_bytes
+        ),
+        codes::SQLITE_TOOBIG => format!("a value or a row may hold {} bytes", limits.value_bytes),
+        _ => format!("SQLite error: {}", error.message),
+    };
+    Error::new(code_name(&error), message)
+}
+
+fn code_name(error: &SqliteError) -> &'static str {
+    let is_syntax = |message: &str| {
+        message.ends_with(": syntax error")
+            || message.starts_with("unrecognized token")
+            || message == "incomplete input"
+    };
+    match error.code() {
+        codes::SQLITE_ERROR if is_syntax(&error.message) => PARSE_ERROR,
+        codes::SQLITE_BUSY if error.extended_code == codes::SQLITE_BUSY_SNAPSHOT => {
+            "SQLITE_BUSY_SNAPSHOT"
+        }
+        codes::SQLITE_ERROR => "SQLITE_ERROR",
+        codes::SQLITE_INTERNAL => "SQLITE_INTERNAL",
+        codes::SQLITE_ABORT => "SQLITE_ABORT",
+        codes::SQLITE_BUSY => "SQLITE_BUSY",
+        codes::SQLITE_LOCKED => "SQLITE_LOCKED",
+        codes::SQLITE_NOMEM => "SQLITE_NOMEM",
+        codes::SQLITE_READONLY => "SQLITE_READONLY",
+        codes::SQLITE_INTERRUPT => "SQLITE_INTERRUPT",
+        codes::SQLITE_IOERR => "SQLITE_IOERR",
+        codes::SQLITE_CORRUPT => "SQLITE_CORRUPT",
+        codes::SQLITE_FULL => "SQLITE_FULL",
+        codes::SQLITE_CANTOPEN => "SQLITE_CANTOPEN",
+        codes::SQLITE_SCHEMA => "SQLITE_SCHEMA",
+        codes::SQLITE_TOOBIG => "SQLITE_TOOBIG",
+        codes::SQLITE_CONSTRAINT => "SQLITE_CONSTRAINT",
+        codes::SQLITE_MISMATCH => "SQLITE_MISMATCH",
+        codes::SQLITE_MISUSE => "SQLITE_MISUSE",
+        codes::SQLITE_AUTH => "SQLITE_AUTH",
+        codes::SQLITE_RANGE => "SQLITE_RANGE",
+        codes::SQLITE_NOTADB => "SQLITE_NOTADB",
+        _ => "SQLITE_UNKNOWN",
+    }
+}

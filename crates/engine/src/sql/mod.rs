@@ -1,0 +1,55 @@
+//! What a statement may do, for how long, and how it is run.
+
+mod connect;
+mod errors;
+mod pace;
+mod sandbox;
+mod settings;
+mod statement;
+mod text;
+
+pub use connect::{connect, trim};
+pub use errors::{PARSE_ERROR, explain, may_end_transaction};
+pub use pace::Pace;
+pub use sandbox::{Action, Verdict};
+pub use settings::{ChangeCounts, Settings};
+pub use statement::{Failure, bind, compile, compile_first, run, run_own};
+pub use text::{Kind, is_blank};
+
+use crate::pages::View;
+
+/// Our side of a connection: all that SQLite's callbacks need.
+pub struct Context {
+    pub view: View,
+    pub sandbox: sandbox::Sandbox,
+    pub pace: Pace,
+    pub tally: settings::Tally,
+    flags: settings::Flags,
+}
+
+impl Context {
+    fn new(view: View) -> Self {
+        Self {
+            view,
+            sandbox: sandbox::Sandbox::default(),
+            pace: Pace::default(),
+            tally: settings::Tally::default(),
+            flags: settings::Flags::default(),
+        }
+    }
+
+    pub fn random(&self) -> u64 {
+        self.view.shared().engine.env.random()
+    }
+
+    /// `None` if it would be too long for a value.
+    pub fn random_blob(&self, len: usize) -> Option<Vec<u8>> {
+        if len > self.view.shared().engine.limits.value_bytes {
+            return None;
+        }
+        let seed = [(); 4].map(|()| self.random().to_le_bytes());
+        let mut blob = vec![0; len];
+        blake3::Hasher::new().update(seed.as_flattened()).finalize_xof().fill(&mut blob);
+        Some(blob)
+    }
+}

@@ -1,0 +1,123 @@
+//! What SQLite keeps in a connection, and a stream takes from one connection to the next.
+
+use serde::{Deserialize, Serialize};
+
+use super::run_own;
+use crate::vfs::{Connection, SqliteError};
+
+struct Flag {
+    pragma: &'static str,
+    query: &'static str,
+    default: bool,
+}
+
+/// The pragmas that a stream may set. Batons refer to them by position, so only append.
+const FLAGS: [Flag; 10] = [
+    Flag { pragma: "defer_foreign_keys", query: "PRAGMA defer_foreign_keys", default: false },
+    // On, as in libSQL's server.
+    Flag { pragma: "foreign_keys", query: "PRAGMA foreign_keys", default: true },
+    Flag { pragma: "recursive_triggers", query: "PRAGMA recursive_triggers", default: false },
+    Flag { pragma: "query_only", query: "PRAGMA query_only", default: false },
+    Flag { pragma: "legacy_alter_table", query: "PRAGMA legacy_alter_table", default: false },
+    Flag { pragma: "automatic_index", query: "PRAGMA automatic_index", default: true },
+    Flag { pragma: "trusted_schema", query: "PRAGMA trusted_schema", default: true },
+    Flag { pragma: "case_sensitive_like", query: "SELECT 'a' NOT LIKE 'A'", default: false },
+    Flag {
+        pragma: "ignore_check_constraints",
+        query: "PRAGMA ignore_check_constraints",
+        default: false,
+    },
+    Flag {
+        pragma: "reverse_unordered_selects",
+        query: "PRAGMA reverse_unordered_selects",
+        default: false,
+    },
+];
+
+pub fn is_flag(pragma: &str) -> bool {
+    FLAGS.iter().any(|flag| flag.pragma == pragma)
+}
+
+/// A bit for each of [`FLAGS`] that is not at its default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flags(u32);
+
+impl Flags {
+    fn is_changed(self, index: usize) -> bool {
+        self.0 & (1 << index) != 0
+    }
+
+    /// SQLite itself turns this one off at the end of a transaction.
+    fn defers_foreign_keys(self) -> bool {
+        self.is_changed(0)
+    }
+
+    fn read(connection: &Connection) -> Result<Self, SqliteError> {
+        FLAGS.iter().enumerate().try_fold(Self(0), |flags, (index, flag)| {
+            let on = run_own(connection, flag.query)? == Some(1);
+            Ok(Self(flags.0 | u32::from(on != flag.default) << index))
+        })
+    }
+}
+
+/// SQL's `changes()` and `total_changes()`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeCounts {
+    pub latest: i64,
+    pub total: i64,
+}
+
+/// Turns a connection's counts, which cannot be set, into its present stream's.
+#[derive(Default)]
+pub struct Tally {
+    /// Both are from when the stream took the connection.
+    stream: ChangeCounts,
+    connection_total: i64,
+    /// A statement that sets `changes()` has run since then, even if it changed no row.
+    pub(super) counted: bool,
+}
+
+impl Tally {
+    pub fn of_stream(&self, connection: ChangeCounts) -> ChangeCounts {
+        let added = connection.total - self.connection_total;
+        let latest =
+            if self.counted || added != 0 { connection.latest } else { self.stream.latest };
+        ChangeCounts { latest, total: self.stream.total + added }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    flags: Flags,
+    last_insert_rowid: i64,
+    counts: ChangeCounts,
+}
+
+impl Settings {
+    pub fn read(connection: &Connection) -> Result<Self, SqliteError> {
+        let touched = std::mem::take(&mut connection.context().sandbox.flags_touched);
+        let mut flags = connection.context().flags;
+        if touched || flags.defers_foreign_keys() {
+            flags = Flags::read(connection)?;
+            connection.context().flags = flags;
+        }
+        let counts = connection.change_counts();
+        let counts = connection.context().tally.of_stream(counts);
+        Ok(Self { flags, last_insert_rowid: connection.last_insert_rowid(), counts })
+    }
+
+    pub(super) fn apply(&self, connection: &Connection) -> Result<(), SqliteError> {
+        let present = std::mem::replace(&mut connection.context().flags, self.flags);
+        for (index, flag) in FLAGS.iter().enumerate() {
+            if self.flags.is_changed(index) != present.is_changed(index) {
+                let on = flag.default != self.flags.is_changed(index);
+                run_own(connection, &format!("PRAGMA {} = {on}", flag.pragma))?;
+            }
+        }
+        connection.set_last_insert_rowid(self.last_insert_rowid);
+        let connection_total = connection.change_counts().total;
+        connection.context().tally =
+            Tally { stream: self.counts, connection_total, counted: false };
+        Ok(())
+    }
+}

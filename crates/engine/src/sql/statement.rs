@@ -1,0 +1,160 @@
+//! Compiling, binding and running one statement.
+
+use roost_hrana::{Effect, Error, NamedArg, Rows, TooLarge, Value, ValueRef};
+
+use super::{Kind, PARSE_ERROR, is_blank};
+use crate::vfs::{Connection, SqliteError, Statement};
+
+#[derive(Debug)]
+pub enum Failure {
+    Sqlite(SqliteError),
+    /// The statement was stopped part of the way through its rows.
+    TooLarge(TooLarge),
+    /// The statement never began.
+    Invalid(Error),
+}
+
+impl From<SqliteError> for Failure {
+    fn from(error: SqliteError) -> Self {
+        Self::Sqlite(error)
+    }
+}
+
+fn invalid(code: &'static str, message: impl Into<String>) -> Failure {
+    Failure::Invalid(Error::new(code, message))
+}
+
+/// Compiles a text that must hold exactly one statement.
+pub fn compile<'c>(
+    connection: &'c Connection,
+    sql: &str,
+    kind: Kind,
+) -> Result<Statement<'c>, Failure> {
+    if let Some(statement) = connection.cached(sql) {
+        return Ok(statement);
+    }
+    let (mut statement, rest) = compile_first(connection, sql)?;
+    if !is_blank(rest) {
+        let message = "the SQL has more than one statement; send a batch or a sequence";
+        return Err(invalid("SQL_MANY_STATEMENTS", message));
+    }
+    if !matches!(kind, Kind::PragmaOrExplain | Kind::Schema | Kind::Vacuum) {
+        statement.cache_as(sql);
+    }
+    Ok(statement)
+}
+
+/// Also returns the text after the statement.
+pub fn compile_first<'c, 's>(
+    connection: &'c Connection,
+    sql: &'s str,
+) -> Result<(Statement<'c>, &'s str), Failure> {
+    connection.context().sandbox.stand_in = None;
+    let (mut statement, rest) = connection.compile(sql)?;
+    if rest.starts_with('\0') {
+        // SQLite takes it for the end, and so would run `DELETE FROM t\0 WHERE ...` on every row.
+        return Err(invalid(PARSE_ERROR, "the SQL has a NUL character"));
+    }
+    let stand_in = connection.context().sandbox.stand_in.take();
+    if let Some(stand_in) = stand_in {
+        (statement, _) = connection.compile(stand_in)?;
+    }
+    let statement = statement.ok_or_else(|| invalid("SQL_NO_STATEMENT", "the SQL is empty"))?;
+    Ok((statement, rest))
+}
+
+/// Every parameter needs an argument and every argument a parameter. Names win over positions.
+pub fn bind(
+    statement: &mut Statement<'_>,
+    args: &[Value],
+    named: &[NamedArg],
+) -> Result<(), Failure> {
+    let mismatch = |message: String| invalid("ARGS_INVALID", message);
+    let count = statement.parameter_count();
+    if args.len() > count || named.len() > count {
+        let given = args.len().max(named.len());
+        return Err(mismatch(format!("{given} arguments were given for {count} parameters")));
+    }
+    let mut used = vec![false; named.len()];
+    for index in 0..count {
+        let name = if named.is_empty() { None } else { statement.parameter_name(index) };
+        let value = match name.and_then(|name| find_named(named, name, index)) {
+            Some(position) => {
+                used[position] = true;
+                &named[position].value
+            }
+            None => args
+                .get(index)
+                .ok_or_else(|| mismatch(format!("parameter {} has no argument", index + 1)))?,
+        };
+        statement.bind(index, value)?;
+    }
+    match used.iter().position(|used| !used) {
+        Some(unused) => Err(mismatch(format!("no parameter is named {:?}", named[unused].name))),
+        None => Ok(()),
+    }
+}
+
+/// An argument's name may leave out the parameter's first character, such as `:`. Arguments tend
+/// to come in the parameters' order, so the one at `hint` is tried first.
+fn find_named(named: &[NamedArg], parameter: &[u8], hint: usize) -> Option<usize> {
+    let find = |name: &[u8]| named.iter().position(|arg| arg.name.as_bytes() == name);
+    let bare = parameter.get(1..)?;
+    match named.get(hint).map(|arg| arg.name.as_bytes()) {
+        Some(name) if name == parameter || name == bare => Some(hint),
+        _ => find(parameter).or_else(|| find(bare)),
+    }
+}
+
+/// Runs a statement to its end. Its columns go to `out`, and its rows too if they are wanted.
+pub fn run(
+    connection: &Connection,
+    mut statement: Statement<'_>,
+    kind: Kind,
+    out: Option<(&mut Rows<'_>, bool)>,
+) -> Result<Effect, Failure> {
+    let changes_rows = kind == Kind::Change || (kind == Kind::With && !statement.is_readonly());
+    connection.context().sandbox.vacuuming = kind == Kind::Vacuum;
+    let first = statement.step();
+    connection.context().sandbox.vacuuming = false;
+    connection.context().tally.counted |= changes_rows;
+
+    let mut at_row = first?;
+    if let Some((rows, want_rows)) = out {
+        rows.columns(statement.columns());
+        while at_row && want_rows {
+            if let Err(too_large) = rows.row(statement.row()) {
+                statement.abort();
+                return Err(Failure::TooLarge(too_large));
+            }
+            at_row = statement.step()?;
+        }
+    }
+    while at_row {
+        at_row = statement.step()?;
+    }
+    if !changes_rows {
+        return Ok(Effect::default());
+    }
+    Ok(Effect {
+        affected_row_count: connection.change_counts().latest as u64,
+        last_insert_rowid: Some(connection.last_insert_rowid()),
+    })
+}
+
+/// Runs a statement of the engine's own, outside the sandbox. Returns its first value, if that is an integer.
+pub fn run_own(connection: &Connection, sql: &str) -> Result<Option<i64>, SqliteError> {
+    let run = || {
+        let mut statement = connection.compile(sql)?.0.expect("our own SQL is not blank");
+        statement.step()?;
+        Ok(match statement.row().next() {
+            Some(ValueRef::Integer(integer)) => Some(integer),
+            _ => None,
+        })
+    };
+    connection.context().pace.reset_time();
+    connection.context().sandbox.trusted = true;
+    let outcome = run();
+    connection.context().sandbox.trusted = false;
+    outcome
+}

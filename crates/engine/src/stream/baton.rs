@@ -1,0 +1,81 @@
+//! A stream's state between requests, which the client keeps for us.
+
+use std::collections::BTreeMap;
+
+use base64::Engine as _;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use roost_format::{EntityName, Epoch};
+use serde::{Deserialize, Serialize};
+
+use crate::BadRequest;
+use crate::sql::Settings;
+
+const FORMAT_VERSION: u8 = 1;
+const MAC_BYTES: usize = 16;
+
+/// The default is a new stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Baton {
+    /// How many requests the stream has had.
+    pub sequence: u64,
+    pub hold: Hold,
+    pub settings: Settings,
+    pub stored_sql: BTreeMap<i32, String>,
+}
+
+/// What the stream has that a baton cannot carry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hold {
+    #[default]
+    Nothing,
+    Connection {
+        epoch: Epoch,
+        stream: StreamId,
+        in_transaction: bool,
+    },
+    /// Its transaction is gone, but the client has not yet ended it.
+    LostTransaction,
+}
+
+/// Drawn at random, so that it means nothing to a database that was opened again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StreamId(pub u64);
+
+pub struct BatonKey([u8; 32]);
+
+impl BatonKey {
+    pub fn new(key: [u8; 32]) -> Self {
+        Self(key)
+    }
+
+    pub fn sign(&self, name: &EntityName, baton: &Baton) -> String {
+        let mut bytes = Vec::with_capacity(64);
+        bytes.push(FORMAT_VERSION);
+        let mut bytes = postcard::to_extend(baton, bytes).expect("plain data, written to memory");
+        bytes.extend(self.mac(name, &bytes).to_le_bytes());
+        URL_SAFE_NO_PAD.encode(bytes)
+    }
+
+    pub fn verify(&self, name: &EntityName, text: &str) -> Result<Baton, BadRequest> {
+        let verify = || {
+            let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
+            let (signed, mac) = bytes.split_last_chunk::<MAC_BYTES>()?;
+            // As integers they compare in the same time wherever they differ.
+            if u128::from_le_bytes(*mac) != self.mac(name, signed) {
+                return None;
+            }
+            postcard::from_bytes(signed.strip_prefix(&[FORMAT_VERSION])?).ok()
+        };
+        verify().ok_or_else(|| BadRequest {
+            code: "BATON_INVALID",
+            message: "this baton was not issued for this database; start a new stream".to_owned(),
+        })
+    }
+
+    fn mac(&self, name: &EntityName, signed: &[u8]) -> u128 {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        // No name has a slash, so no other name and baton give these bytes.
+        hasher.update(name.as_str().as_bytes()).update(b"/").update(signed);
+        u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("32 bytes"))
+    }
+}

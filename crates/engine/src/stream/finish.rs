@@ -1,0 +1,188 @@
+//! A request from its connection to its reply, and from there to publication.
+
+use std::fmt;
+
+use bytes::Bytes;
+use roost_format::{Changes, TxId};
+use roost_hrana::Reply;
+
+use super::baton::{Baton, Hold};
+use super::runner::{Runner, Status, Trace};
+use super::table::Answer;
+use super::ticket::{Destination, Ticket};
+use crate::database::State;
+use crate::pages::Turn;
+use crate::sql::{self, Settings};
+use crate::vfs::Connection;
+use crate::{Closed, ExecuteError, Request};
+
+#[derive(Debug)]
+pub struct Executed {
+    /// The whole HTTP body.
+    pub reply: Bytes,
+    /// The newest published transaction that anything in the reply was computed from, errors
+    /// included. `None` if it depends on no data, as with a bare BEGIN.
+    pub saw: Option<TxId>,
+    /// Present if the request committed, or tried to write in a transaction that has ended. The
+    /// reply is true only once this is published.
+    pub write: Option<Write>,
+}
+
+impl From<Answer> for Executed {
+    fn from(Answer { reply, saw }: Answer) -> Self {
+        Self { reply, saw, write: None }
+    }
+}
+
+/// All that one request committed, which may be nothing. It holds the writer's turn, so publish it
+/// at once. Dropping it discards the commits, and any transaction that the request left open.
+pub struct Write(Box<Finished>);
+
+impl Write {
+    /// Makes the commits the database's next transaction, and passes the turn on.
+    ///
+    /// `log` is called under the database's lock: in the order of transaction numbers, never during
+    /// a cut, and before any other request can see the commits. It must not call the database.
+    pub fn publish(self, log: impl FnOnce(TxId, Changes)) -> Result<TxId, Closed> {
+        self.0.settle(|state, connection, answer| {
+            let changes = connection.context().view.publish(&mut state.history);
+            let txid = state.history.head().txid;
+            answer.saw = Some(txid);
+            log(txid, changes);
+            txid
+        })
+    }
+}
+
+impl fmt::Debug for Write {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Write").finish_non_exhaustive()
+    }
+}
+
+/// A request that has run. Until it is settled its connection stays here, so a connection that has
+/// cached unpublished pages is closed with them and never used again.
+struct Finished {
+    connection: Connection,
+    ticket: Ticket,
+    destination: Destination,
+    answer: Answer,
+}
+
+impl Finished {
+    fn settle<T>(
+        self,
+        first: impl FnOnce(&mut State, &Connection, &mut Answer) -> T,
+    ) -> Result<T, Closed> {
+        let Self { connection, mut ticket, destination, mut answer } = self;
+        let shared = ticket.shared.clone();
+        let mut state = shared.state.lock();
+        if state.closed {
+            return Err(Closed);
+        }
+        let output = first(&mut state, &connection, &mut answer);
+        let turn = connection.context().view.spare_turn();
+        let unwanted = ticket.settle(&mut state, answer, connection, destination);
+        drop(state);
+        drop((turn, unwanted));
+        Ok(output)
+    }
+}
+
+/// Runs on a fiber. `held` is the connection that the stream kept from its last request.
+pub fn run(
+    request: &Request,
+    ticket: Ticket,
+    mut held: Option<Connection>,
+) -> Result<Executed, ExecuteError> {
+    let mut turn: Option<Turn> = None;
+    loop {
+        let is_fresh = held.is_none();
+        let status = match request.baton.hold {
+            Hold::Connection { in_transaction: true, .. } if is_fresh => Status::LostTransaction,
+            Hold::Connection { in_transaction: false, .. } if is_fresh => Status::LostTemp,
+            Hold::LostTransaction => Status::LostTransaction,
+            Hold::Connection { .. } | Hold::Nothing => Status::Open,
+        };
+        let connection = match held.take() {
+            Some(connection) => connection,
+            None => sql::connect(&ticket.shared, &request.baton.settings)?,
+        };
+        if let Some(turn) = turn.take() {
+            connection.context().view.give_turn(turn);
+        }
+
+        let mut baton = request.baton.clone();
+        let mut reply = Reply::new(request.endpoint, ticket.shared.engine.limits.reply_bytes);
+        let runner = Runner::new(&connection, status, is_fresh);
+        let trace = runner.run(&request.requests, &mut baton.stored_sql, &mut reply);
+        if !trace.overtaken {
+            return finish(ticket, connection, trace, baton, reply);
+        }
+        // Nothing can overtake a run that has the turn from its start.
+        turn = connection.context().view.seize_turn();
+    }
+}
+
+fn finish(
+    ticket: Ticket,
+    connection: Connection,
+    trace: Trace,
+    mut baton: Baton,
+    reply: Reply,
+) -> Result<Executed, ExecuteError> {
+    let settings = Settings::read(&connection);
+    let writes = trace.tried_to_write || connection.context().view.has_commits();
+    let can_publish = !writes || connection.context().view.take_turn().is_ok();
+    if let Some(failure) = connection.context().view.failure() {
+        return Err(failure.clone());
+    }
+    let (Ok(settings), true) = (settings, can_publish) else { return Err(ExecuteError::Busy) };
+
+    baton.sequence += 1;
+    baton.settings = settings;
+    let destination = destination(&ticket, &connection, trace.status, baton.sequence)?;
+    let shared = &ticket.shared;
+    baton.hold = match destination {
+        Destination::Stream { id, .. } => {
+            let in_transaction = !connection.is_autocommit();
+            Hold::Connection { epoch: shared.epoch, stream: id, in_transaction }
+        }
+        _ if trace.status == Status::LostTransaction => Hold::LostTransaction,
+        _ => Hold::Nothing,
+    };
+    let baton = (trace.status != Status::Closed)
+        .then(|| shared.engine.baton_key.sign(&shared.name, &baton));
+    // Replies are kept for repeats, so none should carry spare capacity.
+    let reply = Bytes::from(reply.finish(baton.as_deref()).into_boxed_slice());
+    let saw = trace.touched_data.then(|| connection.context().view.seen());
+
+    let answer = Answer { reply: reply.clone(), saw };
+    let finished = Finished { connection, ticket, destination, answer };
+    if writes {
+        return Ok(Executed { reply, saw, write: Some(Write(Box::new(finished))) });
+    }
+    finished.settle(|_, _, _| ()).or(Err(ExecuteError::Closed))?;
+    Ok(Executed { reply, saw, write: None })
+}
+
+fn destination(
+    ticket: &Ticket,
+    connection: &Connection,
+    status: Status,
+    sequence: u64,
+) -> Result<Destination, ExecuteError> {
+    let cached_bytes = sql::trim(connection);
+    let used_temp = connection.context().sandbox.used_temp();
+    if status == Status::Open && (used_temp || !connection.is_autocommit()) {
+        // A request's memory is bounded, but TEMP tables could grow with each.
+        if cached_bytes > ticket.shared.engine.limits.memory_bytes {
+            return Err(ExecuteError::Busy);
+        }
+        ticket.reserve_stream(sequence)
+    } else if used_temp {
+        Ok(Destination::Nowhere)
+    } else {
+        Ok(Destination::Pool)
+    }
+}

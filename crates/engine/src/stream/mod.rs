@@ -1,0 +1,15 @@
+//! Hrana's streams.
+//!
+//! Outside a transaction a stream is only its [`Baton`], and borrows a pooled connection for each
+//! request. Inside one, or once it has TEMP objects, it also holds a connection in [`Streams`].
+
+mod baton;
+mod finish;
+mod runner;
+mod table;
+mod ticket;
+
+pub use baton::{Baton, BatonKey, Hold};
+pub use finish::{Executed, Write, run};
+pub use table::Streams;
+pub use ticket::{Admitted, Ticket};

@@ -1,0 +1,304 @@
+//! Runs the requests of a pipeline on a stream's connection, and writes their reply.
+
+use std::collections::BTreeMap;
+
+use roost_hrana::{
+    Batch, Description, Effect, Error, NamedArg, Reply, Rows, Sql, Statement, StreamRequest, Value,
+};
+
+use crate::ExecuteError;
+use crate::sql::{self, Failure, Kind};
+use crate::vfs::{self, Connection, codes};
+
+/// Counted for each stored text, so that their number is bounded too.
+const STORED_SQL_OVERHEAD_BYTES: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    Open,
+    /// Every statement fails until the client ends the transaction that it believes is open.
+    LostTransaction,
+    /// Every statement of this one request fails.
+    LostTemp,
+    Closed,
+}
+
+/// What a pipeline did, apart from its commits.
+#[derive(Clone, Copy, Debug)]
+pub struct Trace {
+    pub status: Status,
+    /// Something in the reply may depend on the database.
+    pub touched_data: bool,
+    /// A statement tried to write, and its transaction has ended.
+    pub tried_to_write: bool,
+    /// Another writer came between a transaction's read and its write, and the run was cut short.
+    pub overtaken: bool,
+}
+
+pub struct Runner<'a> {
+    connection: &'a Connection,
+    /// The client has seen nothing that this connection did, so the run can be given up and redone.
+    is_fresh: bool,
+    trace: Trace,
+    wrote_in_transaction: bool,
+}
+
+impl<'a> Runner<'a> {
+    pub fn new(connection: &'a Connection, status: Status, is_fresh: bool) -> Self {
+        connection.context().pace.begin_request();
+        let trace = Trace { status, touched_data: false, tried_to_write: false, overtaken: false };
+        Self { connection, is_fresh, trace, wrote_in_transaction: false }
+    }
+
+    pub fn run(
+        mut self,
+        requests: &[StreamRequest],
+        stored: &mut BTreeMap<i32, String>,
+        reply: &mut Reply,
+    ) -> Trace {
+        for request in requests {
+            match request {
+                StreamRequest::Batch(batch) => self.batch(batch, stored, reply),
+                _ if self.trace.status == Status::Closed => reply.plain("", Err(stream_closed())),
+                StreamRequest::Execute(statement) => {
+                    reply.execute(|rows| self.execute(statement, stored, rows));
+                }
+                StreamRequest::Sequence(sql) => {
+                    reply.plain("sequence", text(sql, stored).and_then(|sql| self.sequence(sql)));
+                }
+                StreamRequest::Describe(sql) => {
+                    if let Err(error) = text(sql, stored).and_then(|sql| self.describe(sql, reply))
+                    {
+                        reply.plain("describe", Err(error));
+                    }
+                }
+                StreamRequest::StoreSql { id, sql } => {
+                    reply.plain("store_sql", self.store(*id, sql, stored));
+                }
+                StreamRequest::CloseSql { id } => {
+                    stored.remove(id);
+                    reply.plain("close_sql", Ok(()));
+                }
+                StreamRequest::GetAutocommit => reply.autocommit(self.is_autocommit()),
+                StreamRequest::Close => {
+                    self.close();
+                    reply.plain("close", Ok(()));
+                }
+            }
+        }
+        self.trace
+    }
+
+    /// As the client should see it: a lost transaction is still open.
+    fn is_autocommit(&self) -> bool {
+        self.trace.status != Status::LostTransaction && self.connection.is_autocommit()
+    }
+
+    fn batch(&mut self, batch: &Batch, stored: &BTreeMap<i32, String>, reply: &mut Reply) {
+        reply.batch(|reply| {
+            let mut succeeded = Vec::with_capacity(batch.steps.len());
+            for step in &batch.steps {
+                let wanted = (step.condition.as_ref())
+                    .is_none_or(|condition| condition.holds(&succeeded, self.is_autocommit()));
+                succeeded.push(if wanted {
+                    Some(reply.step(|rows| self.execute(&step.statement, stored, rows)))
+                } else {
+                    reply.skip();
+                    None
+                });
+            }
+        });
+    }
+
+    fn execute(
+        &mut self,
+        statement: &Statement,
+        stored: &BTreeMap<i32, String>,
+        rows: &mut Rows<'_>,
+    ) -> Result<Effect, Error> {
+        let Statement { sql, args, named_args, want_rows } = statement;
+        let sql = text(sql, stored)?;
+        let kind = Kind::of(sql);
+        // A full reply must not keep a client from ending its transaction.
+        if !matches!(kind, Kind::Commit | Kind::Rollback) {
+            rows.check_size()?;
+        }
+        let connection = self.connection;
+        let compile = || sql::compile(connection, sql, kind);
+        self.statement(kind, compile, args, named_args, Some((rows, *want_rows)))
+    }
+
+    fn sequence(&mut self, mut rest: &str) -> Result<(), Error> {
+        let connection = self.connection;
+        while !sql::is_blank(rest) {
+            let kind = Kind::of(rest);
+            let compile = || {
+                let statement;
+                (statement, rest) = sql::compile_first(connection, rest)?;
+                Ok(statement)
+            };
+            self.statement(kind, compile, &[], &[], None)?;
+        }
+        Ok(())
+    }
+
+    /// It works in a lost transaction too, since some clients describe a ROLLBACK before they send it.
+    fn describe(&mut self, sql: &str, reply: &mut Reply) -> Result<(), Error> {
+        self.begin_statement()?;
+        self.trace.touched_data = true;
+        let statement = sql::compile(self.connection, sql, Kind::of(sql))
+            .map_err(|failure| self.explain(failure))?;
+        let parameters = 0..statement.parameter_count();
+        reply.describe(&Description {
+            parameters: parameters.map(|index| statement.parameter_name(index)).collect(),
+            columns: statement.columns().collect(),
+            is_explain: statement.is_explain(),
+            is_readonly: statement.is_readonly(),
+        });
+        Ok(())
+    }
+
+    fn store(&self, id: i32, sql: &str, stored: &mut BTreeMap<i32, String>) -> Result<(), Error> {
+        if stored.contains_key(&id) {
+            return Err(Error::new("SQL_EXISTS", format!("SQL {id} is stored already")));
+        }
+        let max_bytes = self.connection.context().view.shared().engine.limits.stored_sql_bytes;
+        let texts = stored.values().map(String::as_str).chain([sql]);
+        if texts.map(|text| text.len() + STORED_SQL_OVERHEAD_BYTES).sum::<usize>() > max_bytes {
+            let message = format!("a stream may store {max_bytes} bytes of SQL; close some");
+            return Err(Error::new("SQL_STORE_TOO_LARGE", message));
+        }
+        stored.insert(id, sql.to_owned());
+        Ok(())
+    }
+
+    fn close(&mut self) {
+        if !self.connection.is_autocommit() {
+            self.own("ROLLBACK");
+        }
+        self.trace.tried_to_write |= self.wrote_in_transaction;
+        self.trace.status = Status::Closed;
+    }
+
+    /// The one path by which a client's statement runs.
+    fn statement(
+        &mut self,
+        kind: Kind,
+        compile: impl FnOnce() -> Result<vfs::Statement<'a>, Failure>,
+        args: &[Value],
+        named_args: &[NamedArg],
+        out: Option<(&mut Rows<'_>, bool)>,
+    ) -> Result<Effect, Error> {
+        self.begin_statement()?;
+        self.check_status(kind)?;
+        let was_in_transaction = !self.connection.is_autocommit();
+        let mut writes = matches!(kind, Kind::Change | Kind::Schema | Kind::With);
+        let outcome = compile().and_then(|mut statement| {
+            writes = kind != Kind::Begin && !statement.is_readonly() && !statement.is_explain();
+            sql::bind(&mut statement, args, named_args)?;
+            if self.trace.status == Status::LostTransaction {
+                // Gives the client's ROLLBACK something to end.
+                self.own("BEGIN");
+                self.trace.status = Status::Open;
+            }
+            sql::run(self.connection, statement, kind, out)
+        });
+
+        let controls = matches!(kind, Kind::Begin | Kind::Commit | Kind::Rollback);
+        self.trace.touched_data |= !controls || outcome.is_err();
+        let outcome = outcome.map_err(|failure| {
+            // A statement that fails the same way on any database has not tried to write.
+            writes &= !matches!(failure, Failure::Invalid(_));
+            self.note(&failure, was_in_transaction && !controls);
+            let error = self.explain(failure);
+            writes &= error.code != sql::PARSE_ERROR;
+            error
+        });
+        self.wrote_in_transaction |= writes;
+        if self.connection.is_autocommit() {
+            self.trace.tried_to_write |= std::mem::take(&mut self.wrote_in_transaction);
+        }
+        outcome
+    }
+
+    /// Fails if the run has been given up; nobody will read that error.
+    fn begin_statement(&self) -> Result<(), Error> {
+        let context = &mut *self.connection.context();
+        context.pace.begin_statement(&mut context.view);
+        if self.trace.overtaken || context.view.failure().is_some() {
+            return Err(Error::new("SQLITE_ABORT", ""));
+        }
+        Ok(())
+    }
+
+    fn check_status(&mut self, kind: Kind) -> Result<(), Error> {
+        match (self.trace.status, kind) {
+            (Status::Open, _) => Ok(()),
+            (Status::Closed, _) => Err(stream_closed()),
+            (Status::LostTemp, _) => Err(Error::new(
+                "STREAM_EXPIRED",
+                "the stream's TEMP objects were lost to a failover or to idleness; make them again",
+            )),
+            (Status::LostTransaction, Kind::Rollback) => Ok(()),
+            (Status::LostTransaction, _) => {
+                if kind == Kind::Commit {
+                    self.trace.status = Status::Open;
+                }
+                let message = "the transaction was lost to a failover, a timeout or an error, and \
+                    did not commit; roll back and start it again";
+                Err(Error::new("TRANSACTION_LOST", message))
+            }
+        }
+    }
+
+    /// Draws the consequences of a failed statement for the rest of the pipeline.
+    fn note(&mut self, failure: &Failure, inside_transaction: bool) {
+        let may_end_transaction = match failure {
+            Failure::Sqlite(error) => {
+                match error.extended_code {
+                    codes::SQLITE_BUSY_SNAPSHOT if self.is_fresh => self.trace.overtaken = true,
+                    codes::SQLITE_BUSY if self.is_fresh => self.fail(ExecuteError::Busy),
+                    _ => {}
+                }
+                sql::may_end_transaction(error)
+            }
+            Failure::TooLarge(_) => true,
+            Failure::Invalid(_) => false,
+        };
+        // Otherwise the transaction's remaining statements would each commit by themselves.
+        if inside_transaction && may_end_transaction && self.connection.is_autocommit() {
+            self.trace.status = Status::LostTransaction;
+        }
+    }
+
+    fn explain(&self, failure: Failure) -> Error {
+        match failure {
+            Failure::Sqlite(error) => sql::explain(self.connection, error),
+            Failure::TooLarge(too_large) => too_large.into(),
+            Failure::Invalid(error) => error,
+        }
+    }
+
+    /// Our own statements fail only for want of memory.
+    fn own(&self, sql: &str) {
+        if sql::run_own(self.connection, sql).is_err() {
+            self.fail(ExecuteError::Busy);
+        }
+    }
+
+    fn fail(&self, error: ExecuteError) {
+        self.connection.context().view.fail(error);
+    }
+}
+
+fn text<'a>(sql: &'a Sql, stored: &'a BTreeMap<i32, String>) -> Result<&'a str, Error> {
+    match sql {
+        Sql::Text(text) => Ok(text),
+        Sql::Stored(id) => (stored.get(id).map(String::as_str))
+            .ok_or_else(|| Error::new("SQL_NOT_FOUND", format!("no SQL is stored as {id}"))),
+    }
+}
+
+fn stream_closed() -> Error {
+    Error::new("STREAM_CLOSED", "the stream was closed earlier in this pipeline")
+}

@@ -1,0 +1,205 @@
+//! A database's requests in flight, and its streams that hold a connection.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_format::TxId;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use super::baton::StreamId;
+use crate::vfs::Connection;
+use crate::{BadRequest, ExecuteError, Limits};
+
+/// How many ended streams are remembered. Forgetting one is safe: if its last request wrote, the
+/// node has the reply, and if not, a repeat is rightly told that nothing was committed.
+const MAX_ENDED: usize = 32;
+
+/// The same for all retries of one request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RequestId {
+    pub key: u128,
+    pub body_hash: u64,
+}
+
+/// What a repeat of a request is told.
+#[derive(Clone)]
+pub struct Answer {
+    pub reply: Bytes,
+    pub saw: Option<TxId>,
+}
+
+/// A stream's latest request.
+pub struct Latest {
+    pub request: RequestId,
+    pub answer: Answer,
+    pub ended: Duration,
+}
+
+pub struct Held {
+    pub opened_by: RequestId,
+    /// That of the only baton which continues the stream.
+    pub sequence: u64,
+    pub transaction_began: Option<Duration>,
+    /// `None` while a request has it.
+    pub connection: Option<Connection>,
+    pub latest: Latest,
+    pub slot: OwnedSemaphorePermit,
+}
+
+impl Held {
+    fn idle_for(&self, now: Duration) -> Option<Duration> {
+        self.connection.is_some().then(|| now.saturating_sub(self.latest.ended))
+    }
+
+    fn has_expired(&self, now: Duration, limits: &Limits) -> bool {
+        self.idle_for(now).is_some_and(|idle| match self.transaction_began {
+            Some(began) => {
+                idle >= limits.transaction_idle || now >= began + limits.transaction_time
+            }
+            None => idle >= limits.temp_idle,
+        })
+    }
+}
+
+/// What is known of a request.
+pub enum Found {
+    InFlight(oneshot::Receiver<Answer>),
+    Answered(Answer),
+    /// It is new, and this is its stream's connection if the stream has one.
+    New(Option<Connection>),
+}
+
+#[derive(Default)]
+pub struct Streams {
+    /// Each with its repeats, which wait for its answer.
+    in_flight: BTreeMap<RequestId, Vec<oneshot::Sender<Answer>>>,
+    held: BTreeMap<StreamId, Held>,
+    ended: VecDeque<(StreamId, Latest)>,
+}
+
+impl Streams {
+    /// `stream` is the held stream that the baton names, and the baton's sequence number. A new
+    /// request is in flight from now until [`Self::land`].
+    pub fn admit(
+        &mut self,
+        request: RequestId,
+        stream: Option<(StreamId, u64)>,
+        now: Duration,
+        limits: &Limits,
+    ) -> Result<Found, ExecuteError> {
+        if let Some(repeats) = self.in_flight.get_mut(&request) {
+            let (sender, receiver) = oneshot::channel();
+            repeats.retain(|repeat| !repeat.is_closed());
+            repeats.push(sender);
+            return Ok(Found::InFlight(receiver));
+        }
+        let found = match stream {
+            Some((id, sequence)) => self.resume(request, id, sequence, now, limits)?,
+            None => self.start(request, limits)?,
+        };
+        if let Found::New(_) = found {
+            self.in_flight.insert(request, Vec::new());
+        }
+        Ok(found)
+    }
+
+    /// With no answer, one of the request's repeats runs in its place.
+    pub fn land(&mut self, request: RequestId, answer: Option<&Answer>) {
+        let repeats = self.in_flight.remove(&request).unwrap_or_default();
+        for (repeat, answer) in repeats.into_iter().zip(answer.into_iter().cycle()) {
+            // A repeat that has been dropped needs no answer.
+            let _ = repeat.send(answer.clone());
+        }
+    }
+
+    pub fn held_count(&self) -> usize {
+        self.held.len()
+    }
+
+    pub fn hold(&mut self, id: StreamId, held: Held) {
+        self.held.insert(id, held);
+    }
+
+    pub fn remove(&mut self, id: StreamId) -> Option<Held> {
+        self.held.remove(&id)
+    }
+
+    /// Keeps the last answer of a stream that no longer holds a connection.
+    pub fn remember(&mut self, id: StreamId, latest: Latest) {
+        if self.ended.len() == MAX_ENDED {
+            self.ended.pop_front();
+        }
+        self.ended.push_back((id, latest));
+    }
+
+    pub fn has_open_transactions(&self) -> bool {
+        self.held.values().any(|held| held.transaction_began.is_some())
+    }
+
+    /// Returns what expired, to be closed outside the database's lock.
+    pub fn expire(&mut self, now: Duration, limits: &Limits) -> Vec<Held> {
+        self.ended.retain(|(_, latest)| now < latest.ended + limits.transaction_idle);
+        self.remove_where(|held| held.has_expired(now, limits))
+    }
+
+    /// As [`Self::expire`], for the stream that a waiting writer is held up by.
+    pub fn evict_idle_writer(&mut self, now: Duration, limits: &Limits) -> Vec<Held> {
+        self.remove_where(|held| {
+            held.idle_for(now).is_some_and(|idle| idle >= limits.blocking_transaction_idle)
+                && held.connection.as_ref().is_some_and(|idle| idle.context().view.has_turn())
+        })
+    }
+
+    fn remove_where(&mut self, doomed: impl Fn(&Held) -> bool) -> Vec<Held> {
+        self.held.extract_if(.., |_, held| doomed(held)).map(|(_, held)| held).collect()
+    }
+
+    /// A BEGIN whose reply was lost is found here. Run again, it would wait for its own orphan.
+    fn start(&self, request: RequestId, limits: &Limits) -> Result<Found, ExecuteError> {
+        match self.held.values().find(|held| held.opened_by == request) {
+            Some(held) if held.latest.request == request => {
+                Ok(Found::Answered(held.latest.answer.clone()))
+            }
+            // The client has had its reply and gone on, so nobody waits for this late copy.
+            Some(_) => Err(ExecuteError::Busy),
+            None if self.in_flight.len() >= limits.requests_per_database => Err(ExecuteError::Busy),
+            None => Ok(Found::New(None)),
+        }
+    }
+
+    /// Not subject to the bound on requests, since it may be what all the others wait for.
+    fn resume(
+        &mut self,
+        request: RequestId,
+        id: StreamId,
+        sequence: u64,
+        now: Duration,
+        limits: &Limits,
+    ) -> Result<Found, BadRequest> {
+        let latest = match self.held.get_mut(&id) {
+            Some(held) if held.sequence == sequence && held.has_expired(now, limits) => {
+                self.held.remove(&id);
+                return Ok(Found::New(None));
+            }
+            Some(held) if held.sequence == sequence && held.connection.is_some() => {
+                return Ok(Found::New(held.connection.take()));
+            }
+            Some(held) => &held.latest,
+            None => match self.ended.iter().find(|(ended, _)| *ended == id) {
+                Some((_, latest)) => latest,
+                None => return Ok(Found::New(None)),
+            },
+        };
+        if latest.request == request {
+            return Ok(Found::Answered(latest.answer.clone()));
+        }
+        // This must not pass for a lost transaction: the baton's first use may have committed.
+        Err(BadRequest {
+            code: "BATON_REUSED",
+            message: "this baton has been used already; send the one from the latest reply, or \
+                repeat the request with its Idempotency-Key"
+                .to_owned(),
+        })
+    }
+}

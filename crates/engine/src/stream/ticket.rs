@@ -1,0 +1,136 @@
+//! A request's place among those in flight, from its admission until its answer is settled.
+
+use std::sync::Arc;
+
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::baton::{Hold, StreamId};
+use super::table::{Answer, Found, Held, Latest, RequestId};
+use crate::database::{Shared, State};
+use crate::vfs::Connection;
+use crate::{ExecuteError, Request};
+
+pub enum Admitted {
+    Repeat(Answer),
+    /// With the connection that the stream held, if it still does.
+    Run(Ticket, Option<Connection>),
+}
+
+/// Dropped unsettled, it leaves no trace of the request, and the stream's transaction is lost.
+pub struct Ticket {
+    pub shared: Arc<Shared>,
+    request: RequestId,
+    /// The held stream that the request continues.
+    resumed: Option<StreamId>,
+    settled: bool,
+}
+
+/// Where a connection goes after a request.
+pub enum Destination {
+    Stream {
+        id: StreamId,
+        sequence: u64,
+        /// Only for a stream that was not held before.
+        slot: Option<OwnedSemaphorePermit>,
+    },
+    Pool,
+    Nowhere,
+}
+
+impl Ticket {
+    pub async fn admit(
+        shared: &Arc<Shared>,
+        request: &Request,
+        key: u128,
+    ) -> Result<Admitted, ExecuteError> {
+        let id = RequestId { key, body_hash: request.body_hash };
+        let stream = match request.baton.hold {
+            Hold::Connection { epoch, stream, .. } if epoch == shared.epoch => Some(stream),
+            _ => None,
+        };
+        let position = stream.map(|stream| (stream, request.baton.sequence));
+        loop {
+            let now = shared.engine.env.now();
+            let found = match &mut *shared.state.lock() {
+                State { closed: true, .. } => return Err(ExecuteError::Closed),
+                State { streams, .. } => streams.admit(id, position, now, &shared.engine.limits)?,
+            };
+            match found {
+                Found::Answered(answer) => return Ok(Admitted::Repeat(answer)),
+                Found::InFlight(answer) => {
+                    if let Ok(answer) = answer.await {
+                        return Ok(Admitted::Repeat(answer));
+                    }
+                }
+                Found::New(connection) => {
+                    let resumed = stream.filter(|_| connection.is_some());
+                    let shared = shared.clone();
+                    let ticket = Self { shared, request: id, resumed, settled: false };
+                    return Ok(Admitted::Run(ticket, connection));
+                }
+            }
+        }
+    }
+
+    /// Makes room for the stream to keep its connection until the baton with `sequence` comes back.
+    pub fn reserve_stream(&self, sequence: u64) -> Result<Destination, ExecuteError> {
+        if let Some(id) = self.resumed {
+            return Ok(Destination::Stream { id, sequence, slot: None });
+        }
+        let engine = &self.shared.engine;
+        let held = self.shared.state.lock().streams.held_count();
+        match engine.held_stream_quota.clone().try_acquire_owned() {
+            Ok(slot) if held < engine.limits.held_streams_per_database => {
+                let id = StreamId(engine.env.random());
+                Ok(Destination::Stream { id, sequence, slot: Some(slot) })
+            }
+            _ => Err(ExecuteError::Busy),
+        }
+    }
+
+    /// Answers the request's repeats and puts its connection away. Returns the connection if it is
+    /// not wanted, to be closed outside the database's lock.
+    pub fn settle(
+        &mut self,
+        state: &mut State,
+        answer: Answer,
+        connection: Connection,
+        destination: Destination,
+    ) -> Option<Connection> {
+        self.settled = true;
+        state.streams.land(self.request, Some(&answer));
+        let engine = &self.shared.engine;
+        let now = engine.env.now();
+        let latest = Latest { request: self.request, answer, ended: now };
+        let before = self.resumed.and_then(|id| state.streams.remove(id));
+
+        if let Destination::Stream { id, sequence, slot } = destination {
+            let (opened_by, began, slot) = match before {
+                Some(before) => (before.opened_by, before.transaction_began, before.slot),
+                None => (self.request, None, slot.expect("reserved for a new stream")),
+            };
+            let transaction_began = (!connection.is_autocommit()).then(|| began.unwrap_or(now));
+            let connection = Some(connection);
+            let held = Held { opened_by, sequence, transaction_began, connection, latest, slot };
+            state.streams.hold(id, held);
+            return None;
+        }
+        if let Some(id) = self.resumed {
+            state.streams.remember(id, latest);
+        }
+        match destination {
+            Destination::Pool => state.pool.put(connection, now, &engine.pool_quota),
+            _ => Some(connection),
+        }
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        if !self.settled {
+            let streams = &mut self.shared.state.lock().streams;
+            self.resumed.and_then(|id| streams.remove(id));
+            streams.land(self.request, None);
+        }
+    }
+}

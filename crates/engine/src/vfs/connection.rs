@@ -1,0 +1,136 @@
+//! A connection to SQLite on our VFS.
+
+use std::cell::{RefCell, RefMut};
+use std::ffi::{CStr, c_int};
+use std::ptr;
+use std::rc::Rc;
+
+use rusqlite::ffi::{self, SQLITE_OK};
+
+use super::file::{File, VFS_NAME};
+use super::hooks;
+use super::statement::StatementCache;
+use crate::ExecuteError;
+use crate::sql::{ChangeCounts, Context};
+
+#[derive(Clone, Debug)]
+pub struct SqliteError {
+    pub extended_code: c_int,
+    pub message: String,
+}
+
+impl SqliteError {
+    pub fn code(&self) -> c_int {
+        self.extended_code & 0xff
+    }
+}
+
+pub struct Connection {
+    pub(super) db: *mut ffi::sqlite3,
+    pub(super) statements: RefCell<StatementCache>,
+    /// SQLite keeps pointers to it, which would not survive the move of a `Box`.
+    context: Rc<RefCell<Context>>,
+}
+
+// SAFETY: SQLite lets a connection move between threads, and the `Rc` is never cloned.
+unsafe impl Send for Connection where Context: Send {}
+
+impl Connection {
+    /// Reads nothing.
+    pub fn open(context: Context, max_value_bytes: usize) -> Result<Self, SqliteError> {
+        let flags = ffi::SQLITE_OPEN_READWRITE
+            | ffi::SQLITE_OPEN_CREATE
+            | ffi::SQLITE_OPEN_NOMUTEX
+            | ffi::SQLITE_OPEN_EXRESCODE;
+        let (name, mut db) = (VFS_NAME.as_ptr(), ptr::null_mut());
+        // SAFETY: the names are strings. Whatever the result, `db` is fit to be closed.
+        let opened = unsafe { ffi::sqlite3_open_v2(name, &mut db, flags, name) };
+        let context = Rc::new(RefCell::new(context));
+        let connection = Self { db, statements: RefCell::default(), context };
+        connection.check(opened)?;
+
+        let context = Rc::as_ptr(&connection.context);
+        let max_value_bytes = c_int::try_from(max_value_bytes).unwrap_or(c_int::MAX);
+        // SAFETY: the connection is open and its main file is ours. It is closed before its
+        // context is dropped. Each option is given the arguments that SQLite documents.
+        connection.check(unsafe {
+            let mut file = ptr::null_mut::<File>();
+            let (op, out) = (ffi::SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
+            assert_eq!(ffi::sqlite3_file_control(db, ptr::null(), op, out), SQLITE_OK);
+            (*file).context = context;
+            ffi::sqlite3_limit(db, ffi::SQLITE_LIMIT_LENGTH, max_value_bytes);
+            ffi::sqlite3_db_config(db, ffi::SQLITE_DBCONFIG_DEFENSIVE, 1, ptr::null_mut::<c_int>());
+            hooks::install(db, context)
+        })?;
+        Ok(connection)
+    }
+
+    /// Callbacks borrow it too, so it must be given back before the next call into SQLite.
+    pub fn context(&self) -> RefMut<'_, Context> {
+        self.context.borrow_mut()
+    }
+
+    pub fn is_autocommit(&self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { ffi::sqlite3_get_autocommit(self.db) != 0 }
+    }
+
+    pub fn change_counts(&self) -> ChangeCounts {
+        // SAFETY: the connection is open.
+        unsafe { change_counts(self.db) }
+    }
+
+    pub fn last_insert_rowid(&self) -> i64 {
+        // SAFETY: the connection is open.
+        unsafe { ffi::sqlite3_last_insert_rowid(self.db) }
+    }
+
+    pub fn set_last_insert_rowid(&self, rowid: i64) {
+        // SAFETY: the connection is open.
+        unsafe { ffi::sqlite3_set_last_insert_rowid(self.db, rowid) }
+    }
+
+    /// The memory in SQLite's own page caches, which is where TEMP tables are too.
+    pub fn cache_bytes(&self) -> usize {
+        let (op, mut bytes, mut peak) = (ffi::SQLITE_DBSTATUS_CACHE_USED, 0, 0);
+        // SAFETY: the connection is open, and both answers have a place.
+        unsafe { ffi::sqlite3_db_status(self.db, op, &mut bytes, &mut peak, 0) };
+        bytes as u32 as usize
+    }
+
+    /// Frees the cached pages that can be read again.
+    pub fn empty_cache(&self) {
+        // SAFETY: the connection is open.
+        unsafe { ffi::sqlite3_db_release_memory(self.db) };
+    }
+
+    /// `result` is what the latest call into SQLite returned.
+    pub(super) fn check(&self, result: c_int) -> Result<(), SqliteError> {
+        if result == SQLITE_OK {
+            return Ok(());
+        }
+        // SAFETY: there is always a message, even for a connection that failed to open, and it
+        // lasts until the next call.
+        let message = unsafe { CStr::from_ptr(ffi::sqlite3_errmsg(self.db)) };
+        Err(SqliteError { extended_code: result, message: message.to_string_lossy().into_owned() })
+    }
+}
+
+/// # Safety
+/// `db` is open.
+pub(super) unsafe fn change_counts(db: *mut ffi::sqlite3) -> ChangeCounts {
+    // SAFETY: as the caller promises.
+    unsafe {
+        ChangeCounts { latest: ffi::sqlite3_changes64(db), total: ffi::sqlite3_total_changes64(db) }
+    }
+}
+
+impl Drop for Connection {
+    /// Rolls back, and neither waits nor takes the database's lock.
+    fn drop(&mut self) {
+        self.context().view.fail(ExecuteError::Closed);
+        drop(self.statements.take());
+        // SAFETY: statements borrow the connection or were in its cache, so none is left.
+        assert_eq!(unsafe { ffi::sqlite3_close(self.db) }, SQLITE_OK);
+    }
+}

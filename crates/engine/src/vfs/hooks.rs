@@ -1,0 +1,164 @@
+//! What SQLite calls back, other than its file: the authorizer, the busy and progress handlers, and
+//! our SQL functions.
+
+use std::cell::RefCell;
+use std::ffi::{CStr, c_char, c_int, c_void};
+
+use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
+
+use crate::sql::{Action, Context, Pace, Verdict};
+
+const CONTEXT_NAME: &CStr = c"roost";
+
+type Function = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
+
+/// All but the first replace built-in functions, which would draw on the process's randomness or
+/// count what other streams did on a pooled connection.
+const FUNCTIONS: [(&CStr, c_int, Function); 5] = [
+    (c"roost_epoch", 0, roost_epoch),
+    (c"random", 0, random),
+    (c"randomblob", 1, random_blob),
+    (c"changes", 0, changes),
+    (c"total_changes", 0, total_changes),
+];
+
+/// Returns SQLite's result code.
+///
+/// # Safety
+/// `db` is open, and `context` outlives it.
+pub unsafe fn install(db: *mut ffi::sqlite3, context: *const RefCell<Context>) -> c_int {
+    let data = context.cast_mut().cast::<c_void>();
+    let flags = ffi::SQLITE_UTF8 | ffi::SQLITE_INNOCUOUS;
+    // SAFETY: each callback reads its data as what it is given here.
+    unsafe {
+        ffi::sqlite3_set_authorizer(db, Some(authorize), data);
+        ffi::sqlite3_busy_handler(db, Some(retry_write), data);
+        let stored = ffi::sqlite3_set_clientdata(db, CONTEXT_NAME.as_ptr(), data, None);
+        ffi::sqlite3_progress_handler(db, Pace::STEPS_PER_TICK, Some(progress), db.cast());
+        let results = FUNCTIONS.map(|(name, arity, function)| {
+            let (name, function) = (name.as_ptr(), Some(function));
+            ffi::sqlite3_create_function_v2(
+                db, name, arity, flags, data, function, None, None, None,
+            )
+        });
+        results.into_iter().fold(stored, c_int::max)
+    }
+}
+
+/// # Safety
+/// `data` is what [`install`] gave SQLite.
+unsafe fn with_context<T>(data: *mut c_void, visit: impl FnOnce(&mut Context) -> T) -> T {
+    // SAFETY: the context outlives the connection that is calling.
+    visit(&mut unsafe { &*data.cast::<RefCell<Context>>() }.borrow_mut())
+}
+
+unsafe extern "C" fn authorize(
+    data: *mut c_void,
+    code: c_int,
+    first: *const c_char,
+    second: *const c_char,
+    schema: *const c_char,
+    _trigger: *const c_char,
+) -> c_int {
+    if matches!(code, ffi::SQLITE_READ | ffi::SQLITE_SELECT) {
+        return ffi::SQLITE_OK;
+    }
+    let [first, second, schema] = [first, second, schema].map(|text| {
+        // SAFETY: each is null or a string that lasts for this call.
+        (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy())
+    });
+    let action = match code {
+        ffi::SQLITE_ATTACH => Action::Attach { file: first.as_deref() },
+        ffi::SQLITE_PRAGMA => {
+            Action::Pragma { name: first.as_deref().unwrap_or(""), value: second.as_deref() }
+        }
+        // Creating anything inserts a row into its schema's catalogue.
+        ffi::SQLITE_INSERT if schema.as_deref() == Some("temp") => Action::UseTemp,
+        ffi::SQLITE_CREATE_TEMP_TRIGGER => Action::UseTemp,
+        _ => return ffi::SQLITE_OK,
+    };
+    // SAFETY: SQLite passes back the data that it was given.
+    match unsafe { with_context(data, |context| context.sandbox.judge(action)) } {
+        Verdict::Allow => ffi::SQLITE_OK,
+        Verdict::Ignore => ffi::SQLITE_IGNORE,
+        Verdict::Deny => ffi::SQLITE_DENY,
+    }
+}
+
+/// SQLite asks only if the transaction has read nothing yet. A write that has the turn was refused
+/// for its snapshot, and succeeds on a new one.
+unsafe extern "C" fn retry_write(data: *mut c_void, earlier_tries: c_int) -> c_int {
+    // SAFETY: SQLite passes back the data that it was given.
+    let has_turn = unsafe { with_context(data, |context| context.view.has_turn()) };
+    c_int::from(has_turn && earlier_tries == 0)
+}
+
+/// It stops a statement by an interrupt, not by its result. SQLite also calls it after a statement's
+/// last instruction, and a result there would report a failure for what has already been committed.
+unsafe extern "C" fn progress(db: *mut c_void) -> c_int {
+    // SAFETY: its data is the connection that is calling, whose client data is the context.
+    unsafe {
+        let data = ffi::sqlite3_get_clientdata(db.cast(), CONTEXT_NAME.as_ptr());
+        if !with_context(data, |context| context.pace.tick(&mut context.view)) {
+            ffi::sqlite3_interrupt(db.cast());
+        }
+    }
+    0
+}
+
+/// # Safety
+/// `call` is a call of one of [`FUNCTIONS`].
+unsafe fn answer(call: *mut sqlite3_context, compute: impl FnOnce(&mut Context) -> i64) {
+    // SAFETY: the functions' data is the context.
+    unsafe { ffi::sqlite3_result_int64(call, with_context(ffi::sqlite3_user_data(call), compute)) }
+}
+
+unsafe extern "C" fn roost_epoch(call: *mut sqlite3_context, _: c_int, _: *mut *mut sqlite3_value) {
+    // SAFETY: SQLite passes the call in progress.
+    unsafe { answer(call, |context| context.view.shared().epoch.0 as i64) }
+}
+
+unsafe extern "C" fn random(call: *mut sqlite3_context, _: c_int, _: *mut *mut sqlite3_value) {
+    // As in SQLite, it is never the one integer that `abs()` fails on.
+    let draw = |context: &mut Context| (context.random() as i64).max(-i64::MAX);
+    // SAFETY: SQLite passes the call in progress.
+    unsafe { answer(call, draw) }
+}
+
+unsafe extern "C" fn random_blob(
+    call: *mut sqlite3_context,
+    _: c_int,
+    args: *mut *mut sqlite3_value,
+) {
+    // SAFETY: SQLite passes the call in progress with its one argument, and copies the result.
+    unsafe {
+        let len = ffi::sqlite3_value_int64(*args).max(1) as usize;
+        match with_context(ffi::sqlite3_user_data(call), |context| context.random_blob(len)) {
+            Some(blob) => {
+                let (bytes, len) = (blob.as_ptr().cast(), blob.len() as u64);
+                ffi::sqlite3_result_blob64(call, bytes, len, ffi::SQLITE_TRANSIENT());
+            }
+            None => ffi::sqlite3_result_error_toobig(call),
+        }
+    }
+}
+
+unsafe extern "C" fn changes(call: *mut sqlite3_context, _: c_int, _: *mut *mut sqlite3_value) {
+    // SAFETY: SQLite passes the call in progress, whose connection is open.
+    unsafe {
+        let counts = super::connection::change_counts(ffi::sqlite3_context_db_handle(call));
+        answer(call, |context| context.tally.of_stream(counts).latest);
+    }
+}
+
+unsafe extern "C" fn total_changes(
+    call: *mut sqlite3_context,
+    _: c_int,
+    _: *mut *mut sqlite3_value,
+) {
+    // SAFETY: SQLite passes the call in progress, whose connection is open.
+    unsafe {
+        let counts = super::connection::change_counts(ffi::sqlite3_context_db_handle(call));
+        answer(call, |context| context.tally.of_stream(counts).total);
+    }
+}

@@ -1,0 +1,28 @@
+//! SQLite's C interface, made safe. No other module of the project has `unsafe` code, and this one
+//! decides nothing: each callback goes straight to a connection's [`Context`](crate::sql::Context).
+
+mod connection;
+mod fiber;
+mod file;
+mod heap;
+mod hooks;
+mod statement;
+
+use std::sync::Once;
+
+pub use connection::{Connection, SqliteError};
+pub use fiber::{run, wait};
+pub use rusqlite::ffi as codes;
+pub use statement::Statement;
+
+const OLDEST_SQLITE: i32 = 3_051_003;
+
+pub fn initialize() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        let version = rusqlite::version_number();
+        assert!(version >= OLDEST_SQLITE, "SQLite {version} is too old");
+        heap::install();
+        file::register();
+    });
+}

@@ -1,0 +1,191 @@
+//! Compiled statements, and the few that a connection keeps.
+
+use std::ffi::{CStr, c_char, c_int};
+use std::ptr::{self, NonNull};
+use std::slice;
+
+use roost_hrana::{Column, Value, ValueRef};
+use rusqlite::ffi;
+
+use super::{Connection, SqliteError};
+
+const MAX_CACHED: usize = 16;
+/// A longer text probably has its values written into it, and will not come again.
+const MAX_CACHED_SQL_BYTES: usize = 2048;
+
+/// The most recently used is last.
+pub(super) type StatementCache = Vec<(Box<str>, Compiled)>;
+
+pub(super) struct Compiled(NonNull<ffi::sqlite3_stmt>);
+
+impl Drop for Compiled {
+    fn drop(&mut self) {
+        // SAFETY: we own the statement, and its connection is still open.
+        unsafe { ffi::sqlite3_finalize(self.0.as_ptr()) };
+    }
+}
+
+pub struct Statement<'c> {
+    connection: &'c Connection,
+    /// Present until dropped.
+    compiled: Option<Compiled>,
+    /// The text under which it goes to the cache when dropped.
+    cache_as: Option<Box<str>>,
+}
+
+impl Connection {
+    pub fn cached(&self, sql: &str) -> Option<Statement<'_>> {
+        let mut cache = self.statements.borrow_mut();
+        let index = cache.iter().rposition(|(text, _)| **text == *sql)?;
+        let (text, compiled) = cache.remove(index);
+        Some(Statement { connection: self, compiled: Some(compiled), cache_as: Some(text) })
+    }
+
+    /// Compiles the first statement of `sql`, if it has one, and returns the text after it.
+    pub fn compile<'s>(
+        &self,
+        sql: &'s str,
+    ) -> Result<(Option<Statement<'_>>, &'s str), SqliteError> {
+        let (start, len) = (sql.as_ptr().cast(), c_int::try_from(sql.len()).unwrap_or(c_int::MAX));
+        let (mut raw, mut tail) = (ptr::null_mut(), start);
+        // SAFETY: the text has at least `len` bytes, and both answers have a place.
+        self.check(unsafe {
+            ffi::sqlite3_prepare_v3(self.db, start, len, 0, &mut raw, &mut tail)
+        })?;
+        let statement = NonNull::new(raw).map(|raw| Statement {
+            connection: self,
+            compiled: Some(Compiled(raw)),
+            cache_as: None,
+        });
+        Ok((statement, sql.get(tail.addr() - start.addr()..).unwrap_or("")))
+    }
+}
+
+impl Statement<'_> {
+    pub fn cache_as(&mut self, sql: &str) {
+        self.cache_as = (sql.len() <= MAX_CACHED_SQL_BYTES).then(|| sql.into());
+    }
+
+    pub fn is_readonly(&self) -> bool {
+        // SAFETY: the statement is live.
+        unsafe { ffi::sqlite3_stmt_readonly(self.raw()) != 0 }
+    }
+
+    pub fn is_explain(&self) -> bool {
+        // SAFETY: the statement is live.
+        unsafe { ffi::sqlite3_stmt_isexplain(self.raw()) != 0 }
+    }
+
+    pub fn parameter_count(&self) -> usize {
+        // SAFETY: the statement is live.
+        unsafe { ffi::sqlite3_bind_parameter_count(self.raw()) as usize }
+    }
+
+    /// Parameters are counted from zero.
+    pub fn parameter_name(&self, index: usize) -> Option<&[u8]> {
+        // SAFETY: the statement is live, and keeps the name until it is next stepped.
+        unsafe { text(ffi::sqlite3_bind_parameter_name(self.raw(), index as c_int + 1)) }
+    }
+
+    pub fn bind(&mut self, index: usize, value: &Value) -> Result<(), SqliteError> {
+        let (raw, at, copy) = (self.raw(), index as c_int + 1, ffi::SQLITE_TRANSIENT());
+        // SAFETY: the statement is live, and SQLite checks the index and copies the bytes.
+        self.connection.check(unsafe {
+            match value {
+                Value::Null => ffi::sqlite3_bind_null(raw, at),
+                Value::Integer(integer) => ffi::sqlite3_bind_int64(raw, at, *integer),
+                Value::Float(float) => ffi::sqlite3_bind_double(raw, at, *float),
+                Value::Text(text) => {
+                    let (bytes, len) = (text.as_ptr().cast(), text.len() as u64);
+                    ffi::sqlite3_bind_text64(raw, at, bytes, len, copy, ffi::SQLITE_UTF8 as u8)
+                }
+                Value::Blob(blob) => {
+                    ffi::sqlite3_bind_blob64(raw, at, blob.as_ptr().cast(), blob.len() as u64, copy)
+                }
+            }
+        })
+    }
+
+    /// Returns whether there is a row.
+    pub fn step(&mut self) -> Result<bool, SqliteError> {
+        // SAFETY: the statement is live.
+        match unsafe { ffi::sqlite3_step(self.raw()) } {
+            ffi::SQLITE_ROW => Ok(true),
+            ffi::SQLITE_DONE => Ok(false),
+            failure => self.connection.check(failure).map(|()| false),
+        }
+    }
+
+    /// Makes a statement that is at a row fail. Merely dropping a write there would commit it.
+    pub fn abort(mut self) {
+        // SAFETY: the connection is open. SQLite forgets the interrupt when its next statement starts.
+        unsafe { ffi::sqlite3_interrupt(self.connection.db) };
+        while let Ok(true) = self.step() {}
+    }
+
+    /// A change of schema can change these in the first step.
+    pub fn columns(&self) -> impl Iterator<Item = Column<'_>> {
+        let raw = self.raw();
+        // SAFETY: the statement is live, and keeps the names until it is next stepped.
+        unsafe {
+            (0..ffi::sqlite3_column_count(raw)).map(move |index| Column {
+                name: text(ffi::sqlite3_column_name(raw, index)),
+                declared_type: text(ffi::sqlite3_column_decltype(raw, index)),
+            })
+        }
+    }
+
+    /// Ends early if SQLite runs out of memory, which the next step then reports.
+    pub fn row(&self) -> impl Iterator<Item = ValueRef<'_>> {
+        let raw = self.raw();
+        // SAFETY: the statement is live. A value is only ever read as its own type, so it stays
+        // where it is until the next step.
+        unsafe {
+            (0..ffi::sqlite3_data_count(raw)).map_while(move |index| {
+                let bytes = |start: *const u8| match ffi::sqlite3_column_bytes(raw, index) {
+                    0 => Some(&[][..]),
+                    _ if start.is_null() => None,
+                    len => Some(slice::from_raw_parts(start, len as usize)),
+                };
+                Some(match ffi::sqlite3_column_type(raw, index) {
+                    ffi::SQLITE_INTEGER => ValueRef::Integer(ffi::sqlite3_column_int64(raw, index)),
+                    ffi::SQLITE_FLOAT => ValueRef::Float(ffi::sqlite3_column_double(raw, index)),
+                    ffi::SQLITE_TEXT => {
+                        ValueRef::Text(bytes(ffi::sqlite3_column_text(raw, index))?)
+                    }
+                    ffi::SQLITE_BLOB => {
+                        ValueRef::Blob(bytes(ffi::sqlite3_column_blob(raw, index).cast())?)
+                    }
+                    _ => ValueRef::Null,
+                })
+            })
+        }
+    }
+
+    fn raw(&self) -> *mut ffi::sqlite3_stmt {
+        self.compiled.as_ref().expect("present until dropped").0.as_ptr()
+    }
+}
+
+impl Drop for Statement<'_> {
+    fn drop(&mut self) {
+        let Some(sql) = self.cache_as.take() else { return };
+        // SAFETY: the statement is live.
+        unsafe {
+            ffi::sqlite3_reset(self.raw());
+            ffi::sqlite3_clear_bindings(self.raw());
+        }
+        let mut cache = self.connection.statements.borrow_mut();
+        if cache.len() == MAX_CACHED {
+            cache.remove(0);
+        }
+        cache.extend(self.compiled.take().map(|compiled| (sql, compiled)));
+    }
+}
+
+/// # Safety
+/// `start` is null, or a string that lasts for `'a`.
+unsafe fn text<'a>(start: *const c_char) -> Option<&'a [u8]> {
+    // SAFETY: as the caller promises.
+    (!start.is_null()).then(|| unsafe { CStr::from_ptr(start) }.to_bytes())
+}
