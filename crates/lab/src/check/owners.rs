@@ -1,0 +1,170 @@
+//! Who owned an entity when a fault struck.
+//!
+//! Replies name no node, but they show the epoch, and an epoch has one owner: the entity's home
+//! when it was claimed. The claim came between the last sight of the epoch before and the first
+//! sight of this one. Usually the entity had one home all that time, and the owner is *certain*.
+//! Otherwise it is one of a few, and a fault counts as a hit only if the epoch then changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use roost_format::EntityName;
+use roost_protocol::placement::Placement;
+
+use super::recovery::FAILOVER_LIMIT;
+use super::subject::Subject;
+use crate::history::Time;
+use crate::timeline::{FaultKind, Hit, Timeline};
+
+/// How long a node that is back may take to become a home again in the eyes of all its peers.
+const SETTLING: Duration = Duration::from_secs(10);
+
+/// A node reports a lost term some time after the loss, and so may have been away this long before.
+const UNNOTICED: Duration = Duration::from_secs(30);
+
+/// The homes of all names over the run.
+pub struct Homes {
+    /// The first begins at the start, and each lasts until the next.
+    eras: Vec<Era>,
+}
+
+/// A stretch of time in which no node came or went.
+struct Era {
+    from: Time,
+    live: Vec<usize>,
+    placement: Placement,
+}
+
+/// The life of one epoch, as far as replies showed it.
+#[derive(Clone, Copy)]
+pub struct Tenure {
+    pub epoch: u32,
+    /// The first reply that bore it.
+    pub first_seen: Time,
+    /// It was still current at some moment after this.
+    last_asked: Time,
+}
+
+/// A fault that touched the entity.
+pub struct Blow<'a> {
+    pub hit: &'a Hit,
+    pub victim: Victim,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Victim {
+    /// The owner of this epoch.
+    CertainOwner(u32),
+    LikelyOwner,
+    /// The node that was next in line to own it.
+    Heir,
+}
+
+pub struct Ownership<'a> {
+    /// By epoch.
+    pub tenures: Vec<Tenure>,
+    /// By time.
+    pub blows: Vec<Blow<'a>>,
+}
+
+impl Ownership<'_> {
+    pub fn is_moved(&self) -> bool {
+        self.blows.iter().any(|blow| blow.victim != Victim::Heir)
+    }
+}
+
+impl Homes {
+    pub fn new(nodes: &[String], first_fleet: usize, timeline: &Timeline) -> Self {
+        let absences = absences(nodes.len(), first_fleet, timeline);
+        let edges = absences.iter().flat_map(|(_, away)| [away.start, away.end]);
+        let edges: BTreeSet<Time> = edges.chain([Time::START]).collect();
+        let era = |from: Time| {
+            let is_away =
+                |node| absences.iter().any(|(n, away)| *n == node && away.contains(&from));
+            let live: Vec<usize> = (0..nodes.len()).filter(|&node| !is_away(node)).collect();
+            let names: Vec<&String> = live.iter().map(|&node| &nodes[node]).collect();
+            Era { from, live, placement: Placement::new(&names) }
+        };
+        Self { eras: edges.into_iter().filter(|&from| from != Time::NEVER).map(era).collect() }
+    }
+
+    pub fn ownership<'a>(&self, subject: &Subject, timeline: &'a Timeline) -> Ownership<'a> {
+        let tenures = tenures(subject);
+        let strikes = timeline.faults.iter().filter(|hit| hit.kind.strikes_nodes());
+        let blow = |hit| Some(Blow { hit, victim: self.victim(subject, &tenures, hit)? });
+        Ownership { blows: strikes.filter_map(blow).collect(), tenures }
+    }
+
+    fn victim(&self, subject: &Subject, tenures: &[Tenure], hit: &Hit) -> Option<Victim> {
+        let name = &subject.history.name;
+        let began = Time::from(hit.began);
+        let first_due = subject.history.requests.first()?.due;
+        if first_due > began + FAILOVER_LIMIT {
+            return None;
+        }
+        let is_struck = |node: &usize| hit.nodes.contains(node);
+        let was_home =
+            self.between(name, began.saturating_sub(SETTLING), began).iter().any(is_struck);
+
+        let Some(index) = tenures.iter().rposition(|tenure| tenure.first_seen <= began) else {
+            // It was waking, or about to, so its home was its owner or about to be.
+            return was_home.then_some(Victim::LikelyOwner);
+        };
+        let tenure = tenures[index];
+        let unclaimed_at = index.checked_sub(1).map_or(first_due, |old| tenures[old].last_asked);
+        let owners = self.between(name, unclaimed_at.saturating_sub(SETTLING), tenure.first_seen);
+        let ended_soon = index + 1 < tenures.len() && tenure.last_asked < began + FAILOVER_LIMIT;
+        match owners.iter().filter(|node| is_struck(node)).count() {
+            0 => was_home.then_some(Victim::Heir),
+            struck if struck == owners.len() => Some(Victim::CertainOwner(tenure.epoch)),
+            _ if ended_soon => Some(Victim::LikelyOwner),
+            _ => was_home.then_some(Victim::Heir),
+        }
+    }
+
+    /// Every node that was the entity's home at some moment from `from` until just before `to`.
+    fn between(&self, name: &EntityName, from: Time, to: Time) -> Vec<usize> {
+        let last = self.eras[1..].partition_point(|era| era.from < to);
+        let first = self.eras[1..].partition_point(|era| era.from <= from).min(last);
+        let eras = &self.eras[first..=last];
+        eras.iter().filter_map(|era| Some(era.live[era.placement.home(name)?])).collect()
+    }
+}
+
+/// When each node was, or may have been, out of the fleet.
+fn absences(nodes: usize, first_fleet: usize, timeline: &Timeline) -> Vec<(usize, Range<Time>)> {
+    let mut absences = Vec::new();
+    for node in 0..nodes {
+        if node >= first_fleet {
+            let mut joins = timeline.faults.iter().filter(|hit| hit.kind == FaultKind::Join);
+            let join = joins.find(|hit| hit.nodes.contains(&node));
+            absences.push((node, Time::START..join.map_or(Time::NEVER, |hit| hit.began.into())));
+        }
+        for hit in timeline.hits_on(node) {
+            absences.push((node, hit.began.into()..hit.ended.map_or(Time::NEVER, Time::from)));
+        }
+    }
+    for loss in timeline.healthy_takeovers() {
+        // Whether it was still a home is unknown, so it is made to come and go too fast to be certain of.
+        let noticed = Time::from(loss.at);
+        let mut until = noticed;
+        while until > noticed.saturating_sub(UNNOTICED) {
+            absences.push((loss.node, until.saturating_sub(SETTLING / 2)..until));
+            until = until.saturating_sub(SETTLING);
+        }
+    }
+    absences
+}
+
+fn tenures(subject: &Subject) -> Vec<Tenure> {
+    let mut by_epoch = BTreeMap::new();
+    for (number, request, seen) in subject.answered() {
+        let (first_seen, last_asked) = (request.done, subject.earliest(number));
+        let new = Tenure { epoch: seen.epoch, first_seen, last_asked };
+        let tenure = by_epoch.entry(seen.epoch).or_insert(new);
+        tenure.first_seen = tenure.first_seen.min(first_seen);
+        tenure.last_asked = tenure.last_asked.max(last_asked);
+    }
+    by_epoch.into_values().collect()
+}

@@ -1,0 +1,403 @@
+//! An honest history passes, and each rule has a doctored one that must fail it.
+
+use std::time::Duration;
+
+use super::*;
+use crate::data::{Model, Names};
+use crate::history::*;
+use crate::timeline::{FaultKind, Hit};
+
+/// Writes the history of one entity whose home is node 0, as a correct fleet would have made it.
+struct Story {
+    workload: &'static Workload,
+    model: Model<'static>,
+    entity: EntityHistory,
+    ledger: Vec<LedgerEntry>,
+    timeline: Timeline,
+    epoch: u32,
+    now: f64,
+}
+
+/// How long each request of a story takes.
+const STEP_S: f64 = 0.1;
+
+fn nodes() -> Vec<String> {
+    (0..12).map(|node| format!("n{node}")).collect()
+}
+
+impl Story {
+    fn new() -> Self {
+        let workload = Workload::parse(include_str!("../../../../workloads/freeze.toml")).unwrap();
+        let workload = Box::leak(Box::new(workload));
+        let id = EntityId { group: 0, number: 0 };
+        let mut story = Self {
+            workload,
+            model: Model::new(Recipe::new(workload, id)),
+            entity: EntityHistory::new(id, Names::new(workload, &nodes()).unwrap().of(id)),
+            ledger: Vec::new(),
+            timeline: Timeline::default(),
+            epoch: 1,
+            now: 0.0,
+        };
+        story.answer(Op::Append);
+        story
+    }
+
+    /// A request that is due now and has no attempts yet.
+    fn begin(&mut self, op: Op) -> RequestNo {
+        let (due, outcome) = (Time::from_secs(self.now), Outcome::Unanswered);
+        let done = due + Duration::from_secs(60);
+        self.entity.requests.push(Request { op, role: Role::Load, due, lag_us: 0, done, outcome });
+        self.entity.requests.len() as RequestNo - 1
+    }
+
+    fn fail(&mut self, request: RequestNo, failure: Failure) {
+        let (sent, ended) = self.step();
+        let commits = self.request(request).op.is_write();
+        let attempt = FailedAttempt { request, node: 5, commits, failure, sent, ended };
+        self.entity.failed_attempts.push(attempt);
+    }
+
+    fn apply(&mut self, request: RequestNo) {
+        let op = self.request(request).op;
+        self.model.write(op, request);
+        self.ledger.push(LedgerEntry { request, epoch: self.epoch });
+    }
+
+    fn finish(&mut self, number: RequestNo) -> RequestNo {
+        let op = self.request(number).op;
+        if op.is_write() {
+            self.apply(number);
+        }
+        let (seen, (sent, done)) = (self.state(op, number), self.step());
+        let request = self.request(number);
+        (request.done, request.outcome) = (done, Outcome::Answered { node: 3, sent, seen });
+        number
+    }
+
+    fn answer(&mut self, op: Op) -> RequestNo {
+        let number = self.begin(op);
+        self.finish(number)
+    }
+
+    fn fault(&mut self, kind: FaultKind, nodes: &[usize], for_s: Option<f64>) {
+        let began = Duration::from_secs_f64(self.now);
+        let ended = for_s.map(|seconds| began + Duration::from_secs_f64(seconds));
+        self.timeline.faults.push(Hit { kind, nodes: nodes.into(), began, in_force: began, ended });
+        self.step();
+    }
+
+    fn step(&mut self) -> (Time, Time) {
+        self.now += STEP_S;
+        (Time::from_secs(self.now - STEP_S * 0.9), Time::from_secs(self.now))
+    }
+
+    fn state(&self, op: Op, request: RequestNo) -> Seen {
+        let counter = self.ledger.len() as u32;
+        let digest = if op.is_write() { counter - 1 } else { self.model.read(op, request) };
+        Seen { counter, chain: self.model.chain(), epoch: self.epoch, digest }
+    }
+
+    fn request(&mut self, number: RequestNo) -> &mut Request {
+        &mut self.entity.requests[number as usize]
+    }
+
+    fn seen(&mut self, number: RequestNo) -> &mut Seen {
+        let Outcome::Answered { seen, .. } = &mut self.request(number).outcome else { panic!() };
+        seen
+    }
+
+    /// Makes the database forget all but its first writes.
+    fn roll_back(&mut self, kept: usize) {
+        self.model = Model::new(Recipe::new(self.workload, self.entity.id));
+        for entry in std::mem::take(&mut self.ledger).into_iter().take(kept) {
+            self.apply(entry.request);
+        }
+    }
+
+    fn end(&self) -> FinalState {
+        let (recent, scan) = (self.state(Op::Recent, 0), self.state(Op::Scan, 0));
+        FinalState {
+            ledger: self.ledger.clone(),
+            recent,
+            scan,
+            integrity: "ok".into(),
+            size_bytes: 0,
+        }
+    }
+
+    fn verdict(&self, read_back: ReadBack) -> Verdict {
+        let history =
+            History { entities: vec![EntityHistory { read_back, ..self.entity.clone() }] };
+        check(self.workload, &nodes(), &history, &self.timeline)
+    }
+
+    fn broken_with(&self, read_back: ReadBack) -> Vec<Rule> {
+        self.verdict(read_back).by_rule.into_keys().collect()
+    }
+
+    fn broken(&self) -> Vec<Rule> {
+        self.broken_with(ReadBack::Found(self.end()))
+    }
+
+    fn is_moved(&self) -> bool {
+        self.verdict(ReadBack::Found(self.end())).moved[0]
+    }
+}
+
+#[test]
+fn an_honest_history_with_retries_and_a_failover_passes() {
+    use Op::*;
+    let mut story = Story::new();
+    for op in [Update, Recent, Transfer, Point, Interactive, Scan, Trim, History, Head] {
+        story.answer(op);
+    }
+    let [landed, vanished, retried] = [Append; 3].map(|op| story.begin(op));
+    story.request(landed).role = Role::Probe;
+    story.request(vanished).role = Role::Probe;
+    story.fail(landed, Failure::TimedOut);
+    story.fail(vanished, Failure::OutcomeUnknown);
+    story.apply(landed);
+    story.fault(FaultKind::Freeze, &[0], Some(15.0));
+    story.fail(retried, Failure::Retry);
+    (story.now, story.epoch) = (story.now + 12.0, 2);
+    story.finish(retried);
+    story.answer(Recent);
+    assert_eq!(story.broken(), []);
+    assert!(story.is_moved());
+}
+
+#[test]
+fn an_acknowledged_write_that_is_gone_fails() {
+    let mut story = Story::new();
+    story.answer(Op::Transfer);
+    story.roll_back(1);
+    assert_eq!(story.broken(), [Rule::LostWrite]);
+}
+
+#[test]
+fn an_acknowledged_write_whose_place_was_taken_fails() {
+    let mut story = Story::new();
+    story.answer(Op::Append);
+    story.roll_back(1);
+    story.answer(Op::Append);
+    assert_eq!(story.broken(), [Rule::LostWrite, Rule::Stale]);
+}
+
+#[test]
+fn an_entity_that_is_missing_or_damaged_at_the_end_fails() {
+    let story = Story::new();
+    for missing in [ReadBack::NotTried, ReadBack::Empty, ReadBack::Failed("500".into())] {
+        assert_eq!(story.broken_with(missing), [Rule::Unreadable]);
+    }
+    let damaged = FinalState { integrity: "page 7 is never used".into(), ..story.end() };
+    assert_eq!(story.broken_with(ReadBack::Found(damaged)), [Rule::Corrupt]);
+}
+
+#[test]
+fn an_invalid_reply_fails() {
+    let mut story = Story::new();
+    let read = story.begin(Op::Recent);
+    story.request(read).outcome = Outcome::Invalid;
+    assert_eq!(story.broken(), [Rule::InvalidReply]);
+}
+
+#[test]
+fn a_read_that_misses_an_acknowledged_write_fails() {
+    let mut story = Story::new();
+    let old = story.state(Op::Recent, 0);
+    story.answer(Op::Append);
+    let read = story.answer(Op::Recent);
+    *story.seen(read) = old;
+    assert_eq!(story.broken(), [Rule::Stale]);
+}
+
+#[test]
+fn a_read_that_goes_back_on_an_earlier_read_fails() {
+    let mut story = Story::new();
+    let old = story.state(Op::Recent, 0);
+    let write = story.begin(Op::Append);
+    story.fail(write, Failure::TimedOut);
+    story.apply(write);
+    story.answer(Op::Recent);
+    let second = story.answer(Op::Recent);
+    *story.seen(second) = old;
+    assert_eq!(story.broken(), [Rule::Stale]);
+}
+
+#[test]
+fn an_unanswered_write_that_is_ordered_before_it_was_sent_fails() {
+    let mut story = Story::new();
+    let write = story.begin(Op::Append);
+    story.apply(write);
+    story.answer(Op::Append);
+    story.fail(write, Failure::TimedOut);
+    assert_eq!(story.broken(), [Rule::Stale]);
+}
+
+#[test]
+fn a_read_of_a_write_that_later_disappears_fails() {
+    let mut story = Story::new();
+    let write = story.begin(Op::Append);
+    story.fail(write, Failure::TimedOut);
+    story.apply(write);
+    story.answer(Op::Recent);
+    story.roll_back(1);
+    assert_eq!(story.broken(), [Rule::VanishedState]);
+}
+
+#[test]
+fn a_read_whose_rows_lag_behind_its_counter_fails() {
+    let mut story = Story::new();
+    let old_rows = story.state(Op::Recent, 0).digest;
+    story.answer(Op::Transfer);
+    let read = story.answer(Op::Recent);
+    story.seen(read).digest = old_rows;
+    assert_eq!(story.broken(), [Rule::WrongRows]);
+}
+
+#[test]
+fn a_write_inside_another_transaction_fails() {
+    let mut story = Story::new();
+    let transaction = story.answer(Op::Interactive);
+    story.seen(transaction).digest -= 1;
+    assert_eq!(story.broken(), [Rule::NotIsolated]);
+}
+
+#[test]
+fn a_retry_that_is_applied_again_fails() {
+    let mut story = Story::new();
+    let write = story.begin(Op::Append);
+    story.fail(write, Failure::TimedOut);
+    story.apply(write);
+    story.finish(write);
+    assert_eq!(story.broken(), [Rule::AppliedTwice]);
+}
+
+#[test]
+fn a_write_that_nobody_sent_fails() {
+    let mut story = Story::new();
+    story.ledger.push(LedgerEntry { request: 99, epoch: 1 });
+    assert_eq!(story.broken(), [Rule::UnsentWrite]);
+}
+
+#[test]
+fn a_refused_write_that_appears_fails() {
+    use Failure::*;
+    for (op, failures, broken) in [
+        (Op::Append, [Retry, Overloaded], &[Rule::RefusedWrite][..]),
+        (Op::Append, [TimedOut, Retry], &[]),
+        (Op::Interactive, [TimedOut, TransactionLost], &[Rule::RefusedWrite]),
+        (Op::Interactive, [TransactionLost, Broken], &[]),
+    ] {
+        let mut story = Story::new();
+        let write = story.begin(op);
+        failures.into_iter().for_each(|failure| story.fail(write, failure));
+        story.apply(write);
+        assert_eq!(story.broken(), broken, "{op:?} {failures:?}");
+    }
+}
+
+#[test]
+fn an_unanswered_write_that_is_half_there_fails() {
+    for op in [Op::Append, Op::Update, Op::Transfer, Op::Trim] {
+        let mut story = Story::new();
+        let before = story.end();
+        let write = story.begin(op);
+        story.fail(write, Failure::Broken);
+        story.apply(write);
+
+        let mut only_in_the_ledger = story.end();
+        only_in_the_ledger.recent.digest = before.recent.digest;
+        only_in_the_ledger.scan.digest = before.scan.digest;
+        assert_eq!(story.broken_with(ReadBack::Found(only_in_the_ledger)), [Rule::Torn], "{op:?}");
+    }
+}
+
+#[test]
+fn a_write_under_an_epoch_that_was_already_superseded_fails() {
+    for first in [Op::Append, Op::Recent] {
+        let mut story = Story::new();
+        story.epoch = 2;
+        story.answer(first);
+        story.epoch = 1;
+        story.answer(Op::Append);
+        assert_eq!(story.broken(), [Rule::EpochWentBack]);
+    }
+}
+
+#[test]
+fn a_write_sent_to_a_cut_off_owner_may_appear_only_if_that_owner_was_never_replaced() {
+    for (cut_for_s, broken) in [(15.0, &[Rule::FencedWrite][..]), (4.0, &[])] {
+        let mut story = Story::new();
+        story.fault(FaultKind::Cut, &[0], Some(cut_for_s));
+        let probe = story.begin(Op::Append);
+        story.request(probe).role = Role::Probe;
+        story.fail(probe, Failure::OutcomeUnknown);
+        story.apply(probe);
+        (story.now, story.epoch) = (story.now + 12.0, 2);
+        story.answer(Op::Append);
+        assert_eq!(story.broken(), broken);
+    }
+}
+
+#[test]
+fn a_cut_off_owner_that_still_acknowledges_after_a_lease_fails() {
+    for (node, broken) in [(0, &[Rule::FencedWrite][..]), (1, &[])] {
+        let mut story = Story::new();
+        story.fault(FaultKind::CutBucket, &[node], Some(25.0));
+        story.now += 11.0;
+        story.answer(Op::Append);
+        assert_eq!(story.broken(), broken);
+        assert_eq!(story.is_moved(), node == 0);
+    }
+}
+
+/// The owner is killed, and a write that is due 10 s later is refused until `back_s` after the kill.
+fn failover(back_s: f64, meanwhile: impl FnOnce(&mut Story)) -> Vec<Rule> {
+    let mut story = Story::new();
+    let killed = story.now;
+    story.fault(FaultKind::Kill, &[0], None);
+    story.now += 8.0;
+    meanwhile(&mut story);
+    story.now += 2.0;
+    let write = story.begin(Op::Append);
+    story.now = killed + back_s;
+    story.fail(write, Failure::Retry);
+    story.epoch = 2;
+    story.finish(write);
+    story.broken()
+}
+
+#[test]
+fn a_failover_of_more_than_20_seconds_fails() {
+    assert_eq!(failover(19.0, |_| {}), []);
+    assert_eq!(failover(21.0, |_| {}), [Rule::SlowFailover]);
+}
+
+#[test]
+fn a_request_held_for_20_seconds_fails_although_it_was_never_refused() {
+    let mut story = Story::new();
+    story.fault(FaultKind::Kill, &[0], None);
+    let read = story.begin(Op::Recent);
+    (story.now, story.epoch) = (story.now + 21.0, 2);
+    story.finish(read);
+    assert_eq!(story.broken(), [Rule::SlowFailover]);
+}
+
+#[test]
+fn a_stalled_bucket_stops_the_clock_of_a_failover() {
+    let stall = |story: &mut Story| story.fault(FaultKind::BucketStall, &[], Some(15.0));
+    assert_eq!(failover(34.0, stall), []);
+    assert_eq!(failover(36.0, stall), [Rule::SlowFailover]);
+}
+
+#[test]
+fn only_a_fault_on_the_heir_starts_the_20_seconds_again() {
+    let name = Story::new().entity.name;
+    let heir = roost_protocol::placement::Placement::new(&nodes()).heir(&name, 0).unwrap();
+    let other = (1..12).find(|&node| node != heir && node != 5).unwrap();
+    let kill = |node| move |story: &mut Story| story.fault(FaultKind::Kill, &[node], None);
+    assert_eq!(failover(27.0, kill(heir)), []);
+    assert_eq!(failover(27.0, kill(other)), [Rule::SlowFailover]);
+}

@@ -1,0 +1,240 @@
+//! One request, seen through to its end as a careful client would: attempts, keys and starting over.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::HeaderValue;
+use rand::RngExt;
+use roost_format::EntityName;
+use tokio::time::sleep_until;
+
+use super::lane::Lane;
+use crate::data::Recipe;
+use crate::data::sql::{self, Statement};
+use crate::history::{
+    Complaint, EntityHistory, EntityId, FailedAttempt, Failure, NodeNo, Op, Outcome, RequestNo,
+    Role, Seen, Time,
+};
+use crate::wire::{self, Error, Link, Message, Reply, Stream};
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+
+/// After a quick refusal the client pauses for up to this share of its wait so far. That adds
+/// little to any wait, and still keeps a long outage from becoming a storm of retries.
+const PAUSE_SHARE: u32 = 8;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
+
+/// Of the invalid replies of one entity, this many are quoted. The rest are only counted.
+const MAX_COMPLAINTS: usize = 8;
+
+pub struct Call<'a> {
+    lane: &'a Lane<'a>,
+    id: EntityId,
+    name: EntityName,
+    number: RequestNo,
+    op: Op,
+    due: Time,
+    /// How many keys it has used: each step of an interactive transaction needs its own.
+    keys: u32,
+}
+
+/// A reply, and the attempt that brought it.
+struct Answer {
+    node: NodeNo,
+    sent: Time,
+    reply: Reply,
+}
+
+/// Why a call ends without an answer.
+enum Stop {
+    GaveUp,
+    TransactionLost,
+    Invalid { node: NodeNo, text: String },
+}
+
+impl<'a> Call<'a> {
+    pub fn new(lane: &'a Lane<'a>, entity: &EntityHistory, number: RequestNo) -> Self {
+        let request = &entity.requests[number as usize];
+        let (op, due) = (request.op, request.due);
+        Self { lane, id: entity.id, name: entity.name.clone(), number, op, due, keys: 0 }
+    }
+
+    /// Tries until it is answered or too late, and says when it was answered.
+    pub async fn complete(mut self) -> Option<Time> {
+        let outcome = match self.op {
+            // Boxed, as it is several times the size of the common case.
+            Op::Interactive => Box::pin(self.interactive()).await,
+            _ => self.batch().await,
+        };
+        self.finish(outcome)
+    }
+
+    /// Tries once, with no key.
+    pub async fn probe(self, node: NodeNo) {
+        let link = &self.lane.probe_links[usize::from(node)];
+        let attempt = Attempt { node, link, commits: self.op.is_write(), key: None };
+        let outcome = match self.attempt(attempt, self.transaction(), self.deadline()).await {
+            Ok(answer) => answer.outcome(self.op),
+            Err(Error::Failed(_)) => Err(Stop::GaveUp),
+            Err(Error::Invalid(text)) => Err(Stop::Invalid { node, text }),
+        };
+        self.finish(outcome);
+    }
+
+    async fn batch(&mut self) -> Result<Outcome, Stop> {
+        let key = self.op.is_write().then(|| self.new_key());
+        self.deliver(key, self.op.is_write(), |call| call.transaction()).await?.outcome(self.op)
+    }
+
+    async fn interactive(&mut self) -> Result<Outcome, Stop> {
+        loop {
+            match self.three_steps().await {
+                Err(Stop::TransactionLost) => self.pause(self.lane.now()).await,
+                ended => return ended,
+            }
+        }
+    }
+
+    async fn three_steps(&mut self) -> Result<Outcome, Stop> {
+        let began = self.lane.now();
+        let begin = |call: &Self| {
+            let mut statements = call.statements(Op::Head);
+            statements.insert(0, Statement::plain("BEGIN IMMEDIATE"));
+            wire::steps(None, &statements, Stream::KeepOpen)
+        };
+        let key = self.new_key();
+        let opened = self.deliver(Some(key), false, begin).await?;
+        let head = opened.seen(Op::Head, 1)?;
+        // Its key may have fetched the reply of an earlier attempt, so it dates from the first.
+        let read = Outcome::Answered { node: opened.node, sent: began, seen: head };
+        self.lane.call(self.id, Op::Head, Role::Inner, began).finish(Ok(read));
+
+        let (key, baton) = (self.new_key(), opened.baton()?);
+        let write =
+            |call: &Self| wire::steps(Some(baton), &call.statements(call.op), Stream::KeepOpen);
+        let written = self.deliver(Some(key), false, write).await?;
+        let seen = Seen { digest: head.counter, ..written.seen(self.op, 0)? };
+
+        let (key, baton) = (self.new_key(), written.baton()?);
+        let commit =
+            |_: &Self| wire::steps(Some(baton), &[Statement::plain("COMMIT")], Stream::Close);
+        let Answer { node, sent, .. } = self.deliver(Some(key), true, commit).await?;
+        Ok(Outcome::Answered { node, sent, seen })
+    }
+
+    /// Sends one pipeline to one node after another. The body is built anew each time, the same to
+    /// the byte, so that a waiting request holds no copy of it.
+    async fn deliver(
+        &self,
+        key: Option<HeaderValue>,
+        commits: bool,
+        body: impl Fn(&Self) -> Bytes,
+    ) -> Result<Answer, Stop> {
+        let mut last_node = None;
+        loop {
+            let now = self.lane.now();
+            if now >= self.deadline() {
+                return Err(Stop::GaveUp);
+            }
+            let node = self.lane.shared.balancer.pick(&mut *self.lane.rng.borrow_mut(), last_node);
+            let link = &self.lane.links[usize::from(node)];
+            let attempt = Attempt { node, link, commits, key: key.as_ref() };
+            let deadline = self.deadline().min(now + ATTEMPT_TIMEOUT);
+            match self.attempt(attempt, body(self), deadline).await {
+                Ok(answer) => return Ok(answer),
+                Err(Error::Invalid(text)) => return Err(Stop::Invalid { node, text }),
+                Err(Error::Failed(Failure::TransactionLost)) if self.op == Op::Interactive => {
+                    return Err(Stop::TransactionLost);
+                }
+                Err(Error::Failed(_)) => self.pause(now).await,
+            }
+            last_node = Some(node);
+        }
+    }
+
+    async fn attempt(
+        &self,
+        how: Attempt<'_>,
+        body: Bytes,
+        deadline: Time,
+    ) -> Result<Answer, Error> {
+        let Attempt { node, link, commits, key } = how;
+        let sent = self.lane.now();
+        let message = Message { entity: &self.name, key, body };
+        let result = link.send(message, self.lane.instant(deadline)).await;
+        if let Err(Error::Failed(failure)) = result {
+            let (request, ended) = (self.number, self.lane.now());
+            let failed = FailedAttempt { request, node, commits, failure, sent, ended };
+            self.lane.entity(self.id).failed_attempts.push(failed);
+        }
+        result.map(|reply| Answer { node, sent, reply })
+    }
+
+    /// The pause runs from when the attempt was `sent`, so there is none after a slow failure.
+    async fn pause(&self, sent: Time) {
+        let longest = (sent.since(self.due) / PAUSE_SHARE).clamp(SHORTEST_PAUSE, ATTEMPT_TIMEOUT);
+        let pause = self.lane.rng.borrow_mut().random_range(longest / 2..=longest);
+        sleep_until(self.lane.instant(self.deadline().min(sent + pause))).await;
+    }
+
+    fn finish(self, outcome: Result<Outcome, Stop>) -> Option<Time> {
+        let mut entity = self.lane.entity(self.id);
+        let outcome = outcome.unwrap_or_else(|stop| {
+            let Stop::Invalid { node, text } = stop else { return Outcome::Unanswered };
+            if entity.complaints.len() < MAX_COMPLAINTS {
+                entity.complaints.push(Complaint { request: self.number, node, text });
+            }
+            Outcome::Invalid
+        });
+        let request = &mut entity.requests[self.number as usize];
+        (request.done, request.outcome) = (self.lane.now(), outcome);
+        request.seen().map(|_| request.done)
+    }
+
+    fn transaction(&self) -> Bytes {
+        wire::transaction(self.op.is_write(), &self.statements(self.op))
+    }
+
+    fn statements(&self, op: Op) -> Vec<Statement> {
+        sql::statements(&Recipe::new(self.lane.shared.workload, self.id), op, self.number)
+    }
+
+    /// As long as a UUID.
+    fn new_key(&mut self) -> HeaderValue {
+        self.keys += 1;
+        let (nonce, EntityId { group, number }) = (self.lane.shared.nonce, self.id);
+        let key =
+            format!("{nonce:08x}-{group:02x}{number:08x}-{:08x}-{:07x}", self.number, self.keys);
+        key.try_into().expect("hex digits are fit for a header")
+    }
+
+    fn deadline(&self) -> Time {
+        self.due + GIVE_UP_AFTER
+    }
+}
+
+struct Attempt<'a> {
+    node: NodeNo,
+    link: &'a Link,
+    commits: bool,
+    key: Option<&'a HeaderValue>,
+}
+
+impl Answer {
+    fn outcome(&self, op: Op) -> Result<Outcome, Stop> {
+        Ok(Outcome::Answered { node: self.node, sent: self.sent, seen: self.seen(op, 0)? })
+    }
+
+    /// The statements of `op` come after `skipped` others.
+    fn seen(&self, op: Op, skipped: usize) -> Result<Seen, Stop> {
+        let results = self.reply.results.get(skipped..).unwrap_or_default();
+        wire::seen(op, results).map_err(|text| Stop::Invalid { node: self.node, text })
+    }
+
+    fn baton(&self) -> Result<&str, Stop> {
+        let missing =
+            || Stop::Invalid { node: self.node, text: "no baton in a transaction".into() };
+        self.reply.baton.as_deref().ok_or_else(missing)
+    }
+}

@@ -1,0 +1,206 @@
+//! One thread's share of the load: it starts each job when it is due, and keeps the history.
+
+use std::cell::{RefCell, RefMut};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IndexedRandom;
+use rustc_hash::FxHashMap;
+use tokio::task::unconstrained;
+use tokio::time::{Instant, sleep_until};
+
+use super::Shared;
+use super::arrivals::{Arrival, Arrivals, Job, write_op};
+use super::client::Call;
+use super::probes::Probes;
+use super::roster::{Seat, Share};
+use crate::history::{EntityHistory, EntityId, NodeNo, Op, Outcome, Request, Role, Time};
+use crate::wire::Link;
+
+/// How soon an idle lane notices that the load was stopped.
+const LONGEST_SLEEP: Duration = Duration::from_millis(100);
+
+/// Finished jobs that are reaped before the lane looks at the clock again.
+const REAPED_AT_ONCE: usize = 64;
+
+pub struct Lane<'a> {
+    pub shared: &'a Shared<'a>,
+    share: Share,
+    /// By node. Probes have their own, so that what they leave hanging holds up no client.
+    pub links: Vec<Link>,
+    pub probe_links: Vec<Link>,
+    /// By group.
+    arrivals: RefCell<Vec<Option<Arrivals>>>,
+    entities: RefCell<FxHashMap<EntityId, EntityHistory>>,
+    /// For the choices that depend on what the fleet does.
+    pub rng: RefCell<Xoshiro256PlusPlus>,
+}
+
+enum Task {
+    Client(Arrival),
+    Probe { due: Time, entity: EntityId, op: Op, node: NodeNo },
+}
+
+impl<'a> Lane<'a> {
+    pub fn new(shared: &'a Shared<'a>, share: Share) -> Self {
+        let links = || shared.options.nodes.iter().map(|node| Link::new(node.address)).collect();
+        let groups = (0..=u8::MAX).take(shared.workload.groups.len());
+        let arrivals = groups.map(|group| Arrivals::new(shared.workload, group, share));
+        Self {
+            shared,
+            share,
+            links: links(),
+            probe_links: links(),
+            arrivals: RefCell::new(arrivals.collect()),
+            entities: RefCell::default(),
+            rng: RefCell::new(Xoshiro256PlusPlus::from_rng(&mut rand::rng())),
+        }
+    }
+
+    pub async fn run(self, max_in_flight: usize) -> Vec<EntityHistory> {
+        let mut probes = Probes::planned(self.shared.workload, self.share);
+        // A job ends at most a minute or so after it was due, which bounds this queue.
+        let mut waiting = VecDeque::new();
+        let mut in_flight = FuturesUnordered::new().ready_chunks(REAPED_AT_ONCE);
+        let mut timer = std::pin::pin!(sleep_until(Instant::now()));
+        while !self.shared.progress.is_stopped() {
+            let now = self.now();
+            let next_due = self.take_arrivals(now, &mut waiting).min(self.take_probes(
+                now,
+                &mut probes,
+                &mut waiting,
+            ));
+            let room = max_in_flight - in_flight.get_ref().len();
+            for task in waiting.drain(..waiting.len().min(room)) {
+                in_flight.get_ref().push(self.perform(task));
+            }
+
+            let busy = !in_flight.get_ref().is_empty();
+            if !busy && next_due == Time::NEVER {
+                break;
+            }
+            timer.as_mut().reset(self.instant(next_due.min(now + LONGEST_SLEEP)));
+            tokio::select! {
+                biased;
+                () = &mut timer => {}
+                // Tokio's budget would turn away most of a crowd of jobs that wake together.
+                _ = unconstrained(in_flight.next()), if busy => {}
+            }
+        }
+        drop(in_flight);
+        self.entities.take().into_values().collect()
+    }
+
+    /// Queues the arrivals that are due, and says when the next one is.
+    fn take_arrivals(&self, now: Time, waiting: &mut VecDeque<Task>) -> Time {
+        let mut next_due = Time::NEVER;
+        for arrivals in self.arrivals.borrow_mut().iter_mut().flatten() {
+            while arrivals.next_due() <= now {
+                if let Some(arrival) = arrivals.pop() {
+                    self.shared.progress.count_due();
+                    waiting.push_back(Task::Client(arrival));
+                }
+            }
+            next_due = next_due.min(arrivals.next_due());
+        }
+        next_due
+    }
+
+    fn take_probes(&self, now: Time, all: &mut [Probes], waiting: &mut VecDeque<Task>) -> Time {
+        let mut next_due = Time::NEVER;
+        for probes in all {
+            while probes.next_due() <= now {
+                let (due, op, node) = (probes.next_due(), probes.pop(), probes.node);
+                let entity = self.entity_to_probe(node);
+                waiting.extend(entity.map(|entity| Task::Probe { due, entity, op, node }));
+            }
+            next_due = next_due.min(probes.next_due());
+        }
+        next_due
+    }
+
+    /// An active entity whose home is `node`, or failing that any active one.
+    fn entity_to_probe(&self, node: NodeNo) -> Option<EntityId> {
+        let (arrivals, rng) = (self.arrivals.borrow(), &mut *self.rng.borrow_mut());
+        let mut found = None;
+        for _ in 0..4 * self.links.len() * arrivals.len() {
+            let group = arrivals.choose(rng)?;
+            let Some(id) = group.as_ref().and_then(|group| group.any_active(rng)) else { continue };
+            found = Some(id);
+            if self.shared.names.first_home(&self.entity(id).name) == usize::from(node) {
+                break;
+            }
+        }
+        found
+    }
+
+    async fn perform(&self, task: Task) {
+        let Arrival { mut due, entity, job } = match task {
+            Task::Client(arrival) => arrival,
+            Task::Probe { due, entity, op, node } => {
+                return self.call(entity, op, Role::Probe, due).probe(node).await;
+            }
+        };
+        let (mut op, role, mut more) = match job {
+            Job::Read(op) => (op, Role::Load, 0),
+            Job::Burst { first, more } => (first, Role::Load, more),
+            Job::Wake(_) => (Op::Recent, Role::Wake, 1),
+            Job::Create(_) => (Op::Create, Role::Create, 0),
+        };
+        let answered = loop {
+            let answered_at = self.call(entity, op, role, due).complete().await;
+            self.shared.progress.count_end(answered_at.is_some());
+            match answered_at {
+                Some(done) if more > 0 => (due, more) = (done, more - 1),
+                _ => break answered_at.is_some(),
+            }
+            op = if role == Role::Wake { Op::Append } else { self.another_write(entity) };
+            self.shared.progress.count_due();
+        };
+        match job {
+            // Even if the wake failed, so that a failing fleet is not spared its load.
+            Job::Wake(seat) => self.sit(seat, entity),
+            // Only if it worked, for otherwise there may be no tables.
+            Job::Create(seat) if answered => self.sit(seat, entity),
+            _ => {}
+        }
+    }
+
+    /// Enters a request in the history, as unanswered until it is known to be otherwise.
+    pub fn call(&self, id: EntityId, op: Op, role: Role, due: Time) -> Call<'_> {
+        let now = self.now();
+        let lag_us = now.since(due).as_micros().try_into().unwrap_or(u32::MAX);
+        let mut entity = self.entity(id);
+        let number = entity.requests.len().try_into().expect("an entity has fewer requests");
+        let outcome = Outcome::Unanswered;
+        entity.requests.push(Request { op, role, due, lag_us, done: now, outcome });
+        Call::new(self, &entity, number)
+    }
+
+    pub fn entity(&self, id: EntityId) -> RefMut<'_, EntityHistory> {
+        let new = || EntityHistory::new(id, self.shared.names.of(id));
+        RefMut::map(self.entities.borrow_mut(), |entities| entities.entry(id).or_insert_with(new))
+    }
+
+    pub fn now(&self) -> Time {
+        Time::now(self.shared.options.start)
+    }
+
+    pub fn instant(&self, time: Time) -> Instant {
+        (self.shared.options.start + Duration::from(time)).into()
+    }
+
+    fn another_write(&self, entity: EntityId) -> Op {
+        let group = &self.shared.workload.groups[usize::from(entity.group)];
+        write_op(&mut self.rng.borrow_mut(), group.write_mix)
+    }
+
+    fn sit(&self, seat: Seat, entity: EntityId) {
+        let mut arrivals = self.arrivals.borrow_mut();
+        arrivals[usize::from(entity.group)].as_mut().expect("it came from there").sit(seat, entity);
+    }
+}

@@ -1,0 +1,114 @@
+//! Seeding: every stored entity is built in memory and written straight to the bucket.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use object_store::aws::AmazonS3Builder;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt};
+use serde::Serialize;
+
+use crate::data::{Names, Recipe, database_file};
+use crate::history::EntityId;
+use crate::threads;
+use crate::workload::Workload;
+
+/// Enough to keep a core busy across a round trip, and few enough to hold in memory at any size.
+const UPLOADS_PER_THREAD: usize = 8;
+
+pub struct Destination {
+    /// `s3://NAME[/PREFIX]`
+    pub url: String,
+    /// For a store other than AWS's own. Credentials come from the usual `AWS_*` variables.
+    pub endpoint: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Seeded {
+    pub entities: u64,
+    pub database_bytes: u64,
+    pub objects: u64,
+    pub object_bytes: u64,
+}
+
+/// Uses every core. `nodes` are the names of the fleet that will serve the entities.
+pub fn seed(
+    workload: &Workload,
+    nodes: &[String],
+    destination: &Destination,
+    bar: &ProgressBar,
+) -> Result<Seeded> {
+    let names = Names::new(workload, nodes)?;
+    bar.set_length(workload.groups.iter().map(|group| u64::from(group.stored)).sum());
+    let taken = AtomicU64::new(0);
+    let shares = threads::on_each(threads::cores(), async |_| {
+        let store = destination.open()?;
+        let ids = std::iter::from_fn(|| nth_entity(workload, taken.fetch_add(1, Relaxed)));
+        stream::iter(ids)
+            .map(|id| seed_one(workload, &names, &store, id))
+            .buffer_unordered(UPLOADS_PER_THREAD)
+            .inspect_ok(|_| bar.inc(1))
+            .try_fold(Seeded::default(), async |sum, one| Ok(sum.plus(one)))
+            .await
+    })?;
+    Ok(shares.into_iter().fold(Seeded::default(), Seeded::plus))
+}
+
+fn nth_entity(workload: &Workload, mut place: u64) -> Option<EntityId> {
+    for (group, index) in workload.groups.iter().zip(0..=u8::MAX) {
+        match place.checked_sub(group.stored.into()) {
+            Some(beyond) => place = beyond,
+            None => return Some(EntityId { group: index, number: place as u32 }),
+        }
+    }
+    None
+}
+
+async fn seed_one(
+    workload: &Workload,
+    names: &Names<'_>,
+    store: &impl ObjectStore,
+    id: EntityId,
+) -> Result<Seeded> {
+    let file = database_file(&Recipe::new(workload, id))?;
+    let mut seeded = Seeded { entities: 1, database_bytes: file.len() as u64, ..Seeded::default() };
+    let objects = roost_format::seed::objects(&names.of(id), &file);
+    drop(file);
+    for (key, bytes) in objects {
+        seeded.objects += 1;
+        seeded.object_bytes += bytes.len() as u64;
+        let path = key.as_str().into();
+        store.put(&path, bytes.into()).await.with_context(|| format!("seeding {key}"))?;
+    }
+    Ok(seeded)
+}
+
+impl Destination {
+    fn open(&self) -> Result<impl ObjectStore + use<>> {
+        let path = self.url.strip_prefix("s3://").context("seeding needs an s3:// bucket")?;
+        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+        let mut builder =
+            AmazonS3Builder::from_env().with_bucket_name(bucket).with_unsigned_payload(true);
+        if let Some(endpoint) = &self.endpoint {
+            builder = builder.with_endpoint(endpoint).with_allow_http(true);
+            // The test bucket takes any credentials.
+            if std::env::var_os("AWS_ACCESS_KEY_ID").is_none() {
+                builder = builder.with_access_key_id("seed").with_secret_access_key("seed");
+            }
+        }
+        Ok(PrefixStore::new(builder.build()?, prefix))
+    }
+}
+
+impl Seeded {
+    fn plus(self, other: Self) -> Self {
+        Self {
+            entities: self.entities + other.entities,
+            database_bytes: self.database_bytes + other.database_bytes,
+            objects: self.objects + other.objects,
+            object_bytes: self.object_bytes + other.object_bytes,
+        }
+    }
+}
