@@ -69,8 +69,12 @@ async fn measure(options: &Options) -> Result<()> {
     let start = Instant::now() + Duration::from_secs(1);
     let callers =
         (0..CALLERS).map(|n| tokio::spawn(call(options.clone(), bucket.address, n, start)));
+    let callers = join_all(callers);
+    sleep_until(start + Duration::from_secs(options.seconds.into()) / 2).await;
+    let (halfway, halfway_cpu_s) = (Instant::now(), bucket.cpu_s()?);
+    let open_files = bucket.open_files()?;
     let mut waits = Vec::new();
-    for caller in join_all(callers).await {
+    for caller in callers.await {
         waits.extend(caller??);
     }
     let (elapsed_s, cpu_s) = (start.elapsed().as_secs_f64(), bucket.cpu_s()?);
@@ -81,7 +85,9 @@ async fn measure(options: &Options) -> Result<()> {
     println!("{puts} PUTs and {} deletes in {elapsed_s:.1} s", stats.total.deleted_keys);
     println!("wait: p50 {:.1?}, p99 {:.1?}, max {:.1?}", wait(0.5), wait(0.99), wait(1.0));
     println!("CPU: {:.2} cores, {:.0} us a PUT", cpu_s / elapsed_s, cpu_s / puts * 1e6);
-    println!("open files: {}, peak memory: {}", bucket.open_files()?, bucket.peak_memory()?);
+    let late_cores = (cpu_s - halfway_cpu_s) / (elapsed_s - (halfway - start).as_secs_f64());
+    println!("CPU in the second half: {late_cores:.2} cores");
+    println!("open files halfway: {open_files}, peak memory: {}", bucket.peak_memory()?);
     let (stored, disk) = (stats.stored_total().bytes, disk_bytes(&options.bucket.data)?);
     println!("{} MB of objects on {} MB of disk", stored / 1_000_000, disk / 1_000_000);
 

@@ -77,6 +77,8 @@ fn class_of(path: &Path) -> Option<u64> {
 
 struct Slab {
     file: File,
+    /// The kernel lets one thread at a time change a file, and has the others spin. Here they sleep.
+    changing: Mutex<()>,
     slot_bytes: u64,
     free: Mutex<FreeSlots>,
 }
@@ -86,7 +88,7 @@ impl Slab {
         let path = dir.join(format!("{slot_bytes}.{EXTENSION}"));
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        Ok(Arc::new(Self { file, slot_bytes, free: Mutex::default() }))
+        Ok(Arc::new(Self { file, changing: Mutex::new(()), slot_bytes, free: Mutex::default() }))
     }
 
     fn reclaim(&self, idle: Duration) {
@@ -95,6 +97,7 @@ impl Slab {
             let stale = self.free.lock().warm.pop_front_if(|(freed, _)| freed.elapsed() >= idle);
             let Some((_, index)) = stale else { return };
             if self.slot_bytes >= PUNCHED_BYTES_MIN {
+                let _turn = self.changing.lock();
                 punch(&self.file, index * self.slot_bytes, self.slot_bytes);
             }
             self.free.lock().cold.push(index);
@@ -149,6 +152,7 @@ impl Slot {
 
     pub fn write(&self, offset: u64, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
         let mut position = self.position(offset, slices.iter().map(|slice| slice.len()).sum());
+        let _turn = self.slab.changing.lock();
         while !slices.is_empty() {
             let batch = &slices[..slices.len().min(SLICES_MAX)];
             let written = rustix::io::retry_on_intr(|| {
