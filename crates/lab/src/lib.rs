@@ -1,12 +1,19 @@
 //! Load, faults and checking for a Roost fleet.
 
 pub mod check;
+pub mod cli;
 pub mod data;
+mod faults;
+mod fleet;
 pub mod history;
+mod http;
 pub mod load;
 pub mod read_back;
+mod report;
+mod sample;
 pub mod seed;
 mod threads;
 pub mod timeline;
+mod trouble;
 pub mod wire;
 pub mod workload;

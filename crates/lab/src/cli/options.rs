@@ -1,0 +1,86 @@
+//! The flags that several commands share.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::report;
+use crate::workload::Workload;
+
+/// Every step of one run must be given the same ones.
+#[derive(clap::Args)]
+pub struct WorkloadArgs {
+    /// The workload's file
+    workload: PathBuf,
+    /// Shrink counts and rates by this factor, for a small machine
+    #[arg(long, value_name = "FACTOR")]
+    scale: Option<f64>,
+    /// Use this seed, not the workload's
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Warm up for this long, for a quick experiment
+    #[arg(long, value_name = "SECONDS")]
+    warmup_s: Option<f64>,
+    /// Time the load for this long, leaving out the faults that would come later
+    #[arg(long, value_name = "SECONDS")]
+    duration_s: Option<f64>,
+}
+
+impl WorkloadArgs {
+    /// The workload, and a sentence for each way in which it departs from its file.
+    pub fn read(&self) -> Result<(Workload, Vec<String>)> {
+        let mut workload = Workload::from_file(&self.workload)?;
+        report::ensure_marks_are_known(&workload)?;
+        let mut departures = Vec::new();
+        if let Some(scale) = self.scale.filter(|&scale| scale != 1.0) {
+            workload = workload.scaled(scale)?;
+            departures.push(format!("Scaled to {scale} of its counts and rates."));
+        }
+        if let Some(seed) = self.seed {
+            departures.push(format!("The seed is {seed}, not the workload's {}.", workload.seed));
+            workload.seed = seed;
+        }
+        if let Some(warmup_s) = self.warmup_s {
+            ensure!(warmup_s.is_finite() && warmup_s >= 0.0, "--warmup-s must not be negative");
+            let planned_s = std::mem::replace(&mut workload.warmup_s, warmup_s);
+            departures.push(format!("Warmed up for {warmup_s} s, not the workload's {planned_s}."));
+        }
+        if let Some(duration_s) = self.duration_s {
+            ensure!(duration_s.is_finite() && duration_s > 0.0, "--duration-s must be positive");
+            let planned_s = std::mem::replace(&mut workload.duration_s, duration_s);
+            departures.push(format!("Timed for {duration_s} s, not the workload's {planned_s}."));
+            let left_out = workload.faults.extract_if(.., |fault| fault.at_s >= duration_s).count();
+            if left_out > 0 {
+                departures.push(format!("That left out {left_out} of its faults."));
+            }
+        }
+        Ok((workload, departures))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ReportArgs {
+    /// Where the report goes
+    #[arg(long, value_name = "DIR")]
+    pub out: PathBuf,
+    /// Let a missed mark pass; broken promises and unanswered requests still fail
+    #[arg(long)]
+    pub ignore_marks: bool,
+}
+
+impl ReportArgs {
+    /// Removes an earlier report, which a run that breaks off would otherwise seem to have made.
+    pub fn prepare(&self) -> Result<()> {
+        fs::create_dir_all(&self.out).with_context(|| format!("making {}", self.out.display()))?;
+        report::FILES.iter().try_for_each(|name| remove_if_there(&self.out.join(name)))
+    }
+}
+
+pub fn remove_if_there(file: &Path) -> Result<()> {
+    match fs::remove_file(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.with_context(|| format!("removing {}", file.display())),
+    }
+}

@@ -1,0 +1,183 @@
+//! A whole run: start a fleet, seed it, apply load and faults, read back, check, report.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use tokio::runtime::Runtime;
+use tokio_util::sync::CancellationToken;
+
+use super::options::{ReportArgs, WorkloadArgs, remove_if_there};
+use super::progress::{Step, apply_load};
+use super::steps::{self, HEAD_START};
+use crate::faults::Injector;
+use crate::fleet::{BUCKET_NAME, Fleet, Paths};
+use crate::history::History;
+use crate::report::{Evidence, Report};
+use crate::sample::{self, Observations};
+use crate::timeline::Timeline;
+use crate::trouble::Troubles;
+use crate::workload::Workload;
+use crate::{load, seed};
+
+const HISTORY: &str = "history.bin";
+const TIMELINE: &str = "timeline.json";
+/// For the proxies and the sampling. The load has threads of its own.
+const THREADS: usize = 4;
+
+/// Run a workload on a fleet of real processes, check it, and write a report
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    workload: WorkloadArgs,
+    #[command(flatten)]
+    report: ReportArgs,
+    /// The node's executable [default: roost, beside this one]
+    #[arg(long, value_name = "FILE")]
+    roost: Option<PathBuf>,
+    /// Where the bucket and the nodes keep their data until the run ends [default: the report's directory]
+    #[arg(long, value_name = "DIR")]
+    scratch: Option<PathBuf>,
+    /// Save the history even if it shows no violation
+    #[arg(long)]
+    keep_history: bool,
+}
+
+struct Record {
+    history: History,
+    timeline: Timeline,
+    observations: Observations,
+}
+
+struct Run<'a> {
+    workload: &'a Workload,
+    fleet: Arc<Fleet>,
+    troubles: &'a Troubles,
+    runtime: &'a Runtime,
+}
+
+pub fn run(args: Args) -> Result<bool> {
+    let (workload, mut conditions) = args.workload.read()?;
+    let paths = args.prepare()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
+    let fleet = Arc::new(runtime.block_on(Fleet::prepare(&workload, paths))?);
+    let names = fleet.names();
+    conditions.push(fleet.describe());
+
+    let troubles = Troubles::default();
+    let run = Run { workload: &workload, fleet, troubles: &troubles, runtime: &runtime };
+    run.start()?;
+    let mut record = run.load_and_faults()?;
+    // What the clients saw is worth a report even if the read-back fails.
+    troubles.note(run.read_back(&mut record).context("reading back"));
+    let Run { fleet, .. } = run;
+    let clearing_up = std::thread::spawn(|| drop(fleet));
+
+    let Record { history, timeline, observations } = &record;
+    let verdict = steps::check_history(&workload, &names, history, timeline);
+    let troubles = troubles.into_list();
+    let report = Report::new(Evidence {
+        workload: &workload,
+        history,
+        verdict: &verdict,
+        timeline,
+        observations: Some(observations),
+        troubles: &troubles,
+        conditions: &conditions,
+        ignore_marks: args.report.ignore_marks,
+    });
+    let out = &args.report.out;
+    report.write(out)?;
+    fs::write(out.join(TIMELINE), serde_json::to_string_pretty(timeline)?)?;
+    if args.keep_history || verdict.violations > 0 {
+        history.save(&out.join(HISTORY))?;
+    }
+    clearing_up.join().map_err(|_| anyhow!("clearing up failed"))?;
+    println!("{}", report.summary());
+    Ok(report.passed())
+}
+
+impl Args {
+    fn prepare(&self) -> Result<Paths> {
+        let lab = std::env::current_exe()?;
+        let roost = self.roost.clone().unwrap_or_else(|| lab.with_file_name("roost"));
+        ensure!(roost.is_file(), "{} is missing: build it, or give --roost", roost.display());
+
+        self.report.prepare()?;
+        let out = &self.report.out;
+        let logs = out.join("logs");
+        fs::create_dir_all(&logs)?;
+        let old_logs = fs::read_dir(&logs)?.flatten().map(|entry| entry.path());
+        let old_logs = old_logs.filter(|file| file.extension().is_some_and(|end| end == "log"));
+        for file in old_logs.chain([out.join(HISTORY), out.join(TIMELINE)]) {
+            remove_if_there(&file)?;
+        }
+        let scratch = self.scratch.as_ref().unwrap_or(out).clone();
+        Ok(Paths { roost: roost.canonicalize()?, lab, logs, scratch })
+    }
+}
+
+impl Run<'_> {
+    fn start(&self) -> Result<()> {
+        let destination = seed::Destination {
+            url: format!("s3://{BUCKET_NAME}"),
+            endpoint: Some(format!("http://{}", self.fleet.bucket_address())),
+        };
+        steps::seed_bucket(self.workload, &self.fleet.names(), &destination)?;
+        let step = Step::uncounted("Start");
+        self.runtime.block_on(self.fleet.start())?;
+        step.done(format_args!("{} nodes", self.workload.fleet.nodes));
+        Ok(())
+    }
+
+    fn load_and_faults(&self) -> Result<Record> {
+        let Self { workload, fleet, troubles, runtime } = self;
+        let start = Instant::now() + HEAD_START;
+        let nodes = steps::load_nodes(&fleet.names(), &fleet.client_addresses());
+        let options = load::Options { nodes, start, part: load::Part::WHOLE, threads: None };
+        let (progress, load_over) = (load::Progress::default(), CancellationToken::new());
+        let injector = Injector::new(fleet, start);
+
+        let (history, watched) = std::thread::scope(|scope| {
+            let load = scope.spawn(|| {
+                let _over = load_over.drop_guard_ref();
+                apply_load(workload, &options, &progress)
+            });
+            let watch = async {
+                let watched = sample::watch(fleet, start, troubles, &load_over).await;
+                watched.inspect_err(|_| progress.stop())
+            };
+            let inflict = load_over.run_until_cancelled(injector.run(workload, troubles));
+            let (watched, _) = runtime.block_on(async { tokio::join!(watch, inflict) });
+            (load.join(), watched)
+        });
+        let (observations, term_losses) = watched?;
+        let history = history.map_err(|_| anyhow!("the load panicked"))??;
+        let timeline = Timeline { faults: injector.into_hits(), term_losses };
+        Ok(Record { history, timeline, observations })
+    }
+
+    fn read_back(&self, record: &mut Record) -> Result<()> {
+        let Self { workload, fleet, troubles, runtime } = self;
+        let step = Step::uncounted("Restart");
+        runtime.block_on(async {
+            fleet.raze().await?;
+            let stored_bytes = sample::stored_bytes(&fleet.bucket, &record.history).await?;
+            record.observations.stored_bytes = Some(stored_bytes);
+            fleet.start_afresh().await
+        })?;
+        step.done(format_args!("{} nodes on empty disks", fleet.nodes.len()));
+
+        let read =
+            steps::read_entities_back(workload, &mut record.history, &fleet.client_addresses());
+        for node in &fleet.nodes {
+            troubles.note(node.ensure_no_crash());
+        }
+        let failures = runtime.block_on(fleet.bucket.stats())?.own_failures;
+        ensure!(failures == 0, "the bucket failed {failures} requests unasked; see its log");
+        read
+    }
+}

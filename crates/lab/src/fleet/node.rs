@@ -1,0 +1,180 @@
+//! One node through all its lives: started, signalled, wiped and started again.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::process::{Command, ExitStatus};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::clock::WallClock;
+use super::network::Addresses;
+use super::process::Process;
+use super::{until, usage};
+
+/// How long a node may take to obey a signal, a drain included.
+const SIGNAL_LIMIT: Duration = Duration::from_secs(60);
+
+pub struct Node {
+    pub name: String,
+    pub addresses: Addresses,
+    pub(super) data: PathBuf,
+    pub(super) log: PathBuf,
+    clock: Option<Mutex<WallClock>>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    life: Option<Life>,
+    lives: u32,
+    cpu_of_past_lives: Duration,
+}
+
+struct Life {
+    process: Process,
+    told_to_end: bool,
+    /// Freezes may overlap, and the last to end thaws the node.
+    freezes: u32,
+    _proxy: Option<AbortOnDropHandle<()>>,
+}
+
+impl Node {
+    pub(super) fn new(
+        name: String,
+        addresses: Addresses,
+        data: PathBuf,
+        log: PathBuf,
+        clock: Option<WallClock>,
+    ) -> Self {
+        Self { name, addresses, data, log, clock: clock.map(Mutex::new), state: Mutex::default() }
+    }
+
+    /// Adds what makes `roost serve` this node.
+    pub(super) fn identify(&self, command: &mut Command) {
+        command
+            .args(["--name", &self.name])
+            .args(["--listen", &self.addresses.client.to_string()])
+            .args(["--peer-listen", &self.addresses.peer.to_string()])
+            .arg("--data")
+            .arg(&self.data)
+            // This is how the bucket tells its callers apart.
+            .env("AWS_ACCESS_KEY_ID", &self.name);
+        if let Some(clock) = &self.clock {
+            clock.lock().install(command);
+        }
+    }
+
+    pub(super) fn begin_life(&self, process: Process, proxy: Option<AbortOnDropHandle<()>>) {
+        let mut state = self.state.lock();
+        state.life = Some(Life { process, told_to_end: false, freezes: 0, _proxy: proxy });
+        state.lives += 1;
+    }
+
+    /// The number of its present life, if it is running.
+    pub fn life(&self) -> Option<u32> {
+        let state = self.state.lock();
+        state.life.as_ref().map(|_| state.lives)
+    }
+
+    /// Sends SIGKILL or SIGTERM.
+    pub fn tell_to_end(&self, signal: Signal) -> Result<()> {
+        self.with_life(|life| {
+            // One that is gone already went on its own, and must be found out.
+            life.told_to_end |= life.process.exit()?.is_none();
+            life.process.signal(signal)
+        })
+        .unwrap_or(Ok(()))
+    }
+
+    /// Waits until a node that was told to end has. `None` if it was not running.
+    pub async fn ended(&self) -> Result<Option<ExitStatus>> {
+        let is_gone = async || {
+            self.ensure_no_crash()?;
+            self.with_life(|life| Ok(life.process.exit()?.is_some())).unwrap_or(Ok(true))
+        };
+        until(SIGNAL_LIMIT, is_gone).await.with_context(|| format!("ending {}", self.name))?;
+        let mut state = self.state.lock();
+        let Some(mut life) = state.life.take() else { return Ok(None) };
+        state.cpu_of_past_lives += life.process.cpu();
+        life.process.exit()
+    }
+
+    /// Fails, once, if the process has ended without being told to.
+    pub fn ensure_no_crash(&self) -> Result<()> {
+        let mut state = self.state.lock();
+        let Some(life) = state.life.as_mut().filter(|life| !life.told_to_end) else {
+            return Ok(());
+        };
+        let Some(status) = life.process.exit()? else { return Ok(()) };
+        let cpu = life.process.cpu();
+        state.cpu_of_past_lives += cpu;
+        state.life = None;
+        bail!("{} EXITED ON ITS OWN ({status}); see {}", self.name, self.log.display())
+    }
+
+    pub async fn freeze(&self) -> Result<()> {
+        self.with_life(|life| {
+            life.freezes += 1;
+            life.process.signal(Signal::STOP)
+        })
+        .transpose()?;
+        let is_still = async || self.with_life(|life| life.process.is_still()).unwrap_or(Ok(true));
+        until(SIGNAL_LIMIT, is_still).await.with_context(|| format!("freezing {}", self.name))
+    }
+
+    pub fn thaw(&self) -> Result<()> {
+        self.with_life(|life| {
+            life.freezes = life.freezes.saturating_sub(1);
+            if life.freezes == 0 { life.process.signal(Signal::CONT) } else { Ok(()) }
+        })
+        .unwrap_or(Ok(()))
+    }
+
+    pub fn jump_clock(&self, seconds: f64) -> Result<()> {
+        let mut clock = self.clock.as_ref().context("the node has no clock of its own")?.lock();
+        if let Some(pid) = self.pid() {
+            clock.ensure_used_by(pid)?;
+        }
+        clock.jump(seconds)
+    }
+
+    /// Empties the disk at once, by moving it aside; the space comes back a little later.
+    pub fn wipe(&self) -> Result<()> {
+        ensure!(self.life().is_none(), "{} is running, so its disk cannot be wiped", self.name);
+        let aside = self.data.with_extension(format!("wiped-{}", self.state.lock().lives));
+        match fs::rename(&self.data, &aside) {
+            Ok(()) => drop(std::thread::spawn(|| fs::remove_dir_all(aside))),
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => return Err(error).with_context(|| format!("wiping {}", self.name)),
+        }
+        Ok(())
+    }
+
+    /// Over all its lives.
+    pub fn cpu(&self) -> Duration {
+        let state = self.state.lock();
+        state.cpu_of_past_lives + state.life.as_ref().map_or(Duration::ZERO, |l| l.process.cpu())
+    }
+
+    pub fn memory(&self) -> usage::Memory {
+        self.pid().and_then(usage::memory).unwrap_or_default()
+    }
+
+    /// Walks the disk, and so may take a while.
+    pub fn disk_bytes(&self) -> u64 {
+        usage::disk_bytes(&self.data, self.pid())
+    }
+
+    fn pid(&self) -> Option<u32> {
+        self.with_life(|life| life.process.pid()).flatten()
+    }
+
+    fn with_life<T>(&self, action: impl FnOnce(&mut Life) -> T) -> Option<T> {
+        self.state.lock().life.as_mut().map(action)
+    }
+}

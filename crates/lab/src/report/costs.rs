@@ -1,0 +1,111 @@
+//! What the load cost: the figures that come from the bucket's counts and the operating system.
+
+use std::time::Duration;
+
+use super::clients::add_percentiles;
+use super::figures::Figures;
+use super::waits::Waits;
+use crate::sample::Observations;
+use crate::workload::Workload;
+
+/// The first parts of the fleet's keys.
+pub const KEY_KINDS: [&str; 6] = ["log", "entities", "layers", "packs", "terms", "members"];
+pub const MB: f64 = 1e6;
+/// Memory and disk are in the unit of `--cache-mb` and `--disk-mb`.
+pub const MIB: f64 = (1 << 20) as f64;
+
+const USD_PER_MILLION_PUTS: f64 = 5.0;
+const USD_PER_MILLION_GETS: f64 = 0.4;
+
+/// `figures` must already hold the clients' rates.
+pub fn add_figures(
+    workload: &Workload,
+    seen: &Observations,
+    live_bytes: u64,
+    figures: &mut Figures,
+) {
+    let (start, end) = (workload.warmup(), workload.length());
+    let [first, middle, last] = [start, (start + end) / 2, end].map(|at| seen.nearest(at));
+    let seconds = (last.at - first.at).as_secs_f64();
+    let per_s = |count: u64| ratio(count as f64, seconds);
+    let cores =
+        |from: Duration, to: Duration| ratio(to.saturating_sub(from).as_secs_f64(), seconds);
+    let commits_per_s = figures.get("commits_per_s").0;
+    let requests_per_s = commits_per_s + figures.get("reads_per_s").0;
+
+    let mut bare_puts = Waits::default();
+    let timed = seen.bare_puts.iter().filter(|put| (start..end).contains(&put.sent));
+    timed.for_each(|put| bare_puts.add(Some(put.took)));
+    add_percentiles("bare_put", &mut bare_puts, figures);
+
+    let traffic = last.all_traffic() - first.all_traffic();
+    let requests = traffic.writes() + traffic.reads() + traffic.throttled;
+    let micro_usd_per_s = USD_PER_MILLION_PUTS * per_s(traffic.puts + traffic.lists)
+        + USD_PER_MILLION_GETS * per_s(traffic.gets);
+    figures.add("bucket_writes_per_s", per_s(traffic.writes()));
+    for kind in KEY_KINDS {
+        let traffic = last.traffic_of(kind) - first.traffic_of(kind);
+        figures.add(format!("bucket_{kind}_writes_per_s"), per_s(traffic.writes()));
+    }
+    figures.add("bucket_deletes_per_s", per_s(traffic.deleted_keys));
+    figures.add("bucket_lists_per_s", per_s(traffic.lists));
+    figures.add("bucket_reads_per_s", per_s(traffic.reads()));
+    figures.add("bucket_throttled_fraction", ratio(traffic.throttled as f64, requests as f64));
+    figures.add("bucket_mb_per_s", per_s(traffic.bytes_in + traffic.bytes_out) / MB);
+    figures.add("bucket_writes_per_commit", ratio(per_s(traffic.writes()), commits_per_s));
+    figures.add("usd_per_million_commits", ratio(micro_usd_per_s, commits_per_s));
+    figures.add("log_objects_growth", ratio(last.log_objects as f64, middle.log_objects as f64));
+    let stored_bytes = seen.stored_bytes.map_or(f64::NAN, |bytes| bytes as f64);
+    figures.add("bucket_bytes_per_live_byte", ratio(stored_bytes, live_bytes as f64));
+
+    let node_cores = cores(first.nodes_cpu, last.nodes_cpu);
+    let mib = |bytes: Option<u64>| bytes.map_or(f64::NAN, |bytes| bytes as f64 / MIB);
+    figures.add("node_cpu_us_per_request", ratio(node_cores * 1e6, requests_per_s));
+    figures.add("node_rss_mb_max", mib(seen.samples.iter().map(|s| s.rss_bytes_peak).max()));
+    figures.add("node_disk_mb_max", mib(seen.disks.iter().map(|disk| disk.bytes_max).max()));
+    figures.add("node_cpu_cores", node_cores);
+    figures.add("bucket_cpu_cores", cores(first.bucket_cpu, last.bucket_cpu));
+    figures.add("generator_cpu_cores", cores(first.generator_cpu, last.generator_cpu));
+}
+
+/// A share of nothing is no figure at all.
+fn ratio(amount: f64, whole: f64) -> f64 {
+    if whole > 0.0 { amount / whole } else { f64::NAN }
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_bucket::Traffic;
+
+    use super::*;
+    use crate::sample::Sample;
+
+    #[test]
+    fn costs_cover_only_the_timed_part_and_deletes_are_writes_but_free() {
+        let workload = Workload::parse(include_str!("../../../../workloads/smoke.toml")).unwrap();
+        let sample = |second: u64| {
+            let busy_s = second.clamp(3, 48);
+            let (puts, gets, deleted_keys) = (100 * busy_s, 250 * busy_s, 50 * busy_s);
+            Sample {
+                at: Duration::from_secs(second),
+                traffic: [(
+                    "log".into(),
+                    Traffic { puts, gets, deleted_keys, ..Traffic::default() },
+                )]
+                .into(),
+                nodes_cpu: Duration::from_millis(500 * busy_s),
+                ..Sample::default()
+            }
+        };
+        let seen = Observations { samples: (0..60).map(sample).collect(), ..Default::default() };
+        let mut figures = Figures::default();
+        figures.add("commits_per_s", 1000.0);
+        figures.add("reads_per_s", 1500.0);
+        add_figures(&workload, &seen, 0, &mut figures);
+
+        assert_eq!(figures.get("bucket_log_writes_per_s").0, 150.0);
+        assert_eq!(figures.get("bucket_writes_per_commit").0, 0.15);
+        assert_eq!(figures.get("usd_per_million_commits").0, 0.6);
+        assert_eq!(figures.get("node_cpu_us_per_request").0, 200.0);
+    }
+}

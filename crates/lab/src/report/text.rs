@@ -1,0 +1,76 @@
+//! The parts of a report that are plain text.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::clients::LongWait;
+use super::figures::Figure;
+use super::{Evidence, Report};
+
+/// Of troubles, and of violations. The files hold more.
+const EXAMPLES_SHOWN: usize = 2;
+const EXAMPLE_CHARS: usize = 160;
+
+const HEADLINES: [&[&str]; 8] = [
+    &["commits_per_s", "reads_per_s", "generator_lag_p99_ms"],
+    &["commit_p50_ms", "commit_p99_ms", "commit_p999_ms", "bare_put_p99_ms"],
+    &["read_p50_ms", "read_p99_ms", "wake_p50_ms", "wake_p99_ms"],
+    &["wait_max_ms", "moved_wait_max_ms", "terms_lost", "healthy_takeovers"],
+    &["bucket_writes_per_s", "bucket_reads_per_s", "bucket_throttled_fraction"],
+    &["bucket_writes_per_commit", "usd_per_million_commits"],
+    &["node_cpu_us_per_request", "node_rss_mb_max", "node_disk_mb_max"],
+    &["node_cpu_cores", "bucket_cpu_cores", "generator_cpu_cores"],
+];
+
+/// Short enough to be read whole at the end of a log.
+pub struct Summary<'a>(pub &'a Report<'a>);
+
+impl Display for Summary<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self(report) = self;
+        let Evidence { workload, verdict, troubles, ignore_marks, .. } = report.evidence;
+        let figure = |name| report.figures.get(name);
+
+        let violations = verdict.examples.iter().take(EXAMPLES_SHOWN).map(|v| v.to_string());
+        for example in troubles.iter().take(EXAMPLES_SHOWN).cloned().chain(violations) {
+            writeln!(f, "! {example:.EXAMPLE_CHARS$}")?;
+        }
+        for judgement in &report.judgements {
+            let (word, bounds) = (report.outcome(judgement).word(), judgement.bounds());
+            writeln!(f, "{word:6} {} {} ({bounds})", judgement.field, judgement.figure)?;
+        }
+        for line in HEADLINES {
+            let measured = line.iter().filter(|name| figure(name).is_measured());
+            let pairs: Vec<_> = measured.map(|name| format!("{name} {}", figure(name))).collect();
+            if !pairs.is_empty() {
+                writeln!(f, "{}", pairs.join("  "))?;
+            }
+        }
+        write!(f, "{} {}: ", workload.name, if report.passed() { "PASSED" } else { "FAILED" })?;
+        write!(f, "violations {}, unanswered {}", figure("violations"), figure("unanswered"))?;
+        write!(f, ", troubles {}, marks missed {}", troubles.len(), report.marks_missed())?;
+        write!(f, "{}", if ignore_marks { " (ignored)" } else { "" })?;
+        write!(f, "; scale {}, {} nodes", workload.scale, workload.fleet.nodes)?;
+        write!(f, ", {} + {} s", workload.warmup_s, workload.duration_s)
+    }
+}
+
+pub struct LongestWaits<'a>(pub &'a Report<'a>);
+
+impl Display for LongestWaits<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self(report) = self;
+        writeln!(
+            f,
+            "{:>8} {:>10} {:>11}  {:12} entity",
+            "wait_ms", "due_s", "from_start", "request"
+        )?;
+        for LongWait { ms, entity, what, due, moved } in &report.clients.longest {
+            let from_start_s = due.as_secs();
+            let due_s = from_start_s - report.evidence.workload.warmup_s;
+            let moved = if *moved { " (a fault hit its owner)" } else { "" };
+            write!(f, "{:>8} {due_s:>10.3} {from_start_s:>11.3}", Figure(*ms))?;
+            writeln!(f, "  {what:12} {entity}{moved}")?;
+        }
+        Ok(())
+    }
+}
