@@ -1,0 +1,23 @@
+# Inflicting faults without root
+
+**Problem.** The lab must cut links, move one process's clock and clean up after itself on any Linux machine, in a
+container, with other runs beside it, and with no `unsafe`. These choices were argued, not measured.
+
+**Cuts.** Packet filters and network namespaces are the real thing, but need privileges. So a TCP proxy stands before
+each peer port, and a node's own loopback address tells it who is dialling. The proxy could discard bytes or hold them.
+Discarding from the middle of a stream that later goes on is something no network does: TCP would resend them. Holding is
+what a real cut looks like, and is harsher, since stale messages arrive when it heals. A proxy cannot withhold the
+handshake, so a dial into a cut succeeds and then hears nothing. It adds a hop to every forwarded request, so only workloads
+that cut peers get one.
+
+**Clocks.** Time namespaces move only the monotonic clocks, the opposite of what is wanted. A flag in the node would test
+only the code that remembered to use it. libfaketime is one more thing to install. A preloaded library of some fifty lines
+catches every caller, SQLite and request signing included. A static executable would ignore it and pass for the wrong
+reason, so the lab looks for the library's mapping in the process before it moves the clock.
+
+**Clearing up.** A signal handler misses SIGKILL. `PR_SET_PDEATHSIG` needs `unsafe` to set in a child, and removes no
+data. A janitor that is told each pid leaves a gap between the spawn and the telling. So every child is born into one process
+group, and a shell that reads a pipe from the lab kills that group and removes the data when the pipe closes.
+
+**Infinite waits in JSON.** `null` compares as 0 in JavaScript and a string as greater or lesser by the reader's whim, so
+either could pass a `max`. `1e999` is refused by some parsers. The largest finite number fails every `max` in every reader.
