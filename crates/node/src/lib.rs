@@ -1,3 +1,15 @@
 //! A Roost node: the protocol and the engine, run against a bucket and peers that are all behind traits.
 
+mod config;
+mod entity;
+mod fleet;
+mod node;
+mod request;
+mod store;
+mod tasks;
+mod term;
 pub mod world;
+
+pub use config::Config;
+pub use node::{Fleet, FleetNode, Node, StartError};
+pub use request::{Damaged, Description, Failure, Request};

@@ -1,0 +1,39 @@
+//! A node's settings.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Stable across restarts, because it decides which entities are at home here.
+    pub name: String,
+    /// Where peers reach this node.
+    pub address: String,
+    pub lease: Duration,
+    pub cache_bytes: u64,
+    pub disk_bytes: u64,
+    /// What the whole fleet may ask of the bucket.
+    pub bucket_writes_per_s: f64,
+    pub bucket_reads_per_s: f64,
+    /// An entity that nobody has used for this long is put to sleep.
+    pub sleep_after: Duration,
+    /// How long a request is held and retried before its client is told to come back.
+    pub patience: Duration,
+    pub limits: roost_engine::Limits,
+}
+
+impl Config {
+    pub fn new(name: impl Into<String>, address: impl Into<String>) -> Self {
+        Self {
+            name: name.into(),
+            address: address.into(),
+            lease: Duration::from_secs(10),
+            cache_bytes: 512 << 20,
+            disk_bytes: 4096 << 20,
+            bucket_writes_per_s: 3500.0,
+            bucket_reads_per_s: 5500.0,
+            sleep_after: Duration::from_secs(60),
+            patience: Duration::from_secs(20),
+            limits: roost_engine::Limits::default(),
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Where everything that was computed from a commit waits for the commit to be durable.
+
+use std::collections::VecDeque;
+
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use roost_format::TxId;
+
+pub(crate) struct Gate(Mutex<State>);
+
+struct State {
+    durable: TxId,
+    /// In order of transaction.
+    waiting: VecDeque<(TxId, oneshot::Sender<()>)>,
+}
+
+impl Gate {
+    pub fn new(durable: TxId) -> Self {
+        Self(Mutex::new(State { durable, waiting: VecDeque::new() }))
+    }
+
+    /// Returns once `txid` and all before it are durable.
+    pub async fn pass(&self, txid: TxId) {
+        let opened = {
+            let mut state = self.0.lock();
+            if txid <= state.durable {
+                return;
+            }
+            let (open, opened) = oneshot::channel();
+            let place = state.waiting.partition_point(|(other, _)| *other <= txid);
+            state.waiting.insert(place, (txid, open));
+            opened
+        };
+        opened.await.expect("the gate outlives those who wait at it");
+    }
+
+    pub fn open_to(&self, durable: TxId) {
+        let mut state = self.0.lock();
+        assert!(durable >= state.durable, "commits become durable in order");
+        state.durable = durable;
+        while let Some((_, open)) = state.waiting.pop_front_if(|(txid, _)| *txid <= durable) {
+            // Its client may have given up.
+            let _ = open.send(());
+        }
+    }
+}

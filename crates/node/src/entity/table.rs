@@ -1,0 +1,185 @@
+//! Which entities this term holds, and which it is waking or putting to sleep.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use parking_lot::Mutex;
+use roost_format::{EntityName, TermId};
+use rustc_hash::FxHashMap;
+
+use super::resident::Resident;
+use super::restore;
+use crate::fleet::messages::Addressee;
+use crate::request::{Damaged, Failure};
+use crate::term::Term;
+use crate::world::Lane;
+
+const MAX_SEATS: usize = 100_000;
+const MAX_HINTS: usize = 100_000;
+
+#[derive(Default)]
+pub(crate) struct Table(Mutex<Seats>);
+
+#[derive(Default)]
+struct Seats {
+    seats: FxHashMap<EntityName, Seat>,
+    /// Entities at home here that were last seen with another term.
+    elsewhere: FxHashMap<EntityName, TermId>,
+}
+
+/// At most one thing at a time happens to an entity's record, and the seat says which.
+enum Seat {
+    Held(Arc<Held>),
+    /// Being claimed or released.
+    Changing(Change),
+}
+
+type Change = Shared<oneshot::Receiver<Result<(), Absent>>>;
+
+/// The table keeps one reference, so any other is a request that is running.
+struct Held(Arc<Resident>);
+
+/// Keeps its entity from being released.
+pub(super) struct InUse(Arc<Held>);
+
+impl Deref for InUse {
+    type Target = Arc<Resident>;
+
+    fn deref(&self) -> &Arc<Resident> {
+        &self.0.0
+    }
+}
+
+/// Why an entity cannot be served here.
+#[derive(Clone, Debug)]
+pub(super) enum Absent {
+    OwnedBy(TermId),
+    /// It is free, but this node was not asked as its home.
+    Unclaimed,
+    Failed(Failure),
+}
+
+impl From<Failure> for Absent {
+    fn from(failure: Failure) -> Self {
+        Self::Failed(failure)
+    }
+}
+
+impl From<Damaged> for Absent {
+    fn from(damaged: Damaged) -> Self {
+        Self::Failed(damaged.into())
+    }
+}
+
+impl Table {
+    /// The entity, woken if need be.
+    pub(super) async fn enter(
+        &self,
+        term: &Arc<Term>,
+        name: &EntityName,
+        addressee: Addressee,
+    ) -> Result<InUse, Absent> {
+        loop {
+            let change = {
+                let mut table = self.0.lock();
+                match table.seats.get(name) {
+                    Some(Seat::Held(held)) => return Ok(InUse(held.clone())),
+                    Some(Seat::Changing(change)) => change.clone(),
+                    None => table.begin_wake(term, name, addressee)?,
+                }
+            };
+            match change.await {
+                Ok(Ok(())) => {}
+                // Someone who might not claim began that wake. We may.
+                Ok(Err(Absent::Unclaimed)) if addressee != Addressee::Owner => {}
+                Ok(Err(absent)) => return Err(absent),
+                Err(oneshot::Canceled) => {
+                    return Err(Failure::retry("The node lost its lease").into());
+                }
+            }
+        }
+    }
+
+    pub(super) fn resident(&self, name: &EntityName) -> Option<Arc<Resident>> {
+        match self.0.lock().seats.get(name)? {
+            Seat::Held(held) => Some(held.0.clone()),
+            Seat::Changing(_) => None,
+        }
+    }
+
+    pub(super) fn residents(&self) -> Vec<Arc<Resident>> {
+        let held = |seat: &Seat| match seat {
+            Seat::Held(held) => Some(held.0.clone()),
+            Seat::Changing(_) => None,
+        };
+        self.0.lock().seats.values().filter_map(held).collect()
+    }
+
+    /// Closes an entity that is not in use and runs `release`. Requests that come meanwhile wait,
+    /// and then claim it anew. Does nothing if the entity is in use.
+    pub(super) async fn vacate(&self, resident: &Arc<Resident>, release: impl Future<Output = ()>) {
+        let done = {
+            let mut table = self.0.lock();
+            let Some(seat) = table.seats.get_mut(&resident.name) else { return };
+            let unused = matches!(seat, Seat::Held(held)
+                if Arc::ptr_eq(&held.0, resident) && Arc::strong_count(held) == 1);
+            if !unused || resident.database.has_open_transactions() {
+                return;
+            }
+            let (done, change) = oneshot::channel();
+            *seat = Seat::Changing(change.shared());
+            done
+        };
+        resident.database.close();
+        release.await;
+        self.0.lock().seats.remove(&resident.name);
+        let _ = done.send(Ok(()));
+    }
+
+    fn finish_wake(&self, name: EntityName, woken: Result<Resident, Absent>) -> Result<(), Absent> {
+        let mut table = self.0.lock();
+        table.seats.remove(&name);
+        if let Err(Absent::OwnedBy(owner)) = woken {
+            if table.elsewhere.len() >= MAX_HINTS {
+                table.elsewhere.clear();
+            }
+            table.elsewhere.insert(name.clone(), owner);
+        }
+        table.seats.insert(name, Seat::Held(Arc::new(Held(Arc::new(woken?)))));
+        Ok(())
+    }
+}
+
+impl Seats {
+    fn begin_wake(
+        &mut self,
+        term: &Arc<Term>,
+        name: &EntityName,
+        addressee: Addressee,
+    ) -> Result<Change, Absent> {
+        if let (Some(&owner), Addressee::Home { not }) = (self.elsewhere.get(name), addressee)
+            && not != Some(owner)
+            && term.node.roster.peer(owner).is_some()
+        {
+            return Err(Absent::OwnedBy(owner));
+        }
+        if self.seats.len() >= MAX_SEATS {
+            return Err(Failure::overloaded("The node holds as many databases as it can").into());
+        }
+        self.elsewhere.remove(name);
+        let (done, change) = oneshot::channel();
+        let change = change.shared();
+        self.seats.insert(name.clone(), Seat::Changing(change.clone()));
+
+        // A task of its own, because a claim must be seen through even if its client leaves.
+        let (owner, name) = (term.clone(), name.clone());
+        term.tasks.spawn(Lane::Requests, async move {
+            let woken = restore::wake(&owner, &name, addressee != Addressee::Owner).await;
+            let _ = done.send(owner.entities.finish_wake(name, woken));
+        });
+        Ok(change)
+    }
+}

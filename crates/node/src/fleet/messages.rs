@@ -1,0 +1,69 @@
+//! What nodes say to each other. Nothing here is needed for safety.
+
+use bytes::Bytes;
+use roost_format::{EntityName, RequestKey, TermId};
+use roost_hrana::Endpoint;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::request::{Description, Failure};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// Answered with an [`Outcome`].
+    Call { to: TermId, call: Call },
+    /// This term's record has changed, and is worth reading.
+    Look(TermId),
+}
+
+/// A client's request, on its way to the entity's owner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Call {
+    pub name: EntityName,
+    pub work: Work,
+    pub addressee: Addressee,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Work {
+    Sql(Sql),
+    Describe,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sql {
+    pub endpoint: Endpoint,
+    pub body: Bytes,
+    pub key: RequestKey,
+    pub strict: bool,
+}
+
+/// What the caller takes the node for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Addressee {
+    /// The entity's home, which claims it if it is free. `not` turned out not to own it.
+    Home { not: Option<TermId> },
+    /// Its owner, on the home's word.
+    Owner,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    Reply(Bytes),
+    Described(Option<Description>),
+    Failed(Failure),
+    /// Not executed: ask this term.
+    OwnedBy(TermId),
+    /// Not executed: ask the home.
+    NotOwner,
+    /// Not executed: the term that was called is over.
+    TermOver,
+}
+
+pub(crate) fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("writing to memory cannot fail").into()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes).ok()
+}

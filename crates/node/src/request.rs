@@ -1,0 +1,82 @@
+//! What clients ask of a node, and the ways in which that can end.
+
+use bytes::Bytes;
+use roost_format::{Damage, EntityName, Epoch, TxId};
+use roost_hrana::Endpoint;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub name: EntityName,
+    pub endpoint: Endpoint,
+    pub body: Bytes,
+    pub idempotency_key: Option<String>,
+    /// Trust no clock: answer only on a proof of ownership that is newer than the request.
+    pub strict: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Description {
+    /// The name of the node that the entity's record names, or `None` while it sleeps.
+    pub owner: Option<String>,
+    pub epoch: Epoch,
+    pub txid: TxId,
+    pub size_bytes: u64,
+}
+
+/// Only after `OutcomeUnknown` can the request have had any effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    #[error("{message}")]
+    BadRequest { code: String, message: String },
+    #[error("{0}")]
+    Retry(String),
+    #[error("{0}")]
+    Overloaded(String),
+    #[error("{0}")]
+    OutcomeUnknown(String),
+    #[error("{0}")]
+    Damaged(String),
+}
+
+impl Failure {
+    pub(crate) fn retry(why: impl std::fmt::Display) -> Self {
+        Self::Retry(format!("{why}. The request was not executed: send it again."))
+    }
+
+    pub(crate) fn overloaded(why: &str) -> Self {
+        Self::Overloaded(format!("{why}. The request was not executed: send it again in a moment."))
+    }
+
+    pub(crate) fn unknown(why: &str) -> Self {
+        Self::OutcomeUnknown(format!(
+            "{why}. The request may have committed: send it again with the same Idempotency-Key, or look."
+        ))
+    }
+}
+
+/// An object in the bucket that is not as it was written.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the bucket's object {key} cannot be used: {damage}")]
+pub struct Damaged {
+    pub key: String,
+    pub damage: Damage,
+}
+
+impl Damaged {
+    pub(crate) fn at(key: &str) -> impl Fn(Damage) -> Self {
+        move |damage| Self { key: key.to_owned(), damage }
+    }
+}
+
+impl From<Damaged> for Failure {
+    fn from(damaged: Damaged) -> Self {
+        Self::Damaged(format!("{damaged}. Restore that object from a backup."))
+    }
+}
+
+impl From<roost_engine::BadRequest> for Failure {
+    fn from(bad: roost_engine::BadRequest) -> Self {
+        Self::BadRequest { code: bad.code.to_owned(), message: bad.message }
+    }
+}
