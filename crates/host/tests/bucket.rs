@@ -86,6 +86,15 @@ async fn the_test_buckets_faults_come_back_as_what_they_are() {
 }
 
 #[tokio::test]
+async fn a_batch_of_deletes_that_is_throttled_half_way_has_failed() {
+    let config = BucketConfig { writes_per_s: Some(10.0), ..BucketConfig::inject_nothing() };
+    let (server, _data) = store(config).await;
+    let keys = (0..1000).map(|key| key.to_string()).collect();
+    let deleted = client(&server, "s3://roost").delete(LANE, keys).await;
+    assert!(matches!(deleted, Err(BucketError::Throttled)), "{deleted:?}");
+}
+
+#[tokio::test]
 async fn the_test_bucket_passes_the_probe() {
     let (server, _data) = store(BucketConfig::inject_nothing()).await;
     probe(Arc::new(client(&server, "s3://roost"))).await.unwrap();

@@ -18,7 +18,7 @@ type Seen = Arc<Mutex<Vec<String>>>;
 async fn canned(cloud: &str, status: Option<u16>, code: &str) -> (CloudBucket, Seen) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
-    let body = format!("<Error><Code>{code}</Code></Error>");
+    let body = format!("<Error><Code>{code}</Code><Key>NoSuchBucket.SlowDown</Key></Error>");
     let reply = status.map_or(String::new(), |status| {
         let headers = "connection: close\r\netag: \"tag\"\r\nx-goog-generation: 42";
         format!("HTTP/1.1 {status} X\r\n{headers}\r\ncontent-length: {}\r\n\r\n{body}", body.len())

@@ -35,12 +35,15 @@ impl Cause {
             (Some(HttpErrorKind::Connect), _) => Self::NotApplied,
             // One key of a batch, which has no reply of its own.
             (None, object_store::Error::NotFound { .. }) => Self::NoSuchKey,
+            (None, _) if error.to_string().contains("(code: SlowDown)") => Self::SlowDown,
             _ => Self::InDoubt,
         }
     }
 
     fn of_reply(status: u16, body: &str) -> Self {
-        let says = |codes: &[&str]| codes.iter().any(|code| body.contains(code));
+        // Only the code counts. The rest quotes the key, and so whatever a client named its entity.
+        let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<'));
+        let says = |codes: &[&str]| code.is_some_and(|(code, _)| codes.contains(&code));
         match status {
             304 | 412 => Self::ConditionFailed,
             // Azure's answer to a second create. Any other 409 is a race that decided nothing.
