@@ -1,1 +1,10 @@
-//! A node's HTTP interface.
+//! A node's HTTP interface. It checks a request's outside (path, headers, size) and hands the body
+//! to the node unread: it knows no SQL, no bucket and no peers. `docs/api.md` is its reference.
+
+mod body;
+mod handler;
+mod problem;
+mod route;
+mod server;
+
+pub use server::Server;

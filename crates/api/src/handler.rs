@@ -1,0 +1,118 @@
+//! From one HTTP request to its reply.
+
+use bytes::Bytes;
+use http::header::{CONTENT_TYPE, EXPECT};
+use http::request::Parts;
+use http::{HeaderMap, HeaderName, HeaderValue, Response};
+use http_body_util::Full;
+use hyper::body::{Body, Incoming};
+use roost_format::EntityName;
+use roost_hrana::Endpoint;
+use roost_node::{Node, Request};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::body::{self, Memory};
+use crate::problem::Problem;
+use crate::route::Route;
+
+pub const MAX_KEY_BYTES: usize = 128;
+
+static IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+static ROOST_READ: HeaderName = HeaderName::from_static("roost-read");
+
+/// Exactly this, with no charset, or the JavaScript client drops an error's code.
+const JSON: &str = "application/json";
+const JSON_LINES: &str = "application/x-ndjson";
+
+pub type Reply = Response<Full<Bytes>>;
+
+pub struct Handler {
+    node: Node,
+    memory: Memory,
+}
+
+impl Handler {
+    pub fn new(node: Node) -> Self {
+        Self { node, memory: Memory::default() }
+    }
+
+    pub async fn handle(&self, request: http::Request<Incoming>) -> Reply {
+        let (head, mut body) = request.into_parts();
+        let asked_first = head.headers.contains_key(EXPECT);
+        let problem = match self.answer(head, &mut body).await {
+            Ok(reply) => return reply,
+            Err(problem) => problem,
+        };
+        if !(body.is_end_stream() || asked_first || matches!(problem, Problem::BodyTooSlow)) {
+            body::discard(&mut body).await;
+        }
+        problem.into_reply()
+    }
+
+    async fn answer(&self, head: Parts, body: &mut Incoming) -> Result<Reply, Problem> {
+        match Route::find(&head.method, head.uri.path())? {
+            Route::Hrana(name, endpoint) => self.hrana(name, endpoint, &head.headers, body).await,
+            // Boxed, so that its size is not added to that of every request's task.
+            Route::Describe(name) => Box::pin(self.describe(name)).await,
+            Route::Fleet => Ok(json_reply(&self.node.fleet())),
+            Route::Ready if !self.node.is_ready() => Err(Problem::NotReady),
+            Route::Ready | Route::Health | Route::Version => Ok(json_reply(&json!({ "ok": true }))),
+        }
+    }
+
+    async fn hrana(
+        &self,
+        name: EntityName,
+        endpoint: Endpoint,
+        headers: &HeaderMap,
+        body: &mut Incoming,
+    ) -> Result<Reply, Problem> {
+        let (idempotency_key, strict) = (idempotency_key(headers)?, is_strict(headers)?);
+        let (body, _charge) = self.memory.read(body).await?;
+        let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
+        let request = Request { name, endpoint, body, idempotency_key, strict };
+        let answer = self.node.request(request).await.map_err(Problem::Node)?;
+        Ok(reply(content_type, self.memory.hold(answer)))
+    }
+
+    async fn describe(&self, name: EntityName) -> Result<Reply, Problem> {
+        let found = self.node.describe(&name).await.map_err(Problem::Node)?;
+        let Some(found) = found else { return Err(Problem::NoDatabase(name)) };
+        Ok(json_reply(&json!({
+            "name": name,
+            "owner": found.owner,
+            "epoch": found.epoch,
+            "txid": found.txid,
+            "size_bytes": found.size_bytes,
+        })))
+    }
+}
+
+fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
+    let mut values = headers.get_all(&IDEMPOTENCY_KEY).iter();
+    match (values.next().map(HeaderValue::to_str), values.next()) {
+        (None, _) => Ok(None),
+        (Some(Ok(key)), None) if (1..=MAX_KEY_BYTES).contains(&key.len()) => Ok(Some(key.into())),
+        _ => Err(Problem::BadKey),
+    }
+}
+
+/// A misspelt value is refused, since ignoring it would silently give a weaker read.
+fn is_strict(headers: &HeaderMap) -> Result<bool, Problem> {
+    match headers.get(&ROOST_READ) {
+        None => Ok(false),
+        Some(mode) if mode.as_bytes().eq_ignore_ascii_case(b"strict") => Ok(true),
+        Some(_) => Err(Problem::BadReadMode),
+    }
+}
+
+pub fn json_reply(value: &impl Serialize) -> Reply {
+    reply(JSON, serde_json::to_vec(value).expect("our replies have only string keys").into())
+}
+
+fn reply(content_type: &'static str, body: Bytes) -> Reply {
+    let mut reply = Response::new(Full::new(body));
+    reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    reply
+}

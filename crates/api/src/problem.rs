@@ -1,0 +1,93 @@
+//! Every way in which a request can go unanswered, with its status, code and advice.
+
+use http::header::{ALLOW, RETRY_AFTER};
+use http::{HeaderValue, StatusCode};
+use roost_format::{BadName, EntityName};
+use roost_node::Failure;
+use serde_json::json;
+
+use crate::body::MAX_BODY_BYTES;
+use crate::handler::{MAX_KEY_BYTES, Reply, json_reply};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Problem {
+    #[error("there is nothing at this path; SQL goes to POST /db/NAME/v3/pipeline")]
+    NoRoute,
+    #[error(
+        "the path names no database; give your client a URL that ends in a slash, \
+         as in http://HOST:PORT/db/NAME/"
+    )]
+    NoName,
+    #[error("there is no database named {0}; its first use creates it")]
+    NoDatabase(EntityName),
+    #[error("this path takes only {allowed}")]
+    WrongMethod { allowed: &'static str },
+    #[error(transparent)]
+    BadName(#[from] BadName),
+    #[error("send one Idempotency-Key of 1 to {MAX_KEY_BYTES} ASCII characters, such as a UUID")]
+    BadKey,
+    #[error("Roost-Read takes only the value strict")]
+    BadReadMode,
+    #[error("the body is over {} MiB; split the work into smaller requests", MAX_BODY_BYTES >> 20)]
+    TooLarge,
+    #[error("the body broke off, so nothing was executed; send the request again")]
+    BodyBroken,
+    #[error("the body took too long to arrive, so nothing was executed; send the request again")]
+    BodyTooSlow,
+    #[error("this node is too busy, so nothing was executed; send the request again")]
+    Full,
+    #[error("this node is starting, stopping or cut off; use another")]
+    NotReady,
+    #[error("{}", explanation(.0))]
+    Node(Failure),
+}
+
+impl Problem {
+    fn status_and_code(&self) -> (StatusCode, &str) {
+        match self {
+            Self::NoRoute => (StatusCode::NOT_FOUND, "NOT_FOUND"),
+            Self::NoName => (StatusCode::NOT_FOUND, "MISSING_NAME"),
+            Self::NoDatabase(_) => (StatusCode::NOT_FOUND, "NO_SUCH_DATABASE"),
+            Self::WrongMethod { .. } => (StatusCode::METHOD_NOT_ALLOWED, "METHOD_NOT_ALLOWED"),
+            Self::BadName(_) => (StatusCode::BAD_REQUEST, "BAD_NAME"),
+            Self::BadKey | Self::BadReadMode => (StatusCode::BAD_REQUEST, "BAD_HEADER"),
+            Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "BODY_TOO_LARGE"),
+            Self::BodyBroken => (StatusCode::BAD_REQUEST, "BODY_INCOMPLETE"),
+            Self::BodyTooSlow => (StatusCode::REQUEST_TIMEOUT, "BODY_INCOMPLETE"),
+            Self::Node(Failure::BadRequest { code, .. }) => (StatusCode::BAD_REQUEST, code),
+            Self::NotReady | Self::Node(Failure::Retry(_)) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "RETRY")
+            }
+            Self::Full | Self::Node(Failure::Overloaded(_)) => {
+                (StatusCode::TOO_MANY_REQUESTS, "OVERLOADED")
+            }
+            Self::Node(Failure::OutcomeUnknown(_)) => {
+                (StatusCode::GATEWAY_TIMEOUT, "OUTCOME_UNKNOWN")
+            }
+            Self::Node(Failure::Damaged(_)) => (StatusCode::INTERNAL_SERVER_ERROR, "DAMAGED"),
+        }
+    }
+
+    pub fn into_reply(self) -> Reply {
+        let (status, code) = self.status_and_code();
+        let mut reply = json_reply(&json!({ "message": self.to_string(), "code": code }));
+        *reply.status_mut() = status;
+        if matches!(status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS) {
+            reply.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        if let Self::WrongMethod { allowed } = self {
+            reply.headers_mut().insert(ALLOW, HeaderValue::from_static(allowed));
+        }
+        reply
+    }
+}
+
+fn explanation(failure: &Failure) -> &str {
+    match failure {
+        Failure::BadRequest { message, .. }
+        | Failure::Retry(message)
+        | Failure::Overloaded(message)
+        | Failure::OutcomeUnknown(message)
+        | Failure::Damaged(message) => message,
+    }
+}

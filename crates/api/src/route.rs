@@ -1,0 +1,68 @@
+//! What a method and a path ask for.
+
+use http::Method;
+use roost_format::EntityName;
+use roost_hrana::Endpoint;
+
+use crate::problem::Problem;
+
+#[derive(Debug, PartialEq)]
+pub enum Route {
+    Hrana(EntityName, Endpoint),
+    /// A client asking whether we speak a version of Hrana.
+    Version,
+    Describe(EntityName),
+    Health,
+    Ready,
+    Fleet,
+}
+
+impl Route {
+    pub fn find(method: &Method, path: &str) -> Result<Self, Problem> {
+        // Clients differ in how they join a URL that ends in a slash, so empty segments are skipped.
+        let mut rest = path.split('/').filter(|segment| !segment.is_empty());
+        let segments: [&str; 5] = std::array::from_fn(|_| rest.next().unwrap_or_default());
+        let hrana = |name: &str, endpoint| Ok::<_, Problem>(Self::Hrana(name.parse()?, endpoint));
+        let route = match segments {
+            ["db", name, "v2", "pipeline", ""] => hrana(name, Endpoint::PipelineV2)?,
+            ["db", name, "v3", "pipeline", ""] => hrana(name, Endpoint::PipelineV3)?,
+            ["db", name, "v3", "cursor", ""] => hrana(name, Endpoint::Cursor)?,
+            ["db", name, "v2" | "v3", "", ""] => name.parse().map(|_: EntityName| Self::Version)?,
+            ["db", "v2" | "v3", "pipeline" | "cursor", "", ""]
+            | ["v2" | "v3", "pipeline" | "cursor", "", "", ""] => return Err(Problem::NoName),
+            ["db", name, "", "", ""] if !name.is_empty() => Self::Describe(name.parse()?),
+            ["health", "", "", "", ""] => Self::Health,
+            ["ready", "", "", "", ""] => Self::Ready,
+            ["fleet", "", "", "", ""] => Self::Fleet,
+            _ => return Err(Problem::NoRoute),
+        };
+        match (&route, method) {
+            (Self::Hrana(..), &Method::POST) => Ok(route),
+            (Self::Hrana(..), _) => Err(Problem::WrongMethod { allowed: "POST" }),
+            (_, &Method::GET | &Method::HEAD) => Ok(route),
+            _ => Err(Problem::WrongMethod { allowed: "GET, HEAD" }),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn doubled_and_trailing_slashes_do_not_matter() {
+        for path in ["/db/a/v3/cursor", "/db/a//v3/cursor", "/db/a/v3/cursor/"] {
+            let route = Route::find(&Method::POST, path).unwrap();
+            assert_eq!(route, Route::Hrana("a".parse().unwrap(), Endpoint::Cursor));
+        }
+    }
+
+    #[test]
+    fn a_database_may_be_named_like_a_version() {
+        let name = || "v2".parse().unwrap();
+        assert_eq!(Route::find(&Method::GET, "/db/v2").unwrap(), Route::Describe(name()));
+        let route = Route::find(&Method::POST, "/db/v2/v2/pipeline").unwrap();
+        assert_eq!(route, Route::Hrana(name(), Endpoint::PipelineV2));
+        assert!(matches!(Route::find(&Method::POST, "/db/v2/pipeline"), Err(Problem::NoName)));
+    }
+}

@@ -1,0 +1,118 @@
+//! Client connections: HTTP/1.1, or cleartext HTTP/2 for a client that starts with its preface.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use roost_host::Listener;
+use roost_node::Node;
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::handler::Handler;
+
+/// A connection that starts no request in one whole such period is closed. That one rule, with no
+/// timer for each request, ends idle clients, those that dribble headers and those that never read.
+/// It is longer than load balancers' idle timeouts, so that they close first and never race us.
+const IDLE_PERIOD: Duration = Duration::from_secs(90);
+/// How long the requests of a closing connection have to finish.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(60);
+
+const MAX_HEAD_BYTES: u32 = 64 << 10;
+/// A proxy may put all its clients on one connection, and in a failover they all wait at once.
+const MAX_STREAMS: u32 = 1 << 17;
+const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+
+pub struct Server {
+    closing: CancellationToken,
+    tasks: TaskTracker,
+}
+
+impl Server {
+    pub fn start(listener: Listener, node: Node) -> Self {
+        let (closing, tasks) = (CancellationToken::new(), TaskTracker::new());
+        let handler = Arc::new(Handler::new(node));
+        let accept = accept(listener, handler, closing.clone(), tasks.clone());
+        tasks.spawn(closing.clone().run_until_cancelled_owned(accept));
+        Self { closing, tasks }
+    }
+
+    /// Takes no more requests, and waits for the replies to those under way.
+    pub async fn finish(self) {
+        self.closing.cancel();
+        self.tasks.close();
+        self.tasks.wait().await;
+    }
+}
+
+async fn accept(
+    listener: Listener,
+    handler: Arc<Handler>,
+    closing: CancellationToken,
+    tasks: TaskTracker,
+) {
+    loop {
+        let (stream, permit) = listener.accept().await;
+        // A token of its own, because every poll of a token takes that token's lock.
+        let connection = serve(stream, handler.clone(), closing.child_token());
+        tasks.spawn(async move {
+            connection.await;
+            drop(permit);
+        });
+    }
+}
+
+async fn serve(stream: TcpStream, handler: Arc<Handler>, closing: CancellationToken) {
+    let used = Arc::new(AtomicBool::new(false));
+    let service = service_fn(|request| {
+        used.store(true, Relaxed);
+        let handler = handler.clone();
+        async move { Ok::<_, Infallible>(handler.handle(request).await) }
+    });
+    let idle = async {
+        sleep(IDLE_PERIOD).await;
+        while used.swap(false, Relaxed) {
+            sleep(IDLE_PERIOD).await;
+        }
+    };
+
+    let protocols = protocols();
+    let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
+    tokio::select! {
+        biased;
+        ended = &mut connection => {
+            if let Err(error) = ended {
+                tracing::debug!(%error, "a client's connection failed");
+            }
+            return;
+        }
+        () = closing.cancelled() => {}
+        () = idle => {}
+    }
+    connection.as_mut().graceful_shutdown();
+    timeout(CLOSING_TIMEOUT, connection).await.ok();
+}
+
+fn protocols() -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().max_buf_size(MAX_HEAD_BYTES as usize).header_read_timeout(None);
+    builder
+        .http2()
+        .max_header_list_size(MAX_HEAD_BYTES)
+        .max_concurrent_streams(MAX_STREAMS)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        // Clients that time out together reset their streams together. That is no attack, and
+        // closing the connection would fail all the others too.
+        .max_pending_accept_reset_streams(MAX_STREAMS as usize)
+        .max_local_error_reset_streams(None);
+    builder
+}

@@ -1,0 +1,127 @@
+//! `roost dev`: a whole fleet on this machine, each part a process of its own.
+
+mod child;
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{join_all, select_all, try_join_all};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use self::child::Child;
+use crate::stop::StopSignals;
+
+const START_TIMEOUT: Duration = Duration::from_secs(90);
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+const READY_POLL: Duration = Duration::from_millis(25);
+
+const FIRST_QUERY: &str = r#"{"requests": [
+  {"type": "execute", "stmt": {"sql": "CREATE TABLE IF NOT EXISTS notes (body TEXT)"}},
+  {"type": "execute", "stmt": {"sql": "INSERT INTO notes VALUES (?)", "args": [{"type": "text", "value": "hello"}]}},
+  {"type": "execute", "stmt": {"sql": "SELECT body FROM notes"}},
+  {"type": "close"}
+]}"#;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many nodes to start
+    #[arg(long, env = "ROOST_NODES", value_name = "N", default_value_t = 3)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=100))]
+    nodes: u16,
+    /// The first node's port; the others follow it. With 0, each takes any free port
+    #[arg(long, env = "ROOST_PORT", default_value_t = 8080)]
+    port: u16,
+    /// Where the bucket and the logs are kept between runs
+    #[arg(long, env = "ROOST_DATA", value_name = "DIR", default_value = ".roost")]
+    data: PathBuf,
+    /// How slowly the bucket answers
+    #[arg(long, env = "ROOST_LATENCY", default_value = "none", value_parser = ["none", "cloud", "harsh"])]
+    latency: String,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    ensure!(args.port.checked_add(args.nodes - 1).is_some(), "--port leaves no room for the nodes");
+    let _lock = lock(&args.data).with_context(|| format!("cannot use {}", args.data.display()))?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let mut stop = StopSignals::catch()?;
+        let (mut bucket, mut nodes) = tokio::select! {
+            started = timeout(START_TIMEOUT, start(&args)) => started.context("the fleet did not start")??,
+            () = stop.next() => return Ok(()),
+        };
+        tokio::select! {
+            () = report_exits(&mut nodes) => bail!("every node has exited"),
+            error = bucket.failure() => return Err(error),
+            () = stop.next() => {}
+        }
+        // The nodes go first, while there is still a bucket for them to hand their terms back to.
+        tokio::select! {
+            _ = join_all(nodes.into_iter().map(|node| node.stop(STOP_TIMEOUT))) => {}
+            () = stop.next() => {}
+        }
+        bucket.stop(STOP_TIMEOUT).await;
+        Ok(())
+    })
+}
+
+fn lock(data: &Path) -> Result<File> {
+    fs::create_dir_all(data)?;
+    let lock = File::create(data.join("lock"))?;
+    ensure!(lock.try_lock().is_ok(), "another `roost dev` is using it");
+    Ok(lock)
+}
+
+async fn start(args: &Args) -> Result<(Child, Vec<Child>)> {
+    let flags = ["bucket", "--listen", "127.0.0.1:0", "--latency", &args.latency];
+    let bucket = Child::start("bucket", &flags, &args.data).await?;
+    let nodes = (0..args.nodes).map(|index| start_node(args, index, bucket.address));
+    let nodes = try_join_all(nodes).await?;
+
+    println!("Roost is running. Any node takes any request, and Ctrl-C stops them all.\n");
+    for child in nodes.iter().chain([&bucket]) {
+        println!("  {child}");
+    }
+    println!("\nData and logs are kept in {}. Try:\n", args.data.display());
+    println!("curl http://{}/db/hello/v3/pipeline -d '{FIRST_QUERY}'\n", nodes[0].address);
+    Ok((bucket, nodes))
+}
+
+async fn start_node(args: &Args, index: u16, bucket: SocketAddr) -> Result<Child> {
+    let name = format!("n{index}");
+    let port = if args.port == 0 { 0 } else { args.port + index };
+    let flags = [
+        "serve",
+        "--bucket=s3://roost",
+        &format!("--endpoint=http://{bucket}"),
+        &format!("--listen=127.0.0.1:{port}"),
+        "--peer-listen=127.0.0.1:0",
+        &format!("--name={name}"),
+    ];
+    let mut node = Child::start(&name, &flags, &args.data).await?;
+    while !is_ready(node.address).await.unwrap_or(false) {
+        if let Ok(error) = timeout(READY_POLL, node.failure()).await {
+            return Err(error);
+        }
+    }
+    Ok(node)
+}
+
+async fn is_ready(node: SocketAddr) -> Result<bool> {
+    let mut stream = TcpStream::connect(node).await?;
+    stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n").await?;
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply).await?;
+    Ok(reply.split(' ').nth(1) == Some("200"))
+}
+
+/// Killing a node to watch a failover is what `dev` is for, so the others carry on.
+async fn report_exits(nodes: &mut Vec<Child>) {
+    while !nodes.is_empty() {
+        let (_, index, _) = select_all(nodes.iter_mut().map(|node| Box::pin(node.exit()))).await;
+        println!("{} has exited.", nodes.remove(index).name);
+    }
+}

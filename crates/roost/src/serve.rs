@@ -1,0 +1,205 @@
+//! `roost serve`: one node, joined to the real world.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::available_parallelism;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
+use roost_host::{
+    CloudBucket, Lanes, Location, PeerServer, Port, Runtimes, ScratchFile, TcpNetwork, probe,
+};
+use roost_node::world::World;
+use roost_node::{Config, Node};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::time::timeout;
+
+use crate::stop::StopSignals;
+
+const MAX_DEFAULT_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+const MAX_CLIENT_CONNECTIONS: u64 = 100_000;
+/// Together these stay under the 30 s that orchestrators commonly allow before they kill.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
+const FINISH_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The fleet's bucket: s3://NAME[/PREFIX], gs://... or az://...
+    #[arg(long, env = "ROOST_BUCKET", value_name = "URL")]
+    bucket: Location,
+    /// The store's address, if it is not the cloud's own
+    #[arg(long, env = "ROOST_ENDPOINT", value_name = "URL", value_parser = endpoint)]
+    endpoint: Option<String>,
+    /// Where to listen for clients
+    #[arg(long, env = "ROOST_LISTEN", value_name = "ADDR")]
+    listen: SocketAddr,
+    /// Where to listen for other nodes
+    #[arg(long, env = "ROOST_PEER_LISTEN", value_name = "ADDR")]
+    peer_listen: SocketAddr,
+    /// The HOST:PORT that other nodes dial [default: --peer-listen]
+    #[arg(long, env = "ROOST_ADVERTISE", value_name = "ADDR", value_parser = host_and_port)]
+    advertise: Option<String>,
+    /// A directory for this node's cache; it may be lost at any time
+    #[arg(long, env = "ROOST_DATA", value_name = "DIR")]
+    data: PathBuf,
+    /// Unique in the fleet, and best kept across restarts, since databases are placed by it
+    /// [default: the advertised address]
+    #[arg(long, env = "ROOST_NAME", value_parser = NonEmptyStringValueParser::new())]
+    name: Option<String>,
+    /// How long a silent node keeps its databases
+    #[arg(long, env = "ROOST_LEASE", value_name = "TIME", default_value = "10s", value_parser = lease)]
+    lease: Duration,
+    /// Memory for cached pages, in MiB
+    #[arg(long, env = "ROOST_CACHE_MB", value_name = "N", default_value_t = 512)]
+    cache_mb: u32,
+    /// Disk for cached pages, in MiB
+    #[arg(long, env = "ROOST_DISK_MB", value_name = "N", default_value_t = 4096)]
+    disk_mb: u32,
+    /// The bucket writes a second that the whole fleet may make
+    #[arg(long, env = "ROOST_BUCKET_WRITES_PER_S", value_name = "N", default_value_t = 3500.0, value_parser = rate)]
+    bucket_writes_per_s: f64,
+    /// The bucket reads a second that the whole fleet may make
+    #[arg(long, env = "ROOST_BUCKET_READS_PER_S", value_name = "N", default_value_t = 5500.0, value_parser = rate)]
+    bucket_reads_per_s: f64,
+    /// Threads for requests and their SQL [default: the cores, up to 8]
+    #[arg(long, env = "ROOST_THREADS", value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// Listen beyond loopback, although anyone who can connect may read and write everything
+    #[arg(long, env = "ROOST_INSECURE", value_parser = BoolishValueParser::new())]
+    insecure: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    args.check_addresses()?;
+    let cores = available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    let runtimes = Runtimes::start(args.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS)))?;
+    let result = runtimes.block_on(serve(args, runtimes.lanes()));
+    // Nothing is left to save, and dropping them would wait for whatever SQL is still running.
+    std::mem::forget(runtimes);
+    result
+}
+
+async fn serve(args: Args, lanes: Lanes) -> Result<()> {
+    let mut stop = StopSignals::catch()?;
+    let max_clients = raise_file_limit();
+    let bind = |address| Port::bind(address).with_context(|| format!("cannot listen on {address}"));
+    let (client_port, peer_port) = (bind(args.listen)?, bind(args.peer_listen)?);
+    let (client_address, peer_address) = (client_port.address()?, peer_port.address()?);
+    let config = args.config(peer_address);
+    let name = config.name.clone();
+
+    let node = tokio::select! {
+        node = start_node(&args, config, lanes) => node?,
+        () = stop.next() => return Ok(()),
+    };
+    let answer = {
+        let node = node.clone();
+        move |message| {
+            let node = node.clone();
+            async move { node.answer_peer(message).await }
+        }
+    };
+    let peers = PeerServer::start(peer_port, answer).context("cannot listen for peers")?;
+    let listener = client_port.listen(max_clients).context("cannot listen for clients")?;
+    let clients = roost_api::Server::start(listener, node.clone());
+    tracing::info!(name, clients = %client_address, peers = %peer_address, bucket = %args.bucket, "serving");
+    println!("listening on {client_address}");
+
+    stop.next().await;
+    tracing::info!("draining; a second signal stops at once");
+    tokio::select! {
+        () = leave(node, clients, peers) => tracing::info!("stopped"),
+        () = stop.next() => {}
+    }
+    Ok(())
+}
+
+async fn start_node(args: &Args, config: Config, lanes: Lanes) -> Result<Node> {
+    let disk = ScratchFile::open(&args.data, &lanes)
+        .with_context(|| format!("cannot use the directory {}", args.data.display()))?;
+    let unusable = || format!("cannot use the bucket {}", args.bucket);
+    let bucket = CloudBucket::new(args.bucket.clone(), args.endpoint.as_deref(), lanes.clone());
+    let bucket = Arc::new(bucket.with_context(unusable)?);
+    probe(bucket.clone()).await.with_context(unusable)?;
+    let network = Arc::new(TcpNetwork::new(args.peer_listen.ip(), &lanes));
+    let world = World { host: Arc::new(lanes), bucket, network, disk: Arc::new(disk) };
+    Node::start(config, world).await.context("cannot join the fleet")
+}
+
+/// Cutting either step short is as safe as a crash, and costs only what a failover costs.
+async fn leave(node: Node, clients: roost_api::Server, peers: PeerServer) {
+    if timeout(DRAIN_TIMEOUT, node.drain()).await.is_err() {
+        tracing::warn!("could not hand over in time; peers will take over");
+    }
+    let finished = async { tokio::join!(clients.finish(), peers.finish()) };
+    if timeout(FINISH_TIMEOUT, finished).await.is_err() {
+        tracing::warn!("closing connections that are still in use");
+    }
+}
+
+/// Returns the clients' share of the limit. They must never use up the files that the lease needs.
+fn raise_file_limit() -> usize {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    setrlimit(Resource::Nofile, limit).ok();
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (files / 4 * 3).min(MAX_CLIENT_CONNECTIONS) as usize
+}
+
+impl Args {
+    fn check_addresses(&self) -> Result<()> {
+        for address in [self.listen, self.peer_listen] {
+            ensure!(
+                self.insecure || address.ip().is_loopback(),
+                "{address} is not a loopback address, and anyone who can reach it could read and \
+                 write every database; pass --insecure if the network is trusted"
+            );
+        }
+        ensure!(
+            self.advertise.is_some() || !self.peer_listen.ip().is_unspecified(),
+            "other nodes cannot dial {}; pass --advertise with this machine's address",
+            self.peer_listen
+        );
+        Ok(())
+    }
+
+    fn config(&self, peer_address: SocketAddr) -> Config {
+        let address = self.advertise.clone().unwrap_or_else(|| peer_address.to_string());
+        let name = self.name.clone().unwrap_or_else(|| address.clone());
+        Config {
+            lease: self.lease,
+            cache_bytes: u64::from(self.cache_mb) << 20,
+            disk_bytes: u64::from(self.disk_mb) << 20,
+            bucket_writes_per_s: self.bucket_writes_per_s,
+            bucket_reads_per_s: self.bucket_reads_per_s,
+            ..Config::new(name, address)
+        }
+    }
+}
+
+fn endpoint(text: &str) -> Result<String> {
+    let scheme = text.split_once("://").map(|(scheme, _)| scheme);
+    ensure!(matches!(scheme, Some("http" | "https")), "it must start with http:// or https://");
+    Ok(text.to_owned())
+}
+
+fn host_and_port(text: &str) -> Result<String> {
+    let (host, port) = text.rsplit_once(':').unwrap_or_default();
+    ensure!(!host.is_empty() && port.parse::<u16>().is_ok(), "it must be HOST:PORT");
+    Ok(text.to_owned())
+}
+
+fn lease(text: &str) -> Result<Duration> {
+    let lease = humantime::parse_duration(text)?;
+    ensure!((1..=3600).contains(&lease.as_secs()), "it must be between a second and an hour");
+    Ok(lease)
+}
+
+fn rate(text: &str) -> Result<f64> {
+    let rate: f64 = text.parse()?;
+    ensure!(rate.is_finite() && rate > 0.0, "it must be more than zero");
+    Ok(rate)
+}
