@@ -1,0 +1,84 @@
+//! What `serve` refuses, and how `dev` starts and stops.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::Stdio;
+
+use rustix::process::Signal;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::process::Child;
+
+use crate::harness::{Db, roost, signal, until};
+
+/// What `serve` says as it fails. Its settings come from the environment, and `flags` override them.
+async fn refusal(flags: &[&str]) -> String {
+    let data = tempfile::tempdir().unwrap();
+    let mut serve = roost();
+    serve.arg("serve").args(flags).env("ROOST_DATA", data.path()).env("ROOST_BUCKET", "s3://roost");
+    serve.env("ROOST_LISTEN", "127.0.0.1:0").env("ROOST_PEER_LISTEN", "127.0.0.1:0");
+    let output = serve.env("ROOST_ENDPOINT", "http://127.0.0.1:1").output().await.unwrap();
+    assert!(!output.status.success());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[tokio::test]
+async fn serve_refuses_unsafe_settings_and_says_what_to_do() {
+    assert!(refusal(&["--listen=0.0.0.0:0"]).await.contains("--insecure"));
+    assert!(refusal(&["--peer-listen=0.0.0.0:0"]).await.contains("--insecure"));
+    assert!(refusal(&["--peer-listen=0.0.0.0:0", "--insecure"]).await.contains("--advertise"));
+    assert!(refusal(&["--bucket=roost"]).await.contains("s3://NAME"));
+}
+
+#[tokio::test]
+async fn serve_refuses_a_store_that_ignores_conditions() {
+    let store = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("--endpoint=http://{}", store.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = store.accept().await {
+            tokio::spawn(async move {
+                let yes = b"HTTP/1.1 200 OK\r\netag: \"1\"\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+                stream.read_u8().await?;
+                stream.write_all(yes).await?;
+                stream.read_to_end(&mut Vec::new()).await
+            });
+        }
+    });
+    assert!(refusal(&[&endpoint]).await.contains("does not enforce conditional writes"));
+}
+
+/// Returns the addresses of the two nodes, and then of the bucket.
+async fn dev(data: &Path) -> (Child, Vec<SocketAddr>) {
+    let mut dev = roost();
+    dev.args(["dev", "--nodes=2", "--port=0", "--data"]).arg(data).stdout(Stdio::piped());
+    let mut dev = dev.spawn().unwrap();
+    let mut lines = BufReader::new(dev.stdout.as_mut().unwrap()).lines();
+    let mut addresses = Vec::new();
+    while addresses.len() < 3 {
+        let line = lines.next_line().await.unwrap().expect("dev is running");
+        let urls = line.split(' ').filter_map(|word| word.strip_prefix("http://"));
+        addresses.extend(urls.map(|address| address.parse::<SocketAddr>().unwrap()));
+    }
+    (dev, addresses)
+}
+
+async fn all_close(addresses: &[SocketAddr]) {
+    for address in addresses {
+        until("a process to exit", async || TcpStream::connect(address).await.is_err()).await;
+    }
+}
+
+#[tokio::test]
+async fn dev_keeps_its_data_and_leaves_no_process_behind_however_it_ends() {
+    let data = tempfile::tempdir().unwrap();
+    let (mut first, addresses) = dev(data.path()).await;
+    Db::new(addresses[0], "a").run(&["CREATE TABLE notes AS SELECT 'kept' AS body"]).await;
+    signal(&first, Signal::INT);
+    assert!(first.wait().await.unwrap().success());
+    all_close(&addresses).await;
+
+    let (mut second, addresses) = dev(data.path()).await;
+    assert_eq!(Db::new(addresses[1], "a").notes().await, ["kept"]);
+    second.kill().await.unwrap();
+    all_close(&addresses).await;
+}

@@ -1,0 +1,139 @@
+//! Just enough of a Hrana client, which hides nothing and retries only when told to.
+
+use std::net::SocketAddr;
+use std::sync::LazyLock;
+
+use reqwest::header::HeaderMap;
+use reqwest::{Body, Client, Method, RequestBuilder};
+use serde_json::{Value, json};
+
+use super::{PATIENCE, until};
+
+/// It keeps no connections, because each belongs to the runtime of one test.
+static HTTP: LazyLock<Client> = LazyLock::new(|| {
+    let builder = Client::builder().tls_certs_only([]).no_proxy();
+    builder.pool_max_idle_per_host(0).timeout(PATIENCE).build().unwrap()
+});
+
+pub struct Call(RequestBuilder);
+
+impl Call {
+    pub fn new(method: Method, node: SocketAddr, path: &str) -> Self {
+        Self(HTTP.request(method, format!("http://{node}{path}")))
+    }
+
+    pub fn get(node: SocketAddr, path: &str) -> Self {
+        Self::new(Method::GET, node, path)
+    }
+
+    pub fn post(node: SocketAddr, path: &str, body: impl Into<Body>) -> Self {
+        Self(Self::new(Method::POST, node, path).0.body(body))
+    }
+
+    pub fn header(self, name: &str, value: &str) -> Self {
+        Self(self.0.header(name, value))
+    }
+
+    pub fn key(self, key: &str) -> Self {
+        self.header("Idempotency-Key", key)
+    }
+
+    pub async fn send(&self) -> Reply {
+        let response = self.0.try_clone().unwrap().send().await.unwrap();
+        let (status, headers) = (response.status().as_u16(), response.headers().clone());
+        Reply { status, headers, text: response.text().await.unwrap() }
+    }
+
+    /// Sends it again for as long as the answer is "not executed".
+    pub async fn executed(&self) -> Reply {
+        let mut reply = None;
+        until("a request to be executed", async || {
+            !matches!(reply.insert(self.send().await).status, 429 | 503)
+        })
+        .await;
+        reply.unwrap()
+    }
+}
+
+#[derive(Debug)]
+pub struct Reply {
+    pub status: u16,
+    pub headers: HeaderMap,
+    pub text: String,
+}
+
+impl Reply {
+    pub fn json(&self) -> Value {
+        serde_json::from_str(&self.text).unwrap_or_else(|_| panic!("{self:?}"))
+    }
+
+    /// The status and the code of a refusal, which must have the documented shape.
+    pub fn refusal(&self) -> (u16, String) {
+        assert_eq!(self.headers["content-type"], "application/json");
+        let error = self.json();
+        assert!(error["message"].as_str().is_some_and(|text| !text.is_empty()), "{self:?}");
+        (self.status, error["code"].as_str().unwrap().to_owned())
+    }
+
+    /// The code of the first statement that failed.
+    pub fn sql_error(&self) -> Option<String> {
+        self.results().iter().find_map(|result| Some(result["error"]["code"].as_str()?.to_owned()))
+    }
+
+    /// The first column of the last statement's rows. No statement may have failed.
+    pub fn column(&self) -> Vec<String> {
+        assert_eq!(self.sql_error(), None, "{self:?}");
+        let results = self.results();
+        let rows = results.iter().rev().find_map(|r| r["response"]["result"]["rows"].as_array());
+        rows.unwrap().iter().map(|row| row[0]["value"].as_str().unwrap().to_owned()).collect()
+    }
+
+    pub fn baton(&self) -> String {
+        self.json()["baton"].as_str().unwrap_or_else(|| panic!("{self:?}")).to_owned()
+    }
+
+    fn results(&self) -> Vec<Value> {
+        assert_eq!(self.status, 200, "{self:?}");
+        self.json()["results"].as_array().unwrap().clone()
+    }
+}
+
+/// One database, through one node.
+pub struct Db {
+    node: SocketAddr,
+    path: String,
+}
+
+impl Db {
+    pub fn new(node: SocketAddr, name: &str) -> Self {
+        Self { node, path: format!("/db/{name}/v3/pipeline") }
+    }
+
+    /// A pipeline that leaves its stream open.
+    pub fn stream(&self, baton: Option<&str>, statements: &[&str]) -> Call {
+        let execute = |sql| json!({ "type": "execute", "stmt": { "sql": sql } });
+        let requests: Vec<Value> = statements.iter().map(execute).collect();
+        self.post(json!({ "baton": baton, "requests": requests }).to_string())
+    }
+
+    pub fn call(&self, statements: &[&str]) -> Call {
+        self.stream(None, statements)
+    }
+
+    pub fn post(&self, body: impl Into<Body>) -> Call {
+        Call::post(self.node, &self.path, body)
+    }
+
+    /// Runs statements that must all succeed, and returns the first column of the last.
+    pub async fn run(&self, statements: &[&str]) -> Vec<String> {
+        self.call(statements).executed().await.column()
+    }
+
+    pub async fn create_notes(&self) {
+        self.run(&["CREATE TABLE notes (body TEXT)"]).await;
+    }
+
+    pub async fn notes(&self) -> Vec<String> {
+        self.run(&["SELECT body FROM notes ORDER BY rowid"]).await
+    }
+}

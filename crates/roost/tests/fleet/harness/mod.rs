@@ -1,0 +1,150 @@
+//! A fleet of node processes to test against.
+
+mod client;
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::process::Stdio;
+use std::time::Duration;
+
+use roost_bucket::{BucketConfig, Server};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+
+pub use self::client::{Call, Db, Reply};
+
+/// Long enough for a failover on a small, busy machine. Only a failing test waits this long.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub fn roost() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_roost"));
+    command.env_clear().kill_on_drop(true);
+    command
+}
+
+fn pid(process: &Child) -> Pid {
+    Pid::from_raw(process.id().unwrap() as i32).unwrap()
+}
+
+pub fn signal(process: &Child, signal: Signal) {
+    kill_process(pid(process), signal).unwrap();
+}
+
+pub async fn until(what: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, poll).await.unwrap_or_else(|_| panic!("waited for {what}"));
+}
+
+pub struct Fleet {
+    nodes: Vec<Option<Node>>,
+    pub bucket: Server,
+    directory: TempDir,
+}
+
+struct Node {
+    process: Child,
+    address: SocketAddr,
+}
+
+impl Fleet {
+    pub async fn start(size: usize) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let (any_port, data) = ("127.0.0.1:0".parse().unwrap(), directory.path().join("bucket"));
+        let bucket = Server::start(any_port, &data, BucketConfig::inject_nothing()).await.unwrap();
+        let mut fleet = Self { nodes: (0..size).map(|_| None).collect(), bucket, directory };
+        for node in 0..size {
+            fleet.start_node(node).await;
+        }
+        for node in 0..size {
+            let knows_all = async || {
+                let view = fleet.get(node, "/fleet").await.json();
+                view["nodes"].as_array().unwrap().len() == size
+            };
+            until("the nodes to meet", knows_all).await;
+        }
+        fleet
+    }
+
+    /// Returns once the node is ready.
+    pub async fn start_node(&mut self, node: usize) {
+        let name = format!("n{node}");
+        let log = self.directory.path().join(format!("{name}.log"));
+        let mut process = roost()
+            .args(["serve", "--bucket=s3://roost/test", "--endpoint", &self.bucket.endpoint()])
+            .args(["--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--name", &name])
+            .args(["--threads=2", "--exit-with-stdin", "--data"])
+            .arg(self.directory.path().join(&name))
+            .envs([("AWS_ACCESS_KEY_ID", &*name), ("AWS_SECRET_ACCESS_KEY", "unused")])
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(File::options().create(true).append(true).open(log).unwrap())
+            .spawn()
+            .unwrap();
+        let mut line = String::new();
+        BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut line).await.unwrap();
+        let address = line.trim().strip_prefix("listening on ").expect("a node").parse().unwrap();
+        self.nodes[node] = Some(Node { process, address });
+        until("a node to be ready", async || self.get(node, "/ready").await.status == 200).await;
+    }
+
+    /// SIGKILL, and the loss of the node's disk.
+    pub async fn kill_and_wipe(&mut self, node: usize) {
+        self.nodes[node].take().unwrap().process.kill().await.unwrap();
+        fs::remove_dir_all(self.directory.path().join(format!("n{node}"))).unwrap();
+    }
+
+    pub fn signal(&self, node: usize, which: Signal) {
+        signal(&self.node(node).process, which);
+    }
+
+    /// Returns once all the node's threads have stopped, which can be well after the signal is sent.
+    pub fn freeze(&self, node: usize) {
+        self.signal(node, Signal::STOP);
+        waitid(WaitId::Pid(pid(&self.node(node).process)), WaitIdOptions::STOPPED).unwrap();
+    }
+
+    pub async fn exits_cleanly(&mut self, node: usize) -> bool {
+        let Node { mut process, .. } = self.nodes[node].take().unwrap();
+        // Waiting would close the node's input, which kills it.
+        let _input = process.stdin.take();
+        process.wait().await.unwrap().success()
+    }
+
+    pub fn address(&self, node: usize) -> SocketAddr {
+        self.node(node).address
+    }
+
+    pub fn db(&self, node: usize, name: &str) -> Db {
+        Db::new(self.address(node), name)
+    }
+
+    pub async fn get(&self, node: usize, path: &str) -> Reply {
+        Call::get(self.address(node), path).send().await
+    }
+
+    /// The database's owner, and the node after it. All nodes must be up.
+    pub async fn owner_and_other(&self, name: &str) -> (usize, usize) {
+        let description = self.get(0, &format!("/db/{name}")).await.json();
+        let owner: usize = description["owner"].as_str().unwrap()[1..].parse().unwrap();
+        (owner, (owner + 1) % self.nodes.len())
+    }
+
+    fn node(&self, node: usize) -> &Node {
+        self.nodes[node].as_ref().expect("the node is running")
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        for node in (0..self.nodes.len()).filter(|_| std::thread::panicking()) {
+            let log = fs::read_to_string(self.directory.path().join(format!("n{node}.log")));
+            eprintln!("--- the log of n{node}\n{}", log.unwrap_or_default());
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Tests of the `roost` command: real processes, real sockets and the test bucket.
+
+mod any_node;
+mod bad_input;
+mod batons;
+mod commands;
+mod failover;
+mod harness;
+mod idempotency;
