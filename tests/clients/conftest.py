@@ -1,0 +1,70 @@
+"""A real fleet for the tests: `roost dev` on free ports."""
+
+import contextlib
+import json
+import os
+import re
+import signal
+import subprocess
+import tempfile
+import urllib.request
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+ROOST = os.environ.get("ROOST_BIN", Path(__file__).parents[2] / "target/release/roost")
+
+
+@dataclass
+class Node:
+    name: str
+    url: str
+    pid: int
+
+    def kill(self):
+        os.kill(self.pid, signal.SIGKILL)
+
+
+@dataclass
+class Fleet:
+    nodes: list[Node]
+    first_query: str
+
+    def describe(self, database):
+        with urllib.request.urlopen(f"{self.nodes[0].url}/db/{database}") as reply:
+            return json.load(reply)
+
+    def owner_and_other(self, database):
+        owner = self.describe(database)["owner"]
+        return sorted(self.nodes, key=lambda node: node.name != owner)[:2]
+
+
+@contextlib.contextmanager
+def running_fleet():
+    with tempfile.TemporaryDirectory() as data:
+        command = [ROOST, "dev", "--port=0", "--data", data, "--exit-with-stdin"]
+        dev = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        try:
+            banner = ""
+            while not banner.endswith("'\n"):
+                banner += dev.stdout.readline() or pytest.fail("roost dev did not start")
+            found = re.findall(r"(\w+) +(\S+) +pid (\d+)", banner)
+            *nodes, _bucket = [Node(name, url, int(pid)) for name, url, pid in found]
+            yield Fleet(nodes, banner[banner.index("curl ") :])
+        finally:
+            dev.send_signal(signal.SIGINT)
+            dev.wait()
+
+
+@pytest.fixture(scope="session")
+def fleet():
+    with running_fleet() as fleet:
+        yield fleet
+
+
+@pytest.fixture
+def own_fleet():
+    """For a test that kills nodes."""
+    with running_fleet() as fleet:
+        yield fleet

@@ -1,0 +1,40 @@
+// A real fleet for the tests: `roost dev` on free ports.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
+
+const ROOST =
+  process.env.ROOST_BIN ?? fileURLToPath(new URL("../../target/release/roost", import.meta.url));
+
+export async function startFleet() {
+  const data = mkdtempSync(join(tmpdir(), "roost-"));
+  const flags = ["dev", "--port=0", "--data", data, "--exit-with-stdin"];
+  const dev = spawn(ROOST, flags, { stdio: ["pipe", "pipe", "inherit"] });
+  const nodes = [];
+  for await (const line of createInterface(dev.stdout)) {
+    const [, name, url, pid] = line.match(/(n\d+) +(\S+) +pid (\d+)/) ?? [];
+    if (name && nodes.push({ name, url, pid: Number(pid) }) === 3) break;
+  }
+  if (nodes.length < 3) throw new Error("roost dev did not start");
+  dev.stdout.resume();
+
+  return {
+    nodes,
+    url: (database, node = nodes[0]) => `${node.url}/db/${database}/`,
+    /** The database's owner, and another node. */
+    async ownerAndOther(database) {
+      const { owner } = await (await fetch(`${nodes[0].url}/db/${database}`)).json();
+      return [nodes.find((n) => n.name === owner), nodes.find((n) => n.name !== owner)];
+    },
+    async stop() {
+      dev.kill("SIGINT");
+      await once(dev, "exit");
+      rmSync(data, { recursive: true });
+    },
+  };
+}

@@ -1,0 +1,169 @@
+// The stock JavaScript client, and an ORM on top of it, against a real fleet.
+
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { after, test } from "node:test";
+
+import { createClient } from "@libsql/client";
+import { openHttp } from "@libsql/hrana-client";
+import { eq } from "drizzle-orm";
+import { drizzle } from "drizzle-orm/libsql";
+import { integer, sqliteTable, text } from "drizzle-orm/sqlite-core";
+
+import { startFleet } from "./fleet.js";
+import { checkEndpoints } from "./node_modules/@libsql/hrana-client/lib-esm/http/client.js";
+
+const shared = await startFleet();
+after(() => shared.stop());
+
+const insert = (body) => ({ sql: "INSERT INTO notes (body) VALUES (?)", args: [body] });
+const notes = async (db) =>
+  (await db.execute("SELECT body FROM notes ORDER BY id")).rows.map((row) => row.body);
+
+/** A new database with an empty table, and a client for it on each node. */
+async function database(fleet = shared, options = {}) {
+  const name = randomUUID();
+  const clients = fleet.nodes.map((node) => createClient({ url: fleet.url(name, node), ...options }));
+  await clients[0].execute("CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT UNIQUE)");
+  return Object.assign(clients, { name });
+}
+
+test("every kind of value comes back as it went in", async () => {
+  const [db] = await database(shared, { intMode: "bigint" });
+  const args = [null, -(2n ** 63n), 2n ** 63n - 1n, 0.1, "", 'ü"\\\n🐦', new Uint8Array([0, 255]).buffer];
+  const { rows } = await db.execute(`SELECT ${args.map(() => "?")}`, args);
+  assert.deepEqual(Array.from(rows[0]), args);
+  const named = await db.execute("SELECT :a, @b, $c", { a: "x", b: "y", c: "z" });
+  assert.deepEqual(Array.from(named.rows[0]), ["x", "y", "z"]);
+});
+
+test("infinity is a number", async () => {
+  const [db] = await database();
+  const { rows } = await db.execute("SELECT 9e999, -9e999");
+  assert.deepEqual(Array.from(rows[0]), [Infinity, -Infinity]);
+});
+
+test("a write reports its effect, and is read through every node", async () => {
+  const clients = await database();
+  const { rowsAffected, lastInsertRowid } = await clients[0].execute(insert("a"));
+  assert.deepEqual([rowsAffected, lastInsertRowid], [1, 1n]);
+  for (const db of clients) assert.deepEqual(await notes(db), ["a"]);
+});
+
+test("a batch that fails leaves nothing, and keeps SQLite's code", async () => {
+  const [db] = await database();
+  await assert.rejects(db.batch([insert("a"), insert("a")], "write"), { code: /^SQLITE_CONSTRAINT/ });
+  await db.batch([insert("b"), insert("c")], "write");
+  assert.deepEqual(await notes(db), ["b", "c"]);
+});
+
+test("scripts, migrations and read transactions work", async () => {
+  const [db] = await database();
+  await db.executeMultiple("INSERT INTO notes (body) VALUES ('a'); CREATE TABLE more (x);");
+  await db.migrate(["ALTER TABLE more ADD COLUMN y"]);
+  const [{ rows }] = await db.batch(["SELECT count(*) AS n FROM notes"], "read");
+  assert.equal(rows[0].n, 1);
+});
+
+test("the pragmas that libraries set by habit are accepted", async () => {
+  const [db] = await database();
+  for (const pragma of ["journal_mode=WAL", "synchronous=NORMAL", "busy_timeout=5000", "read_uncommitted=1"]) {
+    await db.execute(`PRAGMA ${pragma}`);
+  }
+  await db.execute(insert("a"));
+  assert.deepEqual(await notes(db), ["a"]);
+});
+
+test("a reader keeps its snapshot beside a writer, and a second writer waits its turn", async () => {
+  const [one, two, three] = await database();
+  const reader = await three.transaction("read");
+  assert.deepEqual(await notes(reader), []);
+  const first = await one.transaction("write");
+  await first.execute(insert("first"));
+  const second = two.execute(insert("second"));
+  assert.deepEqual(await notes(three), []);
+  await first.execute(insert("first again"));
+  await first.commit();
+  await second;
+  assert.deepEqual(await notes(reader), []);
+  await reader.commit();
+  assert.deepEqual(await notes(three), ["first", "first again", "second"]);
+});
+
+test("a transaction that is rolled back or closed leaves nothing", async () => {
+  const [db] = await database();
+  for (const end of ["rollback", "close"]) {
+    const transaction = await db.transaction("write");
+    await transaction.execute(insert(end));
+    await transaction[end]();
+  }
+  await db.execute(insert("kept"));
+  assert.deepEqual(await notes(db), ["kept"]);
+});
+
+test("a cursor has only the entries that the client knows", async () => {
+  const { name } = await database();
+  // The client can parse JSON cursors, strictly, but as shipped it looks only for Protobuf ones.
+  const paths = { versionPath: "v3", pipelinePath: "v3/pipeline", cursorPath: "v3/cursor" };
+  checkEndpoints.push({ ...paths, version: 3, encoding: "json" });
+  const client = openHttp(shared.url(name), undefined, undefined, undefined, 3);
+  assert.equal(await client.getVersion(), 3);
+  const stream = client.openStream();
+  const batch = stream.batch(true);
+  const inserted = batch.step().queryValue("INSERT INTO notes (body) VALUES ('a') RETURNING body");
+  const failed = assert.rejects(batch.step().run("SELECT * FROM nowhere"), /nowhere/);
+  await batch.execute();
+  assert.equal((await inserted).value, "a");
+  await failed;
+  client.close();
+});
+
+test("a URL without its last slash gets a hint, with its code", async () => {
+  const db = createClient({ url: shared.url("a").slice(0, -1) });
+  await assert.rejects(db.execute("SELECT 1"), { code: "MISSING_NAME", message: /ends in a slash/ });
+});
+
+test("an idempotency key can be set through fetch", async () => {
+  const { name, 0: plain } = await database();
+  const withKey = (request) => {
+    request.headers.set("Idempotency-Key", "once");
+    return fetch(request);
+  };
+  for (const node of shared.nodes) {
+    const db = createClient({ url: shared.url(name, node), fetch: withKey });
+    await db.execute("INSERT INTO notes (body) VALUES (random())");
+  }
+  assert.equal((await notes(plain)).length, 1);
+});
+
+test("drizzle works unchanged", async () => {
+  const [client] = await database();
+  const table = sqliteTable("notes", { id: integer().primaryKey(), body: text() });
+  const db = drizzle(client);
+  const [{ id }] = await db.insert(table).values({ body: "a" }).returning();
+  await db.transaction(async (tx) => {
+    await tx.update(table).set({ body: "b" }).where(eq(table.id, id));
+    await assert.rejects(tx.transaction(async (inner) => {
+      await inner.delete(table);
+      inner.rollback();
+    }));
+  });
+  assert.deepEqual(await db.select().from(table), [{ id, body: "b" }]);
+});
+
+test("a failover delays a statement, and fails an open transaction", async (t) => {
+  const fleet = await startFleet();
+  t.after(() => fleet.stop());
+  const { name } = await database(fleet);
+  const [owner, other] = await fleet.ownerAndOther(name);
+  const db = createClient({ url: fleet.url(name, other) });
+  await db.execute(insert("before"));
+  const transaction = await db.transaction("write");
+  await transaction.execute(insert("lost"));
+
+  process.kill(owner.pid, "SIGKILL");
+  await db.execute(insert("after"));
+  await assert.rejects(transaction.execute(insert("not in autocommit")), { code: "TRANSACTION_LOST" });
+  await assert.rejects(transaction.commit());
+  assert.deepEqual(await notes(db), ["before", "after"]);
+});

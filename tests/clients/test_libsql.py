@@ -1,0 +1,134 @@
+"""The stock Python client against a real fleet."""
+
+import uuid
+
+import libsql
+import pytest
+
+INSERT = "INSERT INTO notes (body) VALUES (?)"
+
+
+def connect(node, name, **options):
+    return libsql.connect(f"{node.url}/db/{name}/", **options)
+
+
+def new_database(fleet):
+    name = str(uuid.uuid4())
+    db = connect(fleet.nodes[0], name)
+    db.execute("CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT UNIQUE)")
+    db.commit()
+    return name
+
+
+def notes(db):
+    return [body for (body,) in db.execute("SELECT body FROM notes ORDER BY id").fetchall()]
+
+
+@pytest.fixture
+def name(fleet):
+    return new_database(fleet)
+
+
+@pytest.fixture
+def clients(fleet, name):
+    return [connect(node, name) for node in fleet.nodes]
+
+
+def test_every_kind_of_value_comes_back_as_it_went_in(clients):
+    values = (None, -(2**31), 2**31 - 1, 0.1, "", 'ü"\\\n🐦', b"\x00\xff")
+    select = "SELECT " + ", ".join("?" * len(values))
+    assert clients[0].execute(select, values).fetchone() == values
+    assert clients[0].execute("SELECT 9223372036854775807").fetchone() == (2**63 - 1,)
+
+
+def test_the_default_transaction_is_one_commit_and_unseen_until_then(fleet, name, clients):
+    writer, reader, _ = clients
+    before = fleet.describe(name)["txid"]
+    assert writer.execute(INSERT, ("a",)).lastrowid == 1
+    writer.executemany(INSERT, [("b",), ("c",)])
+    assert writer.in_transaction
+    assert (notes(writer), notes(reader)) == (["a", "b", "c"], [])
+    assert fleet.describe(name)["txid"] == before
+    writer.commit()
+    assert notes(reader) == ["a", "b", "c"]
+    assert fleet.describe(name)["txid"] == before + 1
+
+
+def test_a_rollback_leaves_nothing(clients):
+    db = clients[0]
+    db.execute(INSERT, ("a",))
+    db.rollback()
+    assert notes(db) == []
+
+
+def test_a_failed_statement_raises_and_leaves_its_transaction_open(clients):
+    db = clients[0]
+    db.execute(INSERT, ("a",))
+    with pytest.raises(ValueError, match="UNIQUE"):
+        db.execute(INSERT, ("a",))
+    db.commit()
+    assert notes(clients[1]) == ["a"]
+
+
+def test_two_streams_hold_open_transactions_side_by_side(clients):
+    writer, reader, _ = clients
+    reader.execute("BEGIN")
+    assert notes(reader) == []
+    writer.execute(INSERT, ("a",))
+    writer.commit()
+    assert notes(reader) == []
+    reader.commit()
+    assert notes(reader) == ["a"]
+
+
+def test_a_write_that_fails_at_its_commit_returns_no_row(fleet, name):
+    # The client takes the first row of a cursor for success.
+    db = connect(fleet.nodes[0], name, isolation_level=None)
+    db.execute("PRAGMA foreign_keys = ON")
+    db.execute("CREATE TABLE tags (note REFERENCES notes DEFERRABLE INITIALLY DEFERRED)")
+    with pytest.raises(ValueError, match="FOREIGN KEY"):
+        db.execute("INSERT INTO tags VALUES (7) RETURNING note").fetchone()
+
+
+def test_the_pragmas_that_libraries_set_by_habit_are_accepted(clients):
+    db = clients[0]
+    for pragma in ["journal_mode=WAL", "synchronous=NORMAL", "busy_timeout=5000", "read_uncommitted=1"]:
+        db.execute(f"PRAGMA {pragma}")
+    clients[1].execute(INSERT, ("uncommitted",))
+    assert notes(db) == []
+    clients[1].rollback()
+
+
+def test_executescript_swallows_errors_as_the_readme_warns(clients):
+    clients[0].executescript("INSERT INTO notes (body) VALUES ('a'); SELECT * FROM nowhere;")
+    assert notes(clients[1]) == ["a"]
+
+
+def test_checkpoints_of_hundreds_of_kilobytes_round_trip(clients):
+    state = "".join(str(uuid.uuid4()) for _ in range(6000))
+    clients[0].execute(INSERT, (state,))
+    clients[0].commit()
+    assert notes(clients[1]) == [state]
+
+
+def test_a_connection_outlives_a_failover_but_its_open_transaction_does_not(own_fleet):
+    name = new_database(own_fleet)
+    owner, other = own_fleet.owner_and_other(name)
+    idle, busy = connect(other, name, isolation_level=None), connect(other, name)
+    idle.execute("PRAGMA foreign_keys = ON")
+    idle.execute("CREATE TABLE tags (note REFERENCES notes)")
+    assert idle.execute(f"{INSERT} RETURNING body", ("returned",)).fetchone() == ("returned",)
+    busy.execute(INSERT, ("lost",))
+
+    owner.kill()
+    idle.execute(INSERT, ("after",))
+    with pytest.raises(ValueError, match="FOREIGN KEY"):
+        idle.execute("INSERT INTO tags VALUES (99)")
+    with pytest.raises(ValueError, match="TRANSACTION_LOST"):
+        busy.execute(INSERT, ("not in autocommit",))
+    with pytest.raises(ValueError, match="TRANSACTION_LOST"):
+        busy.commit()
+    busy.rollback()
+    busy.execute(INSERT, ("again",))
+    busy.commit()
+    assert notes(idle) == ["returned", "after", "again"]
