@@ -24,9 +24,6 @@ use crate::wire::Link;
 /// How soon an idle lane notices that the load was stopped.
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
 
-/// Finished jobs that are reaped before the lane looks at the clock again.
-const REAPED_AT_ONCE: usize = 64;
-
 pub struct Lane<'a> {
     pub shared: &'a Shared<'a>,
     share: Share,
@@ -65,7 +62,7 @@ impl<'a> Lane<'a> {
         let mut probes = Probes::planned(self.shared.workload, self.share);
         // A job ends at most a minute or so after it was due, which bounds this queue.
         let mut waiting = VecDeque::new();
-        let mut in_flight = FuturesUnordered::new().ready_chunks(REAPED_AT_ONCE);
+        let mut in_flight = FuturesUnordered::new();
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
         while !self.shared.progress.is_stopped() {
             let now = self.now();
@@ -74,12 +71,12 @@ impl<'a> Lane<'a> {
                 &mut probes,
                 &mut waiting,
             ));
-            let room = max_in_flight - in_flight.get_ref().len();
+            let room = max_in_flight - in_flight.len();
             for task in waiting.drain(..waiting.len().min(room)) {
-                in_flight.get_ref().push(self.perform(task));
+                in_flight.push(self.perform(task));
             }
 
-            let busy = !in_flight.get_ref().is_empty();
+            let busy = !in_flight.is_empty();
             if !busy && next_due == Time::NEVER {
                 break;
             }
