@@ -12,6 +12,8 @@ pub struct Limits {
     pub transaction_bytes: usize,
     /// One text, blob or row.
     pub value_bytes: usize,
+    /// The text of one statement. Compiling cannot yield, and can take time in the square of this.
+    pub statement_bytes: usize,
     pub reply_bytes: usize,
     /// What SQLite allocates for one request, sorting and temporary tables included.
     pub memory_bytes: usize,
@@ -46,6 +48,7 @@ impl Default for Limits {
             database_bytes: 4 << 30,
             transaction_bytes: 64 * MIB,
             value_bytes: 16 * MIB,
+            statement_bytes: MIB,
             reply_bytes: 32 * MIB,
             memory_bytes: 256 * MIB,
             stored_sql_bytes: 256 * KIB,

@@ -1,4 +1,4 @@
-//! Getting a connection for a request, and making it small again afterwards.
+//! Getting a connection for a request.
 
 use std::sync::Arc;
 
@@ -10,10 +10,9 @@ use crate::pages::View;
 use crate::vfs::{Connection, SqliteError, codes};
 use crate::{ExecuteError, SourceError};
 
-/// SQLite's cache only saves copying a page that we have in memory anyway, so it is small.
+/// SQLite's cache only saves copying a page that we have in memory anyway, so it is small,
+/// and is emptied after each request.
 const CACHE_PAGES: usize = 64;
-/// What a connection may keep cached between requests.
-const IDLE_CACHE_BYTES: usize = 40 << 10;
 
 /// A connection in autocommit, with a stream's settings and nothing left of any other stream.
 pub fn connect(shared: &Arc<Shared>, settings: &Settings) -> Result<Connection, ExecuteError> {
@@ -21,18 +20,9 @@ pub fn connect(shared: &Arc<Shared>, settings: &Settings) -> Result<Connection, 
         Some(connection) => connection,
         None => open(shared)?,
     };
+    connection.context().begin_request();
     settings.apply(&connection).map_err(|error| unusable(&connection, error))?;
     Ok(connection)
-}
-
-/// Returns the bytes that it still has cached: the pages of an open transaction, and TEMP tables.
-pub fn trim(connection: &Connection) -> usize {
-    let bytes = connection.cache_bytes();
-    if bytes <= IDLE_CACHE_BYTES {
-        return bytes;
-    }
-    connection.empty_cache();
-    connection.cache_bytes()
 }
 
 /// SQLite notices a new schema when a statement runs, but would describe or reject a statement by
@@ -52,7 +42,7 @@ fn take_pooled(shared: &Shared) -> Option<Connection> {
 fn open(shared: &Arc<Shared>) -> Result<Connection, ExecuteError> {
     let limits = &shared.engine.limits;
     let context = Context::new(View::new(shared.clone()));
-    let connection = Connection::open(context, limits.value_bytes).or(Err(ExecuteError::Busy))?;
+    let connection = Connection::open(context, limits).or(Err(ExecuteError::Busy))?;
     let max_pages = limits.database_bytes / PAGE_BYTES as u64;
     for pragma in [
         "PRAGMA temp_store = MEMORY",

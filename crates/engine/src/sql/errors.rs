@@ -36,7 +36,10 @@ pub fn explain(connection: &Connection, error: SqliteError) -> Error {
             "the statement needs over {} bytes of memory, or is nested too deeply",
             limits.memory_bytes
         ),
-        codes::SQLITE_TOOBIG => format!("a value or a row may hold {} bytes", limits.value_bytes),
+        codes::SQLITE_TOOBIG => format!(
+            "a value or a row may hold {} bytes, and a statement's text {}",
+            limits.value_bytes, limits.statement_bytes
+        ),
         _ => format!("SQLite error: {}", error.message),
     };
     Error::new(code_name(&error), message)

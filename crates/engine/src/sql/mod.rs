@@ -8,12 +8,12 @@ mod settings;
 mod statement;
 mod text;
 
-pub use connect::{connect, trim};
+pub use connect::connect;
 pub use errors::{PARSE_ERROR, explain, may_end_transaction};
 pub use pace::Pace;
 pub use sandbox::{Action, Verdict};
 pub use settings::{ChangeCounts, Settings};
-pub use statement::{Failure, bind, compile, compile_first, run, run_own};
+pub use statement::{Failure, bind, check_text, compile, compile_first, run, run_own};
 pub use text::{Kind, is_blank};
 
 use crate::pages::View;
@@ -30,12 +30,20 @@ pub struct Context {
 impl Context {
     fn new(view: View) -> Self {
         Self {
+            pace: Pace::new(&view),
             view,
             sandbox: sandbox::Sandbox::default(),
-            pace: Pace::default(),
             tally: settings::Tally::default(),
             flags: settings::Flags::default(),
         }
+    }
+
+    pub fn begin_request(&mut self) {
+        self.pace = Pace::new(&self.view);
+    }
+
+    pub fn begin_statement(&mut self) {
+        self.pace.begin_statement(&mut self.view);
     }
 
     pub fn random(&self) -> u64 {

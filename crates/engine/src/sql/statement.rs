@@ -24,6 +24,14 @@ fn invalid(code: &'static str, message: impl Into<String>) -> Failure {
     Failure::Invalid(Error::new(code, message))
 }
 
+/// SQLite takes a NUL for the end of the text, and would run `DELETE FROM t\0 WHERE ...` on every row.
+pub fn check_text(sql: &str) -> Result<(), Error> {
+    if sql.contains('\0') {
+        return Err(Error::new(PARSE_ERROR, "the SQL has a NUL character"));
+    }
+    Ok(())
+}
+
 /// Compiles a text that must hold exactly one statement.
 pub fn compile<'c>(
     connection: &'c Connection,
@@ -33,6 +41,7 @@ pub fn compile<'c>(
     if let Some(statement) = connection.cached(sql) {
         return Ok(statement);
     }
+    check_text(sql).map_err(Failure::Invalid)?;
     let (mut statement, rest) = compile_first(connection, sql)?;
     if !is_blank(rest) {
         let message = "the SQL has more than one statement; send a batch or a sequence";
@@ -51,10 +60,6 @@ pub fn compile_first<'c, 's>(
 ) -> Result<(Statement<'c>, &'s str), Failure> {
     connection.context().sandbox.stand_in = None;
     let (mut statement, rest) = connection.compile(sql)?;
-    if rest.starts_with('\0') {
-        // SQLite takes it for the end, and so would run `DELETE FROM t\0 WHERE ...` on every row.
-        return Err(invalid(PARSE_ERROR, "the SQL has a NUL character"));
-    }
     let stand_in = connection.context().sandbox.stand_in.take();
     if let Some(stand_in) = stand_in {
         (statement, _) = connection.compile(stand_in)?;
@@ -152,7 +157,7 @@ pub fn run_own(connection: &Connection, sql: &str) -> Result<Option<i64>, Sqlite
             _ => None,
         })
     };
-    connection.context().pace.reset_time();
+    connection.context().begin_statement();
     connection.context().sandbox.trusted = true;
     let outcome = run();
     connection.context().sandbox.trusted = false;

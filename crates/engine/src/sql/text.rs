@@ -66,10 +66,12 @@ fn skip_empty_statements(mut sql: &str) -> &str {
     skip_space(sql)
 }
 
-/// Comments and byte-order marks are space too.
+/// Comments, byte-order marks and a closing NUL are space too.
 fn skip_space(mut sql: &str) -> &str {
     loop {
-        sql = sql.trim_start_matches(|c: char| c.is_ascii_whitespace() || c == '\u{feff}');
+        sql = sql.trim_start_matches(|c: char| {
+            c.is_ascii_whitespace() || matches!(c, '\u{feff}' | '\0')
+        });
         let after_comment = match sql.as_bytes() {
             [b'-', b'-', ..] => sql.split_once('\n'),
             [b'/', b'*', ..] => sql[2..].split_once("*/"),

@@ -105,7 +105,10 @@ pub fn run(
             Hold::Connection { .. } | Hold::Nothing => Status::Open,
         };
         let connection = match held.take() {
-            Some(connection) => connection,
+            Some(connection) => {
+                connection.context().begin_request();
+                connection
+            }
             None => sql::connect(&ticket.shared, &request.baton.settings)?,
         };
         if let Some(turn) = turn.take() {
@@ -172,11 +175,11 @@ fn destination(
     status: Status,
     sequence: u64,
 ) -> Result<Destination, ExecuteError> {
-    let cached_bytes = sql::trim(connection);
+    connection.empty_cache();
     let used_temp = connection.context().sandbox.used_temp();
     if status == Status::Open && (used_temp || !connection.is_autocommit()) {
         // A request's memory is bounded, but TEMP tables could grow with each.
-        if cached_bytes > ticket.shared.engine.limits.memory_bytes {
+        if connection.cache_bytes() > ticket.shared.engine.limits.memory_bytes {
             return Err(ExecuteError::Busy);
         }
         ticket.reserve_stream(sequence)

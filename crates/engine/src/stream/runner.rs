@@ -45,8 +45,9 @@ pub struct Runner<'a> {
 
 impl<'a> Runner<'a> {
     pub fn new(connection: &'a Connection, status: Status, is_fresh: bool) -> Self {
-        connection.context().pace.begin_request();
-        let trace = Trace { status, touched_data: false, tried_to_write: false, overtaken: false };
+        // That a transaction is lost is a claim about the database, and so must pass the gate.
+        let touched_data = status == Status::LostTransaction;
+        let trace = Trace { status, touched_data, tried_to_write: false, overtaken: false };
         Self { connection, is_fresh, trace, wrote_in_transaction: false }
     }
 
@@ -128,7 +129,11 @@ impl<'a> Runner<'a> {
         self.statement(kind, compile, args, named_args, Some((rows, *want_rows)))
     }
 
-    fn sequence(&mut self, mut rest: &str) -> Result<(), Error> {
+    fn sequence(&mut self, script: &str) -> Result<(), Error> {
+        sql::check_text(script)?;
+        // With no NUL to end it, SQLite would copy the rest of the script for each statement.
+        let script = format!("{script}\0");
+        let mut rest = script.as_str();
         let connection = self.connection;
         while !sql::is_blank(rest) {
             let kind = Kind::of(rest);
@@ -223,8 +228,8 @@ impl<'a> Runner<'a> {
 
     /// Fails if the run has been given up; nobody will read that error.
     fn begin_statement(&self) -> Result<(), Error> {
-        let context = &mut *self.connection.context();
-        context.pace.begin_statement(&mut context.view);
+        let mut context = self.connection.context();
+        context.begin_statement();
         if self.trace.overtaken || context.view.failure().is_some() {
             return Err(Error::new("SQLITE_ABORT", ""));
         }

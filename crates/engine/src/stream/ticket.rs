@@ -46,6 +46,10 @@ impl Ticket {
         let id = RequestId { key, body_hash: request.body_hash };
         let stream = match request.baton.hold {
             Hold::Connection { epoch, stream, .. } if epoch == shared.epoch => Some(stream),
+            // We have been replaced, and cannot know that the transaction is lost: it may have committed.
+            Hold::Connection { epoch, .. } if epoch > shared.epoch => {
+                return Err(ExecuteError::Closed);
+            }
             _ => None,
         };
         let position = stream.map(|stream| (stream, request.baton.sequence));

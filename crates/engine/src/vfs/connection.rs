@@ -10,8 +10,11 @@ use rusqlite::ffi::{self, SQLITE_OK};
 use super::file::{File, VFS_NAME};
 use super::hooks;
 use super::statement::StatementCache;
-use crate::ExecuteError;
 use crate::sql::{ChangeCounts, Context};
+use crate::{ExecuteError, Limits};
+
+/// LIKE and GLOB recurse at each wildcard, and SQLite's own limit would let them overflow a fiber's stack.
+const MAX_PATTERN_BYTES: usize = 4096;
 
 #[derive(Clone, Debug)]
 pub struct SqliteError {
@@ -37,7 +40,7 @@ unsafe impl Send for Connection where Context: Send {}
 
 impl Connection {
     /// Reads nothing.
-    pub fn open(context: Context, max_value_bytes: usize) -> Result<Self, SqliteError> {
+    pub fn open(context: Context, limits: &Limits) -> Result<Self, SqliteError> {
         let flags = ffi::SQLITE_OPEN_READWRITE
             | ffi::SQLITE_OPEN_CREATE
             | ffi::SQLITE_OPEN_NOMUTEX
@@ -50,7 +53,11 @@ impl Connection {
         connection.check(opened)?;
 
         let context = Rc::as_ptr(&connection.context);
-        let max_value_bytes = c_int::try_from(max_value_bytes).unwrap_or(c_int::MAX);
+        let lengths = [
+            (ffi::SQLITE_LIMIT_LENGTH, limits.value_bytes),
+            (ffi::SQLITE_LIMIT_SQL_LENGTH, limits.statement_bytes),
+            (ffi::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN_BYTES),
+        ];
         // SAFETY: the connection is open and its main file is ours. It is closed before its
         // context is dropped. Each option is given the arguments that SQLite documents.
         connection.check(unsafe {
@@ -58,7 +65,9 @@ impl Connection {
             let (op, out) = (ffi::SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
             assert_eq!(ffi::sqlite3_file_control(db, ptr::null(), op, out), SQLITE_OK);
             (*file).context = context;
-            ffi::sqlite3_limit(db, ffi::SQLITE_LIMIT_LENGTH, max_value_bytes);
+            for (limit, bytes) in lengths {
+                ffi::sqlite3_limit(db, limit, c_int::try_from(bytes).unwrap_or(c_int::MAX));
+            }
             ffi::sqlite3_db_config(db, ffi::SQLITE_DBCONFIG_DEFENSIVE, 1, ptr::null_mut::<c_int>());
             hooks::install(db, context)
         })?;

@@ -30,8 +30,8 @@ pub fn install() {
     unsafe { ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &raw const methods) };
 }
 
-/// Also refuses a fiber that has used half its stack. SQLite recurses without a limit through
-/// nested views and WITH clauses, but allocates at each level, so this stops it before it overflows.
+/// Also refuses a fiber that has used half its stack. SQLite's limits let a chain of triggers or
+/// cascades go deeper than that, but it allocates at each level, so this stops it before it overflows.
 fn charge(bytes: usize) -> bool {
     let stack_pointer = ptr::from_ref(&bytes).addr();
     let charged = fiber::with_current(|fiber| match fiber.heap_left.get().checked_sub(bytes) {
