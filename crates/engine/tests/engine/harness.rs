@@ -1,0 +1,246 @@
+//! A database with a log and a base, and clients of it. Time is tokio's, which tests pause.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use roost_engine::{
+    Database, Engine, Environment, ExecuteError, Executed, Limits, PageSource, Request, SourceError,
+};
+use roost_format::{Changes, EntityName, Epoch, Page, PageNo, TxId};
+use roost_hrana::Endpoint;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+pub const FETCH_TIME: Duration = Duration::from_millis(100);
+
+pub struct TestEnvironment {
+    origin: Instant,
+    draws: AtomicU64,
+}
+
+impl Environment for TestEnvironment {
+    fn now(&self) -> Duration {
+        self.origin.elapsed()
+    }
+
+    fn wall_clock(&self) -> Duration {
+        Duration::from_secs(1_000_000_000) + self.now()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        tokio::time::sleep(duration).boxed()
+    }
+
+    fn yield_now(&self) -> BoxFuture<'static, ()> {
+        tokio::task::yield_now().boxed()
+    }
+
+    fn random(&self) -> u64 {
+        (self.draws.fetch_add(1, Relaxed) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Access {
+    #[default]
+    Cached,
+    /// Every read is a fetch, which takes [`FETCH_TIME`].
+    Slow,
+    /// Every read is a fetch, which only yields.
+    Yielding,
+    Failing,
+}
+
+#[derive(Default)]
+pub struct Base {
+    pub pages: BTreeMap<PageNo, Page>,
+    pub access: Mutex<Access>,
+}
+
+impl Base {
+    pub fn set(&self, access: Access) {
+        *self.access.lock().unwrap() = access;
+    }
+}
+
+impl PageSource for Base {
+    fn cached(&self, page: PageNo) -> Option<Page> {
+        (*self.access.lock().unwrap() == Access::Cached).then(|| self.pages[&page].clone())
+    }
+
+    fn fetch(self: Arc<Self>, page: PageNo) -> BoxFuture<'static, Result<Page, SourceError>> {
+        let access = *self.access.lock().unwrap();
+        Box::pin(async move {
+            match access {
+                Access::Failing => return Err(SourceError::Unavailable("cut off".to_owned())),
+                Access::Slow => tokio::time::sleep(FETCH_TIME).await,
+                Access::Cached | Access::Yielding => tokio::task::yield_now().await,
+            }
+            Ok(self.pages[&page].clone())
+        })
+    }
+}
+
+pub struct Entity {
+    pub engine: Engine,
+    pub db: Database,
+    epoch: Epoch,
+    base: Mutex<Arc<Base>>,
+    /// The commits since the base.
+    pub log: Mutex<Vec<(TxId, Changes)>>,
+    keys: AtomicU64,
+}
+
+pub fn name() -> EntityName {
+    "entity".parse().unwrap()
+}
+
+impl Entity {
+    pub fn new() -> Arc<Self> {
+        Self::with_limits(Limits::default())
+    }
+
+    pub fn with_limits(limits: Limits) -> Arc<Self> {
+        let env = TestEnvironment { origin: Instant::now(), draws: AtomicU64::new(0) };
+        Self::open(Engine::new(Arc::new(env), [7; 32], limits), Epoch(1), TxId(0), Arc::default())
+    }
+
+    /// With a table `t(x)` that holds the row 1.
+    pub async fn with_table() -> Arc<Self> {
+        let entity = Self::new();
+        entity.client().all_ok(&["CREATE TABLE t(x UNIQUE)", "INSERT INTO t VALUES (1)"]).await;
+        entity
+    }
+
+    fn open(engine: Engine, epoch: Epoch, txid: TxId, base: Arc<Base>) -> Arc<Self> {
+        let db = engine.open(name(), epoch, txid, base.pages.len() as u32, base.clone());
+        let (base, log, keys) = (Mutex::new(base), Mutex::default(), AtomicU64::new(0));
+        Arc::new(Self { engine, db, epoch, base, log, keys })
+    }
+
+    pub fn client(self: &Arc<Self>) -> Client {
+        Client { entity: self.clone(), baton: Value::Null }
+    }
+
+    pub fn base(&self) -> Arc<Base> {
+        self.base.lock().unwrap().clone()
+    }
+
+    /// Every page, as an heir would rebuild them: the log is replayed with no page of the base.
+    pub fn recover(&self) -> BTreeMap<PageNo, Page> {
+        let mut pages = self.base().pages.clone();
+        let (mut changed, mut page_count) = (BTreeMap::new(), pages.len() as u32);
+        for (_, changes) in self.log.lock().unwrap().iter() {
+            page_count = changes.apply(&mut changed).unwrap();
+        }
+        pages.extend(changed);
+        pages.retain(|number, _| number.0 <= page_count);
+        assert_eq!(pages.len() as u32, page_count, "every page exists");
+        pages
+    }
+
+    /// Makes a new base from a cut.
+    pub fn checkpoint(&self) {
+        let cut = self.db.cut();
+        let mut pages = self.base().pages.clone();
+        pages.extend(cut.pages.into_iter().map(|(number, _, page)| (number, page)));
+        pages.retain(|number, _| number.0 <= cut.page_count);
+        let base = Arc::new(Base { pages, ..Base::default() });
+        base.set(*self.base().access.lock().unwrap());
+        self.log.lock().unwrap().retain(|(txid, _)| *txid > cut.txid);
+        self.db.rebase(cut.txid, base.clone());
+        *self.base.lock().unwrap() = base;
+    }
+
+    pub fn fail_over(&self) -> Arc<Self> {
+        self.db.close();
+        let base = Arc::new(Base { pages: self.recover(), ..Base::default() });
+        Self::open(self.engine.clone(), self.epoch.next(), self.db.txid(), base)
+    }
+
+    pub fn parse(&self, endpoint: Endpoint, body: &Value) -> Request {
+        self.engine.parse(&name(), endpoint, &Bytes::from(body.to_string())).unwrap()
+    }
+
+    pub fn new_key(&self) -> u128 {
+        self.keys.fetch_add(1, Relaxed).into()
+    }
+
+    pub fn publish(&self, executed: Executed) -> Bytes {
+        if let Some(write) = executed.write {
+            write.publish(|txid, changes| self.log.lock().unwrap().push((txid, changes))).unwrap();
+        }
+        executed.reply
+    }
+}
+
+/// One stream.
+#[derive(Clone)]
+pub struct Client {
+    pub entity: Arc<Entity>,
+    pub baton: Value,
+}
+
+pub fn execute(sql: &str) -> Value {
+    json!({"type": "execute", "stmt": {"sql": sql}})
+}
+
+impl Client {
+    pub fn request(&self, requests: &[Value]) -> Request {
+        self.entity.parse(Endpoint::PipelineV3, &json!({"baton": self.baton, "requests": requests}))
+    }
+
+    /// Neither publishes nor takes the new baton.
+    pub async fn attempt(&self, sql: &[&str], key: u128) -> Result<Executed, ExecuteError> {
+        let request = self.request(&Vec::from_iter(sql.iter().map(|sql| execute(sql))));
+        self.entity.db.execute(&request, key).await
+    }
+
+    /// Publishes, takes the new baton, and returns the results.
+    pub fn accept(&mut self, executed: Executed) -> Vec<Value> {
+        let reply: Value = serde_json::from_slice(&self.entity.publish(executed)).unwrap();
+        self.baton = reply["baton"].clone();
+        reply["results"].as_array().unwrap().clone()
+    }
+
+    pub async fn send(&mut self, requests: &[Value]) -> Vec<Value> {
+        let executed = self.entity.db.execute(&self.request(requests), self.entity.new_key()).await;
+        self.accept(executed.unwrap())
+    }
+
+    /// One request; each statement's outcome is in the form of [`outcome`].
+    pub async fn all(&mut self, sql: &[&str]) -> Vec<String> {
+        let executed = self.attempt(sql, self.entity.new_key()).await.unwrap();
+        self.accept(executed).iter().map(outcome).collect()
+    }
+
+    pub async fn all_ok(&mut self, sql: &[&str]) {
+        let executed = self.attempt(sql, self.entity.new_key()).await.unwrap();
+        for (sql, result) in sql.iter().zip(self.accept(executed)) {
+            assert_eq!(result["type"], "ok", "{sql}: {result}");
+        }
+    }
+
+    pub async fn sql(&mut self, sql: &str) -> String {
+        self.all(&[sql]).await.remove(0)
+    }
+}
+
+/// An error's code, or else the rows: `1,a;2,b`.
+pub fn outcome(result: &Value) -> String {
+    if let Some(code) = result["error"]["code"].as_str() {
+        return code.to_owned();
+    }
+    let cell = |cell: &Value| match cell.get("value").or(cell.get("base64")) {
+        Some(Value::String(text)) => text.clone(),
+        other => other.unwrap_or(&Value::Null).to_string(),
+    };
+    let row = |row: &Value| Vec::from_iter(row.as_array().unwrap().iter().map(cell)).join(",");
+    let rows = result["response"]["result"]["rows"].as_array();
+    Vec::from_iter(rows.into_iter().flatten().map(row)).join(";")
+}

@@ -1,0 +1,186 @@
+//! Each bound gives a clear error, and leaves the database as it was.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::poll;
+use roost_engine::{ExecuteError, Limits};
+use serde_json::json;
+
+use crate::harness::Entity;
+
+const ENDLESS: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)";
+
+async fn entity_with(limits: Limits) -> Arc<Entity> {
+    let entity = Entity::with_limits(limits);
+    entity.client().all_ok(&["CREATE TABLE t(x)"]).await;
+    entity
+}
+
+/// In autocommit the statement leaves nothing; in a transaction, nothing commits behind the client's back.
+async fn assert_stopped(limits: Limits, sql: &str, code: &str) {
+    let mut client = entity_with(limits).await.client();
+    assert_eq!(client.all(&[sql, "SELECT count(*) FROM t"]).await, [code, "0"]);
+    let transaction = ["BEGIN", "INSERT INTO t VALUES (1)", sql, "INSERT INTO t VALUES (2)"];
+    assert_eq!(client.all(&transaction).await[2], code);
+    let checks = ["ROLLBACK", "SELECT count(*) FROM t", "PRAGMA integrity_check"];
+    assert_eq!(client.all(&checks).await, ["", "0", "ok"]);
+    client.all_ok(&["INSERT INTO t VALUES (3)"]).await;
+    assert_eq!(client.entity.fail_over().client().sql("SELECT x FROM t").await, "3");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_endless_statement_is_stopped_even_if_the_clock_stands_still() {
+    let limits = Limits { statement_time: Duration::from_millis(2), ..Limits::default() };
+    let sql = format!("{ENDLESS} INSERT INTO t SELECT i FROM n");
+    assert_stopped(limits, &sql, "SQLITE_INTERRUPT").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_at_the_edge_of_its_time_commits_only_if_it_succeeds() {
+    let limits = Limits { statement_time: Duration::from_micros(20), ..Limits::default() };
+    let mut client = entity_with(limits).await.client();
+    let (mut expected, mut stopped) = (0, 0);
+    // The padding moves the statement's last step across the step at which its time runs out.
+    for (padding, rows) in (0..16).flat_map(|padding| (1..200).map(move |rows| (padding, rows))) {
+        let value = format!("i{}", " + i".repeat(padding));
+        let sql = format!("{ENDLESS} INSERT INTO t SELECT {value} FROM n LIMIT {rows}");
+        match client.sql(&sql).await.as_str() {
+            "" => expected += rows,
+            _ => stopped += 1,
+        }
+    }
+    assert!(expected > 0 && stopped > 0, "the edge was not crossed");
+    assert_eq!(client.sql("SELECT max(rowid) FROM t").await, expected.to_string());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_statement_shares_its_thread() {
+    let entity = entity_with(Limits::default()).await;
+    let (mut client, sql) = (entity.client(), format!("{ENDLESS} SELECT count(*) FROM n"));
+    let mut long = pin!(client.sql(&sql));
+    for _ in 0..3 {
+        assert!(poll!(&mut long).is_pending());
+        entity.client().all_ok(&["INSERT INTO t VALUES (1)"]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_whose_rows_overflow_the_reply_is_undone() {
+    let limits = Limits { reply_bytes: 2000, ..Limits::default() };
+    let sql = format!("{ENDLESS} INSERT INTO t SELECT i FROM n LIMIT 500 RETURNING x");
+    assert_stopped(limits, &sql, "RESPONSE_TOO_LARGE").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn transactions_databases_and_values_have_a_largest_size() {
+    let sql = "INSERT INTO t VALUES (zeroblob(2000000))";
+    let base = Limits::default;
+    assert_stopped(Limits { transaction_bytes: 1 << 20, ..base() }, sql, "SQLITE_FULL").await;
+    assert_stopped(Limits { database_bytes: 1 << 20, ..base() }, sql, "SQLITE_FULL").await;
+    assert_stopped(Limits { value_bytes: 1 << 20, ..base() }, sql, "SQLITE_TOOBIG").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_that_is_itself_too_large_still_undoes_everything() {
+    let entity = entity_with(Limits { transaction_bytes: 1 << 20, ..Limits::default() }).await;
+    let mut client = entity.client();
+    for _ in 0..4 {
+        client
+            .all_ok(&[&format!("{ENDLESS} INSERT INTO t SELECT zeroblob(3000) FROM n LIMIT 200")])
+            .await;
+    }
+    let update = "UPDATE t SET x = randomblob(3000)";
+    assert_eq!(client.sql(update).await, "SQLITE_FULL");
+    assert_eq!(client.all(&["BEGIN", update, "ROLLBACK"]).await, ["", "SQLITE_FULL", ""]);
+    let checks = ["SELECT count(*) FROM t WHERE x = zeroblob(3000)", "PRAGMA integrity_check"];
+    assert_eq!(client.all(&checks).await, ["800", "ok"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_greedy_sort_runs_out_of_its_own_memory() {
+    let limits = Limits { memory_bytes: 8 << 20, ..Limits::default() };
+    let sql = format!("{ENDLESS} INSERT INTO t SELECT randomblob(1000) FROM n ORDER BY 1");
+    assert_stopped(limits, &sql, "SQLITE_NOMEM").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn deep_nesting_fails_or_works_but_never_overflows_the_stack() {
+    let mut client = Entity::new().client();
+    let search = ["CREATE VIRTUAL TABLE f USING fts5(a)", "CREATE VIRTUAL TABLE old USING fts4(a)"];
+    client.all_ok(&search).await;
+    for depth in [20, 100, 900, 2000, 20_000, 100_000] {
+        let chain =
+            (1..=depth).map(|level| format!(", c{level} AS (SELECT * FROM c{})", level - 1));
+        let json = format!("{}1{}", "[".repeat(depth), "]".repeat(depth));
+        for sql in [
+            format!("WITH c0 AS (SELECT 1){} SELECT * FROM c{depth}", String::from_iter(chain)),
+            format!("SELECT {}1{}", "(SELECT ".repeat(depth), ")".repeat(depth)),
+            format!("SELECT 1{}", " * 1".repeat(depth)),
+            format!("SELECT json_array_length(json('{json}'))"),
+            format!("SELECT '{}' LIKE '{}'", "ab".repeat(depth), "%b".repeat(depth)),
+            format!("SELECT json_set('{{}}', '${}', 1) IS NOT NULL", ".a".repeat(depth)),
+            format!("SELECT json_set('[]', '${}', 1) IS NOT NULL", "[0]".repeat(depth)),
+            format!("SELECT 1{}", " UNION SELECT 1".repeat(depth)),
+            format!(
+                "SELECT count(*) + 1 FROM f('{}a{}')",
+                "(b NOT ".repeat(depth),
+                ")".repeat(depth)
+            ),
+            format!("SELECT count(*) + 1 FROM f('a{}')", " NOT b".repeat(depth)),
+            format!("SELECT count(*) + 1 FROM old WHERE a MATCH 'a{}'", " NOT b".repeat(depth / 2)),
+        ] {
+            let outcome = client.sql(&sql).await;
+            assert!(outcome == "1" || (depth > 20 && outcome.starts_with("SQL")), "{outcome}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_chain_of_cascades_never_overflows_the_stack() {
+    let mut client = Entity::new().client();
+    let link =
+        |n| format!("CREATE TABLE t{n}(x PRIMARY KEY REFERENCES t{} ON DELETE CASCADE);", n - 1);
+    let links = String::from_iter((1..2500).map(link));
+    let sql = format!("BEGIN; CREATE TABLE t0(x PRIMARY KEY); {links} COMMIT");
+    assert_eq!(client.send(&[json!({"type": "sequence", "sql": sql})]).await[0]["type"], "ok");
+    assert_eq!(client.all(&["DELETE FROM t0", "DELETE FROM t2480"]).await, ["SQLITE_NOMEM", ""]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_streams_and_waiting_requests_are_bounded_but_a_holder_can_always_finish() {
+    let limits =
+        Limits { held_streams_per_database: 1, requests_per_database: 1, ..Limits::default() };
+    let entity = entity_with(limits).await;
+    let (mut holder, other) = (entity.client(), entity.client());
+    holder.all_ok(&["BEGIN IMMEDIATE"]).await;
+    assert_eq!(other.attempt(&["BEGIN"], 100).await.unwrap_err(), ExecuteError::Busy);
+
+    let mut waiting = pin!(other.attempt(&["DELETE FROM t"], 101));
+    assert!(poll!(&mut waiting).is_pending());
+    assert_eq!(other.attempt(&["SELECT 1"], 102).await.unwrap_err(), ExecuteError::Busy);
+    holder.all_ok(&["COMMIT"]).await;
+    waiting.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_sql_is_bounded() {
+    let mut client =
+        Entity::with_limits(Limits { stored_sql_bytes: 1000, ..Limits::default() }).client();
+    let store = |id| json!({"type": "store_sql", "sql_id": id, "sql": " ".repeat(600)});
+    let close = json!({"type": "close_sql", "sql_id": 1});
+    let results = client.send(&[store(1), store(1), store(2), close, store(2)]).await;
+    let outcomes = Vec::from_iter(results.iter().map(crate::harness::outcome));
+    assert_eq!(outcomes, ["", "SQL_EXISTS", "SQL_STORE_TOO_LARGE", "", ""]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_length_of_a_statement_is_bounded_but_not_that_of_a_script() {
+    let mut client =
+        entity_with(Limits { statement_bytes: 200, ..Limits::default() }).await.client();
+    assert_eq!(client.sql(&format!("SELECT '{}'", "a".repeat(200))).await, "SQLITE_TOOBIG");
+    let script = "INSERT INTO t VALUES (1);".repeat(99) + "INSERT INTO t VALUES (1) -- the last";
+    assert_eq!(client.send(&[json!({"type": "sequence", "sql": script})]).await[0]["type"], "ok");
+    assert_eq!(client.sql("SELECT count(*) FROM t").await, "100");
+}

@@ -1,0 +1,244 @@
+//! Snapshots, the writer's turn, and what is published when.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::poll;
+use roost_engine::{Closed, ExecuteError, Limits};
+use roost_format::TxId;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::{Access, Entity, FETCH_TIME, execute};
+
+#[tokio::test(start_paused = true)]
+async fn all_that_a_request_commits_is_one_transaction_and_private_until_published() {
+    let entity = Entity::with_table().await;
+    let mut writer = entity.client();
+    let sql = ["INSERT INTO t VALUES (2)", "INSERT INTO t VALUES (3)", "SELECT sum(x) FROM t"];
+    let executed = writer.attempt(&sql, 100).await.unwrap();
+    assert_eq!(entity.client().sql("SELECT sum(x) FROM t").await, "1");
+
+    assert_eq!(crate::harness::outcome(&writer.accept(executed)[2]), "6");
+    assert_eq!(entity.db.txid(), TxId(2));
+    assert_eq!(entity.client().sql("SELECT sum(x) FROM t").await, "6");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dropped_write_leaves_nothing_even_in_a_cache() {
+    let entity = Entity::with_table().await;
+    let mut bystander = entity.client();
+    bystander.all_ok(&["BEGIN"]).await;
+    drop(entity.client().attempt(&["UPDATE t SET x = 2"], 100).await.unwrap());
+    // This gives the file the change counter that the dropped write had given it.
+    bystander.all_ok(&["UPDATE t SET x = x + 10", "COMMIT"]).await;
+
+    let mut readers = [entity.client(), entity.client()];
+    for reader in &mut readers {
+        assert_eq!(reader.all(&["BEGIN", "SELECT x FROM t"]).await, ["", "11"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_keeps_its_snapshot_and_cannot_write_from_it() {
+    let entity = Entity::with_table().await;
+    let (mut reader, mut writer) = (entity.client(), entity.client());
+    reader.all_ok(&["BEGIN", "SELECT x FROM t"]).await;
+    writer.all_ok(&["BEGIN", "UPDATE t SET x = 2"]).await;
+    assert_eq!(entity.client().sql("SELECT x FROM t").await, "1");
+    writer.all_ok(&["COMMIT", "VACUUM"]).await;
+    entity.checkpoint();
+
+    assert_eq!(reader.sql("SELECT x FROM t").await, "1");
+    assert_eq!(reader.sql("UPDATE t SET x = 3").await, "SQLITE_BUSY_SNAPSHOT");
+    writer.all_ok(&["UPDATE t SET x = 4"]).await;
+    assert_eq!(reader.all(&["ROLLBACK", "SELECT x FROM t"]).await, ["", "4"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_changed_nothing_makes_no_snapshot_stale() {
+    let entity = Entity::with_table().await;
+    let mut client = entity.client();
+    client.all_ok(&["BEGIN", "SELECT x FROM t"]).await;
+    assert_eq!(entity.client().sql("INSERT INTO t VALUES (1)").await, "SQLITE_CONSTRAINT");
+    client.all_ok(&["UPDATE t SET x = 2", "COMMIT"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writers_take_their_turns_in_order() {
+    let entity = Entity::with_table().await;
+    let mut holder = entity.client();
+    holder.all_ok(&["BEGIN IMMEDIATE"]).await;
+    let waiters = join_all((2..=5).map(|digit| {
+        let mut client = entity.client();
+        async move { client.all_ok(&[&format!("UPDATE t SET x = x * 10 + {digit}")]).await }
+    }));
+    tokio::join!(biased; waiters, async {
+        sleep(Duration::from_secs(2)).await;
+        holder.all_ok(&["UPDATE t SET x = 9", "COMMIT"]).await;
+    });
+    assert_eq!(holder.sql("SELECT x FROM t").await, "92345");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_within_one_request_is_run_again_if_overtaken() {
+    let entity = Entity::with_table().await;
+    let (mut holder, mut client) = (entity.client(), entity.client());
+    holder.all_ok(&["BEGIN", "UPDATE t SET x = 5"]).await;
+    let (outcomes, ()) = tokio::join!(biased;
+        client.all(&["BEGIN", "SELECT x FROM t", "UPDATE t SET x = x + 1 RETURNING x", "COMMIT"]),
+        holder.all_ok(&["COMMIT"]),
+    );
+    assert_eq!(outcomes, ["", "5", "6", ""]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_ends_in_a_new_transaction_publishes_and_keeps_the_turn() {
+    let entity = Entity::with_table().await;
+    let (mut client, mut other) = (entity.client(), entity.client());
+    client.all_ok(&["INSERT INTO t VALUES (2)", "BEGIN", "INSERT INTO t VALUES (4)"]).await;
+    assert_eq!(other.sql("SELECT sum(x) FROM t").await, "3");
+
+    let mut waiting = pin!(other.sql("INSERT INTO t SELECT sum(x) FROM t RETURNING x"));
+    assert!(poll!(&mut waiting).is_pending());
+    client.all_ok(&["INSERT INTO t VALUES (8)", "COMMIT"]).await;
+    assert_eq!(waiting.await, "15");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_interactive_transaction_has_one_write_and_each_reply_says_what_it_saw() {
+    let entity = Entity::with_table().await;
+    let mut client = entity.client();
+    for (sql, saw, writes) in [
+        ("BEGIN IMMEDIATE", None, false),
+        ("INSERT INTO t VALUES (2)", Some(1), false),
+        ("INSERT INTO t VALUES (2)", Some(1), false),
+        ("COMMIT", None, true),
+        ("SELECT nothing_here FROM t", Some(2), false),
+        ("INSERT INTO t VALUES (2)", Some(2), true),
+        ("DELETE FROM t WHERE x = 99", Some(3), true),
+        ("INSERT INTO missing VALUES (1)", Some(4), true),
+        ("INSERT INTO", Some(4), false),
+        ("SELECT * FROM t", Some(5), false),
+    ] {
+        let executed = client.attempt(&[sql], entity.new_key()).await.unwrap();
+        assert_eq!((executed.saw, executed.write.is_some()), (saw.map(TxId), writes), "{sql}");
+        client.accept(executed);
+    }
+    let empty = Vec::from_iter(entity.log.lock().unwrap().iter().map(|(_, it)| it.is_empty()));
+    assert_eq!(empty, [false, false, true, true, true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_writer_evicts_an_idle_holder() {
+    let entity = Entity::with_table().await;
+    let mut holder = entity.client();
+    holder.all_ok(&["BEGIN", "INSERT INTO t VALUES (2)"]).await;
+    let began = Instant::now();
+    entity.client().all_ok(&["INSERT INTO t VALUES (4)"]).await;
+    assert_eq!(began.elapsed(), Limits::default().blocking_transaction_idle);
+
+    assert_eq!(holder.all(&["COMMIT", "SELECT sum(x) FROM t"]).await, ["TRANSACTION_LOST", "5"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_wait_for_the_turn_is_bounded() {
+    let entity = Entity::with_table().await;
+    let mut interactive = entity.client();
+    interactive.all_ok(&["BEGIN"]).await;
+    let unpublished = entity.client().attempt(&["DELETE FROM t"], 100).await.unwrap();
+
+    let refused = entity.client().attempt(&["INSERT INTO t VALUES (2)"], 101).await;
+    assert_eq!(refused.unwrap_err(), ExecuteError::Busy);
+    assert_eq!(interactive.sql("INSERT INTO t VALUES (2)").await, "SQLITE_BUSY");
+    drop(unpublished);
+    interactive.all_ok(&["INSERT INTO t VALUES (2)", "COMMIT"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn closing_a_stream_rolls_back_and_passes_the_turn_on() {
+    let entity = Entity::with_table().await;
+    let mut client = entity.client();
+    client.all_ok(&["BEGIN", "DELETE FROM t"]).await;
+    assert!(entity.db.has_open_transactions());
+    let results = client.send(&[json!({"type": "close"}), execute("SELECT 1")]).await;
+    assert_eq!(results[1]["error"]["code"], "STREAM_CLOSED");
+    assert!(client.baton.is_null() && !entity.db.has_open_transactions());
+
+    let began = Instant::now();
+    assert_eq!(client.sql("UPDATE t SET x = x + 1 RETURNING x").await, "2");
+    assert_eq!(began.elapsed(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_database_executes_and_publishes_nothing_but_can_be_cut() {
+    let entity = Entity::with_table().await;
+    let client = entity.client();
+    let unpublished = client.attempt(&["DELETE FROM t"], 100).await.unwrap();
+    let mut waiting = pin!(client.attempt(&["DELETE FROM t"], 101));
+    assert!(poll!(&mut waiting).is_pending());
+    entity.db.close();
+
+    assert_eq!(waiting.await.unwrap_err(), ExecuteError::Closed);
+    assert_eq!(unpublished.write.unwrap().publish(|_, _| unreachable!()), Err(Closed));
+    assert_eq!(client.attempt(&["SELECT 1"], 102).await.unwrap_err(), ExecuteError::Closed);
+    assert_eq!(entity.db.cut().txid, TxId(1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn transfers_on_many_threads_keep_their_sum() {
+    let entity = Entity::new();
+    let rows = "WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 49) \
+        INSERT INTO account SELECT i, 0, zeroblob(900) FROM n";
+    entity.client().all_ok(&["CREATE TABLE account(id INTEGER PRIMARY KEY, n, pad)", rows]).await;
+    entity.checkpoint();
+    // Fibers then move between threads in the middle of statements.
+    entity.base().set(Access::Yielding);
+
+    let workers = (0..12).map(|worker| {
+        let mut client = entity.client();
+        tokio::spawn(async move {
+            for round in 0..200 {
+                let take = format!("UPDATE account SET n = n - 1 WHERE id = {}", round % 49 + 1);
+                let give = "UPDATE account SET n = n + 1 WHERE id = 0";
+                let sum = "SELECT sum(n) FROM account";
+                if worker % 3 == 0 {
+                    client.all_ok(&["BEGIN IMMEDIATE", &take]).await;
+                    client.all_ok(&[give, "COMMIT"]).await;
+                } else {
+                    let outcomes = client.all(&["BEGIN", sum, &take, give, "COMMIT"]).await;
+                    assert_eq!(outcomes, ["", "0", "", "", ""]);
+                }
+                assert_eq!(client.sql(sum).await, "0");
+                if worker == 0 && round % 10 == 0 {
+                    client.entity.checkpoint();
+                }
+            }
+        })
+    });
+    for worker in join_all(workers).await {
+        worker.unwrap();
+    }
+    let mut heir = entity.fail_over().client();
+    assert_eq!(heir.sql("SELECT n FROM account WHERE id = 0").await, "2400");
+    assert_eq!(heir.sql("PRAGMA integrity_check").await, "ok");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_waits_for_a_page_holds_up_no_reader() {
+    let entity = Entity::with_table().await;
+    entity.client().all_ok(&["CREATE TABLE cold(x)"]).await;
+    let entity = entity.fail_over();
+    let (mut reader, mut writer) = (entity.client(), entity.client());
+    reader.all_ok(&["UPDATE t SET x = 2"]).await;
+    entity.base().set(Access::Slow);
+
+    let began = Instant::now();
+    let mut cold = pin!(writer.all_ok(&["INSERT INTO cold VALUES (1)"]));
+    assert!(poll!(&mut cold).is_pending());
+    assert_eq!(reader.sql("SELECT x FROM t").await, "2");
+    assert_eq!(began.elapsed(), Duration::ZERO);
+    cold.await;
+    assert_eq!(began.elapsed(), FETCH_TIME);
+}
