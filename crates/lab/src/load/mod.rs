@@ -11,6 +11,8 @@ mod lane;
 mod probes;
 mod progress;
 mod roster;
+#[cfg(test)]
+mod tests;
 
 use std::net::SocketAddr;
 use std::str::FromStr;

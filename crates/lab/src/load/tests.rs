@@ -1,0 +1,135 @@
+//! The clients against a scripted node, over real sockets.
+
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use serde_json::{Value, json};
+use tokio::net::{TcpListener, TcpStream};
+
+use super::*;
+use crate::history::{Failure, Op, Outcome, Role};
+
+/// One pipeline as the node received it.
+#[derive(Clone, Debug, PartialEq)]
+struct Received {
+    key: Option<String>,
+    body: String,
+}
+
+/// Given all that has arrived, chooses the status and results for the last of it.
+type Script = fn(&[Received]) -> (u16, Value);
+
+type Log = Arc<Mutex<Vec<Received>>>;
+
+/// Sends a second of writes to one entity, which wakes first.
+fn run_against(write: &str, script: Script) -> (History, Vec<Received>) {
+    let workload = Workload::parse(&format!(
+        "name = 'test'\nseed = 1\nwarmup_s = 0\nduration_s = 1\nfleet.nodes = 2\n\
+         [[group]]\nname = 'one'\nstored = 1\nactive = 1\nwrites_per_s = 50\nwrite_mix.{write} = 1\n\
+         size_kb = {{ min = 20, median = 20, max = 20 }}\n\
+         payload_bytes = {{ min = 100, median = 200, max = 400 }}"
+    ));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let address = listener.local_addr().unwrap();
+    let log = Log::default();
+    let served = log.clone();
+    runtime.spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(serve(socket, script, served.clone()));
+        }
+    });
+
+    let nodes = ["a", "b"].map(|name| Node { name: name.into(), address }).into();
+    let options = Options { nodes, start: Instant::now(), part: Part::WHOLE, threads: Some(2) };
+    let history = run(&workload.unwrap(), &options, &Progress::default()).unwrap();
+    (history, log.lock().unwrap().clone())
+}
+
+async fn serve(socket: TcpStream, script: Script, log: Log) -> Result<()> {
+    socket.set_nodelay(true)?;
+    let mut connection = h2::server::handshake(socket).await?;
+    while let Some((request, mut sender)) = connection.accept().await.transpose()? {
+        let log = log.clone();
+        tokio::spawn(async move {
+            let key = request.headers().get("idempotency-key");
+            let key = key.map(|key| key.to_str().unwrap().to_owned());
+            let (mut stream, mut body) = (request.into_body(), String::new());
+            while let Some(chunk) = stream.data().await.transpose()? {
+                stream.flow_control().release_capacity(chunk.len())?;
+                body.push_str(std::str::from_utf8(&chunk)?);
+            }
+            let (status, results) = if body.is_empty() {
+                (200, Value::Null)
+            } else {
+                let mut log = log.lock().unwrap();
+                log.push(Received { key, body });
+                script(&log)
+            };
+            let response = http::Response::builder().status(status).body(())?;
+            let reply = Bytes::from(json!({"baton": "b", "results": results}).to_string());
+            anyhow::Ok(sender.send_response(response, false)?.send_data(reply, true)?)
+        });
+    }
+    Ok(())
+}
+
+/// Results that are well formed for the last pipeline.
+fn success(log: &[Received]) -> (u16, Value) {
+    let head = json!({"rows": [vec![json!({"type": "integer", "value": "1"}); 4]]});
+    let ok = |result: &Value| json!({"type": "ok", "response": {"result": result}});
+    if log.last().unwrap().body.contains(r#""batch""#) {
+        (200, json!([ok(&json!({"step_results": [head, head, head, null]}))]))
+    } else {
+        (200, json!([ok(&head), ok(&head)]))
+    }
+}
+
+fn times_last_was_sent(log: &[Received]) -> usize {
+    log.iter().filter(|received| Some(*received) == log.last()).count()
+}
+
+#[test]
+fn a_write_is_sent_again_to_another_node_with_the_same_key_and_bytes() {
+    let (history, log) = run_against("append", |log| match times_last_was_sent(log) {
+        1 if log.last().unwrap().key.is_some() => (504, Value::Null),
+        _ => success(log),
+    });
+    let entity = &history.entities[0];
+    let writes = entity.requests.iter().filter(|request| request.op.is_write()).count();
+    assert_eq!(log.iter().filter(|received| received.key.is_some()).count(), 2 * writes);
+    assert_eq!(entity.failed_attempts.len(), writes);
+    for failed in &entity.failed_attempts {
+        let outcome = entity.requests[failed.request as usize].outcome;
+        assert!(matches!(outcome, Outcome::Answered { node, .. } if node != failed.node));
+        assert_eq!((failed.failure, failed.commits), (Failure::OutcomeUnknown, true));
+    }
+}
+
+#[test]
+fn a_lost_transaction_starts_over_under_new_keys() {
+    let (history, log) = run_against("interactive", |log| {
+        let is_commit = |one: &Received| one.body.contains("COMMIT") && !one.body.contains("batch");
+        if log.iter().position(is_commit) == Some(log.len() - 1) {
+            let error = json!({"message": "lost", "code": "TRANSACTION_LOST"});
+            return (200, json!([{"type": "error", "error": error}]));
+        }
+        success(log)
+    });
+    let entity = &history.entities[0];
+    let count = |op| entity.requests.iter().filter(|request| request.op == op).count();
+    assert_eq!(count(Op::Head), count(Op::Interactive) + entity.failed_attempts.len());
+    assert!(entity.requests.iter().all(|request| request.seen().is_some()));
+    let keys: Vec<_> = log.iter().filter_map(|received| received.key.as_ref()).collect();
+    assert_eq!(keys.iter().collect::<std::collections::BTreeSet<_>>().len(), keys.len());
+}
+
+#[test]
+fn a_server_error_is_recorded_and_not_tried_again() {
+    let (history, log) = run_against("append", |_| (500, Value::Null));
+    let entity = &history.entities[0];
+    assert_eq!(log.len(), entity.requests.len());
+    assert!(entity.requests.iter().all(|request| request.outcome == Outcome::Invalid));
+    assert_eq!(entity.requests[0].role, Role::Wake);
+    assert!(entity.complaints[0].text.starts_with("500"));
+}
