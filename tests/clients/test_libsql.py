@@ -90,18 +90,24 @@ def test_a_write_that_fails_at_its_commit_returns_no_row(fleet, name):
         db.execute("INSERT INTO tags VALUES (7) RETURNING note").fetchone()
 
 
-def test_the_pragmas_that_libraries_set_by_habit_are_accepted(clients):
+def test_the_pragmas_that_libraries_ask_about_are_answered(clients):
+    assert clients[0].execute("PRAGMA journal_mode").fetchone() == ("wal",)
+    assert clients[0].execute("PRAGMA read_uncommitted").fetchone() == (0,)
+
+
+def test_the_client_itself_refuses_to_set_them_as_the_docs_warn(clients):
     db = clients[0]
-    for pragma in ["journal_mode=WAL", "synchronous=NORMAL", "busy_timeout=5000", "read_uncommitted=1"]:
-        db.execute(f"PRAGMA {pragma}")
-    clients[1].execute(INSERT, ("uncommitted",))
+    with pytest.raises(ValueError, match="unsupported statement"):
+        db.execute("PRAGMA journal_mode=WAL")
+    db.executescript("PRAGMA journal_mode=WAL; INSERT INTO notes (body) VALUES ('a');")
     assert notes(db) == []
-    clients[1].rollback()
 
 
 def test_executescript_swallows_errors_as_the_readme_warns(clients):
     clients[0].executescript("INSERT INTO notes (body) VALUES ('a'); SELECT * FROM nowhere;")
     assert notes(clients[1]) == ["a"]
+    with pytest.raises(ValueError, match="nowhere"):
+        clients[0].cursor().executescript("SELECT * FROM nowhere;")
 
 
 def test_checkpoints_of_hundreds_of_kilobytes_round_trip(clients):
