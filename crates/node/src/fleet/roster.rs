@@ -2,6 +2,7 @@
 //! only move forward, so the picture can be out of date but never wrong about a seal.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -85,9 +86,9 @@ impl Roster {
                 peer.over.cancel();
                 known.view = None;
             }
-        } else if !known.open.contains_key(&term) {
+        } else if let Entry::Vacant(vacant) = known.open.entry(term) {
             let peer = Peer { member: record.member.clone(), over: CancellationToken::new() };
-            known.open.insert(term, Arc::new(peer));
+            vacant.insert(Arc::new(peer));
             known.view = None;
         }
         if known.records.len() > known.open.len() + SEALED_KEPT {
