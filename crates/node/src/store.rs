@@ -4,13 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use roost_format::Stored;
 
 use crate::request::Damaged;
 use crate::tasks::Tasks;
 use crate::world::{Bucket, BucketError, Condition, Lane, Object, Put, Version};
 
-const ATTEMPT_LIMIT: Duration = Duration::from_secs(10);
+const STALLED: Duration = Duration::from_millis(800);
+const MAX_COPIES: usize = 2;
+const ATTEMPT_LIMIT: Duration = Duration::from_secs(60);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
@@ -79,19 +83,26 @@ impl Store {
         .await
     }
 
+    /// Sends a request again when it fails, and also when it stalls, without giving up on the
+    /// stalled one. A failover is many round trips in a row, and has only 20 seconds.
     async fn persist<T, F>(&self, attempt: impl Fn() -> F) -> T
     where
         F: Future<Output = Result<T, BucketError>>,
     {
+        let mut copies = FuturesUnordered::new();
         let mut pause = FIRST_PAUSE;
         loop {
-            match self.tasks.within(ATTEMPT_LIMIT, attempt()).await {
-                Some(Ok(answer)) => return answer,
-                Some(Err(error)) => tracing::debug!(%error, "a bucket request failed"),
-                None => tracing::debug!("a bucket request hung"),
+            if copies.len() < MAX_COPIES {
+                copies.push(self.tasks.within(ATTEMPT_LIMIT, attempt()));
             }
-            self.tasks.sleep_about(pause).await;
-            pause = (pause * 2).min(LONGEST_PAUSE);
+            match self.tasks.within(STALLED, copies.next()).await.flatten() {
+                Some(Some(Ok(answer))) => return answer,
+                Some(_) => {
+                    self.tasks.sleep_about(pause).await;
+                    pause = (pause * 2).min(LONGEST_PAUSE);
+                }
+                None => {}
+            }
         }
     }
 }

@@ -65,9 +65,10 @@ pub(super) async fn seal_and_read(
     name: &EntityName,
     epoch: Epoch,
 ) -> Result<Vec<Commit>, Damaged> {
-    let (mut commits, mut slot) = (Vec::new(), Slot(0));
+    let (mut commits, mut slot, mut at_once) = (Vec::new(), Slot(0), 2);
     loop {
-        let slots = (slot.0..slot.0 + 16).map(|slot| keys::slot(name, epoch, Slot(slot)));
+        at_once = (at_once * 4).min(256);
+        let slots = (slot.0..slot.0 + at_once).map(|slot| keys::slot(name, epoch, Slot(slot)));
         let reads = slots.map(async |key| (store.read(Lane::Requests, &key).await, key));
         for (content, key) in futures::future::join_all(reads).await {
             match content? {
