@@ -34,6 +34,9 @@ impl Display for Summary<'_> {
         for example in troubles.iter().take(EXAMPLES_SHOWN).cloned().chain(violations) {
             writeln!(f, "! {example:.EXAMPLE_CHARS$}")?;
         }
+        if verdict.violations > 0 {
+            writeln!(f, "! {}", report.violations_by_rule())?;
+        }
         for judgement in &report.judgements {
             let (word, bounds) = (report.outcome(judgement).word(), judgement.bounds());
             writeln!(f, "{word:6} {} {} ({bounds})", judgement.field, judgement.figure)?;

@@ -84,6 +84,9 @@ impl Page<'_> {
         for trouble in troubles {
             writeln!(f, r#"<li class="bad">{}</li>"#, Escaped(trouble))?;
         }
+        if verdict.violations > 0 {
+            writeln!(f, r#"<li class="bad">{}</li>"#, self.0.violations_by_rule())?;
+        }
         for violation in &verdict.examples {
             writeln!(f, "<li>{}</li>", Escaped(&violation.to_string()))?;
         }
