@@ -12,7 +12,7 @@ use crate::workload::Workload;
 
 const REDRAW: Duration = Duration::from_millis(500);
 const SPINNER: &str = "{prefix:>12.cyan.bold} {spinner} {elapsed}";
-const BAR: &str = "{prefix:>12.cyan.bold} [{bar:28}] {human_pos}/{human_len} {wide_msg}";
+const BAR: &str = "{prefix:>12.cyan.bold} [{bar:16}] {human_pos}/{human_len} {wide_msg}";
 
 /// One step of a run. Dropping it clears its bar.
 pub struct Step {
