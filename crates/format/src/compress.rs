@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::io::Read;
 
-use bytes::Bytes;
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::Damage;
@@ -21,10 +20,10 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-pub(crate) fn compress(bytes: &[u8]) -> Bytes {
+/// The buffer is sized for the worst case, so copy out of it what is to be kept.
+pub(crate) fn compress(bytes: &[u8]) -> Vec<u8> {
     let packed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(bytes));
-    // Copied, because the buffer was sized for the worst case and the result is kept for long.
-    Bytes::copy_from_slice(&packed.expect("compressing in memory cannot fail"))
+    packed.expect("compressing in memory cannot fail")
 }
 
 /// Fills `out` exactly.

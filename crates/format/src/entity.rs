@@ -1,35 +1,77 @@
-//! `entities/<hash>/<name>`: who owns an entity, and where its state is.
+//! `entities/<hash>/<name>`: who owns an entity, and the top of its state.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Age, Epoch, PackedPage, ReceiptBlock, Stored, TermId, TxId};
+use crate::{Age, EntityName, Epoch, LayerRef, PackedPage, PageNo, ReceiptBlock, Stored};
+use crate::{TermId, TxId};
 
-/// The entity's state is its layer, then the logs of `inherited`, then the log of `epoch`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// A record that would hold more than this sends the colder part to a layer.
+pub const MAX_INLINE_BYTES: usize = 160 << 10;
+/// What stays in the record then.
+pub const HOT_BYTES: usize = 64 << 10;
+
+/// The entity's state is its layers, then the pages here, then the commits after `txid` that bear
+/// `epoch` in the log of `owner`.
+///
+/// The record carries the newest and hottest pages itself. So the read that a wake needs anyway
+/// brings them along, and a small entity is one object that is checkpointed by one write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EntityRecord {
+    pub name: EntityName,
     pub epoch: Epoch,
     /// `None` once released.
     pub owner: Option<TermId>,
-    /// The epoch that wrote the layer.
-    pub layer: Option<Epoch>,
+    /// Counts the swaps within the epoch, so that no two versions have the same bytes.
+    pub revision: u64,
     pub txid: TxId,
+    pub age: Age,
     pub page_count: u32,
-    /// Earlier epochs that were never released, oldest first.
-    pub inherited: Vec<Epoch>,
+    /// Newest first.
+    pub layers: Vec<LayerRef>,
+    /// Hottest first.
+    pub pages: Vec<(PageNo, PackedPage)>,
+    /// Oldest first, and all newer than those in layers.
+    pub receipts: Vec<ReceiptBlock>,
+}
+
+impl EntityRecord {
+    /// What a name stands for before its first use.
+    pub fn unused(name: EntityName) -> Self {
+        Self {
+            name,
+            epoch: Epoch(0),
+            owner: None,
+            revision: 0,
+            txid: TxId(0),
+            age: Age::default(),
+            page_count: 0,
+            layers: Vec::new(),
+            pages: Vec::new(),
+            receipts: Vec::new(),
+        }
+    }
+
+    pub fn inline_bytes(&self) -> usize {
+        self.pages.iter().map(|(_, page)| page.stored_bytes()).sum::<usize>()
+            + self.receipts.iter().map(ReceiptBlock::stored_bytes).sum::<usize>()
+    }
+
+    /// Takes out the pages that belong in a layer: none while the record is small, and otherwise
+    /// all but the hottest.
+    pub fn spill(&mut self) -> Option<Vec<(PageNo, PackedPage)>> {
+        if self.inline_bytes() <= MAX_INLINE_BYTES {
+            return None;
+        }
+        let mut bytes = 0;
+        let fits = |(_, page): &&(PageNo, PackedPage)| {
+            bytes += page.stored_bytes();
+            bytes <= HOT_BYTES
+        };
+        let hot = self.pages.iter().take_while(fits).count();
+        Some(self.pages.split_off(hot))
+    }
 }
 
 impl Stored for EntityRecord {
     const KIND: [u8; 4] = *b"enty";
-}
-
-/// `layers/<hash>/<name>/<epoch>/0`: a whole database.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Layer {
-    pub age: Age,
-    pub pages: Vec<PackedPage>,
-    pub receipts: Vec<ReceiptBlock>,
-}
-
-impl Stored for Layer {
-    const KIND: [u8; 4] = *b"layr";
 }

@@ -1,6 +1,6 @@
 //! Where each object lives, relative to the fleet's prefix.
 
-use crate::{EntityName, Epoch, Slot, TermId};
+use crate::{EntityName, Epoch, LayerId, PackId, Slot, TermId};
 
 pub const FLEET: &str = "fleet";
 pub const MEMBERS: &str = "members/";
@@ -9,6 +9,7 @@ pub fn term(term: TermId) -> String {
     format!("terms/{term}")
 }
 
+/// An empty marker, there from a term's start until it has been swept.
 pub fn member(term: TermId) -> String {
     format!("{MEMBERS}{term}")
 }
@@ -17,14 +18,45 @@ pub fn term_of_member(key: &str) -> Option<TermId> {
     u64::from_str_radix(key.strip_prefix(MEMBERS)?, 16).ok().map(TermId)
 }
 
-pub fn slot(name: &EntityName, epoch: Epoch, slot: Slot) -> String {
-    format!("log/{name}/{epoch}/{slot}")
+pub fn log(term: TermId) -> String {
+    format!("log/{term}/")
+}
+
+/// Padded, so that a listing is in the order of slots.
+pub fn slot(term: TermId, slot: Slot) -> String {
+    format!("log/{term}/{:012}", slot.0)
+}
+
+pub fn slot_of(key: &str) -> Option<Slot> {
+    key.rsplit('/').next()?.parse().ok().map(Slot)
+}
+
+pub fn packs(term: TermId) -> String {
+    format!("packs/{term}/")
+}
+
+pub fn pack(PackId { term, writer, number }: PackId) -> String {
+    format!("packs/{term}/{writer}-{number}")
 }
 
 pub fn entity(name: &EntityName) -> String {
     format!("entities/{:04x}/{name}", name.spread() >> 48)
 }
 
-pub fn layer(name: &EntityName, epoch: Epoch) -> String {
-    format!("layers/{:04x}/{name}/{epoch}/0", name.spread() >> 48)
+pub fn layers(name: &EntityName) -> String {
+    format!("layers/{:04x}/{name}/", name.spread() >> 48)
+}
+
+pub fn layer(name: &EntityName, LayerId { epoch, number }: LayerId) -> String {
+    format!("{}{epoch}/{number}", layers(name))
+}
+
+pub fn layer_of(key: &str) -> Option<LayerId> {
+    let mut parts = key.rsplit('/').map(|part| part.parse().ok());
+    let (number, epoch) = (parts.next()??, parts.next()??);
+    Some(LayerId { epoch: Epoch(epoch), number })
+}
+
+pub fn pack_number_of(key: &str) -> Option<u64> {
+    key.rsplit('-').next()?.parse().ok()
 }

@@ -25,7 +25,7 @@ pub struct PackedPage(pub(crate) Bytes);
 
 impl PackedPage {
     pub fn pack(page: &[u8; PAGE_BYTES]) -> Self {
-        Self(compress(page))
+        Self(Bytes::copy_from_slice(&compress(page)))
     }
 
     pub fn unpack(&self) -> Result<Page, Damage> {

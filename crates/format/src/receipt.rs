@@ -45,7 +45,7 @@ impl ReceiptBlock {
     pub fn pack(receipts: &[Receipt], newest: Age) -> Self {
         let plain = postcard::to_stdvec(receipts).expect("writing to memory cannot fail");
         let fingerprints = receipts.iter().map(|receipt| receipt.key.fingerprint()).collect();
-        Self { newest, fingerprints, packed: compress(&plain) }
+        Self { newest, fingerprints, packed: Bytes::copy_from_slice(&compress(&plain)) }
     }
 
     pub fn unpack(&self) -> Result<Vec<Receipt>, Damage> {

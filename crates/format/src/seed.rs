@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 
-use crate::{EntityName, EntityRecord, Epoch, Layer, PAGE_BYTES, PackedPage, Stored, TxId, keys};
+use crate::btree::hottest_first;
+use crate::{EntityName, EntityRecord, Epoch, LayerId, NewLayer, PAGE_BYTES, PackedPage, PageNo};
+use crate::{Stored, TxId, keys};
 
 /// The objects to write, in order, each with its key.
 ///
@@ -11,14 +13,21 @@ use crate::{EntityName, EntityRecord, Epoch, Layer, PAGE_BYTES, PackedPage, Stor
 pub fn objects(name: &EntityName, sqlite_file: &[u8]) -> Vec<(String, Bytes)> {
     let (pages, rest) = sqlite_file.as_chunks::<PAGE_BYTES>();
     assert!(rest.is_empty(), "a SQLite file is a whole number of pages");
-    let epoch = Epoch(1);
-    let layer = Layer { pages: pages.iter().map(PackedPage::pack).collect(), ..Layer::default() };
-    let record = EntityRecord {
-        epoch,
-        layer: Some(epoch),
+    let pack = |number: PageNo| (number, PackedPage::pack(&pages[number.0 as usize - 1]));
+    let mut record = EntityRecord {
+        epoch: Epoch(1),
         txid: TxId(1),
         page_count: pages.len() as u32,
-        ..EntityRecord::default()
+        pages: hottest_first(pages).into_iter().map(pack).collect(),
+        ..EntityRecord::unused(name.clone())
     };
-    vec![(keys::layer(name, epoch), layer.encode()), (keys::entity(name), record.encode())]
+    let mut objects = Vec::new();
+    if let Some(cold) = record.spill() {
+        let id = LayerId { epoch: record.epoch, number: 0 };
+        let layer = NewLayer::new(id, cold, Vec::new());
+        record.layers.push(layer.reference);
+        objects.push((keys::layer(name, id), layer.bytes));
+    }
+    objects.push((keys::entity(name), record.encode()));
+    objects
 }

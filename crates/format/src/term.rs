@@ -1,8 +1,8 @@
-//! `terms/<term>`: a node's lease.
+//! `terms/<term>`: a node's lease, and the table of contents of its log.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Stored, TermId};
+use crate::{EntityName, Slot, Stored, TermId};
 
 /// Who holds a term, and where to reach them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +18,9 @@ pub struct Member {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TermState {
     Open,
-    /// The term's entities may be claimed.
+    /// The packs and the floor are frozen, and the holder's next renewal fails.
+    Sealing,
+    /// The log's content is fixed and is all in the packs. The term's entities may be claimed.
     Sealed,
 }
 
@@ -28,6 +30,59 @@ pub struct TermRecord {
     /// Rises with every swap, so that no two versions have the same bytes.
     pub revision: u64,
     pub state: TermState,
+    /// How many 256ths of the entities at home here the node asks others to take.
+    pub shed: u8,
+    pub packs: Vec<PackRef>,
+    /// The first slot that may hold something that no pack does.
+    pub floor: Slot,
+    /// Once sealed: the slots that hold seals, which are never deleted.
+    pub seals: Vec<Slot>,
+    /// Once sealed: what the sealer could not read.
+    pub losses: Vec<Loss>,
+}
+
+impl TermRecord {
+    pub fn open(member: Member) -> Self {
+        Self {
+            member,
+            revision: 0,
+            state: TermState::Open,
+            shed: 0,
+            packs: Vec::new(),
+            floor: Slot(0),
+            seals: Vec::new(),
+            losses: Vec::new(),
+        }
+    }
+
+    /// The record's next version, as yet unchanged.
+    #[must_use]
+    pub fn revised(&self) -> Self {
+        Self { revision: self.revision + 1, ..self.clone() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PackId {
+    pub term: TermId,
+    /// The term itself, or its sealer.
+    pub writer: TermId,
+    pub number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackRef {
+    pub id: PackId,
+    /// Where its index ends.
+    pub head_bytes: u64,
+}
+
+/// Commits that may have been acknowledged, and were damaged in the only segment that held them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    pub slot: Slot,
+    /// `None` if there is no telling whose they were.
+    pub entity: Option<EntityName>,
 }
 
 impl Stored for TermRecord {

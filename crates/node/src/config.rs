@@ -9,6 +9,7 @@ pub struct Config {
     /// Where peers reach this node.
     pub address: String,
     pub lease: Duration,
+    /// Memory for what is cached. The commits that wait for a checkpoint are held in proportion.
     pub cache_bytes: u64,
     pub disk_bytes: u64,
     /// What the whole fleet may ask of the bucket.
@@ -35,5 +36,29 @@ impl Config {
             patience: Duration::from_secs(20),
             limits: roost_engine::Limits::default(),
         }
+    }
+
+    pub(crate) fn page_cache_bytes(&self) -> u64 {
+        self.cache_bytes * 5 / 8
+    }
+
+    pub(crate) fn block_cache_bytes(&self) -> u64 {
+        self.cache_bytes / 8
+    }
+
+    /// Checkpoints keep what a failover must move, and memory must hold, below this. It grows with
+    /// the entities, or a node with many would spend its budget on tiny checkpoints.
+    pub(crate) fn debt_target_bytes(&self, entities: usize) -> u64 {
+        (entities as u64 * (64 << 10)).clamp(self.cache_bytes * 3 / 8, self.cache_bytes * 3 / 4)
+    }
+
+    /// Beyond this much that is not checkpointed, or as much in receipts, requests are refused.
+    pub(crate) fn debt_limit_bytes(&self) -> u64 {
+        self.cache_bytes * 2
+    }
+
+    /// One entity is checkpointed when it alone has this much.
+    pub(crate) fn entity_debt_bytes(&self) -> u64 {
+        (self.cache_bytes / 64).min(8 << 20)
     }
 }

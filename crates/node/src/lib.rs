@@ -1,11 +1,14 @@
 //! A Roost node: the protocol and the engine, run against a bucket and peers that are all behind traits.
 
+mod admission;
+mod cache;
 mod config;
 mod entity;
 mod fleet;
 mod node;
 mod request;
 mod store;
+mod takeover;
 mod tasks;
 mod term;
 pub mod world;

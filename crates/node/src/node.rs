@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -9,15 +10,22 @@ use roost_engine::Engine;
 use roost_format::{EntityName, FleetRecord, RequestKey, Stored, TermId, TermRecord, keys};
 use serde::Serialize;
 
+use crate::admission::{self, Admission, Shedder};
+use crate::cache::Caches;
 use crate::config::Config;
-use crate::fleet::messages::{Call, Message, Outcome, Sql, Work, decode, encode};
+use crate::entity::{self, Janitor};
+use crate::fleet::messages::{Call, Message, Outcome, Pong, Sql, Work, decode, encode};
 use crate::fleet::roster::{Peer, Roster};
-use crate::fleet::{router, watch};
+use crate::fleet::{membership, router};
 use crate::request::{Damaged, Description, Failure, Request};
-use crate::store::Store;
+use crate::store::{Purpose, Store};
+use crate::takeover::Estates;
 use crate::tasks::{Tasks, unless};
-use crate::term::Term;
-use crate::world::{Condition, Lane, Network, Version, World};
+use crate::term::{Term, mark_member};
+use crate::world::{CallError, Condition, Lane, Network, Version, World};
+
+/// A term that was lost is listed again after this, in case it wrote something after its sweep.
+const RELIST_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct Node(Arc<Shared>);
@@ -30,6 +38,12 @@ pub(crate) struct Shared {
     pub network: Arc<dyn Network>,
     pub engine: Engine,
     pub roster: Roster,
+    pub caches: Caches,
+    pub estates: Estates,
+    pub janitor: Janitor,
+    pub shedder: Shedder,
+    /// The requests of this node's own clients.
+    clients: Admission,
     term: Mutex<Option<Arc<Term>>>,
     terms_lost: AtomicU64,
     draining: AtomicBool,
@@ -62,28 +76,37 @@ impl Node {
     /// Returns once the node has the fleet's secret. It joins the fleet in the background.
     pub async fn start(config: Config, world: World) -> Result<Self, StartError> {
         let tasks = Tasks::new(world.host);
-        let store = Store::new(world.bucket, tasks.clone());
+        let store = Store::new(world.bucket, tasks.clone(), &config);
         let fleet = fleet_record(&store, &tasks).await?;
         let baton_key = blake3::derive_key("roost baton", &fleet.secret);
         let node = Arc::new(Shared {
             engine: Engine::new(Arc::new(tasks.clone()), baton_key, config.limits.clone()),
+            caches: Caches::new(&config, world.disk),
             config,
             tasks,
             store,
             network: world.network,
             roster: Roster::default(),
+            estates: Estates::default(),
+            janitor: Janitor::default(),
+            shedder: Shedder::default(),
+            clients: Admission::default(),
             term: Mutex::default(),
             terms_lost: AtomicU64::new(0),
             draining: AtomicBool::new(false),
         });
-        node.tasks.spawn(Lane::Requests, watch::follow_members(node.clone()));
-        node.tasks.spawn(Lane::Requests, node.clone().hold_terms());
+        node.tasks.spawn(Lane::Requests, admission::measure_lag(node.clone()));
+        node.tasks.spawn(Lane::Background, entity::run_errands(node.clone()));
+        node.tasks.spawn(Lane::Log, membership::follow(node.clone()));
+        node.tasks.spawn(Lane::Log, node.clone().hold_terms());
         Ok(Self(node))
     }
 
     /// Runs a request wherever its entity is, and returns the body of the response.
     pub async fn request(&self, request: Request) -> Result<Bytes, Failure> {
         let Request { name, endpoint, body, idempotency_key, strict } = request;
+        self.0.shedder.admit()?;
+        let _inside = self.0.clients.admit(body.len())?;
         let key = RequestKey(match idempotency_key {
             Some(key) => *blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
             None => self.0.tasks.random_bytes(),
@@ -106,18 +129,35 @@ impl Node {
     }
 
     pub async fn answer_peer(&self, message: Bytes) -> Bytes {
+        let node = &self.0;
         match decode(&message) {
-            Some(Message::Call { to, call }) => encode(&self.0.serve(to, call).await),
+            Some(Message::Call { to, call }) => encode(&match node.shedder.admit() {
+                Ok(()) => node.serve(to, call).await,
+                Err(refusal) => Outcome::Failed(refusal),
+            }),
             Some(Message::Look(term)) => {
-                self.0.read_term(term).await;
+                node.tasks.within(node.config.patience, node.read_term(term)).await;
                 Bytes::new()
+            }
+            Some(Message::Ping) => {
+                let term = node.term();
+                encode(&Pong {
+                    term: term.as_ref().map(|term| term.id),
+                    proven: term.is_some_and(|term| term.log.is_proven()),
+                    throttled: node.store.writes.is_throttled(),
+                })
+            }
+            Some(Message::Relay { address, message }) => {
+                encode(&node.relay(&address, message).await)
             }
             None => Bytes::new(),
         }
     }
 
+    /// Whether a client would do well to send its requests here.
     pub fn is_ready(&self) -> bool {
-        self.0.term().is_some_and(|term| term.lease.is_proven())
+        let is_serving = |term: Arc<Term>| term.log.is_proven() && !term.admission.is_closed();
+        self.0.term().is_some_and(is_serving)
     }
 
     pub fn fleet(&self) -> Fleet {
@@ -137,8 +177,7 @@ impl Node {
     /// Gives up this node's entities for good. It goes on forwarding requests.
     pub async fn drain(&self) {
         self.0.draining.store(true, Ordering::SeqCst);
-        let term = self.0.term.lock().take();
-        if let Some(term) = term {
+        if let Some(term) = self.0.term() {
             self.0.tasks.within(self.0.config.lease, term.resign()).await;
         }
     }
@@ -149,26 +188,60 @@ impl Shared {
         self.term.lock().clone()
     }
 
+    pub fn set_term(&self, term: Option<Arc<Term>>) {
+        *self.term.lock() = term;
+    }
+
     async fn hold_terms(self: Arc<Self>) {
+        membership::refresh(&self).await;
         while !self.draining.load(Ordering::SeqCst) {
             let term = Term::begin(&self).await;
-            watch::list_members(&self).await;
-            *self.term.lock() = Some(term.clone());
-            tracing::info!(term = %term.id, "joined the fleet");
-            watch::announce(&self, term.id).await;
-            term.tasks.ended().await;
-            if self.term.lock().take().is_some() {
-                tracing::warn!(term = %term.id, "this term was sealed by a peer; starting afresh");
-                self.terms_lost.fetch_add(1, Ordering::Relaxed);
-                self.read_term(term.id).await;
+            let id = term.id;
+            tracing::info!(term = %id, "joined the fleet");
+            membership::announce(&self, id);
+            if let Some(listed) = self.roster.peer(id) {
+                // Those who joined at the same moment were not there to hear the announcement.
+                let look_again = async {
+                    membership::refresh(&self).await;
+                    std::future::pending::<()>().await;
+                };
+                unless(listed.over.cancelled(), unless(term.tasks.ended(), look_again)).await;
             }
+            term.tasks.end();
+            if self.draining.load(Ordering::SeqCst) {
+                return;
+            }
+            self.set_term(None);
+            drop(term);
+            tracing::warn!(term = %id, "this term was sealed; starting afresh");
+            self.terms_lost.fetch_add(1, Ordering::Relaxed);
+            self.read_term(id).await;
+            let node = self.clone();
+            self.tasks.spawn(Lane::Background, async move {
+                node.tasks.sleep(RELIST_AFTER).await;
+                mark_member(&node, id).await;
+            });
+            membership::wait_until_reachable(&self).await;
         }
+    }
+
+    /// Passes a peer's message on to a member. Only a ping may go elsewhere, because a node that
+    /// wants to join asks whether it can be reached.
+    async fn relay(&self, address: &str, message: Bytes) -> Result<Bytes, CallError> {
+        let is_member =
+            || self.roster.open_terms().iter().any(|peer| peer.member.address == address);
+        if !matches!(decode(&message), Some(Message::Ping)) && !is_member() {
+            return Err(CallError::NotSent);
+        }
+        let answer = self.tasks.within(self.config.patience, self.network.call(address, message));
+        answer.await.unwrap_or(Err(CallError::Broken))
     }
 
     /// Runs a call that was meant for the term `to`.
     pub async fn serve(&self, to: TermId, call: Call) -> Outcome {
-        let Some(term) = self.term().filter(|term| term.id == to) else { return Outcome::TermOver };
-        let work = self.tasks.within(self.config.patience, crate::entity::serve(&term, call));
+        let is_addressed = |term: &Arc<Term>| term.id == to && !term.tasks.has_ended();
+        let Some(term) = self.term().filter(is_addressed) else { return Outcome::TermOver };
+        let work = self.tasks.within(self.config.patience, entity::serve(&term, call));
         match unless(term.tasks.ended(), work).await.flatten() {
             Some(outcome) => outcome,
             None => Outcome::Failed(Failure::unknown("The database's owner lost its lease")),
@@ -176,12 +249,9 @@ impl Shared {
     }
 
     /// Reads a term's record into the roster.
-    pub async fn read_term(&self, term: TermId) -> Option<(Arc<TermRecord>, Version)> {
-        match self.store.read::<TermRecord>(Lane::Log, &keys::term(term)).await {
-            Ok(found) => found.map(|(record, version)| {
-                self.roster.learn(record.clone());
-                (Arc::new(record), version)
-            }),
+    pub async fn read_term(&self, term: TermId) -> Option<(TermRecord, Version)> {
+        match self.store.read::<TermRecord>(Purpose::Lease, &keys::term(term)).await {
+            Ok(found) => found.inspect(|(record, _)| self.roster.learn(record.clone())),
             Err(damaged) => {
                 tracing::error!(%damaged);
                 None
@@ -200,10 +270,10 @@ impl Shared {
 
 async fn fleet_record(store: &Store, tasks: &Tasks) -> Result<FleetRecord, Damaged> {
     loop {
-        if let Some((fleet, _)) = store.read(Lane::Log, keys::FLEET).await? {
+        if let Some((fleet, _)) = store.read(Purpose::Lease, keys::FLEET).await? {
             return Ok(fleet);
         }
         let fleet = FleetRecord { secret: tasks.random_bytes() };
-        store.write(Lane::Log, keys::FLEET, fleet.encode(), Condition::Absent).await;
+        store.write(Purpose::Lease, keys::FLEET, fleet.encode(), Condition::Absent).await;
     }
 }

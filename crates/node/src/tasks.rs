@@ -41,6 +41,10 @@ impl Tasks {
         self.end.cancel();
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.end.is_cancelled()
+    }
+
     pub async fn ended(&self) {
         self.end.cancelled().await;
     }
@@ -67,6 +71,10 @@ impl Tasks {
 
     pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.host.sleep(duration)
+    }
+
+    pub fn yield_now(&self) -> BoxFuture<'static, ()> {
+        self.host.yield_now()
     }
 
     /// Sleeps for a half to one and a half times `mean`, so that nodes do not fall into step.

@@ -110,7 +110,7 @@ pub trait Network: Send + Sync {
     fn call(&self, address: &str, message: Bytes) -> BoxFuture<'static, Result<Bytes, CallError>>;
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CallError {
     #[error("nothing listens at the peer's address")]
     Refused,

@@ -1,7 +1,14 @@
 //! Roost's decisions, as small state machines. No I/O, no clock and no randomness: time is an argument.
 
+pub mod budget;
+pub mod latency;
+pub mod log;
+pub mod merge;
+pub mod overload;
 pub mod placement;
 pub mod receipts;
+pub mod seal;
+pub mod suspicion;
 mod time;
 
 pub use time::Instant;

@@ -1,7 +1,5 @@
 //! Which node is an entity's home. Only a hint: the entity's record decides who owns it.
 
-use std::cmp::Reverse;
-
 use roost_format::EntityName;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,13 +20,26 @@ impl Placement {
         if nodes.is_empty() {
             return Self { ranges: Vec::new() };
         }
-        let seeds: Vec<u64> = nodes.iter().map(|node| weight(node.as_ref(), 0)).collect();
+        let seeds: Vec<u64> =
+            nodes.iter().map(|node| xxh3_64_with_seed(node.as_ref().as_bytes(), 0)).collect();
         Self { ranges: (0..RANGES).map(|range| best_two(&seeds, range)).collect() }
     }
 
     /// `None` only if there are no nodes.
     pub fn home(&self, name: &EntityName) -> Option<usize> {
         self.choices(name).map(|[home, _]| home)
+    }
+
+    /// Like `home`, but where each node passes on `shed(node)` 256ths of its entities to the node
+    /// that would follow it, unless that one is shedding as much.
+    pub fn home_with_shedding(
+        &self,
+        name: &EntityName,
+        shed: impl Fn(usize) -> u8,
+    ) -> Option<usize> {
+        let [home, next] = self.choices(name)?;
+        let ticket = (name.spread() / RANGES) as u8;
+        Some(if ticket < shed(home) && ticket >= shed(next) { next } else { home })
     }
 
     /// The home that `name` would have without `node`.
@@ -39,15 +50,6 @@ impl Placement {
     fn choices(&self, name: &EntityName) -> Option<[usize; 2]> {
         self.ranges.get((name.spread() % RANGES) as usize).map(|pair| pair.map(usize::from))
     }
-}
-
-/// Orders nodes for a duty about `subject`, the same way on every node.
-pub fn rank<T>(nodes: &mut [T], subject: u64, name_of: impl Fn(&T) -> &str) {
-    nodes.sort_by_cached_key(|node| Reverse(weight(name_of(node), subject)));
-}
-
-fn weight(node: &str, subject: u64) -> u64 {
-    xxh3_64_with_seed(node.as_bytes(), subject)
 }
 
 fn best_two(seeds: &[u64], range: u64) -> [u16; 2] {
@@ -79,6 +81,15 @@ mod tests {
             let expected = before.heir(&name, 11);
             assert_eq!(after.home(&name), expected);
         }
+    }
+
+    #[test]
+    fn a_node_that_sheds_a_quarter_keeps_the_rest_and_moves_nobody_else() {
+        let placement = Placement::new(&["a", "b", "c", "d"]);
+        let shedding = |name: &EntityName| placement.home_with_shedding(name, |n| [64, 0, 0, 0][n]);
+        let moved: Vec<_> = names().filter(|name| shedding(name) != placement.home(name)).collect();
+        assert!(moved.iter().all(|name| placement.home(name) == Some(0)));
+        assert!((1_100..1_400).contains(&moved.len()), "{}", moved.len());
     }
 
     #[test]

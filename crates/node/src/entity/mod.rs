@@ -1,13 +1,18 @@
-//! The entities that a term owns: waking them, running their requests, and putting them to sleep.
+//! The entities that a term owns: claiming them, running their requests, checkpointing them, and
+//! putting them to sleep.
 
-mod gate;
-mod log;
+mod checkpoint;
+mod claim;
+mod house;
+mod image;
+mod janitor;
+mod layer;
 mod resident;
-mod restore;
 mod serve;
-mod sleep;
 mod table;
 
+pub(crate) use claim::settle;
+pub(crate) use house::keep_house;
+pub(crate) use janitor::{Janitor, run_errands};
 pub(crate) use serve::serve;
-pub(crate) use sleep::keep_house;
 pub(crate) use table::Table;

@@ -1,51 +1,66 @@
 //! An entity that this term owns, and what happens to each of its requests.
 
+use std::ops::{Deref, Range};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_engine::{Database, ExecuteError, SourceError};
-use roost_format::{Age, Commit, EntityName, EntityRecord, Receipt, RequestKey, TxId};
+use roost_engine::{Cut, Database, ExecuteError, SourceError};
+use roost_format::{
+    Age, Commit, EntityName, EntityRecord, Epoch, LogRecord, MAX_INLINE_BYTES, Receipt,
+    ReceiptBlock, RequestKey, TxId,
+};
 use roost_protocol::receipts::Receipts;
 use tokio::sync::Notify;
 
-use super::gate::Gate;
-use super::log::Log;
-use super::restore::Whole;
+use super::image::Image;
+use super::layer::Layer;
 use crate::fleet::messages::Sql;
 use crate::request::Failure;
 use crate::tasks::until;
-use crate::term::Term;
+use crate::term::{Gate, Term};
 use crate::world::{Instant, Version};
-
-pub(super) struct Restored {
-    pub pages: Arc<Whole>,
-    pub txid: TxId,
-    pub age: Age,
-    pub receipts: Receipts,
-}
 
 pub(super) struct Resident {
     pub name: EntityName,
-    pub record: EntityRecord,
-    pub version: Version,
-    pub base: Arc<Whole>,
+    pub epoch: Epoch,
     pub database: Database,
-    pub gate: Gate,
-    pub log: Log,
-    pub state: Mutex<State>,
+    pub gate: Arc<Gate>,
+    /// Held around each publish and each cut, so that a cut has the receipts of exactly its commits.
+    state: Mutex<State>,
     key_freed: Notify,
     woke: Instant,
     age_at_wake: Age,
 }
 
-pub(super) struct State {
-    pub receipts: Receipts,
+struct State {
+    base: Base,
+    receipts: Receipts,
     /// A repeat that arrives while the first is still running must wait for its receipt.
     keys_running: Vec<RequestKey>,
+    standing: Standing,
+}
+
+/// The entity's record as this term last wrote it.
+#[derive(Clone)]
+pub(super) struct Base {
+    pub image: Arc<Image>,
+    pub version: Version,
+    /// The number of the first block of receipts in each of the image's layers, and in the record.
+    pub first_blocks: Vec<u32>,
+    pub first_inline_block: u32,
+}
+
+/// What the housekeeping round goes by.
+#[derive(Clone, Copy)]
+pub(super) struct Standing {
     pub last_used: Instant,
-    pub logged_bytes: usize,
+    pub last_swap: Instant,
+    /// The bytes of the commits since the last checkpoint, before compression. The changed pages
+    /// in memory take no more than this, as each was logged whole.
+    pub debt: u64,
+    pub receipt_bytes: u64,
+    pub has_chore: bool,
 }
 
 /// A reply that may leave the node once `needs` is durable.
@@ -55,32 +70,42 @@ pub(super) struct Ungated {
 }
 
 impl Resident {
+    /// `layers` are the record's, each with its receipts.
     pub fn new(
         term: &Term,
-        name: EntityName,
-        record: EntityRecord,
+        mut record: EntityRecord,
         version: Version,
-        restored: Restored,
+        layers: Vec<(Arc<Layer>, Vec<ReceiptBlock>)>,
     ) -> Self {
-        let Restored { pages, txid, age, receipts } = restored;
-        let page_count = pages.0.len() as u32;
         let now = term.tasks.now();
-        let state = State { receipts, keys_running: Vec::new(), last_used: now, logged_bytes: 0 };
+        let debt = record.inline_bytes().saturating_sub(MAX_INLINE_BYTES) as u64;
+        let (layers, layer_blocks): (Vec<_>, Vec<_>) = layers.into_iter().unzip();
+        let mut receipts = Receipts::default();
+        let mut load = |blocks: Vec<ReceiptBlock>| {
+            let first = receipts.next_block();
+            blocks.into_iter().for_each(|block| receipts.push_block(block));
+            first
+        };
+        let mut first_blocks: Vec<u32> = layer_blocks.into_iter().rev().map(&mut load).collect();
+        first_blocks.reverse();
+        let first_inline_block = load(std::mem::take(&mut record.receipts));
+
+        let EntityRecord { epoch, txid, page_count, age, .. } = record;
+        let name = record.name.clone();
+        let image = Image::new(&term.node, record, layers, Vec::new());
+        let standing =
+            Standing { last_used: now, last_swap: now, debt, receipt_bytes: 0, has_chore: false };
         Self {
-            database: term.node.engine.open(
-                name.clone(),
-                record.epoch,
-                txid,
-                page_count,
-                pages.clone(),
-            ),
+            database: term.node.engine.open(name.clone(), epoch, txid, page_count, image.clone()),
             name,
-            record,
-            version,
-            base: pages,
-            gate: Gate::new(txid),
-            log: Log::default(),
-            state: Mutex::new(state),
+            epoch,
+            gate: Arc::new(Gate::new(txid)),
+            state: Mutex::new(State {
+                base: Base { image, version, first_blocks, first_inline_block },
+                receipts,
+                keys_running: Vec::new(),
+                standing,
+            }),
             key_freed: Notify::new(),
             woke: now,
             age_at_wake: age,
@@ -91,14 +116,36 @@ impl Resident {
         Age(self.age_at_wake.0 + (now - self.woke))
     }
 
-    pub fn idle_for(&self, now: Instant) -> Duration {
-        now - self.state.lock().last_used
+    pub fn standing(&self, now: Instant) -> Standing {
+        let mut state = self.state.lock();
+        state.receipts.expire(self.age(now));
+        Standing { receipt_bytes: state.receipts.memory_bytes() as u64, ..state.standing }
+    }
+
+    /// The state to checkpoint, the end of its receipts' blocks, the debt that it pays, and what it builds on.
+    pub fn cut(&self) -> (Cut, u32, u64, Base) {
+        let mut state = self.state.lock();
+        (self.database.cut(), state.receipts.close_block(), state.standing.debt, state.base.clone())
+    }
+
+    pub fn receipt_blocks(&self, numbers: Range<u32>) -> Vec<ReceiptBlock> {
+        let state = self.state.lock();
+        let blocks = state.receipts.blocks_from(numbers.start);
+        blocks.take_while(|(number, _)| *number < numbers.end).map(|(_, b)| b.clone()).collect()
+    }
+
+    pub fn rebase(&self, base: Base, debt_paid: u64, now: Instant) {
+        self.database.rebase(base.image.record.txid, base.image.clone());
+        let mut state = self.state.lock();
+        state.base = base;
+        state.standing.debt -= debt_paid;
+        state.standing.last_swap = now;
     }
 
     /// Runs a request, or finds its receipt, and hands whatever it committed to the log.
     pub async fn execute(
-        self: &Arc<Self>,
-        term: &Arc<Term>,
+        &self,
+        term: &Term,
         sql: &Sql,
         request: &roost_engine::Request,
     ) -> Result<Ungated, Failure> {
@@ -117,9 +164,11 @@ impl Resident {
         let mut state = self.state.lock();
         let published = write.publish(|txid, changes| {
             let changes = changes.as_bytes().clone();
-            state.logged_bytes += changes.len();
+            state.standing.debt += (changes.len() + receipt.reply.len()) as u64;
             state.receipts.insert(receipt.clone(), age);
-            self.log.append(term, self, Commit { txid, age, receipt, changes });
+            let commit = Commit { age, receipt, changes };
+            let record = LogRecord::new(self.name.clone(), self.epoch, txid, &commit);
+            term.log.append(record, self.gate.clone());
         });
         let txid = published.map_err(|_| ExecuteError::Closed)?;
         Ok(Ungated { reply: executed.reply, needs: Some(txid) })
@@ -139,7 +188,7 @@ impl Resident {
     async fn hold_key(&self, key: RequestKey, now: Instant) -> HeldKey<'_> {
         until(&self.key_freed, || {
             let mut state = self.state.lock();
-            state.last_used = now;
+            state.standing.last_used = now;
             (!state.keys_running.contains(&key)).then(|| state.keys_running.push(key))
         })
         .await;
@@ -156,6 +205,30 @@ impl Drop for HeldKey<'_> {
     fn drop(&mut self) {
         self.resident.state.lock().keys_running.retain(|&key| key != self.key);
         self.resident.key_freed.notify_waiters();
+    }
+}
+
+/// The sole right to checkpoint or release an entity.
+pub(super) struct Chore(Arc<Resident>);
+
+impl Chore {
+    pub fn begin(resident: Arc<Resident>) -> Option<Self> {
+        let was_taken = std::mem::replace(&mut resident.state.lock().standing.has_chore, true);
+        (!was_taken).then(|| Self(resident))
+    }
+}
+
+impl Deref for Chore {
+    type Target = Arc<Resident>;
+
+    fn deref(&self) -> &Arc<Resident> {
+        &self.0
+    }
+}
+
+impl Drop for Chore {
+    fn drop(&mut self) {
+        self.0.state.lock().standing.has_chore = false;
     }
 }
 

@@ -1,15 +1,21 @@
 //! A call, from its arrival at the owner to its reply.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use roost_format::{EntityName, EntityRecord, PAGE_BYTES, TxId, keys};
+use roost_format::{EntityName, EntityRecord, PAGE_BYTES, Slot, TxId};
 
+use super::claim::read_record;
 use super::resident::Resident;
 use super::table::Absent;
 use crate::fleet::messages::{Addressee, Call, Outcome, Sql, Work};
 use crate::request::{Description, Failure};
+use crate::store::Purpose;
 use crate::term::Term;
-use crate::world::{Instant, Lane};
+use crate::world::Condition;
+
+/// How long a call waits for a proof before it is refused, while it can still be said not to have run.
+const PROOF_WAIT: Duration = Duration::from_secs(1);
 
 pub(crate) async fn serve(term: &Arc<Term>, call: Call) -> Outcome {
     let served = match &call.work {
@@ -29,27 +35,40 @@ async fn run(
     addressee: Addressee,
     sql: &Sql,
 ) -> Result<Outcome, Absent> {
-    let arrived = term.tasks.now();
+    let _inside = term.admission.admit(sql.body.len())?;
     // Parsed before the claim, so that bad input creates nothing.
     let request = term.node.engine.parse(name, sql.endpoint, &sql.body).map_err(Failure::from)?;
-    term.lease.proven().await;
+    admit(term, &request).await?;
+    let strict = sql.strict.then(|| term.log.want_new_proof());
     let (resident, ungated) = {
         let in_use = term.entities.enter(term, name, addressee).await?;
         (Arc::clone(&in_use), in_use.execute(term, sql, &request).await?)
     };
-    pass_gate(term, &resident, ungated.needs, sql.strict.then_some(arrived)).await;
+    drop(request);
+    pass_gate(term, &resident, ungated.needs, strict).await;
     Ok(Outcome::Reply(ungated.reply))
 }
 
+async fn admit(term: &Term, request: &roost_engine::Request) -> Result<(), Failure> {
+    // A transaction that is open has taken its memory already, and is better finished than lost.
+    if !request.in_transaction() {
+        if term.admission.is_closed() {
+            return Err(Failure::retry("The database's owner is shutting down"));
+        }
+        if term.entities.is_backlogged() {
+            return Err(Failure::overloaded("The node's checkpoints have fallen behind"));
+        }
+    }
+    let proven = term.tasks.within(PROOF_WAIT, term.log.proven(None)).await;
+    proven.ok_or_else(|| Failure::retry("The database's owner cannot reach the bucket"))
+}
+
 /// The one way out: what a reply was computed from is durable, and the entity is still ours.
-async fn pass_gate(term: &Term, resident: &Resident, needs: Option<TxId>, strict: Option<Instant>) {
+async fn pass_gate(term: &Term, resident: &Resident, needs: Option<TxId>, strict: Option<Slot>) {
     if let Some(txid) = needs {
         resident.gate.pass(txid).await;
     }
-    if let Some(arrived) = strict {
-        term.lease.proven_after(arrived).await;
-    }
-    term.lease.proven().await;
+    term.log.proven(strict).await;
 }
 
 async fn describe(
@@ -59,14 +78,18 @@ async fn describe(
 ) -> Result<Outcome, Absent> {
     let size_bytes = |page_count| u64::from(page_count) * PAGE_BYTES as u64;
     if term.entities.resident(name).is_none() {
-        let found =
-            term.node.store.read::<EntityRecord>(Lane::Requests, &keys::entity(name)).await?;
-        let Some((record, _)) = found else { return Ok(Outcome::Described(None)) };
-        if record.owner.is_none() {
-            let EntityRecord { epoch, txid, page_count, .. } = record;
-            let asleep =
-                Description { owner: None, epoch, txid, size_bytes: size_bytes(page_count) };
-            return Ok(Outcome::Described(Some(asleep)));
+        let (record, when) = read_record(&term.node, Purpose::Claim, name).await?;
+        if when == Condition::Absent {
+            return Ok(Outcome::Described(None));
+        }
+        if let EntityRecord { owner: None, epoch, txid, page_count, .. } = record {
+            let size_bytes = size_bytes(page_count);
+            return Ok(Outcome::Described(Some(Description {
+                owner: None,
+                epoch,
+                txid,
+                size_bytes,
+            })));
         }
     }
     let resident = Arc::clone(&*term.entities.enter(term, name, addressee).await?);
@@ -75,7 +98,7 @@ async fn describe(
     pass_gate(term, &resident, Some(txid), None).await;
     Ok(Outcome::Described(Some(Description {
         owner: Some(term.node.config.name.clone()),
-        epoch: resident.record.epoch,
+        epoch: resident.epoch,
         txid,
         size_bytes: size_bytes(page_count),
     })))

@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
@@ -10,8 +11,8 @@ use parking_lot::Mutex;
 use roost_format::{EntityName, TermId};
 use rustc_hash::FxHashMap;
 
+use super::claim;
 use super::resident::Resident;
-use super::restore;
 use crate::fleet::messages::Addressee;
 use crate::request::{Damaged, Failure};
 use crate::term::Term;
@@ -19,6 +20,8 @@ use crate::world::Lane;
 
 const MAX_SEATS: usize = 100_000;
 const MAX_HINTS: usize = 100_000;
+/// A wake that failed is not tried again for this long, however many ask.
+const FAILURE_KEPT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Table(Mutex<Seats>);
@@ -28,6 +31,8 @@ struct Seats {
     seats: FxHashMap<EntityName, Seat>,
     /// Entities at home here that were last seen with another term.
     elsewhere: FxHashMap<EntityName, TermId>,
+    /// Checkpoints have fallen so far behind that no more work can be taken.
+    backlogged: bool,
 }
 
 /// At most one thing at a time happens to an entity's record, and the seat says which.
@@ -118,9 +123,21 @@ impl Table {
         self.0.lock().seats.values().filter_map(held).collect()
     }
 
+    pub(super) fn is_backlogged(&self) -> bool {
+        self.0.lock().backlogged
+    }
+
+    pub(super) fn set_backlogged(&self, backlogged: bool) {
+        self.0.lock().backlogged = backlogged;
+    }
+
     /// Closes an entity that is not in use and runs `release`. Requests that come meanwhile wait,
     /// and then claim it anew. Does nothing if the entity is in use.
-    pub(super) async fn vacate(&self, resident: &Arc<Resident>, release: impl Future<Output = ()>) {
+    pub(super) async fn vacate(
+        &self,
+        resident: &Arc<Resident>,
+        release: impl Future<Output = bool>,
+    ) {
         let done = {
             let mut table = self.0.lock();
             let Some(seat) = table.seats.get_mut(&resident.name) else { return };
@@ -134,7 +151,10 @@ impl Table {
             done
         };
         resident.database.close();
-        release.await;
+        if !release.await {
+            // The term is ending. Until it has, nothing may claim over commits that only its log holds.
+            return std::future::pending().await;
+        }
         self.0.lock().seats.remove(&resident.name);
         let _ = done.send(Ok(()));
     }
@@ -177,8 +197,14 @@ impl Seats {
         // A task of its own, because a claim must be seen through even if its client leaves.
         let (owner, name) = (term.clone(), name.clone());
         term.tasks.spawn(Lane::Requests, async move {
-            let woken = restore::wake(&owner, &name, addressee != Addressee::Owner).await;
-            let _ = done.send(owner.entities.finish_wake(name, woken));
+            let woken = claim::wake(&owner, &name, addressee != Addressee::Owner).await;
+            if let Err(failed @ Absent::Failed(_)) = &woken {
+                let _ = done.send(Err(failed.clone()));
+                owner.tasks.sleep(FAILURE_KEPT).await;
+                let _ = owner.entities.finish_wake(name, woken);
+            } else {
+                let _ = done.send(owner.entities.finish_wake(name, woken));
+            }
         });
         Ok(change)
     }

@@ -14,6 +14,17 @@ pub(crate) enum Message {
     Call { to: TermId, call: Call },
     /// This term's record has changed, and is worth reading.
     Look(TermId),
+    /// Answered with a [`Pong`].
+    Ping,
+    /// Pass this on for me. Answered with a `Result<Bytes, CallError>`.
+    Relay { address: String, message: Bytes },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Pong {
+    pub term: Option<TermId>,
+    pub proven: bool,
+    pub throttled: bool,
 }
 
 /// A client's request, on its way to the entity's owner.

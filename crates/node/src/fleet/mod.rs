@@ -1,6 +1,7 @@
-//! The other nodes: who they are, how to reach them, and when to take over from one.
+//! The other nodes: who they are and how to reach them.
 
+pub(crate) mod membership;
 pub(crate) mod messages;
+pub(crate) mod probe;
 pub(crate) mod roster;
 pub(crate) mod router;
-pub(crate) mod watch;

@@ -2,8 +2,8 @@
 //! only move forward, so the picture can be out of date but never wrong about a seal.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 
 use parking_lot::Mutex;
 use roost_format::{EntityName, Member, TermId, TermRecord, TermState};
@@ -17,8 +17,58 @@ const SEALED_KEPT: usize = 1024;
 /// An open term.
 pub(crate) struct Peer {
     pub member: Member,
-    /// Cancelled when the term is known to be over, which ends all calls to it.
+    /// Cancelled when the term is known to be over.
     pub over: CancellationToken,
+    /// Something has gone wrong with it, and the watch should look.
+    pub suspected: AtomicBool,
+    /// By the latest probe, directly or through others.
+    pub unreachable: AtomicBool,
+    shed: AtomicU8,
+    route: Mutex<Route>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Route {
+    /// The address of a third node that passes our messages on.
+    pub relay: Option<Arc<str>>,
+    /// Cancelled when the route is replaced or the term is over, which ends the calls on it
+    /// whatever their socket says.
+    pub abandoned: CancellationToken,
+}
+
+impl Peer {
+    fn new(member: Member) -> Self {
+        let over = CancellationToken::new();
+        Self {
+            member,
+            route: Mutex::new(Route { relay: None, abandoned: over.child_token() }),
+            over,
+            suspected: AtomicBool::new(false),
+            unreachable: AtomicBool::new(false),
+            shed: AtomicU8::new(0),
+        }
+    }
+
+    pub fn route(&self) -> Route {
+        self.route.lock().clone()
+    }
+
+    pub fn set_relay(&self, relay: Option<&str>) {
+        let mut route = self.route.lock();
+        match relay {
+            // Calls that are on their way through the relay are doing well enough.
+            None => route.relay = None,
+            Some(relay) if route.relay.as_deref() == Some(relay) => {}
+            Some(relay) => {
+                let new = Route { relay: Some(relay.into()), abandoned: self.over.child_token() };
+                std::mem::replace(&mut *route, new).abandoned.cancel();
+            }
+        }
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        !self.unreachable.load(Ordering::Relaxed)
+    }
 }
 
 /// The open terms at one moment.
@@ -38,14 +88,27 @@ impl View {
     }
 
     pub fn home(&self, name: &EntityName) -> Option<&Arc<Peer>> {
-        self.placement.home(name).map(|index| &self.peers[index])
+        let shed = |index: usize| self.peers[index].shed.load(Ordering::Relaxed);
+        self.placement.home_with_shedding(name, shed).map(|index| &self.peers[index])
+    }
+
+    /// A number for the node that would be the entity's home without `term`.
+    pub fn heir(&self, name: &EntityName, term: TermId) -> Option<usize> {
+        let home = self.placement.home(name)?;
+        if self.peers[home].member.term == term {
+            self.placement.heir(name, home)
+        } else {
+            Some(home)
+        }
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Roster {
     known: Mutex<Known>,
+    /// A term has begun, or has moved on from one state to the next.
     pub changed: Notify,
+    pub suspicion_raised: Notify,
 }
 
 #[derive(Default)]
@@ -74,30 +137,44 @@ impl Roster {
         self.known.lock().open.values().cloned().collect()
     }
 
-    /// Takes note of a record, unless a later one is known. Returns the later of the two.
-    pub fn learn(&self, record: TermRecord) -> Arc<TermRecord> {
+    pub fn sealing_terms(&self) -> Vec<TermId> {
+        let known = self.known.lock();
+        let sealing = known.records.values().filter(|record| record.state == TermState::Sealing);
+        sealing.map(|record| record.member.term).collect()
+    }
+
+    pub fn suspect(&self, peer: &Peer) {
+        if !peer.suspected.swap(true, Ordering::Relaxed) {
+            self.suspicion_raised.notify_one();
+        }
+    }
+
+    /// Takes note of a record, unless a later one is known.
+    pub fn learn(&self, record: TermRecord) {
         let term = record.member.term;
         let mut known = self.known.lock();
-        if let Some(later) = known.records.get(&term).filter(|r| r.revision >= record.revision) {
-            return later.clone();
+        let before = known.records.get(&term).map(|before| (before.revision, before.state));
+        if before.is_some_and(|(revision, _)| revision >= record.revision) {
+            return;
         }
-        if record.state != TermState::Open {
-            if let Some(peer) = known.open.remove(&term) {
-                peer.over.cancel();
-                known.view = None;
-            }
-        } else if let Entry::Vacant(vacant) = known.open.entry(term) {
-            let peer = Peer { member: record.member.clone(), over: CancellationToken::new() };
-            vacant.insert(Arc::new(peer));
-            known.view = None;
+        if record.state == TermState::Open {
+            let new = || Arc::new(Peer::new(record.member.clone()));
+            known.open.entry(term).or_insert_with(new).shed.store(record.shed, Ordering::Relaxed);
+        } else if let Some(peer) = known.open.remove(&term) {
+            peer.over.cancel();
         }
         if known.records.len() > known.open.len() + SEALED_KEPT {
             known.records.retain(|_, record| record.state != TermState::Sealed);
         }
-        let record = Arc::new(record);
-        known.records.insert(term, record.clone());
+        let was = before.map(|(_, state)| state);
+        if (was == Some(TermState::Open)) != (record.state == TermState::Open) {
+            known.view = None;
+        }
+        let moved_on = was != Some(record.state);
+        known.records.insert(term, Arc::new(record));
         drop(known);
-        self.changed.notify_waiters();
-        record
+        if moved_on {
+            self.changed.notify_waiters();
+        }
     }
 }

@@ -1,18 +1,27 @@
 //! Takes a client's request to the entity's owner, and holds on to it through a failover.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use roost_format::EntityName;
+
 use super::messages::{Addressee, Call, Message, Outcome, Work, decode, encode};
+use super::probe;
 use super::roster::Peer;
 use crate::node::Shared;
 use crate::request::Failure;
 use crate::tasks::unless;
-use crate::world::CallError;
-use roost_format::EntityName;
+use crate::world::{CallError, Instant};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// A call that takes this long is a reason to ask the peer how it is.
+const SLOW: Duration = Duration::from_secs(1);
+/// No attempt is begun with less time than this left, so that most requests that run out of time
+/// can be said not to have been executed.
+const LAST_ATTEMPT: Duration = Duration::from_millis(1500);
 
 /// One request's way through the fleet.
 struct Journey<'a> {
@@ -23,7 +32,7 @@ struct Journey<'a> {
     /// Once an attempt has ended in doubt, no refusal may be passed on as "not executed".
     in_doubt: bool,
     attempt_under_way: bool,
-    last_refusal: Option<Failure>,
+    last_attempt_at: Instant,
 }
 
 /// Ends with a reply or a description. Every attempt bears the same key, so at most one applies.
@@ -38,21 +47,23 @@ pub(crate) async fn route(
         owner: None,
         in_doubt: false,
         attempt_under_way: false,
-        last_refusal: None,
+        last_attempt_at: node.tasks.now() + node.config.patience.saturating_sub(LAST_ATTEMPT),
     };
     match node.tasks.within(node.config.patience, journey.travel()).await {
         Some(Ok(outcome)) => Ok(outcome),
         Some(Err(failure)) if !journey.in_doubt => Err(failure),
-        None if !journey.in_doubt && !journey.attempt_under_way => Err(journey
-            .last_refusal
-            .unwrap_or_else(|| Failure::retry("The database's owner could not be reached"))),
+        None if !journey.in_doubt && !journey.attempt_under_way => Err(unreachable_owner()),
         _ => Err(Failure::unknown("The database's owner did not answer in time")),
     }
 }
 
+fn unreachable_owner() -> Failure {
+    Failure::retry("The database's owner could not be reached")
+}
+
 impl Journey<'_> {
     async fn travel(&mut self) -> Result<Outcome, Failure> {
-        let mut pause = FIRST_PAUSE;
+        let (mut pause, mut refusal) = (FIRST_PAUSE, None);
         loop {
             let roster_changed = self.node.roster.changed.notified();
             let home = || self.node.roster.view().home(&self.call.name).cloned();
@@ -69,9 +80,7 @@ impl Journey<'_> {
                         }
                     }
                     Outcome::Failed(Failure::OutcomeUnknown(_)) => self.in_doubt = true,
-                    Outcome::Failed(refusal @ Failure::Retry(_)) => {
-                        self.last_refusal = Some(refusal);
-                    }
+                    Outcome::Failed(retry @ Failure::Retry(_)) => refusal = Some(retry),
                     Outcome::Failed(Failure::Overloaded(_)) if self.in_doubt => {}
                     Outcome::Failed(failure) => return Err(failure),
                     Outcome::OwnedBy(_) | Outcome::NotOwner | Outcome::TermOver => {}
@@ -80,6 +89,9 @@ impl Journey<'_> {
                 if self.call.addressee == Addressee::Owner {
                     self.call.addressee = Addressee::Home { not: Some(peer.member.term) };
                 }
+            }
+            if self.node.tasks.now() > self.last_attempt_at {
+                return Err(refusal.unwrap_or_else(unreachable_owner));
             }
             unless(roster_changed, self.node.tasks.sleep_about(pause)).await;
             pause = (pause * 2).min(LONGEST_PAUSE);
@@ -92,16 +104,37 @@ impl Journey<'_> {
         let outcome = if peer.member.address == self.node.config.address {
             self.node.serve(to, call).await
         } else {
-            let sent =
-                self.node.network.call(&peer.member.address, encode(&Message::Call { to, call }));
-            let doubt = || Outcome::Failed(Failure::unknown("The database's owner was lost"));
-            match unless(peer.over.cancelled(), sent).await {
-                Some(Ok(answer)) => decode(&answer).unwrap_or_else(doubt),
-                Some(Err(CallError::Refused | CallError::NotSent)) => Outcome::TermOver,
-                Some(Err(CallError::Broken)) | None => doubt(),
-            }
+            forward(self.node, peer, encode(&Message::Call { to, call })).await
         };
         self.attempt_under_way = false;
+        if matches!(outcome, Outcome::TermOver) {
+            self.node.roster.suspect(peer);
+        }
         outcome
+    }
+}
+
+async fn forward(node: &Shared, peer: &Peer, message: Bytes) -> Outcome {
+    let route = peer.route();
+    if route.abandoned.is_cancelled() {
+        return Outcome::TermOver;
+    }
+    let mut sent = pin!(probe::call(node, &peer.member.address, route.relay.as_deref(), message));
+    let answered = async {
+        loop {
+            match node.tasks.within(SLOW, &mut sent).await {
+                Some(answer) => return answer,
+                None => node.roster.suspect(peer),
+            }
+        }
+    };
+    let doubt = || Outcome::Failed(Failure::unknown("The database's owner was lost"));
+    match unless(route.abandoned.cancelled(), answered).await {
+        Some(Ok(answer)) => decode(&answer).unwrap_or_else(doubt),
+        Some(Err(CallError::Refused | CallError::NotSent)) => Outcome::TermOver,
+        Some(Err(CallError::Broken)) | None => {
+            node.roster.suspect(peer);
+            doubt()
+        }
     }
 }

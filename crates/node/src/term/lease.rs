@@ -1,59 +1,73 @@
-//! A term's lease. Peers seal only after it has stood still for a whole lease, so a recent renewal
-//! proves that nobody else serves this term's entities.
+//! A term's record as its holder keeps it. Each renewal publishes the packs and the floor, and one
+//! that fails means that the term is being sealed.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_format::{Stored, TermRecord, keys};
 use tokio::sync::Notify;
 
-use crate::store::{Store, Written};
-use crate::tasks::{Tasks, until};
-use crate::world::{Condition, Instant, Lane, Version};
+use super::Term;
+use crate::store::{Purpose, Written};
+use crate::tasks::{unless, until};
+use crate::world::{Condition, Version};
+
+/// Some stores refuse to write one key more often.
+const MIN_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Lease {
-    tasks: Tasks,
-    length: Duration,
-    /// When the newest renewal that won was first sent.
-    proof: Mutex<Option<Instant>>,
+    state: Mutex<State>,
+    changed: Notify,
     renewed: Notify,
 }
 
+struct State {
+    /// What the next renewal will say.
+    next: TermRecord,
+    published_revision: u64,
+}
+
 impl Lease {
-    pub fn new(tasks: Tasks, length: Duration) -> Self {
-        Self { tasks, length, proof: Mutex::default(), renewed: Notify::new() }
+    pub fn new(record: &TermRecord) -> Self {
+        let state = State { next: record.revised(), published_revision: record.revision };
+        Self { state: Mutex::new(state), changed: Notify::new(), renewed: Notify::new() }
     }
 
-    /// Returns when the term has been sealed.
-    pub async fn keep(&self, store: &Store, mut record: TermRecord, mut version: Version) {
-        let key = keys::term(record.member.term);
-        loop {
-            let sent = self.tasks.now();
-            record.revision += 1;
-            match store.write(Lane::Log, &key, record.encode(), Condition::Matches(version)).await {
-                Written::Won(won) => version = won,
-                Written::Lost => return,
-            }
-            *self.proof.lock() = Some(sent);
-            self.renewed.notify_waiters();
-            self.tasks.sleep((sent + self.length * 3 / 10) - self.tasks.now()).await;
+    /// Returns once a swap of the record has made the change known.
+    pub async fn publish(&self, change: impl FnOnce(&mut TermRecord)) {
+        let revision = {
+            let next = &mut self.state.lock().next;
+            change(next);
+            next.revision
+        };
+        self.changed.notify_one();
+        let is_published = || self.state.lock().published_revision >= revision;
+        until(&self.renewed, || is_published().then_some(())).await;
+    }
+}
+
+/// How often packs are rolled. The lease is renewed with each, or a little later without one.
+pub(super) fn period(lease: Duration) -> Duration {
+    (lease * 3 / 10).clamp(MIN_GAP, Duration::from_secs(3))
+}
+
+pub(super) async fn keep(term: Arc<Term>, mut version: Version) {
+    let (lease, node, key) = (&term.lease, &term.node, keys::term(term.id));
+    loop {
+        term.tasks.sleep(MIN_GAP).await;
+        unless(lease.changed.notified(), term.tasks.sleep(period(node.config.lease))).await;
+        let record = {
+            let next = &mut lease.state.lock().next;
+            std::mem::replace(next, next.revised())
+        };
+        let when = Condition::Matches(version);
+        match node.store.write(Purpose::Lease, &key, record.encode(), when).await {
+            Written::Won(won) => version = won,
+            Written::Lost(_) => return term.tasks.end(),
         }
-    }
-
-    pub fn is_proven(&self) -> bool {
-        // A tenth is left for clocks that run at different rates.
-        self.proof.lock().is_some_and(|sent| self.tasks.now() - sent < self.length * 9 / 10)
-    }
-
-    pub async fn proven(&self) {
-        until(&self.renewed, || self.is_proven().then_some(())).await;
-    }
-
-    pub async fn proven_after(&self, moment: Instant) {
-        until(&self.renewed, || self.proof.lock().filter(|&sent| sent > moment)).await;
-    }
-
-    pub fn give_up(&self) {
-        *self.proof.lock() = None;
+        lease.state.lock().published_revision = record.revision;
+        lease.renewed.notify_waiters();
+        node.roster.learn(record);
     }
 }

@@ -1,71 +1,102 @@
-//! One life of a node. Everything that depends on holding a lease hangs off a [`Term`] and goes with it.
+//! One life of a node's log. Everything that depends on holding it hangs off a [`Term`] and goes with it.
 
+mod gate;
 mod lease;
+mod packer;
+mod shipper;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use roost_format::{Member, Stored, TermId, TermRecord, TermState, keys};
+use roost_format::{Member, Stored, TermId, TermRecord, keys};
+use roost_protocol::suspicion::Reason;
 
+pub(crate) use self::gate::Gate;
 use self::lease::Lease;
-use crate::entity::Table;
-use crate::fleet::watch;
+use self::packer::Garbage;
+pub(crate) use self::packer::write_pack;
+use self::shipper::Shipper;
+use crate::admission::Admission;
+use crate::entity::{self, Table};
 use crate::node::Shared;
-use crate::store::Written;
+use crate::store::{Purpose, Written};
+use crate::takeover::{self, Wait};
 use crate::tasks::Tasks;
 use crate::world::{Condition, Lane};
+
+/// How long a term that resigns waits for the requests that it has admitted.
+const DRAIN: Duration = Duration::from_millis(600);
 
 pub(crate) struct Term {
     pub id: TermId,
     pub node: Arc<Shared>,
     pub tasks: Tasks,
     pub lease: Lease,
+    pub log: Shipper,
+    pub admission: Admission,
     pub entities: Table,
+    garbage: Garbage,
 }
 
 impl Term {
     pub async fn begin(node: &Arc<Shared>) -> Arc<Self> {
         let (record, version) = loop {
-            let member = Member {
+            let record = TermRecord::open(Member {
                 term: TermId(node.tasks.random()),
                 name: node.config.name.clone(),
                 address: node.config.address.clone(),
                 started_ms: node.tasks.wall_clock().as_millis() as u64,
-            };
-            let key = keys::term(member.term);
-            let record = TermRecord { member, revision: 0, state: TermState::Open };
-            let written = node.store.write(Lane::Log, &key, record.encode(), Condition::Absent);
+            });
+            let key = keys::term(record.member.term);
+            let written =
+                node.store.write(Purpose::Lease, &key, record.encode(), Condition::Absent);
             if let Written::Won(version) = written.await {
                 break (record, version);
             }
         };
         let id = record.member.term;
-        node.store.write(Lane::Log, &keys::member(id), Bytes::new(), Condition::Absent).await;
-        node.roster.learn(record.clone());
+        // Listed before it writes anything else, so that whatever it leaves is swept one day.
+        mark_member(node, id).await;
 
         let tasks = node.tasks.subgroup();
-        let lease = Lease::new(tasks.clone(), node.config.lease);
-        let term =
-            Arc::new(Self { id, node: node.clone(), tasks, lease, entities: Table::default() });
-        let keeper = term.clone();
-        term.tasks.spawn(Lane::Log, async move {
-            keeper.lease.keep(&keeper.node.store, record, version).await;
-            keeper.tasks.end();
+        let term = Arc::new(Self {
+            id,
+            node: node.clone(),
+            lease: Lease::new(&record),
+            log: Shipper::new(tasks.clone()),
+            admission: Admission::default(),
+            entities: Table::default(),
+            garbage: Garbage::default(),
+            tasks,
         });
-        term.tasks.spawn(Lane::Log, watch::watch_leases(term.clone()));
-        term.tasks.spawn(Lane::Background, crate::entity::keep_house(term.clone()));
+        node.set_term(Some(term.clone()));
+        node.roster.learn(record);
+        term.tasks.spawn(Lane::Log, lease::keep(term.clone(), version));
+        term.tasks.spawn(Lane::Log, shipper::ship(term.clone()));
+        term.tasks.spawn(Lane::Log, takeover::watch(term.clone()));
+        term.tasks.spawn(Lane::Background, packer::roll_packs(term.clone()));
+        term.tasks.spawn(Lane::Background, packer::collect_garbage(term.clone()));
+        term.tasks.spawn(Lane::Background, entity::keep_house(term.clone()));
         term
     }
 
-    /// Stops answering and seals the term, so that nobody has to wait out its lease.
+    /// Stops admitting, lets the log drain, and seals the term just as a peer would.
     pub async fn resign(&self) {
+        self.tasks.within(DRAIN, self.admission.close()).await;
+        self.log.renounce();
         self.tasks.end();
-        self.lease.give_up();
-        while let Some((record, version)) = self.node.read_term(self.id).await {
-            if record.state == TermState::Sealed {
-                return;
-            }
-            watch::seal(&self.node, &record, version).await;
-        }
+        takeover::seal(&self.node, self.id, Reason::Draining, Wait::Renounced).await;
     }
+
+    /// For when the bucket contradicts what this term knows. Its heirs start from the bucket alone.
+    pub fn resign_in_background(self: &Arc<Self>, why: &str) {
+        tracing::error!(term = %self.id, why, "giving up this term");
+        let term = self.clone();
+        self.node.tasks.spawn(Lane::Log, async move { term.resign().await });
+    }
+}
+
+pub(crate) async fn mark_member(node: &Shared, term: TermId) {
+    node.store.write(Purpose::Lease, &keys::member(term), Bytes::new(), Condition::Absent).await;
 }

@@ -6,17 +6,19 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use roost_format::TxId;
 
+/// One epoch's progress through the log: how much of it is durable, and how much needs the log no more.
 pub(crate) struct Gate(Mutex<State>);
 
 struct State {
     durable: TxId,
+    checkpointed: TxId,
     /// In order of transaction.
     waiting: VecDeque<(TxId, oneshot::Sender<()>)>,
 }
 
 impl Gate {
     pub fn new(durable: TxId) -> Self {
-        Self(Mutex::new(State { durable, waiting: VecDeque::new() }))
+        Self(Mutex::new(State { durable, checkpointed: durable, waiting: VecDeque::new() }))
     }
 
     /// Returns once `txid` and all before it are durable.
@@ -42,5 +44,16 @@ impl Gate {
             // Its client may have given up.
             let _ = open.send(());
         }
+    }
+
+    /// The entity's record is known to hold everything up to here, so packs may leave it out.
+    pub fn checkpointed(&self) -> TxId {
+        self.0.lock().checkpointed
+    }
+
+    pub fn mark_checkpointed(&self, txid: TxId) {
+        let mut state = self.0.lock();
+        assert!(txid <= state.durable, "only what is durable is checkpointed");
+        state.checkpointed = txid;
     }
 }

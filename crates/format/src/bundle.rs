@@ -1,0 +1,148 @@
+//! Segments, seals and packs. All three are bundles: an index, and then log records.
+//!
+//! ```text
+//! length of index: u32 | index, in an envelope | runs of records
+//! ```
+
+use std::ops::Range;
+
+use bytes::{BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+
+use crate::{Damage, EntityName, Epoch, LogRecord, PackId, Slot, Stored, TermId, TxId};
+
+/// What a bundle is, and where it belongs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Label {
+    Segment(TermId, Slot),
+    Seal,
+    Pack(PackId),
+}
+
+/// Records of one entity and epoch that lie side by side, with no transaction missing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub name: EntityName,
+    pub epoch: Epoch,
+    pub first: TxId,
+    pub last: TxId,
+    bytes: u64,
+}
+
+impl Run {
+    /// `bytes` are those at the run's place in its bundle.
+    pub fn records(&self, mut bytes: Bytes) -> Result<Vec<LogRecord>, Damage> {
+        let records = (self.first.0..=self.last.0).map(|txid| {
+            let record = LogRecord::take(&self.name, self.epoch, &mut bytes)?;
+            if record.txid == TxId(txid) { Ok(record) } else { Err(Damage::Misplaced) }
+        });
+        records.collect()
+    }
+
+    fn is_continued_by(&self, record: &LogRecord) -> bool {
+        self.last.next() == record.txid && self.epoch == record.epoch && self.name == record.name
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredIndex {
+    label: Label,
+    runs: Vec<Run>,
+}
+
+impl Stored for StoredIndex {
+    const KIND: [u8; 4] = *b"bndl";
+}
+
+#[derive(Debug)]
+pub struct Index {
+    pub label: Label,
+    /// Each run, with its place in the bundle.
+    pub runs: Vec<(Run, Range<u64>)>,
+}
+
+impl Index {
+    /// `head` is the bundle, or at least its first [`head_bytes`].
+    pub fn decode(head: &[u8]) -> Result<Self, Damage> {
+        let end = head_bytes(head)?;
+        let StoredIndex { label, runs } =
+            StoredIndex::decode(head.get(4..end as usize).ok_or(Damage::Malformed)?)?;
+        let mut offset = end;
+        let place = |run: Run| {
+            let start = offset;
+            offset = offset.checked_add(run.bytes).ok_or(Damage::Malformed)?;
+            Ok((run, start..offset))
+        };
+        Ok(Self { label, runs: runs.into_iter().map(place).collect::<Result<_, _>>()? })
+    }
+}
+
+/// Where a bundle's index ends.
+pub fn head_bytes(bundle: &[u8]) -> Result<u64, Damage> {
+    Ok(4 + u64::from(u32::from_le_bytes(*bundle.first_chunk().ok_or(Damage::Malformed)?)))
+}
+
+/// The same records always give the same bytes, which a resend depends on.
+pub fn encode<'a>(label: Label, records: impl Iterator<Item = &'a LogRecord> + Clone) -> Bytes {
+    let mut runs: Vec<Run> = Vec::new();
+    for record in records.clone() {
+        let (txid, bytes) = (record.txid, record.stored_bytes() as u64);
+        match runs.last_mut().filter(|run| run.is_continued_by(record)) {
+            Some(run) => (run.last, run.bytes) = (txid, run.bytes + bytes),
+            None => {
+                let (name, epoch) = (record.name.clone(), record.epoch);
+                runs.push(Run { name, epoch, first: txid, last: txid, bytes });
+            }
+        }
+    }
+    let record_bytes: u64 = runs.iter().map(|run| run.bytes).sum();
+    let index = StoredIndex { label, runs }.encode();
+    let mut bundle = Vec::with_capacity(4 + index.len() + record_bytes as usize);
+    bundle.put_u32_le(index.len().try_into().expect("a bundle's size is limited"));
+    bundle.put_slice(&index);
+    records.for_each(|record| bundle.put_slice(record.frame()));
+    bundle.into()
+}
+
+pub fn seal() -> Bytes {
+    encode(Label::Seal, [].iter())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Age, Commit, Receipt, RequestKey};
+
+    fn record(name: &str, txid: u64) -> LogRecord {
+        let receipt = Receipt { key: RequestKey([7; 16]), request: txid, reply: "ok".into() };
+        let commit = Commit { age: Age::default(), receipt, changes: "changes".into() };
+        LogRecord::new(name.parse().unwrap(), Epoch(3), TxId(txid), &commit)
+    }
+
+    fn read(bundle: &Bytes) -> Result<Vec<Result<Vec<LogRecord>, Damage>>, Damage> {
+        let at = |place: &Range<u64>| bundle.slice(place.start as usize..place.end as usize);
+        Ok(Index::decode(bundle)?.runs.iter().map(|(run, place)| run.records(at(place))).collect())
+    }
+
+    #[test]
+    fn a_run_ends_at_another_entity_or_a_missing_transaction() {
+        let records = [record("a", 1), record("a", 2), record("a", 4), record("b", 5)];
+        let runs = read(&encode(Label::Seal, records.iter())).unwrap();
+        let expected = [&records[..2], &records[2..3], &records[3..]].map(|run| Ok(run.to_vec()));
+        assert_eq!(runs, expected);
+        assert_eq!(records[1].commit().unwrap().receipt.request, 2);
+    }
+
+    #[test]
+    fn a_flipped_bit_among_the_records_stops_exactly_one_entity() {
+        let bundle = encode(Label::Seal, [record("a", 1), record("b", 1)].iter());
+        for byte in 0..bundle.len() {
+            let mut damaged = bundle.to_vec();
+            damaged[byte] ^= 0x10;
+            match read(&damaged.into()) {
+                Ok(runs) => assert_eq!(runs.iter().filter(|run| run.is_err()).count(), 1),
+                Err(_) => assert!((byte as u64) < head_bytes(&bundle).unwrap()),
+            }
+        }
+    }
+}

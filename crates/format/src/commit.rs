@@ -1,0 +1,84 @@
+//! A commit as it travels through segments and packs.
+//!
+//! ```text
+//! checksum: u32 | length of body: u32 | txid: u64 | body: a compressed `Commit`
+//! ```
+//!
+//! The checksum also covers the entity's name and epoch, so damage to an object that many entities
+//! share stops only those whose commits it touches.
+
+use bytes::{BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+
+use crate::compress::{compress, decompress};
+use crate::{Age, Damage, EntityName, Epoch, Receipt, TxId};
+
+const HEADER_BYTES: usize = 16;
+
+/// All that one request committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub age: Age,
+    pub receipt: Receipt,
+    /// The bytes of a [`Changes`](crate::Changes).
+    pub changes: Bytes,
+}
+
+/// A commit, compressed once and from then on only copied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogRecord {
+    pub name: EntityName,
+    pub epoch: Epoch,
+    pub txid: TxId,
+    frame: Bytes,
+}
+
+impl LogRecord {
+    pub fn new(name: EntityName, epoch: Epoch, txid: TxId, commit: &Commit) -> Self {
+        let expected = commit.changes.len() + commit.receipt.reply.len() + 64;
+        let mut plain = Vec::with_capacity(expected);
+        postcard::to_io(commit, &mut plain).expect("writing to memory cannot fail");
+        let body = compress(&plain);
+        let mut frame = Vec::with_capacity(HEADER_BYTES + body.len());
+        frame.put_u32_le(0);
+        frame.put_u32_le(body.len().try_into().expect("a transaction's size is limited"));
+        frame.put_u64_le(txid.0);
+        frame.put_slice(&body);
+        let checksum = checksum(&name, epoch, &frame);
+        frame[..4].copy_from_slice(&checksum);
+        Self { name, epoch, txid, frame: frame.into() }
+    }
+
+    /// Takes the first record off the front of `bytes`.
+    pub(crate) fn take(name: &EntityName, epoch: Epoch, bytes: &mut Bytes) -> Result<Self, Damage> {
+        let header = bytes.first_chunk::<HEADER_BYTES>().ok_or(Damage::Malformed)?;
+        let header = u128::from_le_bytes(*header);
+        let (len, txid) = (HEADER_BYTES + (header >> 32) as u32 as usize, (header >> 64) as u64);
+        let frame = bytes.get(..len).ok_or(Damage::Malformed)?;
+        if frame[..4] != checksum(name, epoch, frame) {
+            return Err(Damage::Checksum);
+        }
+        Ok(Self { name: name.clone(), epoch, txid: TxId(txid), frame: bytes.split_to(len) })
+    }
+
+    pub fn commit(&self) -> Result<Commit, Damage> {
+        let plain = decompress(&self.frame[HEADER_BYTES..])?;
+        postcard::from_bytes(&plain).map_err(|_| Damage::Malformed)
+    }
+
+    pub fn stored_bytes(&self) -> usize {
+        self.frame.len()
+    }
+
+    pub(crate) fn frame(&self) -> &[u8] {
+        &self.frame
+    }
+}
+
+fn checksum(name: &EntityName, epoch: Epoch, frame: &[u8]) -> [u8; 4] {
+    let mut crc = crc32fast::Hasher::new();
+    crc.update(name.as_str().as_bytes());
+    crc.update(&epoch.0.to_le_bytes());
+    crc.update(&frame[4..]);
+    crc.finalize().to_le_bytes()
+}

@@ -1,0 +1,107 @@
+//! What a node keeps of the bucket's contents. All of it can be lost at any time, at the cost of time alone.
+
+mod disk;
+
+use std::hash::Hash;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+use roost_format::{PAGE_BYTES, PackId, Page, PageNo};
+use rustc_hash::FxBuildHasher;
+
+pub(crate) use self::disk::{DiskCache, DiskPlace};
+use crate::config::Config;
+use crate::request::Damaged;
+use crate::world::Disk;
+
+/// Fixed, like the hash, so that a simulation evicts the same entries on any machine.
+const SHARDS: usize = 4;
+
+pub(crate) type Memory<K, V, W> = Cache<K, V, W, FxBuildHasher, DefaultLifecycle<K, V>>;
+
+pub(crate) fn new<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
+    items: usize,
+    weight: u64,
+    weighter: W,
+) -> Memory<K, V, W> {
+    let mut options = OptionsBuilder::new();
+    options.shards(SHARDS).estimated_items_capacity(items.max(1)).weight_capacity(weight);
+    let options = options.build().expect("the capacities are set");
+    Cache::with_options(options, weighter, FxBuildHasher, DefaultLifecycle::default())
+}
+
+/// Stands for a set of pages that never changes. None is used twice in a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct SourceId(u64);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum BlockKey {
+    Pack(PackId, u64),
+    Chunk(SourceId, usize),
+}
+
+#[derive(Clone)]
+struct ByLength;
+
+impl Weighter<BlockKey, Bytes> for ByLength {
+    fn weight(&self, _: &BlockKey, block: &Bytes) -> u64 {
+        block.len().max(1) as u64
+    }
+}
+
+pub(crate) struct Caches {
+    pages: Memory<(SourceId, PageNo), Page, quick_cache::UnitWeighter>,
+    /// Stretches of packs and layers as they came from the bucket.
+    blocks: Memory<BlockKey, Bytes, ByLength>,
+    pub disk: DiskCache,
+    sources: AtomicU64,
+}
+
+impl Caches {
+    pub fn new(config: &Config, disk: Arc<dyn Disk>) -> Self {
+        let (pages, block_bytes) =
+            (config.page_cache_bytes() / PAGE_BYTES as u64, config.block_cache_bytes());
+        Self {
+            pages: new(pages as usize, pages, quick_cache::UnitWeighter),
+            blocks: new((block_bytes >> 17) as usize, block_bytes, ByLength),
+            disk: DiskCache::new(disk, config.disk_bytes),
+            sources: AtomicU64::new(0),
+        }
+    }
+
+    pub fn new_source(&self) -> SourceId {
+        SourceId(self.sources.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub fn page(&self, source: SourceId, number: PageNo) -> Option<Page> {
+        self.pages.get(&(source, number))
+    }
+
+    pub fn keep_page(&self, source: SourceId, number: PageNo, page: Page) {
+        self.pages.insert((source, number), page);
+    }
+
+    pub fn forget_page(&self, source: SourceId, number: PageNo) {
+        self.pages.remove(&(source, number));
+    }
+
+    /// Runs `fetch` only if the block is neither here nor being fetched.
+    pub async fn block(
+        &self,
+        key: BlockKey,
+        fetch: impl Future<Output = Result<Bytes, Damaged>>,
+    ) -> Result<Bytes, Damaged> {
+        self.blocks.get_or_insert_async(&key, fetch).await
+    }
+
+    pub fn cached_block(&self, key: BlockKey) -> Option<Bytes> {
+        self.blocks.get(&key)
+    }
+
+    pub fn forget_block(&self, key: BlockKey) {
+        self.blocks.remove(&key);
+    }
+}

@@ -1,0 +1,136 @@
+//! The round that looks after all of a term's entities, so that none needs a timer of its own.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_protocol::budget::Priority;
+use tokio::sync::Semaphore;
+
+use super::checkpoint::{Then, checkpoint};
+use super::resident::{Chore, Resident};
+use crate::fleet::membership::announce;
+use crate::fleet::roster::Peer;
+use crate::term::Term;
+use crate::world::Lane;
+
+const ROUND: Duration = Duration::from_millis(500);
+const CHORES_AT_ONCE: usize = 64;
+/// A move delays the entity's requests by three round trips, so only a few go at a time.
+const MOVES_PER_ROUND: usize = 12;
+/// Some stores refuse to write one key more often.
+const MIN_SWAP_GAP: Duration = Duration::from_secs(1);
+
+/// A node that has refused work for this many rounds on end passes a part of its entities on.
+const SHED_AFTER_ROUNDS: i32 = 10;
+/// It takes that part back after this many with none refused.
+const UNSHED_AFTER_ROUNDS: i32 = 240;
+const SHED_STEP: u8 = 16;
+const MAX_SHED: u8 = 128;
+
+pub(crate) async fn keep_house(term: Arc<Term>) {
+    futures::future::join(do_chores(&term), shed_when_overloaded(&term)).await;
+}
+
+async fn do_chores(term: &Arc<Term>) {
+    let running = Arc::new(Semaphore::new(CHORES_AT_ONCE));
+    let writes = &term.node.store.writes;
+    loop {
+        let next_round = term.tasks.now() + ROUND;
+        let begin_chores = async {
+            for (resident, then) in plan(term) {
+                let permit = running.clone().acquire_owned().await.expect("never closed");
+                writes.spend(Priority::Checkpoint, 0).await;
+                let Some(chore) = Chore::begin(resident) else { continue };
+                term.tasks.spawn(Lane::Background, {
+                    let term = term.clone();
+                    async move {
+                        let work = checkpoint(&term, &chore, then);
+                        match then {
+                            Then::Keep => _ = work.await,
+                            Then::Release => term.entities.vacate(&chore, work).await,
+                        }
+                        drop(permit);
+                    }
+                });
+                // The chore pays for its writes as it makes them, and should before the next begins.
+                term.tasks.sleep(Duration::from_secs_f64(1.0 / writes.share())).await;
+            }
+        };
+        // A round's plan is stale by the next, but its first chore must get its turn however late.
+        term.tasks.within(ROUND * 3, begin_chores).await;
+        term.tasks.sleep(next_round - term.tasks.now()).await;
+    }
+}
+
+/// What is due, with the kinds taking turns so that none starves.
+fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
+    let (config, view, now) = (&term.node.config, term.node.roster.view(), term.tasks.now());
+    let residents = term.entities.residents();
+    let target = config.debt_target_bytes(residents.len());
+    let (mut sleepers, mut movers, mut debtors) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut all_debt, mut unattended_debt, mut receipt_bytes) = (0, 0, 0);
+    for resident in residents {
+        resident.database.expire_streams();
+        let standing = resident.standing(now);
+        all_debt += standing.debt;
+        receipt_bytes += standing.receipt_bytes;
+        if standing.has_chore {
+            continue;
+        }
+        unattended_debt += standing.debt;
+        let is_away = |home: &Arc<Peer>| home.member.term != term.id && home.is_reachable();
+        if now - standing.last_swap < MIN_SWAP_GAP {
+            continue;
+        } else if now - standing.last_used >= config.sleep_after {
+            sleepers.push(resident);
+        } else if movers.len() < MOVES_PER_ROUND
+            && view.home(&resident.name).is_some_and(is_away)
+            && !resident.database.has_open_transactions()
+        {
+            movers.push(resident);
+        } else if standing.debt > 0 {
+            debtors.push((standing.debt, resident));
+        }
+    }
+    term.entities.set_backlogged(all_debt.max(receipt_bytes) > config.debt_limit_bytes());
+
+    // The largest first, because they free the most for one write.
+    debtors.sort_by_key(|(debt, _)| Reverse(*debt));
+    let debtors = debtors.into_iter().take_while(|(debt, _)| {
+        let is_due = unattended_debt > target || *debt > config.entity_debt_bytes();
+        unattended_debt -= debt;
+        is_due
+    });
+    let mut turns: Vec<_> =
+        debtors.map(|(_, resident)| (resident, Then::Keep)).enumerate().collect();
+    for leaving in [sleepers, movers] {
+        turns.extend(leaving.into_iter().map(|resident| (resident, Then::Release)).enumerate());
+    }
+    let first_kind = term.tasks.random().is_multiple_of(2);
+    turns.sort_by_key(|(turn, (_, then))| (*turn, (*then == Then::Keep) == first_kind));
+    turns.into_iter().map(|(_, chore)| chore).collect()
+}
+
+/// Publishes what part of its entities this node would rather not be home to. They then move as any others do.
+async fn shed_when_overloaded(term: &Arc<Term>) {
+    // Rounds on end with refusals if positive, and without if negative.
+    let (mut streak, mut shed) = (0, 0u8);
+    loop {
+        term.tasks.sleep(ROUND).await;
+        streak =
+            if term.node.shedder.is_refusing() { streak.max(0) + 1 } else { streak.min(0) - 1 };
+        let wanted = match streak {
+            SHED_AFTER_ROUNDS.. => (shed + SHED_STEP).min(MAX_SHED),
+            _ if streak <= -UNSHED_AFTER_ROUNDS => shed.saturating_sub(SHED_STEP),
+            _ => continue,
+        };
+        streak = 0;
+        if wanted != shed {
+            shed = wanted;
+            tracing::warn!(shed, "changing how many 256ths of its entities this node passes on");
+            term.lease.publish(|record| record.shed = shed).await;
+            announce(&term.node, term.id);
+        }
+    }
+}

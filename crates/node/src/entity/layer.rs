@@ -1,0 +1,224 @@
+//! A layer whose index is in memory, and whose pages are fetched as they are needed.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roost_format::{
+    Age, Damage, EntityName, LayerIndex, LayerRef, NewLayer, PackedPage, ReceiptBlock, keys,
+};
+use roost_protocol::receipts::has_expired;
+
+use crate::cache::{BlockKey, DiskPlace, SourceId};
+use crate::node::Shared;
+use crate::request::Damaged;
+use crate::store::Purpose;
+use crate::world::{Instant, Lane};
+
+/// A miss fetches this many pages. Their transfer takes a tenth as long as the round trip.
+const CHUNK_PAGES: usize = 256;
+const CHUNKS_PER_PREFETCH: usize = 8;
+
+pub(crate) struct Layer {
+    pub reference: LayerRef,
+    pub index: LayerIndex,
+    pub source: SourceId,
+    node: Arc<Shared>,
+    key: String,
+    on_disk: Mutex<Vec<Option<DiskPlace>>>,
+    /// Whether the rest is on its way, after a miss.
+    prefetching: AtomicBool,
+    /// If this node wrote it.
+    written_at: Option<Instant>,
+    retired: AtomicBool,
+}
+
+impl Layer {
+    /// Also returns its receipts, unless they have expired by `age`.
+    pub async fn open(
+        node: &Arc<Shared>,
+        name: &EntityName,
+        reference: LayerRef,
+        age: Age,
+    ) -> Result<(Arc<Self>, Vec<ReceiptBlock>), Damaged> {
+        let key = keys::layer(name, reference.id);
+        let with_receipts = has_live_receipts(&reference, age);
+        let end = if with_receipts { reference.head_bytes() } else { reference.index_bytes.into() };
+        let head = node.store.range(Purpose::Claim, &key, 0..end).await?;
+        let index = reference.index(&head).map_err(Damaged::at(&key))?;
+        let receipts = if with_receipts { reference.receipts(&head) } else { Ok(Vec::new()) };
+        let receipts = receipts.map_err(Damaged::at(&key))?;
+        Ok((Self::new(node, key, reference, index, None), receipts))
+    }
+
+    /// A layer that has just been written, and goes straight to the disk if it is still of use here.
+    pub async fn written(node: &Arc<Shared>, key: String, new: NewLayer, keep: bool) -> Arc<Self> {
+        let layer = Self::new(node, key, new.reference, new.index, Some(node.tasks.now()));
+        if keep {
+            layer.keep_on_disk(0..layer.chunk_count(), &new.bytes, 0).await;
+        }
+        layer
+    }
+
+    fn new(
+        node: &Arc<Shared>,
+        key: String,
+        reference: LayerRef,
+        index: LayerIndex,
+        written_at: Option<Instant>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            reference,
+            on_disk: Mutex::new(vec![None; index.page_count().div_ceil(CHUNK_PAGES)]),
+            index,
+            source: node.caches.new_source(),
+            node: node.clone(),
+            key,
+            prefetching: AtomicBool::new(false),
+            written_at,
+            retired: AtomicBool::new(false),
+        })
+    }
+
+    pub fn key(&self) -> &str {
+        &self.key
+    }
+
+    /// A swap of ours has taken it out of the record. It is deleted when its last reader is done.
+    pub fn retire(&self) {
+        self.retired.store(true, Ordering::SeqCst);
+    }
+
+    /// The page at `position`, for a request that is waiting.
+    pub async fn page(self: &Arc<Self>, position: usize) -> Result<PackedPage, Damaged> {
+        let chunk = position / CHUNK_PAGES;
+        let key = BlockKey::Chunk(self.source, chunk);
+        let caches = &self.node.caches;
+        let bytes = match caches.cached_block(key) {
+            Some(bytes) => bytes,
+            None => {
+                if let Some(page) = self.page_from_disk(position).await {
+                    return Ok(page);
+                }
+                caches.block(key, self.fetch_on_miss(chunk)).await?
+            }
+        };
+        self.page_in(&bytes, position).inspect_err(|_| caches.forget_block(key))
+    }
+
+    /// The pages at `positions`, which are in order, for a merge.
+    pub async fn pages(
+        &self,
+        positions: &[usize],
+        why: Purpose,
+    ) -> Result<Vec<PackedPage>, Damaged> {
+        let mut pages = Vec::new();
+        for positions in positions.chunk_by(|a, b| a / CHUNK_PAGES == b / CHUNK_PAGES) {
+            let chunk = positions[0] / CHUNK_PAGES;
+            let pick = |bytes: Bytes| -> Result<Vec<_>, _> {
+                positions.iter().map(|&position| self.page_in(&bytes, position)).collect()
+            };
+            let place = self.place(chunk..chunk + 1);
+            pages.extend(match self.read_disk(chunk, place.clone()).await.map(pick) {
+                Some(Ok(intact)) => intact,
+                _ => pick(self.node.store.range(why, &self.key, place).await?)?,
+            });
+        }
+        Ok(pages)
+    }
+
+    /// Brings to the disk whatever is not there yet.
+    pub async fn prefetch(&self) {
+        for first in (0..self.chunk_count()).step_by(CHUNKS_PER_PREFETCH) {
+            let mut wanted =
+                (first..self.chunk_count()).take(CHUNKS_PER_PREFETCH).filter(|&chunk| {
+                    self.on_disk.lock()[chunk]
+                        .is_none_or(|place| !self.node.caches.disk.holds(place))
+                });
+            let Some(first) = wanted.next() else { continue };
+            let chunks = first..wanted.last().unwrap_or(first) + 1;
+            let place = self.place(chunks.clone());
+            let start = place.start;
+            match self.node.store.range(Purpose::Cleanup, &self.key, place).await {
+                Ok(bytes) if self.keep_on_disk(chunks, &bytes, start).await => {}
+                // It is not tried again: the object is gone, or the disk is of no use.
+                _ => return,
+            }
+        }
+        self.prefetching.store(false, Ordering::Relaxed);
+    }
+
+    async fn fetch_on_miss(self: &Arc<Self>, chunk: usize) -> Result<Bytes, Damaged> {
+        let place = self.place(chunk..chunk + 1);
+        let bytes = self.node.store.range(Purpose::Claim, &self.key, place.clone()).await?;
+        let (layer, copy) = (self.clone(), bytes.clone());
+        self.node.tasks.spawn(Lane::Background, async move {
+            let kept = layer.keep_on_disk(chunk..chunk + 1, &copy, place.start).await;
+            if kept && !layer.prefetching.swap(true, Ordering::Relaxed) {
+                layer.node.janitor.prefetch(&layer);
+            }
+        });
+        Ok(bytes)
+    }
+
+    async fn page_from_disk(&self, position: usize) -> Option<PackedPage> {
+        let place = self.index.place(position..position + 1);
+        self.index.verify(position, self.read_disk(position / CHUNK_PAGES, place).await?).ok()
+    }
+
+    /// `place` is in the layer's object, and within `chunk`.
+    async fn read_disk(&self, chunk: usize, place: Range<u64>) -> Option<Bytes> {
+        let on_disk = self.on_disk.lock()[chunk]?;
+        let offset = place.start - self.place(chunk..chunk + 1).start;
+        self.node.caches.disk.read(on_disk, offset, (place.end - place.start) as usize).await
+    }
+
+    /// `bytes` are the layer's from `start` on.
+    async fn keep_on_disk(&self, chunks: Range<usize>, bytes: &Bytes, start: u64) -> bool {
+        for chunk in chunks {
+            let Some(bytes) = slice(bytes, start, self.place(chunk..chunk + 1)) else {
+                return false;
+            };
+            let Some(place) = self.node.caches.disk.store(bytes).await else { return false };
+            self.on_disk.lock()[chunk] = Some(place);
+        }
+        true
+    }
+
+    fn page_in(&self, chunk_bytes: &Bytes, position: usize) -> Result<PackedPage, Damaged> {
+        let chunk = position / CHUNK_PAGES;
+        let start = self.place(chunk..chunk + 1).start;
+        let bytes = slice(chunk_bytes, start, self.index.place(position..position + 1));
+        let verified = bytes.ok_or(Damage::Malformed).and_then(|b| self.index.verify(position, b));
+        verified.map_err(Damaged::at(&self.key))
+    }
+
+    fn chunk_count(&self) -> usize {
+        self.index.page_count().div_ceil(CHUNK_PAGES)
+    }
+
+    fn place(&self, chunks: Range<usize>) -> Range<u64> {
+        let end = (chunks.end * CHUNK_PAGES).min(self.index.page_count());
+        self.index.place(chunks.start * CHUNK_PAGES..end)
+    }
+}
+
+impl Drop for Layer {
+    fn drop(&mut self) {
+        if *self.retired.get_mut() {
+            self.node.janitor.delete(std::mem::take(&mut self.key), self.written_at);
+        }
+    }
+}
+
+pub(super) fn has_live_receipts(layer: &LayerRef, age: Age) -> bool {
+    layer.newest_receipt.is_some_and(|newest| !has_expired(newest, age))
+}
+
+/// The part of an object at `place`, out of `bytes`, which are the object's from `start` on.
+fn slice(bytes: &Bytes, start: u64, place: Range<u64>) -> Option<Bytes> {
+    let within = (place.start - start) as usize..(place.end - start) as usize;
+    (within.end <= bytes.len()).then(|| bytes.slice(within))
+}

@@ -1,0 +1,93 @@
+//! Finding out who is in the fleet, and whether this node is fit to be.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use roost_format::{TermId, TermState, keys};
+
+use super::messages::{Message, encode};
+use super::probe::ping;
+use crate::node::Shared;
+use crate::store::Purpose;
+use crate::takeover::Sweeps;
+use crate::world::Lane;
+
+/// Changes are announced. The listing is for when an announcement was missed.
+const LIST_EVERY: Duration = Duration::from_secs(5);
+const ANSWER_LIMIT: Duration = Duration::from_secs(2);
+
+pub(crate) async fn follow(node: Arc<Shared>) {
+    let mut sweeps = Sweeps::default();
+    loop {
+        node.tasks.sleep_about(LIST_EVERY).await;
+        let listed = refresh(&node).await;
+        if let Some(term) = node.term() {
+            sweeps.begin_those_due(&term, &listed);
+        }
+    }
+}
+
+/// Returns the terms that are listed: those that are alive, and those that are not yet swept.
+pub(crate) async fn refresh(node: &Shared) -> Vec<TermId> {
+    let listed = node.store.list(Purpose::Lease, keys::MEMBERS, None).await;
+    let listed: Vec<TermId> = listed.iter().filter_map(|key| keys::term_of_member(key)).collect();
+    let new = listed.iter().copied().filter(|&term| node.roster.record(term).is_none());
+    let open = node.roster.open_terms();
+    let gone = open.iter().map(|peer| peer.member.term).filter(|term| !listed.contains(term));
+    // One other in each round as well, so that no missed change to a record stays missed.
+    let any = open.get(node.tasks.random() as usize % open.len().max(1));
+    let stale = new.chain(gone).chain(any.map(|peer| peer.member.term));
+    join_all(stale.map(|term| node.read_term(term))).await;
+    listed
+}
+
+/// Tells everyone to read a term's record.
+pub(crate) fn announce(node: &Arc<Shared>, term: TermId) {
+    let (sender, message) = (node.clone(), encode(&Message::Look(term)));
+    node.tasks.spawn(Lane::Requests, async move {
+        let mut members: Vec<_> =
+            sender.roster.open_terms().iter().map(|p| p.member.clone()).collect();
+        members.extend(sender.roster.record(term).map(|record| record.member.clone()));
+        members.retain(|member| member.address != sender.config.address);
+        let calls = members.iter().map(|to| sender.network.call(&to.address, message.clone()));
+        sender.tasks.within(ANSWER_LIMIT, join_all(calls)).await;
+    });
+}
+
+/// Returns once most of the living nodes can reach this one. A node that was sealed for being cut
+/// off would otherwise come straight back, take entities, and be sealed again.
+pub(crate) async fn wait_until_reachable(node: &Shared) {
+    let mut last_changes = BTreeMap::new();
+    loop {
+        refresh(node).await;
+        let mut peers = node.roster.open_terms();
+        peers.retain(|peer| peer.member.address != node.config.address);
+        let now = node.tasks.now();
+        let is_alive = |term| {
+            let Some(record) = node.roster.record(term) else { return false };
+            let last = last_changes.entry(term).or_insert((record.revision, now));
+            if last.0 != record.revision {
+                *last = (record.revision, now);
+            }
+            record.state == TermState::Open && now - last.1 < node.config.lease
+        };
+        let alive = peers.iter().map(|peer| peer.member.term).map(is_alive);
+        // With this node, they make more than half.
+        let needed = alive.filter(|&alive| alive).count().div_ceil(2);
+
+        let pings: FuturesUnordered<_> = (peers.iter())
+            .map(|peer| ping(node, &node.config.address, Some(&peer.member.address)))
+            .collect();
+        let confirmed = pings.filter(|pong| std::future::ready(pong.is_ok())).take(needed).count();
+        if node.tasks.within(ANSWER_LIMIT, confirmed).await == Some(needed) {
+            return;
+        }
+        tracing::warn!("most of the fleet cannot reach this node, so it takes no entities");
+        node.tasks.sleep_about(ANSWER_LIMIT / 2).await;
+        join_all(peers.iter().map(|peer| node.read_term(peer.member.term))).await;
+    }
+}

@@ -1,0 +1,261 @@
+//! The bucket as the rest of the node uses it: one budget, one way to retry, and one way to write.
+
+mod pacer;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use roost_format::{Damage, Stored};
+use roost_protocol::budget::Priority;
+use roost_protocol::latency::Latency;
+
+use self::pacer::Pacer;
+use crate::config::Config;
+use crate::request::Damaged;
+use crate::tasks::Tasks;
+use crate::world::{Bucket, BucketError, Condition, Instant, Lane, Object, Put, Version};
+
+/// Copies of one request that may be in flight at once.
+const MAX_COPIES: usize = 3;
+const FIRST_PAUSE: Duration = Duration::from_millis(30);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// When nobody is waiting, a slow request is given this much longer before it is sent again.
+const UNHURRIED: Duration = Duration::from_millis(1500);
+/// A request is given up after this and twenty times its transfer time, and is then sent anew.
+const ATTEMPT_LIMIT: Duration = Duration::from_secs(20);
+/// Transfers are expected to be no slower than this.
+const BYTES_PER_S: f64 = 4e6;
+/// Deletes go in small batches, because the bucket counts each key.
+const DELETE_BATCH_S: f64 = 0.25;
+
+/// Why a request is made, which decides its lane, its turn in the budget, and how soon it is sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// Leases, seals, and reading the term records of others.
+    Lease,
+    /// Anything that a client is waiting for.
+    Claim,
+    /// Packs, and checkpoints that have had their turn.
+    Upkeep,
+    OldSegments,
+    Cleanup,
+}
+
+impl Purpose {
+    fn lane(self) -> Lane {
+        match self {
+            Self::Lease => Lane::Log,
+            Self::Claim => Lane::Requests,
+            Self::Upkeep | Self::OldSegments | Self::Cleanup => Lane::Background,
+        }
+    }
+
+    fn priority(self) -> Priority {
+        match self {
+            Self::Lease | Self::Upkeep => Priority::Now,
+            Self::Claim => Priority::Claim,
+            Self::OldSegments => Priority::OldSegments,
+            Self::Cleanup => Priority::Cleanup,
+        }
+    }
+}
+
+/// How a conditional write ended, once all doubt is gone.
+pub(crate) enum Written {
+    Won(Version),
+    /// Something else is there now, and no copy of the write can land any more. One may have
+    /// landed before and been replaced.
+    Lost(Option<Object>),
+}
+
+/// Every operation is tried until it has an answer. A caller that cannot wait drops it.
+pub(crate) struct Store {
+    bucket: Arc<dyn Bucket>,
+    tasks: Tasks,
+    pub writes: Pacer,
+    reads: Pacer,
+    latency: Mutex<Latency>,
+}
+
+/// One operation's size, as the budget and the network see it.
+#[derive(Clone, Copy)]
+struct Cost<'a> {
+    pacer: &'a Pacer,
+    requests: usize,
+    bytes: u64,
+}
+
+impl Store {
+    pub fn new(bucket: Arc<dyn Bucket>, tasks: Tasks, config: &Config) -> Self {
+        Self {
+            bucket,
+            writes: Pacer::new(config.bucket_writes_per_s, tasks.clone()),
+            reads: Pacer::new(config.bucket_reads_per_s, tasks.clone()),
+            tasks,
+            latency: Mutex::default(),
+        }
+    }
+
+    pub fn share_among(&self, nodes: usize) {
+        self.writes.share_among(nodes);
+        self.reads.share_among(nodes);
+    }
+
+    pub async fn get(&self, why: Purpose, key: &str, range: Option<Range<u64>>) -> Option<Object> {
+        let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
+        let cost = Cost { pacer: &self.reads, requests: 1, bytes };
+        self.persist(why, cost, || self.bucket.get(why.lane(), key, range.clone())).await
+    }
+
+    /// Part of an object that some record says is there.
+    pub async fn range(
+        &self,
+        why: Purpose,
+        key: &str,
+        range: Range<u64>,
+    ) -> Result<Bytes, Damaged> {
+        let found = self.get(why, key, Some(range)).await;
+        found.map(|object| object.bytes).ok_or_else(|| Damaged::at(key)(Damage::Missing))
+    }
+
+    pub async fn read<T: Stored>(
+        &self,
+        why: Purpose,
+        key: &str,
+    ) -> Result<Option<(T, Version)>, Damaged> {
+        let Some(object) = self.get(why, key, None).await else { return Ok(None) };
+        Ok(Some((T::decode(&object.bytes).map_err(Damaged::at(key))?, object.version)))
+    }
+
+    pub async fn list(&self, why: Purpose, prefix: &str, after: Option<&str>) -> Vec<String> {
+        let cost = Cost { pacer: &self.writes, requests: 1, bytes: 0 };
+        self.persist(why, cost, || self.bucket.list(why.lane(), prefix, after)).await
+    }
+
+    pub async fn delete(&self, why: Purpose, mut keys: &[String]) {
+        while !keys.is_empty() {
+            let most = ((self.writes.share() * DELETE_BATCH_S) as usize).clamp(1, 1000);
+            let batch = keys.split_off(..most.min(keys.len())).expect("within the slice");
+            let cost = Cost { pacer: &self.writes, requests: batch.len(), bytes: 0 };
+            self.persist(why, cost, || self.bucket.delete(why.lane(), batch.to_vec())).await;
+        }
+    }
+
+    /// The conditional write.
+    ///
+    /// A write whose outcome is unknown may land much later, so it is never given up and never
+    /// changed: the same bytes are sent until one copy wins or the condition is gone for good.
+    pub async fn write(&self, why: Purpose, key: &str, bytes: Bytes, when: Condition) -> Written {
+        let cost = Cost { pacer: &self.writes, requests: 1, bytes: bytes.len() as u64 };
+        self.persist(why, cost, || self.write_once(why.lane(), key, &bytes, &when)).await
+    }
+
+    /// One attempt at a slot of our own log, where later segments make up for a failure.
+    pub async fn write_segment(&self, key: &str, bytes: Bytes) -> Option<Written> {
+        let cost = Cost { pacer: &self.writes, requests: 1, bytes: bytes.len() as u64 };
+        self.writes.spend(Priority::Segment, 1).await;
+        self.attempt(cost, self.write_once(Lane::Log, key, &bytes, &Condition::Absent)).await
+    }
+
+    /// A refusal may be caused by an earlier copy of our own, so the object is read to tell.
+    async fn write_once(
+        &self,
+        lane: Lane,
+        key: &str,
+        bytes: &Bytes,
+        when: &Condition,
+    ) -> Result<Written, BucketError> {
+        match self.bucket.put(lane, key, bytes.clone(), when.clone()).await {
+            Put::Won(version) => Ok(Written::Won(version)),
+            Put::TryAgain(error) | Put::Unknown(error) => Err(error),
+            Put::Lost => match self.bucket.get(lane, key, None).await? {
+                Some(found) if found.bytes == bytes => Ok(Written::Won(found.version)),
+                found if when.holds_for(found.as_ref()) => {
+                    Err(BucketError::Failed("refused, though the condition holds".into()))
+                }
+                found => Ok(Written::Lost(found)),
+            },
+        }
+    }
+
+    /// Sends a request again when it fails, and also when it is slow, without giving up on the
+    /// slow one. A failover is ten round trips in a row, and one stall in any would be too many.
+    async fn persist<T, F>(&self, why: Purpose, cost: Cost<'_>, request: impl Fn() -> F) -> T
+    where
+        F: Future<Output = Result<T, BucketError>>,
+    {
+        let hurry = if why.lane() == Lane::Background { UNHURRIED } else { Duration::ZERO };
+        let slow = self.latency.lock().slow() + hurry + cost.transfer_time();
+        let mut copies = FuturesUnordered::new();
+        let mut pause = FIRST_PAUSE;
+        loop {
+            if copies.len() < MAX_COPIES {
+                // A copy that only hedges must not wait in line while the first one's answer comes.
+                let priority = if copies.is_empty() { why.priority() } else { Priority::Now };
+                cost.pacer.spend(priority, cost.requests).await;
+                copies.push(self.attempt(cost, request()));
+            }
+            let patience = slow * copies.len() as u32;
+            match self.tasks.within(patience, copies.next()).await {
+                Some(Some(Some(answer))) => return answer,
+                Some(_) => {
+                    self.tasks.sleep_about(pause).await;
+                    pause = (pause * 2).min(LONGEST_PAUSE);
+                }
+                None => {}
+            }
+        }
+    }
+
+    async fn attempt<T>(
+        &self,
+        cost: Cost<'_>,
+        request: impl Future<Output = Result<T, BucketError>>,
+    ) -> Option<T> {
+        let mut timing = Timing { store: self, sent: Some(self.tasks.now()) };
+        if cost.transfer_time() > FIRST_PAUSE {
+            timing.sent = None;
+        }
+        match self.tasks.within(ATTEMPT_LIMIT + cost.transfer_time() * 20, request).await? {
+            Ok(answer) => return Some(answer),
+            Err(BucketError::Throttled) => cost.pacer.handle_throttled(),
+            Err(error) => tracing::debug!(%error, "a bucket request failed"),
+        }
+        timing.sent = None;
+        None
+    }
+}
+
+/// Reports a request's time when dropped, so that one that a hedge overtook still counts as slow.
+struct Timing<'a> {
+    store: &'a Store,
+    sent: Option<Instant>,
+}
+
+impl Drop for Timing<'_> {
+    fn drop(&mut self) {
+        if let Some(sent) = self.sent {
+            self.store.latency.lock().handle_sample(self.store.tasks.now() - sent);
+        }
+    }
+}
+
+impl Cost<'_> {
+    fn transfer_time(&self) -> Duration {
+        Duration::from_secs_f64(self.bytes as f64 / BYTES_PER_S)
+    }
+}
+
+impl Condition {
+    fn holds_for(&self, found: Option<&Object>) -> bool {
+        match self {
+            Self::Absent => found.is_none(),
+            Self::Matches(version) => found.is_some_and(|found| found.version == *version),
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Reading an entity's commits out of the packs that a dead term left.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use quick_cache::UnitWeighter;
+use roost_format::bundle::{Index, Label, Run};
+use roost_format::{
+    Damage, EntityName, EntityRecord, LogRecord, PackId, PackRef, TermRecord, keys,
+};
+use rustc_hash::FxHashMap;
+
+use crate::cache::{self, BlockKey};
+use crate::node::Shared;
+use crate::request::Damaged;
+use crate::store::Purpose;
+
+/// An heir's share of a pack is in one piece, so its entities share a few reads of this size.
+const BLOCK_BYTES: u64 = 512 << 10;
+const INDEXES_KEPT: usize = 512;
+
+type PackIndex = FxHashMap<EntityName, Vec<(Run, Range<u64>)>>;
+
+/// The indexes of the packs that have been read lately. Each is fetched once however many want it.
+pub(crate) struct Estates(cache::Memory<PackId, Arc<PackIndex>, UnitWeighter>);
+
+pub(crate) enum Unreadable {
+    /// The term's record has changed since it was read, and so may the entity's have.
+    Stale,
+    Damaged(Damaged),
+}
+
+impl Default for Estates {
+    fn default() -> Self {
+        Self(cache::new(INDEXES_KEPT, INDEXES_KEPT as u64, UnitWeighter))
+    }
+}
+
+impl Estates {
+    /// The commits that follow `entity` in `dead`'s packs, in order, up to the first that is missing.
+    /// Nothing after a gap was ever durable.
+    pub async fn commits(
+        &self,
+        node: &Shared,
+        why: Purpose,
+        dead: &TermRecord,
+        entity: &EntityRecord,
+    ) -> Result<Vec<LogRecord>, Unreadable> {
+        let term = dead.member.term;
+        let is_ours = |name: &Option<EntityName>| name.as_ref().is_none_or(|n| *n == entity.name);
+        if let Some(loss) = dead.losses.iter().find(|loss| is_ours(&loss.entity)) {
+            return Err(Unreadable::Damaged(Damaged::at(&keys::slot(term, loss.slot))(
+                Damage::Checksum,
+            )));
+        }
+        let reads = dead.packs.iter().map(|pack| self.records(node, why, pack, entity));
+        let found = match try_join_all(reads).await {
+            Ok(found) => found,
+            Err(damaged) => {
+                let is_stale = damaged.damage == Damage::Missing
+                    && node.read_term(term).await.is_some_and(|(now, _)| now.packs != dead.packs);
+                return Err(if is_stale {
+                    Unreadable::Stale
+                } else {
+                    Unreadable::Damaged(damaged)
+                });
+            }
+        };
+        let mut by_txid: BTreeMap<_, _> =
+            found.into_iter().flatten().map(|r| (r.txid, r)).collect();
+        let mut last = entity.txid;
+        let following = std::iter::from_fn(|| {
+            last = last.next();
+            by_txid.remove(&last)
+        });
+        Ok(following.collect())
+    }
+
+    pub(super) async fn index(
+        &self,
+        node: &Shared,
+        why: Purpose,
+        pack: &PackRef,
+    ) -> Result<Arc<PackIndex>, Damaged> {
+        let fetch = async {
+            let key = keys::pack(pack.id);
+            let head = node.store.range(why, &key, 0..pack.head_bytes).await?;
+            let index = Index::decode(&head).map_err(Damaged::at(&key))?;
+            if index.label != Label::Pack(pack.id) {
+                return Err(Damaged::at(&key)(Damage::Misplaced));
+            }
+            let mut by_name = PackIndex::default();
+            for (run, place) in index.runs {
+                by_name.entry(run.name.clone()).or_default().push((run, place));
+            }
+            Ok(Arc::new(by_name))
+        };
+        self.0.get_or_insert_async(&pack.id, fetch).await
+    }
+
+    async fn records(
+        &self,
+        node: &Shared,
+        why: Purpose,
+        pack: &PackRef,
+        entity: &EntityRecord,
+    ) -> Result<Vec<LogRecord>, Damaged> {
+        let index = self.index(node, why, pack).await?;
+        let runs = index.get(&entity.name).into_iter().flatten();
+        let runs = runs.filter(|(run, _)| run.epoch == entity.epoch && run.last > entity.txid);
+        let mut records = Vec::new();
+        for (run, place) in runs {
+            let bytes = read(node, why, pack.id, place).await?;
+            records.extend(run.records(bytes).map_err(Damaged::at(&keys::pack(pack.id)))?);
+        }
+        Ok(records)
+    }
+}
+
+async fn read(
+    node: &Shared,
+    why: Purpose,
+    pack: PackId,
+    place: &Range<u64>,
+) -> Result<Bytes, Damaged> {
+    let key = keys::pack(pack);
+    // A sweep wants a few entities from all over the pack, and no client should queue behind it.
+    if why != Purpose::Claim {
+        return node.store.range(why, &key, place.clone()).await;
+    }
+    let part_of = async |block: u64| {
+        let start = block * BLOCK_BYTES;
+        let fetch = node.store.range(why, &key, start..start + BLOCK_BYTES);
+        let bytes = node.caches.block(BlockKey::Pack(pack, block), fetch).await?;
+        let within = |offset: u64| (offset.saturating_sub(start) as usize).min(bytes.len());
+        Ok::<_, Damaged>(bytes.slice(within(place.start)..within(place.end)))
+    };
+    let blocks = place.start / BLOCK_BYTES..place.end.div_ceil(BLOCK_BYTES);
+    Ok(try_join_all(blocks.map(&part_of)).await?.concat().into())
+}

@@ -1,0 +1,12 @@
+//! What happens when a term is over: a peer notices, seals its log, heirs read their shares of it,
+//! and a sweep clears up what they leave.
+
+mod estate;
+mod seal;
+mod sweep;
+mod watch;
+
+pub(crate) use estate::{Estates, Unreadable};
+pub(crate) use seal::{Wait, seal};
+pub(crate) use sweep::Sweeps;
+pub(crate) use watch::watch;

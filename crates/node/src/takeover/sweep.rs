@@ -1,0 +1,92 @@
+//! Clearing up after a sealed term. Entities that are in use have been claimed by their heirs by
+//! now. The sweep moves the others' commits into their records, so that the packs can go.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use roost_format::{Stored, TermId, TermRecord, TermState, keys};
+
+use super::watch::rank;
+use crate::entity;
+use crate::node::Shared;
+use crate::request::Damaged;
+use crate::store::{Purpose, Written};
+use crate::term::Term;
+use crate::world::{Condition, Instant, Lane};
+
+/// Heirs go first. By then the dead term's last writes have landed too, or never will.
+const DELAY: Duration = Duration::from_secs(30);
+/// A sweep that stopped at damage, or was cut short, is begun again after this.
+const AGAIN: Duration = Duration::from_secs(120);
+const ENTITIES_AT_ONCE: usize = 16;
+
+/// The sealed terms that are still listed.
+#[derive(Default)]
+pub(crate) struct Sweeps(BTreeMap<TermId, Sweep>);
+
+struct Sweep {
+    due: Instant,
+    /// Shared with the task that sweeps, for as long as there is one.
+    running: Arc<()>,
+}
+
+impl Sweeps {
+    /// Only the first in rank sweeps. Should two ever do, they do no harm.
+    pub fn begin_those_due(&mut self, term: &Arc<Term>, listed: &[TermId]) {
+        let (roster, now) = (&term.node.roster, term.tasks.now());
+        self.0.retain(|dead, _| listed.contains(dead));
+        let peers = roster.open_terms();
+        for &dead in listed {
+            if roster.record(dead).is_none_or(|record| record.state != TermState::Sealed) {
+                continue;
+            }
+            let new = || Sweep { due: now + DELAY, running: Arc::default() };
+            let Sweep { due, running } = self.0.entry(dead).or_insert_with(new);
+            if now >= *due && Arc::strong_count(running) == 1 && rank(term, &peers, dead) == 0 {
+                *due = now + AGAIN;
+                let (node, running) = (term.node.clone(), running.clone());
+                term.tasks.spawn(Lane::Background, async move {
+                    if let Err(damaged) = sweep(&node, dead).await {
+                        tracing::error!(term = %dead, %damaged, "the sweep cannot finish");
+                    }
+                    drop(running);
+                });
+            }
+        }
+    }
+}
+
+async fn sweep(node: &Arc<Shared>, dead: TermId) -> Result<(), Damaged> {
+    let Some((record, version)) = node.read_term(dead).await else { return Ok(()) };
+    assert_eq!(record.state, TermState::Sealed, "a seal is never undone");
+    let mut names = BTreeSet::new();
+    for pack in &record.packs {
+        names.extend(node.estates.index(node, Purpose::Cleanup, pack).await?.keys().cloned());
+    }
+    let settlements: Vec<_> = names.iter().map(|name| entity::settle(node, name, dead)).collect();
+    let settled: Vec<_> =
+        stream::iter(settlements).buffer_unordered(ENTITIES_AT_ONCE).collect().await;
+    settled.into_iter().collect::<Result<(), _>>()?;
+    if let Some(loss) = record.losses.first() {
+        // What is left of the segment stays where it is, for whoever comes to repair it.
+        return Err(Damaged::at(&keys::slot(dead, loss.slot))(roost_format::Damage::Checksum));
+    }
+
+    let swept = TermRecord { packs: Vec::new(), ..record.revised() };
+    let (store, when) = (&node.store, Condition::Matches(version));
+    if let Written::Lost(_) =
+        store.write(Purpose::Cleanup, &keys::term(dead), swept.encode(), when).await
+    {
+        return Ok(());
+    }
+    node.roster.learn(swept);
+    let packs = store.list(Purpose::Cleanup, &keys::packs(dead), None).await;
+    let mut segments = store.list(Purpose::Cleanup, &keys::log(dead), None).await;
+    segments.retain(|key| keys::slot_of(key).is_some_and(|slot| !record.seals.contains(&slot)));
+    store.delete(Purpose::Cleanup, &[packs, segments].concat()).await;
+    store.delete(Purpose::Cleanup, &[keys::member(dead)]).await;
+    tracing::info!(term = %dead, entities = names.len(), "swept");
+    Ok(())
+}

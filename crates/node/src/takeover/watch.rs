@@ -1,0 +1,180 @@
+//! Watching peers, and deciding to seal one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::{join_all, select};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use roost_format::{TermId, TermState};
+use roost_protocol::suspicion::{self, Probe, RANK_STEP, Reason, Suspicion, WATCHERS};
+
+use super::seal::{Wait, list_slots, seal};
+use crate::fleet::probe::probe;
+use crate::fleet::roster::Peer;
+use crate::tasks::unless;
+use crate::term::Term;
+use crate::world::Instant;
+
+const PING_EVERY: Duration = Duration::from_millis(400);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// A term in doubt has its record read this often, in case an announcement was missed.
+const READ_EVERY: Duration = Duration::from_secs(1);
+/// How long a sealer is left alone before the first in rank does its work again.
+const SEAL_TIME: Duration = Duration::from_secs(3);
+
+/// Keeps one inquiry going for each term that is watched, suspected, or half sealed.
+pub(crate) async fn watch(term: Arc<Term>) {
+    let (node, roster) = (&term.node, &term.node.roster);
+    let mut inquiries = FuturesUnordered::new();
+    let mut busy = BTreeSet::new();
+    let mut next_round = term.tasks.now();
+    loop {
+        let is_round = term.tasks.now() >= next_round;
+        let peers = roster.open_terms();
+        if is_round {
+            next_round = term.tasks.now() + PING_EVERY;
+            node.store.share_among(peers.len());
+        }
+        for peer in peers.iter().filter(|peer| peer.member.term != term.id) {
+            let is_due =
+                || rank(&term, &peers, peer.member.term) < WATCHERS || peer.route().relay.is_some();
+            if (peer.suspected.load(Ordering::Relaxed) || is_round && is_due())
+                && busy.insert(peer.member.term)
+            {
+                let subject = peer.member.term;
+                inquiries.push(look_into(&term, peer.clone()).map(move |()| subject).boxed());
+            }
+        }
+        for subject in roster.sealing_terms().into_iter().filter(|&subject| busy.insert(subject)) {
+            inquiries.push(see_seal_through(&term, subject).map(move |()| subject).boxed());
+        }
+
+        let finish_inquiries = async {
+            while let Some(subject) = inquiries.next().await {
+                busy.remove(&subject);
+            }
+            std::future::pending::<()>().await;
+        };
+        let until_round = term.tasks.within(next_round - term.tasks.now(), finish_inquiries);
+        unless(roster.suspicion_raised.notified(), until_round).await;
+    }
+}
+
+pub(super) fn rank(term: &Term, peers: &[Arc<Peer>], subject: TermId) -> usize {
+    let able = peers.iter().filter(|peer| peer.is_reachable()).map(|peer| peer.member.term);
+    suspicion::rank(term.id, subject, able)
+}
+
+fn is_our_turn(term: &Term, subject: TermId, since: Instant) -> bool {
+    let rank = rank(term, &term.node.roster.open_terms(), subject) as u32;
+    term.tasks.now() >= since + RANK_STEP * rank
+}
+
+/// Returns when the peer turns out to be well, or its term is over.
+async fn look_into(term: &Term, peer: Arc<Peer>) {
+    let verdict = unless(peer.over.cancelled(), gather_evidence(term, &peer)).await.flatten();
+    peer.suspected.store(false, Ordering::Relaxed);
+    if let Some((reason, wait)) = verdict {
+        seal(&term.node, peer.member.term, reason, wait).await;
+    }
+}
+
+async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
+    let (node, subject) = (&term.node, peer.member.term);
+    // A peer that answers is left to its watchers. In a stall, everyone would look into everyone.
+    let is_cleared = |found| match found {
+        Probe::Healthy => true,
+        Probe::Unproven | Probe::Throttled => {
+            rank(term, &node.roster.open_terms(), subject) >= WATCHERS
+        }
+        Probe::Unreachable | Probe::Gone => false,
+    };
+    let first = probe(node, peer).await;
+    if is_cleared(first) {
+        return None;
+    }
+    let began = term.tasks.now();
+    let suspicion = Mutex::new(Suspicion::new(first, began));
+
+    let keep_probing = async {
+        loop {
+            term.tasks.sleep(PING_EVERY).await;
+            let found = probe(node, peer).await;
+            if is_cleared(found) {
+                return None;
+            }
+            suspicion.lock().handle_probe(found, term.tasks.now());
+        }
+    };
+    let keep_reading = async {
+        loop {
+            term.tasks.sleep_about(READ_EVERY).await;
+            node.read_term(subject).await;
+        }
+    };
+    let judge = async {
+        loop {
+            if is_our_turn(term, subject, began) {
+                let verdict = suspicion.lock().verdict(term.tasks.now(), node.config.lease);
+                match verdict {
+                    Some(Reason::Isolated) if !is_with_majority(term).await => {}
+                    Some(reason) => {
+                        return Some((reason, Wait::Since(suspicion.lock().sighting())));
+                    }
+                    None => {}
+                }
+                if term.log.healthy_since().is_some() {
+                    listen_to_log(term, subject, &suspicion).await;
+                    if verdict != suspicion.lock().verdict(term.tasks.now(), node.config.lease) {
+                        continue;
+                    }
+                }
+            }
+            term.tasks.sleep(LOOK_EVERY).await;
+        }
+    };
+    let (keep_probing, judge) = (std::pin::pin!(keep_probing), std::pin::pin!(judge));
+    unless(keep_reading, select(keep_probing, judge)).await?.factor_first().0
+}
+
+async fn listen_to_log(term: &Term, subject: TermId, suspicion: &Mutex<Suspicion>) {
+    let seen = suspicion.lock().sighting().and_then(|sighting| sighting.newest);
+    let from = seen.or(term.node.roster.record(subject).map(|record| record.floor));
+    let asked = term.tasks.now();
+    let newest = list_slots(&term.node, subject, from.unwrap_or_default()).await.pop();
+    suspicion.lock().handle_listing(newest, asked, term.tasks.now(), term.log.healthy_since());
+}
+
+async fn is_with_majority(term: &Term) -> bool {
+    let mut peers = term.node.roster.open_terms();
+    peers.retain(|peer| peer.member.term != term.id);
+    let probes = join_all(peers.iter().map(|peer| probe(&term.node, peer))).await;
+    let (mut ours, mut theirs) = (vec![term.id], Vec::new());
+    for (peer, found) in peers.iter().zip(probes) {
+        match found {
+            Probe::Gone => {}
+            Probe::Unreachable => theirs.push(peer.member.term),
+            _ => ours.push(peer.member.term),
+        }
+    }
+    suspicion::is_majority(&ours, &theirs)
+}
+
+/// Waits for someone else's seal to be finished, and finishes it if that takes too long.
+async fn see_seal_through(term: &Term, subject: TermId) {
+    let (node, began) = (&term.node, term.tasks.now());
+    let is_sealing = || node.roster.record(subject).is_some_and(|r| r.state == TermState::Sealing);
+    while is_sealing() {
+        if is_our_turn(term, subject, began + SEAL_TIME) {
+            seal(node, subject, Reason::Unfinished, Wait::Since(None)).await;
+        }
+        term.tasks.sleep_about(READ_EVERY).await;
+        if is_sealing() {
+            node.read_term(subject).await;
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Runs a term's [`Log`] against the bucket.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_format::bundle::{self, Label};
+use roost_format::{LogRecord, Slot, keys};
+use roost_protocol::log::{Log, PROOF_TRUSTED, Step};
+use tokio::sync::Notify;
+
+use super::Term;
+use super::gate::Gate;
+use crate::store::Written;
+use crate::tasks::{Tasks, unless, until};
+use crate::world::{Instant, Lane};
+
+pub(crate) struct Shipper {
+    state: Mutex<State>,
+    /// What the log last showed, apart from it so that reads never wait for its lock.
+    proof: Mutex<Proof>,
+    work_arrived: Notify,
+    landed: Notify,
+    tasks: Tasks,
+}
+
+#[derive(Default)]
+struct State {
+    log: Log<Arc<Gate>>,
+    /// Durable, and waiting for the next pack.
+    unpacked: Vec<(LogRecord, Arc<Gate>)>,
+    /// While the shipper keeps its pace, appending needs to wake no thread.
+    idle: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Proof {
+    sent: Option<Instant>,
+    landed_to: Slot,
+    renounced: bool,
+}
+
+impl Shipper {
+    pub fn new(tasks: Tasks) -> Self {
+        Self {
+            state: Mutex::default(),
+            proof: Mutex::default(),
+            work_arrived: Notify::new(),
+            landed: Notify::new(),
+            tasks,
+        }
+    }
+
+    /// `gate` is opened when the record is durable.
+    pub fn append(&self, record: LogRecord, gate: Arc<Gate>) {
+        self.give_work(|log| log.append(record, gate));
+    }
+
+    /// Asks for a proof that is newer than this moment, and trusts no clock.
+    pub fn want_new_proof(&self) -> Slot {
+        self.give_work(Log::want_segment)
+    }
+
+    /// Whether no other node can be serving this term's entities.
+    pub fn is_proven(&self) -> bool {
+        self.is_proven_to(Slot(0))
+    }
+
+    /// `wanted` is from `want_new_proof`.
+    pub async fn proven(&self, wanted: Option<Slot>) {
+        let wanted = wanted.unwrap_or_default();
+        if !self.is_proven_to(wanted) {
+            until(&self.landed, || self.is_proven_to(wanted).then_some(())).await;
+        }
+    }
+
+    /// Lets nothing through the gate ever again, which is what a seal otherwise waits to be sure of.
+    pub fn renounce(&self) {
+        self.proof.lock().renounced = true;
+    }
+
+    pub fn healthy_since(&self) -> Option<Instant> {
+        self.state.lock().log.healthy_since(self.tasks.now())
+    }
+
+    /// The records that have become durable since the last call, and the floor once they are packed.
+    pub(super) fn take_unpacked(&self) -> (Vec<(LogRecord, Arc<Gate>)>, Slot) {
+        let mut state = self.state.lock();
+        (std::mem::take(&mut state.unpacked), state.log.floor())
+    }
+
+    fn is_proven_to(&self, wanted: Slot) -> bool {
+        let proof = *self.proof.lock();
+        let is_fresh = |sent| self.tasks.now() - sent < PROOF_TRUSTED;
+        !proof.renounced && proof.landed_to >= wanted && proof.sent.is_some_and(is_fresh)
+    }
+
+    fn give_work<T>(&self, work: impl FnOnce(&mut Log<Arc<Gate>>) -> T) -> T {
+        let mut state = self.state.lock();
+        if std::mem::take(&mut state.idle) {
+            self.work_arrived.notify_one();
+        }
+        work(&mut state.log)
+    }
+
+    fn handle_landed(&self, slot: Slot) {
+        let durable = {
+            let mut state = self.state.lock();
+            let durable = state.log.handle_landed(slot, self.tasks.now());
+            state.unpacked.extend(durable.iter().cloned());
+            let mut proof = self.proof.lock();
+            (proof.sent, proof.landed_to) = (state.log.proof(), state.log.landed_to());
+            durable
+        };
+        durable.iter().for_each(|(record, gate)| gate.open_to(record.txid));
+        self.landed.notify_waiters();
+    }
+}
+
+pub(super) async fn ship(term: Arc<Term>) {
+    let (shipper, tasks) = (&term.log, &term.tasks);
+    loop {
+        let (gap, now) = (term.node.store.writes.segment_gap(), tasks.now());
+        let step = {
+            let mut state = shipper.state.lock();
+            let step = state.log.poll(now, gap);
+            state.idle = matches!(step, Step::Idle(_));
+            step
+        };
+        match step {
+            Step::Send(slot, records) => tasks.spawn(Lane::Log, send(term.clone(), slot, records)),
+            Step::Pace(due) => tasks.sleep(due - now).await,
+            Step::Idle(due) => {
+                unless(shipper.work_arrived.notified(), tasks.sleep(due - now)).await;
+            }
+        }
+    }
+}
+
+async fn send(term: Arc<Term>, slot: Slot, records: Vec<LogRecord>) {
+    let segment = bundle::encode(Label::Segment(term.id, slot), records.iter());
+    match term.node.store.write_segment(&keys::slot(term.id, slot), segment).await {
+        Some(Written::Won(_)) => term.log.handle_landed(slot),
+        // Nobody else writes here but a sealer.
+        Some(Written::Lost(_)) => term.tasks.end(),
+        None => term.log.state.lock().log.handle_failed(slot, term.tasks.now()),
+    }
+}

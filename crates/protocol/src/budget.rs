@@ -1,0 +1,209 @@
+//! A node's share of one of the bucket's limits, and who may spend it when.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+/// The log's pace is chosen so that all spending together comes to this much of the share.
+const TARGET: f64 = 0.94;
+/// The log may always have this much of the share.
+const LOG_MINIMUM: f64 = 0.22;
+const SLOWEST_LOG_PER_S: f64 = 2.0;
+/// Beyond this a faster log gains a few milliseconds and costs bytes and CPU in proportion.
+const FASTEST_LOG_PER_S: f64 = 50.0;
+/// Other spending is averaged over this long, so that the pace is steady.
+const AVERAGE_S: f64 = 5.0;
+
+/// Claims are uneven across nodes and a client waits for each, so they may go well beyond the
+/// share for as long as the bucket does not mind.
+const CLAIMS_WHEN_CALM: f64 = 3.0;
+const CLAIMS_WHEN_THROTTLED: f64 = 0.75;
+/// Older debts are forgiven, as the bucket has forgotten them too.
+const MAX_DEBT_S: f64 = 2.0;
+/// However short the budget is, work that yields gets a turn this often.
+const STARVATION: Duration = Duration::from_secs(1);
+
+const BACK_OFF: f64 = 0.85;
+const BACK_OFF_EVERY: Duration = Duration::from_millis(300);
+const RECOVERY_PER_S: f64 = 0.05;
+const THROTTLED_FOR: Duration = Duration::from_secs(2);
+
+/// What a request is for, most pressing first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Leases, seals, and the rest of any job that has had its turn. Never waits.
+    Now,
+    /// Never waits, because it keeps to [`Budget::segment_gap`].
+    Segment,
+    Claim,
+    Checkpoint,
+    /// Deleting segments, for which the log's pace has left room.
+    OldSegments,
+    Cleanup,
+}
+
+impl Priority {
+    pub const COUNT: usize = 6;
+}
+
+#[derive(Debug)]
+pub struct Budget {
+    fleet_per_s: f64,
+    nodes: usize,
+    /// How much of the share the bucket seems willing to give, from its 503s.
+    willingness: f64,
+    throttled_at: Option<Instant>,
+    balance: f64,
+    claim_balance: f64,
+    /// The recent rate of all but the log's writes and deletes.
+    other_per_s: f64,
+    last_turn: [Instant; Priority::COUNT],
+    updated: Instant,
+}
+
+impl Budget {
+    pub fn new(fleet_per_s: f64, now: Instant) -> Self {
+        Self {
+            fleet_per_s,
+            nodes: 1,
+            willingness: 1.0,
+            throttled_at: None,
+            balance: 0.0,
+            claim_balance: 1.0,
+            other_per_s: 0.0,
+            last_turn: [now; Priority::COUNT],
+            updated: now,
+        }
+    }
+
+    pub fn set_nodes(&mut self, nodes: usize) {
+        self.nodes = nodes.max(1);
+    }
+
+    /// Requests a second that this node may make.
+    pub fn share(&self) -> f64 {
+        self.fleet_per_s / self.nodes as f64 * self.willingness
+    }
+
+    /// Spends `cost`, or says how long to wait before asking again.
+    pub fn spend(&mut self, priority: Priority, cost: f64, now: Instant) -> Result<(), Duration> {
+        self.advance(now);
+        let share = self.share();
+        let starving_in = STARVATION.saturating_sub(now - self.last_turn[priority as usize]);
+        let time_to_reach =
+            |level: f64| ((level - self.balance) / share).min(starving_in.as_secs_f64());
+        let wait_s = match priority {
+            Priority::Now | Priority::Segment => 0.0,
+            Priority::Claim => -self.claim_balance / self.claims_per_s(now),
+            Priority::Checkpoint => time_to_reach(-share / 2.0),
+            Priority::OldSegments | Priority::Cleanup => time_to_reach(0.0),
+        };
+        if wait_s > 0.0 {
+            return Err(Duration::from_secs_f64(wait_s).max(Duration::from_millis(1)));
+        }
+        self.last_turn[priority as usize] = now;
+        self.balance = (self.balance - cost).max(-MAX_DEBT_S * share);
+        if priority == Priority::Claim {
+            self.claim_balance -= cost;
+        }
+        if !matches!(priority, Priority::Segment | Priority::OldSegments) {
+            self.other_per_s += cost / AVERAGE_S;
+        }
+        Ok(())
+    }
+
+    /// The log gets what is left over, and pays twice for each segment: to write it and to delete it.
+    pub fn segment_gap(&mut self, now: Instant) -> Duration {
+        self.advance(now);
+        let spare = (self.share() * TARGET - self.other_per_s) / 2.0;
+        let per_s = spare.max(self.share() * LOG_MINIMUM);
+        Duration::from_secs_f64(1.0 / per_s.clamp(SLOWEST_LOG_PER_S, FASTEST_LOG_PER_S))
+    }
+
+    pub fn handle_throttled(&mut self, now: Instant) {
+        self.advance(now);
+        // The 503s of requests that were in flight together are one piece of news.
+        if self.throttled_at.is_none_or(|at| now - at >= BACK_OFF_EVERY) {
+            self.throttled_at = Some(now);
+            self.willingness = (self.willingness * BACK_OFF).max(0.02);
+        }
+    }
+
+    pub fn is_throttled(&self, now: Instant) -> bool {
+        self.throttled_at.is_some_and(|at| now - at < THROTTLED_FOR)
+    }
+
+    fn claims_per_s(&self, now: Instant) -> f64 {
+        self.share() * if self.is_throttled(now) { CLAIMS_WHEN_THROTTLED } else { CLAIMS_WHEN_CALM }
+    }
+
+    fn advance(&mut self, now: Instant) {
+        let elapsed_s = (now - self.updated).as_secs_f64();
+        self.updated = self.updated.max(now);
+        self.willingness = (self.willingness + RECOVERY_PER_S * elapsed_s).min(1.0);
+        self.other_per_s *= (-elapsed_s / AVERAGE_S).exp();
+        let refill = |balance: f64, per_s: f64| (balance + per_s * elapsed_s).min(per_s / 2.0);
+        self.balance = refill(self.balance, self.share());
+        self.claim_balance = refill(self.claim_balance, self.claims_per_s(now));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Spends for a minute, with `claims_per_s` claims and as many checkpoints as are allowed if
+    /// `greedy`. Returns the rates of segments, checkpoints and everything in the last half.
+    fn run(nodes: usize, claims_per_s: u64, greedy: bool) -> [f64; 3] {
+        let at = |ms| Instant::from_origin(Duration::from_millis(ms));
+        let mut budget = Budget::new(3500.0, at(0));
+        budget.set_nodes(nodes);
+        let (mut next_segment, mut undeleted, mut counts) = (at(0), 0, [0.0; 3]);
+        for ms in 0..60_000 {
+            let gap = budget.segment_gap(at(ms));
+            let mut spend = |priority| budget.spend(priority, 1.0, at(ms)).is_ok();
+            let segment = at(ms) >= next_segment && spend(Priority::Segment);
+            let claim = ms * claims_per_s % 1000 < claims_per_s && spend(Priority::Claim);
+            let checkpoint = greedy && spend(Priority::Checkpoint);
+            let delete = undeleted > 0 && spend(Priority::OldSegments);
+            if segment {
+                next_segment = at(ms) + gap;
+            }
+            undeleted += i32::from(segment) - i32::from(delete);
+            if ms >= 30_000 {
+                counts[0] += f64::from(segment);
+                counts[1] += f64::from(checkpoint);
+                counts[2] +=
+                    [segment, claim, checkpoint, delete].map(f64::from).iter().sum::<f64>();
+            }
+        }
+        counts.map(|count| count / 30.0)
+    }
+
+    #[test]
+    fn a_large_fleet_keeps_under_the_limit_and_gives_the_rest_to_the_log() {
+        let [segments, _, all] = run(80, 15, false);
+        assert!((12.0..14.0).contains(&segments) && all * 80.0 < 3500.0, "{segments} {all}");
+    }
+
+    #[test]
+    fn a_small_fleet_gets_the_fastest_log() {
+        assert!(run(8, 100, false)[0] >= FASTEST_LOG_PER_S * 0.95);
+    }
+
+    #[test]
+    fn a_flood_of_claims_starves_neither_the_log_nor_checkpoints() {
+        let [segments, checkpoints, _] = run(80, 1000, true);
+        assert!(segments >= 9.0 && (0.9..2.0).contains(&checkpoints), "{segments} {checkpoints}");
+    }
+
+    #[test]
+    fn throttling_shrinks_the_share_and_quiet_restores_it() {
+        let at = |seconds| Instant::from_origin(Duration::from_secs(seconds));
+        let mut budget = Budget::new(100.0, at(0));
+        (0..10).for_each(|second| budget.handle_throttled(at(second)));
+        assert!(budget.share() < 50.0);
+        budget.segment_gap(at(30));
+        assert_eq!(budget.share(), 100.0);
+    }
+}

@@ -1,0 +1,286 @@
+//! The owner's side of a term's log: what goes into which slot, and what that proves.
+//!
+//! Segments leave at a steady pace without waiting for each other, and each also carries the earlier
+//! records that are not yet known to have landed. A commit thus waits for the fastest of several
+//! writes, and a write that stalls or fails delays nobody.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use roost_format::{EntityName, LogRecord, Slot};
+use rustc_hash::FxHashSet;
+
+use crate::Instant;
+
+/// The owner never uses a slot more than this far past the newest that it knows has landed, so a
+/// sealer knows when it has taken every slot that could still be used.
+pub const WINDOW: u64 = 32;
+
+/// How long a sealer waits after seeing the newest segment: `F` in the design.
+pub const PROOF_OUTLASTED: Duration = Duration::from_secs(2);
+/// How long the owner trusts a proof. The difference is for clocks that run at different rates.
+pub const PROOF_TRUSTED: Duration = Duration::from_millis(1800);
+
+/// An idle log renews its proof at this age, and tries again at the shorter interval.
+const HEARTBEAT: Duration = Duration::from_millis(800);
+const HEARTBEAT_RETRY: Duration = Duration::from_millis(250);
+
+/// A record rides in this many segments in a row. More would add bytes and hardly any speed.
+const MAX_CARRIES: u32 = 8;
+const CARRIED_BYTES: usize = 1 << 20;
+const SEGMENT_BYTES: usize = 4 << 20;
+/// A larger record would slow the segments that it rode in, so it goes in a bulk segment.
+const BULK_BYTES: usize = 256 << 10;
+/// A record that is not being carried is sent again after this, plus the time that its bytes need.
+const RESEND: Duration = Duration::from_millis(350);
+const RESEND_BYTES_PER_S: f64 = 20e6;
+
+/// When nothing has landed for this long, more writes will not help, and the pace slackens.
+const STALL: Duration = Duration::from_millis(400);
+const SLOWEST_GAP: Duration = Duration::from_millis(500);
+/// A longer wait for any write to land ends a spell of good health.
+const HEALTH_GAP: Duration = Duration::from_millis(1500);
+
+/// `T` is the caller's tag on a record, handed back when the record is durable.
+pub struct Log<T> {
+    /// In order of appending.
+    pending: Vec<Pending<T>>,
+    next_sequence: u64,
+    /// Sent, and not known to have landed.
+    flights: BTreeMap<Slot, Flight>,
+    next_slot: Slot,
+    /// One past the newest slot that is known to have landed.
+    landed_to: Slot,
+    /// A strict read waits until `landed_to` has come this far.
+    wanted_to: Slot,
+    /// When the newest segment that landed was first sent.
+    proof: Option<Instant>,
+    last_sent: Option<Instant>,
+    last_bulk_sent: Option<Instant>,
+    /// The first send since anything landed.
+    unanswered_since: Option<Instant>,
+    /// The first and the latest landing of the current spell of good health.
+    health: Option<(Instant, Instant)>,
+}
+
+struct Pending<T> {
+    sequence: u64,
+    record: LogRecord,
+    tag: T,
+    first_slot: Option<Slot>,
+    sends: u32,
+    resend_at: Instant,
+    /// It is in the bucket, but an earlier record of its entity is not.
+    landed: bool,
+}
+
+struct Flight {
+    first_sent: Instant,
+    last_sent: Instant,
+    sequences: Vec<u64>,
+    records: Vec<LogRecord>,
+    writes_under_way: u32,
+}
+
+#[derive(Debug)]
+pub enum Step {
+    /// Write these, and report with `handle_landed` or `handle_failed`.
+    Send(Slot, Vec<LogRecord>),
+    /// Nothing can be sent before then.
+    Pace(Instant),
+    /// Nothing is due before then, but something new could go at once.
+    Idle(Instant),
+}
+
+impl<T> Default for Log<T> {
+    fn default() -> Self {
+        Self {
+            pending: Vec::new(),
+            next_sequence: 0,
+            flights: BTreeMap::new(),
+            next_slot: Slot(0),
+            landed_to: Slot(0),
+            wanted_to: Slot(0),
+            proof: None,
+            last_sent: None,
+            last_bulk_sent: None,
+            unanswered_since: None,
+            health: None,
+        }
+    }
+}
+
+impl<T> Log<T> {
+    /// An entity's records must be appended in order.
+    pub fn append(&mut self, record: LogRecord, tag: T) {
+        self.pending.push(Pending {
+            sequence: self.next_sequence,
+            record,
+            tag,
+            first_slot: None,
+            sends: 0,
+            resend_at: Instant::default(),
+            landed: false,
+        });
+        self.next_sequence += 1;
+    }
+
+    /// Asks for a segment that is first sent after now. It has landed once `landed_to` reaches the result.
+    pub fn want_segment(&mut self) -> Slot {
+        self.wanted_to = self.next_slot.next();
+        self.wanted_to
+    }
+
+    /// `gap` is the time between segments that the budget allows.
+    pub fn poll(&mut self, now: Instant, gap: Duration) -> Step {
+        let stalled_for = self.unanswered_since.map_or(Duration::ZERO, |since| now - since);
+        let gap = gap.max((stalled_for.saturating_sub(STALL) / 4).min(SLOWEST_GAP));
+        let after = |last: Option<Instant>, wait| last.map_or(now, |last| last + wait);
+        let next_beat = after(self.last_sent, gap);
+
+        if self.next_slot.0 >= self.landed_to.0 + WINDOW {
+            return if now < next_beat { Step::Pace(next_beat) } else { self.resend(now) };
+        }
+        if now >= after(self.last_bulk_sent, gap) {
+            let bulk = self.choose(now, true);
+            if !bulk.is_empty() {
+                self.last_bulk_sent = Some(now);
+                return self.send(&bulk, now);
+            }
+        }
+        if now < next_beat {
+            return Step::Pace(next_beat);
+        }
+        let chosen = self.choose(now, false);
+        let heartbeat = after(self.proof, HEARTBEAT).max(after(self.last_sent, HEARTBEAT_RETRY));
+        if !chosen.is_empty() || self.landed_to < self.wanted_to || now >= heartbeat {
+            self.last_sent = Some(now);
+            return self.send(&chosen, now);
+        }
+        Step::Idle(if self.pending.is_empty() { heartbeat } else { heartbeat.min(now + gap) })
+    }
+
+    /// Returns the records that this makes durable, in order: those that have landed, as have all
+    /// earlier ones of their entity.
+    pub fn handle_landed(&mut self, slot: Slot, now: Instant) -> Vec<(LogRecord, T)> {
+        let Some(flight) = self.flights.remove(&slot) else { return Vec::new() };
+        self.landed_to = self.landed_to.max(slot.next());
+        self.proof = self.proof.max(Some(flight.first_sent));
+        self.unanswered_since = None;
+        let spell = self.health.filter(|&(_, latest)| now - latest <= HEALTH_GAP);
+        self.health = Some((spell.map_or(now, |(first, _)| first), now));
+        self.forget_needless_flights();
+
+        let mut held_up: FxHashSet<EntityName> = FxHashSet::default();
+        let durable = self.pending.extract_if(.., |pending| {
+            pending.landed |= flight.sequences.binary_search(&pending.sequence).is_ok();
+            if !pending.landed {
+                held_up.insert(pending.record.name.clone());
+            }
+            pending.landed && !held_up.contains(&pending.record.name)
+        });
+        durable.map(|pending| (pending.record, pending.tag)).collect()
+    }
+
+    /// The write was refused, or its outcome is unknown. The slot is left as it is, and its records
+    /// go again in a later one.
+    pub fn handle_failed(&mut self, slot: Slot, now: Instant) {
+        let Some(flight) = self.flights.get_mut(&slot) else { return };
+        flight.writes_under_way -= 1;
+        for pending in &mut self.pending {
+            if flight.sequences.binary_search(&pending.sequence).is_ok() {
+                pending.resend_at = pending.resend_at.min(now + RESEND / 4);
+            }
+        }
+        self.forget_needless_flights();
+    }
+
+    /// The first slot that holds, or may come to hold, a record that is not durable yet.
+    pub fn floor(&self) -> Slot {
+        let slots = self.pending.iter().filter_map(|pending| pending.first_slot);
+        // Never past a slot that the window is waiting for: it may have to be sent again.
+        slots.fold(self.landed_to, Slot::min)
+    }
+
+    pub fn landed_to(&self) -> Slot {
+        self.landed_to
+    }
+
+    /// The term's seal was not complete at this time.
+    pub fn proof(&self) -> Option<Instant> {
+        self.proof
+    }
+
+    /// Since when this node's writes have been landing without a break, if they are.
+    pub fn healthy_since(&self, now: Instant) -> Option<Instant> {
+        self.health.filter(|&(_, latest)| now - latest <= HEALTH_GAP).map(|(first, _)| first)
+    }
+
+    /// The indexes of the pending records that the next segment of this kind should hold.
+    fn choose(&self, now: Instant, bulk: bool) -> Vec<usize> {
+        let (mut chosen, mut bytes, mut carried_bytes) = (Vec::new(), 0, 0);
+        for (index, pending) in self.pending.iter().enumerate() {
+            let size = pending.record.stored_bytes();
+            if pending.landed || (size > BULK_BYTES) != bulk {
+                continue;
+            }
+            if now < pending.resend_at {
+                if bulk || pending.sends >= MAX_CARRIES || carried_bytes + size > CARRIED_BYTES {
+                    continue;
+                }
+                carried_bytes += size;
+            }
+            chosen.push(index);
+            bytes += size;
+            if bytes >= SEGMENT_BYTES {
+                break;
+            }
+        }
+        chosen
+    }
+
+    fn send(&mut self, chosen: &[usize], now: Instant) -> Step {
+        let slot = self.next_slot;
+        self.next_slot = slot.next();
+        self.unanswered_since.get_or_insert(now);
+        let records: Vec<_> = chosen.iter().map(|&i| self.pending[i].record.clone()).collect();
+        let bytes: usize = records.iter().map(LogRecord::stored_bytes).sum();
+        let transfer = Duration::from_secs_f64(bytes as f64 / RESEND_BYTES_PER_S);
+        for &index in chosen {
+            let pending = &mut self.pending[index];
+            pending.first_slot.get_or_insert(slot);
+            pending.sends += 1;
+            // On a narrow bucket, copies that come too soon only slow each other.
+            pending.resend_at = now + RESEND + transfer * pending.sends.min(MAX_CARRIES);
+        }
+        let sequences = chosen.iter().map(|&index| self.pending[index].sequence).collect();
+        let flight = Flight {
+            first_sent: now,
+            last_sent: now,
+            sequences,
+            records: records.clone(),
+            writes_under_way: 1,
+        };
+        self.flights.insert(slot, flight);
+        Step::Send(slot, records)
+    }
+
+    /// At the window's end, only a slot that was already used can move it on.
+    fn resend(&mut self, now: Instant) -> Step {
+        let in_window = self.flights.range_mut(self.landed_to..);
+        let (&slot, flight) = in_window
+            .min_by_key(|(_, flight)| flight.last_sent)
+            .expect("every slot in the window has a flight");
+        flight.last_sent = now;
+        flight.writes_under_way += 1;
+        self.last_sent = Some(now);
+        Step::Send(slot, flight.records.clone())
+    }
+
+    fn forget_needless_flights(&mut self) {
+        self.flights.retain(|&slot, flight| slot >= self.landed_to || flight.writes_under_way > 0);
+    }
+}
+
+#[cfg(test)]
+mod tests;

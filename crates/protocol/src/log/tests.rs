@@ -1,0 +1,106 @@
+use roost_format::{Age, Commit, Epoch, Receipt, RequestKey, TxId};
+
+use super::*;
+
+const GAP: Duration = Duration::from_millis(50);
+
+fn at(ms: u64) -> Instant {
+    Instant::from_origin(Duration::from_millis(ms))
+}
+
+/// A record of about `bytes` bytes, tagged with its name and txid.
+fn append(log: &mut Log<String>, name: &str, txid: u64, bytes: u64) {
+    let noise =
+        (0..bytes / 8).flat_map(|n| xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes()).to_le_bytes());
+    let receipt = Receipt { key: RequestKey([0; 16]), request: 0, reply: "".into() };
+    let commit = Commit { age: Age::default(), receipt, changes: noise.collect() };
+    let record = LogRecord::new(name.parse().unwrap(), Epoch(1), TxId(txid), &commit);
+    log.append(record, format!("{name}{txid}"));
+}
+
+fn send(log: &mut Log<String>, ms: u64) -> (u64, String) {
+    let Step::Send(slot, records) = log.poll(at(ms), GAP) else {
+        panic!("nothing to send at {ms}")
+    };
+    let names: Vec<_> = records.iter().map(|r| format!("{}{}", r.name, r.txid)).collect();
+    (slot.0, names.join(" "))
+}
+
+fn land(log: &mut Log<String>, slot: u64, ms: u64) -> String {
+    let durable = log.handle_landed(Slot(slot), at(ms));
+    durable.into_iter().map(|(_, tag)| tag).collect::<Vec<_>>().join(" ")
+}
+
+#[test]
+fn a_commit_waits_for_the_fastest_segment_that_carries_it() {
+    let mut log = Log::default();
+    append(&mut log, "a", 1, 100);
+    assert_eq!(send(&mut log, 0), (0, "a1".into()));
+    append(&mut log, "b", 1, 100);
+    assert!(matches!(log.poll(at(49), GAP), Step::Pace(_)));
+    assert_eq!(send(&mut log, 50), (1, "a1 b1".into()));
+    assert_eq!(land(&mut log, 1, 110), "a1 b1");
+    assert_eq!(land(&mut log, 0, 5000), "");
+}
+
+#[test]
+fn a_large_commit_holds_up_only_its_own_entity() {
+    let mut log = Log::default();
+    append(&mut log, "a", 1, 10 << 20);
+    append(&mut log, "a", 2, 100);
+    append(&mut log, "b", 1, 100);
+    assert_eq!(send(&mut log, 0), (0, "a1".into()));
+    assert_eq!(send(&mut log, 0), (1, "a2 b1".into()));
+    assert_eq!(land(&mut log, 1, 60), "b1");
+    assert_eq!(log.floor(), Slot(0));
+    assert_eq!(land(&mut log, 0, 300), "a1 a2");
+    assert_eq!(log.floor(), Slot(2));
+}
+
+#[test]
+fn a_large_commit_that_stalls_is_sent_again() {
+    let mut log = Log::default();
+    append(&mut log, "a", 1, 1 << 20);
+    assert_eq!(send(&mut log, 0), (0, "a1".into()));
+    assert_eq!(send(&mut log, 100), (1, "".into()));
+    assert_eq!(send(&mut log, 500), (2, "a1".into()));
+    assert_eq!(land(&mut log, 2, 600), "a1");
+}
+
+#[test]
+fn at_the_end_of_the_window_old_slots_are_sent_again_unchanged() {
+    let mut log = Log::default();
+    let mut first_sent = Vec::new();
+    for n in 0..3 * WINDOW {
+        append(&mut log, "a", n + 1, 100);
+        let (slot, content) = send(&mut log, n * 1000);
+        log.handle_failed(Slot(slot), at(n * 1000));
+        assert_eq!(slot, n % WINDOW);
+        first_sent.push(content.clone());
+        assert_eq!(content, first_sent[slot as usize]);
+    }
+    land(&mut log, 4, 100_000);
+    assert_eq!(log.proof(), Some(at(4000)), "a proof dates from the first send");
+    assert_eq!(send(&mut log, 100_000).0, WINDOW);
+}
+
+#[test]
+fn an_idle_log_keeps_its_proof_fresh() {
+    let mut log = Log::<String>::default();
+    send(&mut log, 0);
+    land(&mut log, 0, 100);
+    assert!(matches!(log.poll(at(100), GAP), Step::Idle(due) if due == at(0) + HEARTBEAT));
+    assert_eq!(send(&mut log, 800), (1, "".into()));
+}
+
+#[test]
+fn a_strict_read_is_not_served_by_a_segment_sent_before_it() {
+    let mut log = Log::<String>::default();
+    send(&mut log, 0);
+    let wanted = log.want_segment();
+    land(&mut log, 0, 60);
+    assert!(log.landed_to() < wanted);
+    send(&mut log, 60);
+    land(&mut log, 1, 120);
+    assert!(log.landed_to() >= wanted);
+}

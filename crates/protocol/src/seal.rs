@@ -1,0 +1,144 @@
+//! The sealer's side of a log: taking every slot that its owner could still use, and gathering
+//! what is in the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use roost_format::bundle::{Index, Label, Run};
+use roost_format::{EntityName, Epoch, LogRecord, Loss, Slot, TermId, TxId};
+
+use crate::log::WINDOW;
+
+/// A log from its floor on. Any sealer of the same term ends with the same records.
+pub struct Tail {
+    term: TermId,
+    floor: Slot,
+    segments: BTreeSet<Slot>,
+    seals: BTreeSet<Slot>,
+    /// One past the newest slot that holds a segment, or that a listing suggests may.
+    used_to: Slot,
+    records: BTreeMap<(EntityName, Epoch, TxId), LogRecord>,
+    /// `None` where not even the segment's index could be read.
+    damaged: Vec<(Slot, Option<Run>)>,
+}
+
+impl Tail {
+    /// `floor` is that of the term's record once it is *sealing*. A listing only saves round trips.
+    pub fn new(term: TermId, floor: Slot, newest_listed: Option<Slot>) -> Self {
+        Self {
+            term,
+            floor,
+            segments: BTreeSet::new(),
+            seals: BTreeSet::new(),
+            used_to: newest_listed.map_or(floor, Slot::next).max(floor),
+            records: BTreeMap::new(),
+            damaged: Vec::new(),
+        }
+    }
+
+    /// The slots that must yet be found full or filled with a seal. None when the seal is complete.
+    ///
+    /// Gaps count too: a write to one may still be on its way, and its owner would take it as landed.
+    pub fn open_slots(&self) -> Vec<Slot> {
+        let slots = (self.floor.0..self.used_to.0 + WINDOW).map(Slot);
+        slots.filter(|slot| !self.segments.contains(slot) && !self.seals.contains(slot)).collect()
+    }
+
+    /// Takes note of what a slot holds for good.
+    pub fn handle_content(&mut self, slot: Slot, content: &Bytes) {
+        let index = Index::decode(content).ok();
+        if index.as_ref().is_some_and(|index| index.label == Label::Seal) {
+            self.seals.insert(slot);
+            return;
+        }
+        self.segments.insert(slot);
+        self.used_to = self.used_to.max(slot.next());
+        let Some(index) = index.filter(|index| index.label == Label::Segment(self.term, slot))
+        else {
+            return self.damaged.push((slot, None));
+        };
+        for (run, place) in index.runs {
+            let clamp = |offset: u64| offset.min(content.len() as u64) as usize;
+            match run.records(content.slice(clamp(place.start)..clamp(place.end))) {
+                Ok(records) => self
+                    .records
+                    .extend(records.into_iter().map(|r| ((r.name.clone(), r.epoch, r.txid), r))),
+                Err(_) => self.damaged.push((slot, Some(run))),
+            }
+        }
+    }
+
+    pub fn newest_segment(&self) -> Option<Slot> {
+        self.segments.last().copied()
+    }
+
+    pub fn seals(&self) -> Vec<Slot> {
+        self.seals.iter().copied().collect()
+    }
+
+    /// One copy of each. Those after a gap in their entity were never durable, and heirs stop short of them.
+    pub fn records(&self) -> impl Iterator<Item = &LogRecord> {
+        self.records.values()
+    }
+
+    /// Damage that no carried copy makes good.
+    pub fn losses(&self) -> Vec<Loss> {
+        let is_whole = |run: &Run| {
+            let key = |txid| (run.name.clone(), run.epoch, TxId(txid));
+            (run.first.0..=run.last.0).all(|txid| self.records.contains_key(&key(txid)))
+        };
+        let lost = self.damaged.iter().filter(|(_, run)| !run.as_ref().is_some_and(is_whole));
+        lost.map(|(slot, run)| Loss { slot: *slot, entity: run.as_ref().map(|r| r.name.clone()) })
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_format::{Age, Commit, Receipt, RequestKey, bundle};
+
+    use super::*;
+
+    const TERM: TermId = TermId(1);
+
+    fn segment(slot: u64, name: &str) -> Bytes {
+        let receipt = Receipt { key: RequestKey([0; 16]), request: 0, reply: "".into() };
+        let commit = Commit { age: Age::default(), receipt, changes: "".into() };
+        let record = LogRecord::new(name.parse().unwrap(), Epoch(1), TxId(1), &commit);
+        bundle::encode(Label::Segment(TERM, Slot(slot)), [record].iter())
+    }
+
+    fn with_last_byte_flipped(bytes: &Bytes) -> Bytes {
+        let mut bytes = bytes.to_vec();
+        *bytes.last_mut().unwrap() ^= 1;
+        bytes.into()
+    }
+
+    #[test]
+    fn a_segment_that_turns_up_moves_the_end_of_the_seal() {
+        let mut tail = Tail::new(TERM, Slot(10), None);
+        assert_eq!(tail.open_slots(), (10..10 + WINDOW).map(Slot).collect::<Vec<_>>());
+        for slot in tail.open_slots() {
+            tail.handle_content(
+                slot,
+                &if slot.0 == 12 { segment(12, "a") } else { bundle::seal() },
+            );
+        }
+        assert_eq!(tail.open_slots(), (10 + WINDOW..=12 + WINDOW).map(Slot).collect::<Vec<_>>());
+        assert_eq!(tail.newest_segment(), Some(Slot(12)));
+    }
+
+    #[test]
+    fn damage_is_a_loss_only_where_no_copy_was_carried() {
+        let mut tail = Tail::new(TERM, Slot(0), None);
+        tail.handle_content(Slot(0), &with_last_byte_flipped(&segment(0, "a")));
+        tail.handle_content(Slot(1), &segment(1, "a"));
+        tail.handle_content(Slot(2), &with_last_byte_flipped(&segment(2, "b")));
+        tail.handle_content(Slot(3), &"nonsense".into());
+        let loss = |slot, name: Option<&str>| Loss {
+            slot: Slot(slot),
+            entity: name.map(|name| name.parse().unwrap()),
+        };
+        assert_eq!(tail.losses(), [loss(2, Some("b")), loss(3, None)]);
+    }
+}

@@ -1,0 +1,199 @@
+//! When to take over from a peer. Sealing is always safe, so all of this is about time: soon enough
+//! for a node that is dead, and never for one that only shares our own troubles.
+
+use std::fmt;
+use std::time::Duration;
+
+use roost_format::{Slot, TermId};
+
+use crate::Instant;
+
+/// Each node is watched by this many.
+pub const WATCHERS: usize = 3;
+/// Sealers step in this far apart, in order of rank.
+pub const RANK_STEP: Duration = Duration::from_secs(2);
+
+const SILENCE_IF_UNREACHABLE: Duration = Duration::from_secs(2);
+const SILENCE_IF_UNPROVEN: Duration = Duration::from_secs(3);
+const ISOLATION: Duration = Duration::from_secs(5);
+/// So that a pause of our own is not taken for five seconds of failed probes.
+const ISOLATION_PROBES: u32 = 5;
+
+/// What came of asking a peer how it is, directly and through others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Probe {
+    Healthy,
+    /// It answers, but its writes are not landing.
+    Unproven,
+    /// The same, but the bucket does answer it, with 503s.
+    Throttled,
+    Unreachable,
+    /// Nothing listens at its address, or another term does.
+    Gone,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    Gone,
+    Silent,
+    Unproven,
+    /// Holds only if this node is on the larger side: see [`is_majority`].
+    Isolated,
+    Unfinished,
+    Draining,
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Gone => "its process is gone",
+            Self::Silent => "it does not answer, and its log is silent",
+            Self::Unproven => "it cannot write to the bucket",
+            Self::Isolated => "it is cut off from most of the fleet",
+            Self::Unfinished => "its seal was left unfinished",
+            Self::Draining => "it is shutting down",
+        })
+    }
+}
+
+/// The newest slot of a log, and when this node first saw it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sighting {
+    pub newest: Option<Slot>,
+    pub at: Instant,
+}
+
+/// The evidence against one term.
+#[derive(Debug)]
+pub struct Suspicion {
+    probe: Probe,
+    /// Since when, and for how many probes.
+    unreachable: Option<(Instant, u32)>,
+    sighting: Option<Sighting>,
+    silence: Duration,
+}
+
+impl Suspicion {
+    pub fn new(probe: Probe, now: Instant) -> Self {
+        let mut new = Self { probe, unreachable: None, sighting: None, silence: Duration::ZERO };
+        new.handle_probe(probe, now);
+        new
+    }
+
+    pub fn handle_probe(&mut self, probe: Probe, now: Instant) {
+        self.probe = probe;
+        let (since, probes) = self.unreachable.unwrap_or((now, 0));
+        self.unreachable = (probe == Probe::Unreachable).then_some((since, probes + 1));
+    }
+
+    /// A listing of the log was asked for at `asked`, and came `now`.
+    ///
+    /// Silence counts only while our own writes were landing, so a stall of the whole bucket, or a
+    /// pause of this node, accuses nobody.
+    pub fn handle_listing(
+        &mut self,
+        newest: Option<Slot>,
+        asked: Instant,
+        now: Instant,
+        healthy_since: Option<Instant>,
+    ) {
+        let sighting = self.sighting.filter(|sighting| newest <= sighting.newest);
+        let sighting = *self.sighting.insert(sighting.unwrap_or(Sighting { newest, at: now }));
+        self.silence = healthy_since.map_or(Duration::ZERO, |since| asked - since.max(sighting.at));
+    }
+
+    pub fn sighting(&self) -> Option<Sighting> {
+        self.sighting
+    }
+
+    pub fn verdict(&self, now: Instant, lease: Duration) -> Option<Reason> {
+        let silent_for = |limit: Duration| self.silence >= limit.min(lease);
+        let isolated = |(since, probes)| now - since >= ISOLATION && probes >= ISOLATION_PROBES;
+        match self.probe {
+            Probe::Gone => Some(Reason::Gone),
+            Probe::Unreachable if silent_for(SILENCE_IF_UNREACHABLE) => Some(Reason::Silent),
+            Probe::Unreachable if self.unreachable.is_some_and(isolated) => Some(Reason::Isolated),
+            Probe::Unproven if silent_for(SILENCE_IF_UNPROVEN) => Some(Reason::Unproven),
+            Probe::Throttled if silent_for(lease) => Some(Reason::Unproven),
+            _ => None,
+        }
+    }
+}
+
+/// Whether `ours` is the side of a split that carries on. The lowest term settles an even split.
+pub fn is_majority(ours: &[TermId], theirs: &[TermId]) -> bool {
+    ours.len() > theirs.len()
+        || ours.len() == theirs.len() && ours.iter().min() < theirs.iter().min()
+}
+
+/// Where `me` stands in the line of those responsible for `subject`, counting from zero.
+///
+/// Terms form a ring in order of their random ids, and the line is those that follow the subject.
+/// Unlike a ranking by hash, that gives every node someone to watch, so even a last survivor
+/// finds all the dead.
+pub fn rank(me: TermId, subject: TermId, able: impl Iterator<Item = TermId>) -> usize {
+    let distance = |term: TermId| term.0.wrapping_sub(subject.0);
+    able.filter(|&other| other != subject && distance(other) < distance(me)).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEASE: Duration = Duration::from_secs(10);
+
+    fn at(seconds: u64) -> Instant {
+        Instant::from_origin(Duration::from_secs(seconds))
+    }
+
+    fn list(suspicion: &mut Suspicion, newest: u64, now: u64, healthy_since: Option<u64>) {
+        suspicion.handle_listing(Some(Slot(newest)), at(now), at(now), healthy_since.map(at));
+    }
+
+    #[test]
+    fn an_unreachable_node_is_sealed_after_two_seconds_of_silence() {
+        let mut suspicion = Suspicion::new(Probe::Unreachable, at(1));
+        for (newest, now) in [(7, 1), (8, 2), (8, 3)] {
+            list(&mut suspicion, newest, now, Some(0));
+            assert_eq!(suspicion.verdict(at(now), LEASE), None);
+        }
+        list(&mut suspicion, 8, 4, Some(0));
+        assert_eq!(suspicion.verdict(at(4), LEASE), Some(Reason::Silent));
+    }
+
+    #[test]
+    fn silence_during_a_stall_of_the_bucket_does_not_count() {
+        let mut suspicion = Suspicion::new(Probe::Unproven, at(1));
+        for (now, healthy_since) in [(1, Some(0)), (15, None), (17, Some(16))] {
+            list(&mut suspicion, 7, now, healthy_since);
+            assert_eq!(suspicion.verdict(at(now), LEASE), None);
+        }
+    }
+
+    #[test]
+    fn isolation_takes_many_probes_and_not_only_time() {
+        let mut suspicion = Suspicion::new(Probe::Unreachable, at(0));
+        for now in 60..64 {
+            assert_eq!(suspicion.verdict(at(now), LEASE), None);
+            suspicion.handle_probe(Probe::Unreachable, at(now));
+        }
+        assert_eq!(suspicion.verdict(at(64), LEASE), Some(Reason::Isolated));
+    }
+
+    #[test]
+    fn exactly_one_side_of_an_even_split_carries_on() {
+        let (left, right) = ([4, 1].map(TermId), [2, 3].map(TermId));
+        assert!(is_majority(&left, &right) && !is_majority(&right, &left));
+    }
+
+    #[test]
+    fn every_subject_has_one_node_at_each_rank() {
+        let terms = [5, u64::MAX, 90, 17].map(TermId);
+        for subject in terms {
+            let others = terms.into_iter().filter(|&term| term != subject);
+            let mut ranks: Vec<_> = others.map(|me| rank(me, subject, terms.into_iter())).collect();
+            ranks.sort_unstable();
+            assert_eq!(ranks, [0, 1, 2]);
+        }
+    }
+}
