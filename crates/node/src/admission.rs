@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use roost_protocol::overload::Overload;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use crate::node::Shared;
@@ -15,7 +16,7 @@ const SAMPLE_EVERY: Duration = Duration::from_millis(50);
 /// What the requests that are waiting, in one place, may hold between them.
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// What a waiting request holds besides its body.
-const REQUEST_BYTES: usize = 8 << 10;
+const REQUEST_BYTES: usize = 6 << 10;
 
 /// Counts the requests that are inside.
 #[derive(Default)]
@@ -61,19 +62,21 @@ impl Drop for Ticket<'_> {
     }
 }
 
+/// A number that a request draws once. Every node on its way refuses from the same end, so a
+/// request that got past one is not thrown away by the next for no better reason.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Lot(pub u32);
+
 /// Turns away a part of all new requests while the threads that run them are behind.
 #[derive(Default)]
 pub(crate) struct Shedder {
-    /// Out of 2^32.
+    /// Lots below this are refused.
     refused: AtomicU32,
-    arrivals: AtomicU32,
 }
 
 impl Shedder {
-    pub fn admit(&self) -> Result<(), Failure> {
-        let refused = self.refused.load(Ordering::Relaxed);
-        // Steps of the golden ratio spread the refusals evenly over the arrivals.
-        if refused > 0 && self.arrivals.fetch_add(0x9e37_79b9, Ordering::Relaxed) < refused {
+    pub fn admit(&self, lot: Lot) -> Result<(), Failure> {
+        if lot.0 < self.refused.load(Ordering::Relaxed) {
             return Err(Failure::overloaded("The node has more work than it can do"));
         }
         Ok(())

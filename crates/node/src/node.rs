@@ -26,6 +26,8 @@ use crate::world::{CallError, Condition, Lane, Network, Version, World};
 
 /// A term that was lost is listed again after this, in case it wrote something after its sweep.
 const RELIST_AFTER: Duration = Duration::from_secs(30);
+/// A client that ignores `Retry-After` would otherwise multiply the load that got it refused.
+const REFUSAL_HELD: Duration = Duration::from_millis(400);
 
 #[derive(Clone)]
 pub struct Node(Arc<Shared>);
@@ -105,15 +107,19 @@ impl Node {
     /// Runs a request wherever its entity is, and returns the body of the response.
     pub async fn request(&self, request: Request) -> Result<Bytes, Failure> {
         let Request { name, endpoint, body, idempotency_key, strict } = request;
-        self.0.shedder.admit()?;
-        let _inside = self.0.clients.admit(body.len())?;
         let key = RequestKey(match idempotency_key {
             Some(key) => *blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
             None => self.0.tasks.random_bytes(),
         });
-        match router::route(&self.0, name, Work::Sql(Sql { endpoint, body, key, strict })).await? {
-            Outcome::Reply(reply) => Ok(reply),
-            _ => Err(Failure::unknown("The database's owner gave a senseless answer")),
+        let _inside = self.0.clients.admit(body.len())?;
+        match router::route(&self.0, name, Work::Sql(Sql { endpoint, body, key, strict })).await {
+            Ok(Outcome::Reply(reply)) => Ok(reply),
+            Ok(_) => Err(Failure::unknown("The database's owner gave a senseless answer")),
+            Err(refusal @ Failure::Overloaded(_)) => {
+                self.0.tasks.sleep_about(REFUSAL_HELD).await;
+                Err(refusal)
+            }
+            Err(failure) => Err(failure),
         }
     }
 
@@ -131,12 +137,13 @@ impl Node {
     pub async fn answer_peer(&self, message: Bytes) -> Bytes {
         let node = &self.0;
         match decode(&message) {
-            Some(Message::Call { to, call }) => encode(&match node.shedder.admit() {
+            Some(Message::Call { to, call }) => encode(&match node.shedder.admit(call.lot) {
                 Ok(()) => node.serve(to, call).await,
                 Err(refusal) => Outcome::Failed(refusal),
             }),
             Some(Message::Look(term)) => {
-                node.tasks.within(node.config.patience, node.read_term(term)).await;
+                // The rare cases are boxed, or every request's task would have room for them.
+                node.tasks.within(node.config.patience, Box::pin(node.read_term(term))).await;
                 Bytes::new()
             }
             Some(Message::Ping) => {
@@ -262,7 +269,7 @@ impl Shared {
     /// The holder of a term, if it is open as far as we know.
     pub async fn peer(&self, term: TermId) -> Option<Arc<Peer>> {
         if self.roster.record(term).is_none() {
-            self.read_term(term).await;
+            Box::pin(self.read_term(term)).await;
         }
         self.roster.peer(term)
     }
@@ -275,5 +282,21 @@ async fn fleet_record(store: &Store, tasks: &Tasks) -> Result<FleetRecord, Damag
         }
         let fleet = FleetRecord { secret: tasks.random_bytes() };
         store.write(Purpose::Lease, keys::FLEET, fleet.encode(), Condition::Absent).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn size_of_future<A, F: Future>(_: impl Fn(&'static Node, A) -> F) -> usize {
+        size_of::<F>()
+    }
+
+    /// A task is copied several times on its way to a thread, and tens of thousands may be waiting.
+    #[test]
+    fn a_request_is_a_small_task() {
+        let sizes = [size_of_future(Node::request), size_of_future(Node::answer_peer)];
+        assert!(sizes.iter().all(|&size| size <= 3000), "{sizes:?}");
     }
 }

@@ -1,10 +1,11 @@
 //! Time and tasks, on top of a [`Host`].
 
-use std::pin::pin;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use pin_project_lite::pin_project;
 use tokio_util::sync::CancellationToken;
 
 use crate::world::{BoxFuture, Host, Instant, Lane};
@@ -83,23 +84,59 @@ impl Tasks {
     }
 
     /// `None` if the time ran out. Work that is ready at once sets no timer.
-    pub async fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
-        let timer = async { self.sleep(limit).await };
-        match select(pin!(work), pin!(timer)).await {
-            Either::Left((output, _)) => Some(output),
-            Either::Right(_) => None,
-        }
+    pub fn within<W: Future>(&self, limit: Duration, work: W) -> Within<'_, W> {
+        Within { work, host: &*self.host, limit, timer: None }
     }
 }
 
 /// Runs `work` until `interruption` happens, which is always looked at first.
-pub(crate) async fn unless<T>(
-    interruption: impl Future,
-    work: impl Future<Output = T>,
-) -> Option<T> {
-    match select(pin!(interruption), pin!(work)).await {
-        Either::Left(_) => None,
-        Either::Right((output, _)) => Some(output),
+pub(crate) fn unless<I: Future, W: Future>(interruption: I, work: W) -> Unless<I, W> {
+    Unless { interruption, work }
+}
+
+// These two are written out because an `async fn` would hold its argument twice. A request passes
+// through several, one inside the other, and would double in size with each.
+pin_project! {
+    pub(crate) struct Within<'a, W> {
+        #[pin]
+        work: W,
+        host: &'a dyn Host,
+        limit: Duration,
+        timer: Option<BoxFuture<'static, ()>>,
+    }
+}
+
+pin_project! {
+    pub(crate) struct Unless<I, W> {
+        #[pin]
+        interruption: I,
+        #[pin]
+        work: W,
+    }
+}
+
+impl<W: Future> Future for Within<'_, W> {
+    type Output = Option<W::Output>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let this = self.project();
+        if let Poll::Ready(output) = this.work.poll(context) {
+            return Poll::Ready(Some(output));
+        }
+        let timer = this.timer.get_or_insert_with(|| this.host.sleep(*this.limit));
+        timer.as_mut().poll(context).map(|()| None)
+    }
+}
+
+impl<I: Future, W: Future> Future for Unless<I, W> {
+    type Output = Option<W::Output>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let this = self.project();
+        match this.interruption.poll(context) {
+            Poll::Ready(_) => Poll::Ready(None),
+            Poll::Pending => this.work.poll(context).map(Some),
+        }
     }
 }
 

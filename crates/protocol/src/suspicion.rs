@@ -86,6 +86,11 @@ impl Suspicion {
         self.unreachable = (probe == Probe::Unreachable).then_some((since, probes + 1));
     }
 
+    /// However late, an answer shows that the peer is not cut off.
+    pub fn handle_late_answer(&mut self, now: Instant) {
+        self.unreachable = self.unreachable.map(|_| (now, 0));
+    }
+
     /// A listing of the log was asked for at `asked`, and came `now`.
     ///
     /// Silence counts only while our own writes were landing, so a stall of the whole bucket, or a

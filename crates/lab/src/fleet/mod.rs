@@ -95,7 +95,7 @@ impl Fleet {
         bucket.wait_ready(START_LIMIT).await.with_context(|| format!("see {}", log.display()))?;
 
         let cores = std::thread::available_parallelism()?.get();
-        let threads_per_node = (cores / workload.fleet.nodes).max(2);
+        let threads_per_node = (cores / workload.fleet.nodes).max(1);
         let cuts_peers = workload.faults.iter().any(|fault| {
             matches!(fault.kind, FaultKind::Cut | FaultKind::CutPeers | FaultKind::CutLink)
         });

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use roost_protocol::budget::Priority;
@@ -121,7 +122,8 @@ async fn shed_when_overloaded(term: &Arc<Term>) {
         streak =
             if term.node.shedder.is_refusing() { streak.max(0) + 1 } else { streak.min(0) - 1 };
         let wanted = match streak {
-            SHED_AFTER_ROUNDS.. => (shed + SHED_STEP).min(MAX_SHED),
+            SHED_AFTER_ROUNDS.. if !is_fleet_overloaded(term) => (shed + SHED_STEP).min(MAX_SHED),
+            SHED_AFTER_ROUNDS.. => shed,
             _ if streak <= -UNSHED_AFTER_ROUNDS => shed.saturating_sub(SHED_STEP),
             _ => continue,
         };
@@ -133,4 +135,12 @@ async fn shed_when_overloaded(term: &Arc<Term>) {
             announce(&term.node, term.id);
         }
     }
+}
+
+/// Moving entities costs work, and gains nothing when there is nowhere better for them to go.
+fn is_fleet_overloaded(term: &Term) -> bool {
+    let mut peers = term.node.roster.open_terms();
+    peers.retain(|peer| peer.member.term != term.id);
+    let refusing = peers.iter().filter(|peer| peer.refused.swap(false, Ordering::Relaxed));
+    refusing.count() * 4 >= peers.len()
 }

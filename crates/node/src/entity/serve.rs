@@ -20,7 +20,7 @@ const PROOF_WAIT: Duration = Duration::from_secs(1);
 pub(crate) async fn serve(term: &Arc<Term>, call: Call) -> Outcome {
     let served = match &call.work {
         Work::Sql(sql) => run(term, &call.name, call.addressee, sql).await,
-        Work::Describe => describe(term, &call.name, call.addressee).await,
+        Work::Describe => Box::pin(describe(term, &call.name, call.addressee)).await,
     };
     served.unwrap_or_else(|absent| match absent {
         Absent::OwnedBy(owner) => Outcome::OwnedBy(owner),

@@ -6,6 +6,7 @@ use roost_hrana::Endpoint;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::admission::Lot;
 use crate::request::{Description, Failure};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,6 +34,7 @@ pub(crate) struct Call {
     pub name: EntityName,
     pub work: Work,
     pub addressee: Addressee,
+    pub lot: Lot,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

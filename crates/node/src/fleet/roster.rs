@@ -23,6 +23,8 @@ pub(crate) struct Peer {
     pub suspected: AtomicBool,
     /// By the latest probe, directly or through others.
     pub unreachable: AtomicBool,
+    /// It has called itself overloaded since this was last cleared.
+    pub refused: AtomicBool,
     shed: AtomicU8,
     route: Mutex<Route>,
 }
@@ -45,6 +47,7 @@ impl Peer {
             over,
             suspected: AtomicBool::new(false),
             unreachable: AtomicBool::new(false),
+            refused: AtomicBool::new(false),
             shed: AtomicU8::new(0),
         }
     }

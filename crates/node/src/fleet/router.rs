@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use roost_format::EntityName;
 use super::messages::{Addressee, Call, Message, Outcome, Work, decode, encode};
 use super::probe;
 use super::roster::Peer;
+use crate::admission::Lot;
 use crate::node::Shared;
 use crate::request::Failure;
 use crate::tasks::unless;
@@ -41,9 +43,11 @@ pub(crate) async fn route(
     name: EntityName,
     work: Work,
 ) -> Result<Outcome, Failure> {
+    let lot = Lot(node.tasks.random() as u32);
+    node.shedder.admit(lot)?;
     let mut journey = Journey {
         node,
-        call: Call { name, work, addressee: Addressee::Home { not: None } },
+        call: Call { name, work, addressee: Addressee::Home { not: None }, lot },
         owner: None,
         in_doubt: false,
         attempt_under_way: false,
@@ -81,7 +85,10 @@ impl Journey<'_> {
                     }
                     Outcome::Failed(Failure::OutcomeUnknown(_)) => self.in_doubt = true,
                     Outcome::Failed(retry @ Failure::Retry(_)) => refusal = Some(retry),
-                    Outcome::Failed(Failure::Overloaded(_)) if self.in_doubt => {}
+                    Outcome::Failed(Failure::Overloaded(_)) if self.in_doubt => {
+                        self.call.lot = Lot(self.node.tasks.random() as u32);
+                        pause = LONGEST_PAUSE;
+                    }
                     Outcome::Failed(failure) => return Err(failure),
                     Outcome::OwnedBy(_) | Outcome::NotOwner | Outcome::TermOver => {}
                     done @ (Outcome::Reply(_) | Outcome::Described(_)) => return Ok(done),
@@ -107,8 +114,10 @@ impl Journey<'_> {
             forward(self.node, peer, encode(&Message::Call { to, call })).await
         };
         self.attempt_under_way = false;
-        if matches!(outcome, Outcome::TermOver) {
-            self.node.roster.suspect(peer);
+        match outcome {
+            Outcome::TermOver => self.node.roster.suspect(peer),
+            Outcome::Failed(Failure::Overloaded(_)) => peer.refused.store(true, Ordering::Relaxed),
+            _ => {}
         }
         outcome
     }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use roost_format::{Damage, Stored};
 use roost_protocol::budget::Priority;
 use roost_protocol::latency::Latency;
+use tokio::sync::Semaphore;
 
 use self::pacer::Pacer;
 use crate::config::Config;
@@ -22,6 +23,10 @@ use crate::world::{Bucket, BucketError, Condition, Instant, Lane, Object, Put, V
 
 /// Copies of one request that may be in flight at once.
 const MAX_COPIES: usize = 3;
+/// Each request in flight is a connection, so there is a limit to those that clients can cause.
+const MAX_CLAIM_REQUESTS: usize = 192;
+/// When more than this are slow at once, the trouble is not one that more copies would get round.
+const MAX_HEDGES: usize = 48;
 const FIRST_PAUSE: Duration = Duration::from_millis(30);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// When nobody is waiting, a slow request is given this much longer before it is sent again.
@@ -80,6 +85,8 @@ pub(crate) struct Store {
     pub writes: Pacer,
     reads: Pacer,
     latency: Mutex<Latency>,
+    claim_requests: Semaphore,
+    hedges: Semaphore,
 }
 
 /// One operation's size, as the budget and the network see it.
@@ -98,6 +105,8 @@ impl Store {
             reads: Pacer::new(config.bucket_reads_per_s, tasks.clone()),
             tasks,
             latency: Mutex::default(),
+            claim_requests: Semaphore::new(MAX_CLAIM_REQUESTS),
+            hedges: Semaphore::new(MAX_HEDGES),
         }
     }
 
@@ -191,14 +200,22 @@ impl Store {
     {
         let hurry = if why.lane() == Lane::Background { UNHURRIED } else { Duration::ZERO };
         let slow = self.latency.lock().slow() + hurry + cost.transfer_time();
+        let _room =
+            if why == Purpose::Claim { self.claim_requests.acquire().await.ok() } else { None };
         let mut copies = FuturesUnordered::new();
+        let mut hedge = None;
         let mut pause = FIRST_PAUSE;
         loop {
-            if copies.len() < MAX_COPIES {
-                // A copy that only hedges must not wait in line while the first one's answer comes.
-                let priority = if copies.is_empty() { why.priority() } else { Priority::Now };
-                cost.pacer.spend(priority, cost.requests).await;
+            if copies.is_empty() {
+                cost.pacer.spend(why.priority(), cost.requests).await;
                 copies.push(self.attempt(cost, request()));
+            } else if copies.len() < MAX_COPIES {
+                hedge = hedge.or_else(|| self.hedges.try_acquire().ok());
+                if hedge.is_some() || why == Purpose::Lease {
+                    // It joins no line, or the first copy's answer could come and not be seen.
+                    cost.pacer.spend(Priority::Now, cost.requests).await;
+                    copies.push(self.attempt(cost, request()));
+                }
             }
             let patience = slow * copies.len() as u32;
             match self.tasks.within(patience, copies.next()).await {

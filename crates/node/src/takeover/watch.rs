@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::{join_all, select};
+use futures::future::{join, join_all, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use roost_format::{TermId, TermState};
 use roost_protocol::suspicion::{self, Probe, RANK_STEP, Reason, Suspicion, WATCHERS};
 
 use super::seal::{Wait, list_slots, seal};
-use crate::fleet::probe::probe;
+use crate::fleet::probe::{ping, probe};
 use crate::fleet::roster::Peer;
 use crate::tasks::unless;
 use crate::term::Term;
@@ -110,6 +110,15 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
             suspicion.lock().handle_probe(found, term.tasks.now());
         }
     };
+    // A peer that is only overwhelmed answers long after a probe has given up on it.
+    let keep_listening = async {
+        loop {
+            if ping(node, &peer.member.address, None).await.is_ok() {
+                suspicion.lock().handle_late_answer(term.tasks.now());
+            }
+            term.tasks.sleep(PING_EVERY).await;
+        }
+    };
     let keep_reading = async {
         loop {
             term.tasks.sleep_about(READ_EVERY).await;
@@ -138,7 +147,8 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
         }
     };
     let (keep_probing, judge) = (std::pin::pin!(keep_probing), std::pin::pin!(judge));
-    unless(keep_reading, select(keep_probing, judge)).await?.factor_first().0
+    let background = join(keep_reading, keep_listening);
+    unless(background, select(keep_probing, judge)).await?.factor_first().0
 }
 
 async fn listen_to_log(term: &Term, subject: TermId, suspicion: &Mutex<Suspicion>) {
