@@ -30,7 +30,7 @@ where
     F: Future<Output = Bytes> + Send + 'static,
 {
     let (port, address) = port();
-    (PeerServer::start(port, answer).unwrap(), address)
+    (PeerServer::start(PeerServer::listen(port).unwrap(), answer), address)
 }
 
 fn echo() -> String {
@@ -97,7 +97,7 @@ async fn what_is_too_large_fails_alone() {
 async fn a_peer_refuses_until_it_listens() {
     let (network, (port, address)) = (network(), port());
     assert_eq!(network.call(&address, "hi".into()).await, Err(CallError::Refused));
-    PeerServer::start(port, async |message| message).unwrap();
+    PeerServer::start(PeerServer::listen(port).unwrap(), async |message| message);
     assert_eq!(network.call(&address, "hi".into()).await.unwrap(), "hi");
 }
 

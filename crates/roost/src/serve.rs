@@ -91,8 +91,14 @@ async fn serve(args: Args, lanes: Lanes) -> Result<()> {
     let config = args.config(peer_address);
     let name = config.name.clone();
 
-    let node = tokio::select! {
-        node = start_node(&args, config, lanes) => node?,
+    let start = async {
+        let world = world(&args, lanes).await?;
+        // Before the node is listed, or a peer that is refused would take it for dead.
+        let peers = PeerServer::listen(peer_port).context("cannot listen for peers")?;
+        anyhow::Ok((Node::start(config, world).await.context("cannot join the fleet")?, peers))
+    };
+    let (node, peer_listener) = tokio::select! {
+        started = start => started?,
         () = stop.next() => return Ok(()),
     };
     let answer = {
@@ -102,7 +108,7 @@ async fn serve(args: Args, lanes: Lanes) -> Result<()> {
             async move { node.answer_peer(message).await }
         }
     };
-    let peers = PeerServer::start(peer_port, answer).context("cannot listen for peers")?;
+    let peers = PeerServer::start(peer_listener, answer);
     let listener = client_port.listen(max_clients).context("cannot listen for clients")?;
     let clients = roost_api::Server::start(listener, node.clone());
     tracing::info!(name, clients = %client_address, peers = %peer_address, bucket = %args.bucket, "serving");
@@ -117,7 +123,7 @@ async fn serve(args: Args, lanes: Lanes) -> Result<()> {
     Ok(())
 }
 
-async fn start_node(args: &Args, config: Config, lanes: Lanes) -> Result<Node> {
+async fn world(args: &Args, lanes: Lanes) -> Result<World> {
     let disk = ScratchFile::open(&args.data, &lanes)
         .with_context(|| format!("cannot use the directory {}", args.data.display()))?;
     let unusable = || format!("cannot use the bucket {}", args.bucket);
@@ -125,8 +131,7 @@ async fn start_node(args: &Args, config: Config, lanes: Lanes) -> Result<Node> {
     let bucket = Arc::new(bucket.with_context(unusable)?);
     probe(bucket.clone()).await.with_context(unusable)?;
     let network = Arc::new(TcpNetwork::new(args.peer_listen.ip(), &lanes));
-    let world = World { host: Arc::new(lanes), bucket, network, disk: Arc::new(disk) };
-    Node::start(config, world).await.context("cannot join the fleet")
+    Ok(World { host: Arc::new(lanes), bucket, network, disk: Arc::new(disk) })
 }
 
 /// Cutting either step short is as safe as a crash, and costs only what a failover costs.

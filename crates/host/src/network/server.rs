@@ -25,16 +25,19 @@ pub struct PeerServer {
 }
 
 impl PeerServer {
+    pub fn listen(port: Port) -> io::Result<Listener> {
+        port.listen(MAX_CONNECTIONS)
+    }
+
     /// Runs `answer` for each message in a task of its own, to its end even if the caller goes away.
-    pub fn start<A, F>(port: Port, answer: A) -> io::Result<Self>
+    pub fn start<A, F>(listener: Listener, answer: A) -> Self
     where
         A: Fn(Bytes) -> F + Send + Sync + 'static,
         F: Future<Output = Bytes> + Send + 'static,
     {
-        let listener = port.listen(MAX_CONNECTIONS)?;
         let room = Arc::new(Semaphore::new(MAX_BYTES_IN_HAND as usize));
         tokio::spawn(Arc::new(Answerer { answer, room: room.clone() }).accept(listener));
-        Ok(Self { room })
+        Self { room }
     }
 
     /// Declines all further messages, and waits for the answers to those in hand.
