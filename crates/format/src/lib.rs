@@ -15,6 +15,7 @@ mod page;
 mod receipt;
 pub mod seed;
 mod term;
+pub mod trial;
 
 pub use changes::{BadChanges, Changes, ChangesBuilder};
 pub use commit::{Commit, LogRecord};
