@@ -138,9 +138,6 @@ impl ChangesBuilder {
 
     /// Records where `new` differs from `old`: nothing if nowhere, the whole page if that is shorter.
     pub fn ranges(&mut self, number: PageNo, old: &[u8; PAGE_BYTES], new: &[u8; PAGE_BYTES]) {
-        if crate::trial::get("whole_pages").is_some() {
-            return self.whole(number, new);
-        }
         let entry = self.out.len();
         self.begin_entry(number);
         let body = self.out.len();

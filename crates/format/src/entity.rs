@@ -59,15 +59,13 @@ impl EntityRecord {
     /// Takes out the pages that belong in a layer: none while the record is small, and otherwise
     /// all but the hottest.
     pub fn spill(&mut self) -> Option<Vec<(PageNo, PackedPage)>> {
-        if self.inline_bytes()
-            <= crate::trial::get("head_kb").map_or(MAX_INLINE_BYTES, |kb| kb * 2560)
-        {
+        if self.inline_bytes() <= MAX_INLINE_BYTES {
             return None;
         }
         let mut bytes = 0;
         let fits = |(_, page): &&(PageNo, PackedPage)| {
             bytes += page.stored_bytes();
-            bytes <= crate::trial::get("head_kb").map_or(HOT_BYTES, |kb| kb << 10)
+            bytes <= HOT_BYTES
         };
         let hot = self.pages.iter().take_while(fits).count();
         Some(self.pages.split_off(hot))

@@ -15,7 +15,6 @@ mod page;
 mod receipt;
 pub mod seed;
 mod term;
-pub mod trial;
 
 pub use changes::{BadChanges, Changes, ChangesBuilder};
 pub use commit::{Commit, LogRecord};

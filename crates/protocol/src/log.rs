@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use roost_format::{EntityName, LogRecord, Slot, trial};
+use roost_format::{EntityName, LogRecord, Slot};
 use rustc_hash::FxHashSet;
 
 use crate::Instant;
@@ -138,11 +138,6 @@ impl<T> Log<T> {
         let after = |last: Option<Instant>, wait| last.map_or(now, |last| last + wait);
         let next_beat = after(self.last_sent, gap);
 
-        if trial::get("one_in_flight").is_some()
-            && self.flights.values().any(|f| f.writes_under_way > 0)
-        {
-            return Step::Pace(now + Duration::from_millis(2));
-        }
         if self.next_slot.0 >= self.landed_to.0 + WINDOW {
             return if now < next_beat { Step::Pace(next_beat) } else { self.resend(now) };
         }
@@ -182,8 +177,7 @@ impl<T> Log<T> {
             if !pending.landed {
                 held_up.insert(pending.record.name.clone());
             }
-            let behind = trial::get("in_order").is_some() && !held_up.is_empty();
-            pending.landed && !behind && !held_up.contains(&pending.record.name)
+            pending.landed && !held_up.contains(&pending.record.name)
         });
         durable.map(|pending| (pending.record, pending.tag)).collect()
     }
@@ -231,10 +225,7 @@ impl<T> Log<T> {
                 continue;
             }
             if now < pending.resend_at {
-                if bulk
-                    || pending.sends >= trial::get("carries").map_or(MAX_CARRIES, |n| n as u32)
-                    || carried_bytes + size > CARRIED_BYTES
-                {
+                if bulk || pending.sends >= MAX_CARRIES || carried_bytes + size > CARRIED_BYTES {
                     continue;
                 }
                 carried_bytes += size;
@@ -261,9 +252,6 @@ impl<T> Log<T> {
             pending.sends += 1;
             // On a narrow bucket, copies that come too soon only slow each other.
             pending.resend_at = now + RESEND + transfer * pending.sends.min(MAX_CARRIES);
-            if trial::get("in_order").is_some() {
-                pending.resend_at = now + Duration::from_secs(3600);
-            }
         }
         let sequences = chosen.iter().map(|&index| self.pending[index].sequence).collect();
         let flight = Flight {

@@ -45,18 +45,12 @@ impl Layer {
     ) -> Result<(Arc<Self>, Vec<ReceiptBlock>), Damaged> {
         let key = keys::layer(name, reference.id);
         let with_receipts = has_live_receipts(&reference, age);
-        let whole = roost_format::trial::get("whole_download").is_some();
         let end = if with_receipts { reference.head_bytes() } else { reference.index_bytes.into() };
-        let end = if whole { 64 << 20 } else { end };
         let head = node.store.range(Purpose::Claim, &key, 0..end).await?;
         let index = reference.index(&head).map_err(Damaged::at(&key))?;
         let receipts = if with_receipts { reference.receipts(&head) } else { Ok(Vec::new()) };
         let receipts = receipts.map_err(Damaged::at(&key))?;
-        let layer = Self::new(node, key, reference, index, None);
-        if whole {
-            layer.keep_on_disk(0..layer.chunk_count(), &head, 0).await;
-        }
-        Ok((layer, receipts))
+        Ok((Self::new(node, key, reference, index, None), receipts))
     }
 
     /// A layer that has just been written, and goes straight to the disk if it is still of use here.

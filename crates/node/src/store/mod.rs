@@ -116,7 +116,7 @@ impl Store {
     }
 
     pub async fn get(&self, why: Purpose, key: &str, range: Option<Range<u64>>) -> Option<Object> {
-        let bytes = range.as_ref().map_or(0, |range| (range.end - range.start).min(2 << 20));
+        let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
         let cost = Cost { pacer: &self.reads, requests: 1, bytes };
         self.persist(why, cost, || self.bucket.get(why.lane(), key, range.clone())).await
     }
