@@ -1,0 +1,68 @@
+//! The gate, seen from the bucket: whatever a reply shows could be recovered from the bucket alone
+//! when the reply arrives, and at all times after.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use roost_format::{EntityName, Epoch, TxId};
+
+use super::ledger::{Change, Ledger};
+use super::{Finding, require};
+use crate::clients::sql::{Reply, State};
+
+#[derive(Default)]
+pub struct Durability {
+    /// A commit's receipt holds its reply, which ties the state that it made to its transaction.
+    made_by: BTreeMap<(EntityName, State), TxId>,
+    decoded: BTreeSet<(EntityName, Epoch, TxId)>,
+    recoverable: BTreeMap<EntityName, TxId>,
+}
+
+impl Durability {
+    pub fn note(&mut self, change: &Change<'_>, bytes: &Bytes) {
+        let Change::Segment(_, _, index) = change else { return };
+        for (run, place) in &index.runs {
+            let mut txids = (run.first.0..=run.last.0).map(TxId);
+            if txids.all(|txid| self.decoded.contains(&(run.name.clone(), run.epoch, txid))) {
+                continue;
+            }
+            let records = run.records(bytes.slice(place.start as usize..place.end as usize));
+            for record in records.expect("a node writes intact segments") {
+                if !self.decoded.insert((record.name.clone(), record.epoch, record.txid)) {
+                    continue;
+                }
+                let commit = record.commit().expect("a node writes intact commits");
+                if let Reply { state: Some((state, _)), error: None, .. } =
+                    Reply::parse(&commit.receipt.reply)
+                {
+                    // A retry may make the same state again in a later epoch.
+                    let txid = self.made_by.entry((record.name, state)).or_insert(record.txid);
+                    *txid = record.txid.min(*txid);
+                }
+            }
+        }
+    }
+
+    pub fn is_durable(&mut self, ledger: &Ledger, name: &EntityName, state: State) -> Finding {
+        if state.writes == 0 {
+            return Ok(());
+        }
+        let txid = self.made_by.get(&(name.clone(), state));
+        let txid = *txid.ok_or_else(|| format!("{name}: no segment has held {state:?}"))?;
+        let durable = self.look_at(ledger, name)?;
+        require(txid <= durable, || format!("{name}: {txid} was shown with {durable} durable"))
+    }
+
+    pub fn nothing_is_lost(&mut self, ledger: &Ledger) -> Finding {
+        ledger.entities.keys().try_for_each(|name| self.look_at(ledger, name).map(drop))
+    }
+
+    fn look_at(&mut self, ledger: &Ledger, name: &EntityName) -> Result<TxId, String> {
+        let now = ledger.recoverable(name);
+        let before = self.recoverable.insert(name.clone(), now).unwrap_or_default();
+        require(now >= before, || {
+            format!("{name} could be recovered to {before}, and now to {now}")
+        })?;
+        Ok(now)
+    }
+}

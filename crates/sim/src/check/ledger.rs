@@ -1,0 +1,159 @@
+//! The bucket's contents, decoded, and what could be recovered from them alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use roost_format::bundle::{Index, Label, Run};
+use roost_format::{
+    Damage, EntityName, EntityRecord, Slot, Stored, TermId, TermRecord, TermState, TxId, keys,
+};
+
+/// One write or deletion that has taken effect.
+#[derive(Debug)]
+pub enum Change<'a> {
+    Entity(EntityRecord),
+    Term(TermRecord),
+    Segment(TermId, Slot, Index),
+    Seal(TermId, Slot),
+    Pack(&'a str, Index),
+    Layer(&'a str),
+    Member(TermId),
+    Fleet,
+    Deletion(&'a str),
+}
+
+impl<'a> Change<'a> {
+    pub fn of_write(key: &'a str, bytes: &[u8]) -> Result<Self, Damage> {
+        let term = || term_of(key).ok_or(Damage::Misplaced);
+        Ok(match key.split('/').next() {
+            Some("entities") => Self::Entity(Stored::decode(bytes)?),
+            Some("terms") => Self::Term(Stored::decode(bytes)?),
+            Some("log") => {
+                let (term, slot) = slot_of(key).ok_or(Damage::Misplaced)?;
+                match Index::decode(bytes)? {
+                    Index { label: Label::Seal, .. } => Self::Seal(term, slot),
+                    index => Self::Segment(term, slot, index),
+                }
+            }
+            Some("packs") => Self::Pack(key, Index::decode(bytes)?),
+            Some("layers") => Self::Layer(key),
+            Some("members") => Self::Member(term()?),
+            Some(keys::FLEET) => Self::Fleet,
+            _ => return Err(Damage::Misplaced),
+        })
+    }
+}
+
+pub fn term_of(key: &str) -> Option<TermId> {
+    u64::from_str_radix(key.split('/').nth(1)?, 16).ok().map(TermId)
+}
+
+pub fn slot_of(key: &str) -> Option<(TermId, Slot)> {
+    term_of(key).zip(keys::slot_of(key)).filter(|_| key.starts_with("log/"))
+}
+
+pub struct Bundle {
+    pub runs: Vec<Run>,
+    pub landed: Duration,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    pub entities: BTreeMap<EntityName, EntityRecord>,
+    pub terms: BTreeMap<TermId, TermRecord>,
+    pub sealed_at: BTreeMap<TermId, Duration>,
+    pub members: BTreeSet<TermId>,
+    pub segments: BTreeMap<(TermId, Slot), Bundle>,
+    pub seals: BTreeSet<(TermId, Slot)>,
+    pub packs: BTreeMap<String, Bundle>,
+    pub layers: BTreeSet<String>,
+}
+
+impl Ledger {
+    pub fn apply(&mut self, change: Change<'_>, now: Duration) {
+        let bundle = |index: Index| Bundle {
+            runs: index.runs.into_iter().map(|(run, _)| run).collect(),
+            landed: now,
+        };
+        match change {
+            Change::Entity(record) => drop(self.entities.insert(record.name.clone(), record)),
+            Change::Term(record) => {
+                if record.state == TermState::Sealed {
+                    self.sealed_at.entry(record.member.term).or_insert(now);
+                }
+                self.terms.insert(record.member.term, record);
+            }
+            Change::Segment(term, slot, index) => {
+                drop(self.segments.insert((term, slot), bundle(index)))
+            }
+            Change::Seal(term, slot) => drop(self.seals.insert((term, slot))),
+            Change::Pack(key, index) => drop(self.packs.insert(key.to_owned(), bundle(index))),
+            Change::Layer(key) => drop(self.layers.insert(key.to_owned())),
+            Change::Member(term) => drop(self.members.insert(term)),
+            Change::Fleet => {}
+            Change::Deletion(key) => {
+                if let Some(slot) = slot_of(key) {
+                    self.segments.remove(&slot);
+                    self.seals.remove(&slot);
+                }
+                if let Some(term) = keys::term_of_member(key) {
+                    self.members.remove(&term);
+                }
+                self.packs.remove(key);
+                self.layers.remove(key);
+            }
+        }
+    }
+
+    pub fn is_sealed(&self, term: TermId) -> bool {
+        self.sealed_at.contains_key(&term)
+    }
+
+    pub fn segments_from(
+        &self,
+        term: TermId,
+        first: Slot,
+    ) -> impl Iterator<Item = (Slot, &Bundle)> {
+        let segments = self.segments.range((term, first)..=(term, Slot(u64::MAX)));
+        segments.map(|((_, slot), segment)| (*slot, segment))
+    }
+
+    /// The last transaction that an heir would find, if every node died now.
+    pub fn recoverable(&self, name: &EntityName) -> TxId {
+        let Some(entity) = self.entities.get(name) else { return TxId(0) };
+        let Some(term) = entity.owner.and_then(|owner| self.terms.get(&owner)) else {
+            return entity.txid;
+        };
+        let packs = term.packs.iter().filter_map(|pack| self.packs.get(&keys::pack(pack.id)));
+        let tail = self.segments_from(term.member.term, term.floor).map(|(_, segment)| segment);
+        let tail = tail.take_while(|_| term.state != TermState::Sealed);
+        let runs = packs.chain(tail).flat_map(|bundle| &bundle.runs);
+        let runs = runs.filter(|run| run.epoch == entity.epoch && run.name == *name);
+        let spans: BTreeSet<_> = runs.map(|run| (run.first, run.last)).collect();
+        let extend = |end: TxId, (first, last): (TxId, TxId)| {
+            if first <= end.next() { end.max(last) } else { end }
+        };
+        spans.into_iter().fold(entity.txid, extend)
+    }
+
+    /// Whether a record that is in the bucket now depends on this object.
+    pub fn refers_to(&self, key: &str) -> bool {
+        let term = term_of(key).and_then(|term| self.terms.get(&term));
+        match key.split('/').next() {
+            Some("layers") => self.entities.values().any(|entity| {
+                entity.layers.iter().any(|layer| keys::layer(&entity.name, layer.id) == key)
+            }),
+            Some("packs") => term.is_some_and(|t| t.packs.iter().any(|p| keys::pack(p.id) == key)),
+            Some("log") => {
+                term.zip(keys::slot_of(key)).is_some_and(|(term, slot)| match term.state {
+                    TermState::Sealed => term.seals.contains(&slot),
+                    TermState::Open | TermState::Sealing => slot >= term.floor,
+                })
+            }
+            Some("members") => {
+                term.is_some_and(|t| t.state != TermState::Sealed || !t.packs.is_empty())
+            }
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The checkers. [`Audit`] shows them every change to the bucket and every reply, as it happens.
+
+mod durability;
+mod fencing;
+mod garbage;
+pub(crate) mod history;
+mod ledger;
+mod moments;
+mod rules;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use roost_format::{EntityName, EntityRecord, Epoch, TermId};
+
+use self::durability::Durability;
+use self::fencing::Fencing;
+use self::ledger::{Change, Ledger};
+pub use self::moments::Moment;
+use crate::Sim;
+use crate::clients::State;
+use crate::record::Logs;
+use crate::world::Machine;
+
+/// The error is the evidence.
+type Finding = Result<(), String>;
+
+pub(crate) fn require(holds: bool, evidence: impl FnOnce() -> String) -> Finding {
+    if holds { Ok(()) } else { Err(evidence()) }
+}
+
+#[derive(Clone)]
+pub struct Audit {
+    sim: Sim,
+    books: Arc<Mutex<Books>>,
+}
+
+#[derive(Default)]
+struct Books {
+    is_stopped: bool,
+    ledger: Ledger,
+    durability: Durability,
+    fencing: Fencing,
+    awaited: Vec<(Moment, oneshot::Sender<Machine>)>,
+}
+
+impl Audit {
+    pub(crate) fn new(sim: &Sim) -> Self {
+        Self { sim: sim.clone(), books: Arc::default() }
+    }
+
+    /// The sender of the next write of this kind, after it has landed and before it is answered.
+    pub fn next(&self, moment: Moment) -> impl Future<Output = Machine> + use<> {
+        let (tell, told) = oneshot::channel();
+        self.books.lock().awaited.push((moment, tell));
+        async { told.await.expect("the audit lasts as long as the run") }
+    }
+
+    pub fn record(&self, name: &EntityName) -> Option<EntityRecord> {
+        self.books.lock().ledger.entities.get(name).cloned()
+    }
+
+    /// The machine of the term that the entity's record names.
+    pub fn owner(&self, name: &EntityName) -> Option<Machine> {
+        let term = self.record(name)?.owner?;
+        Some(Machine::at(&self.books.lock().ledger.terms[&term].member.address))
+    }
+
+    pub(crate) fn garbage_is_collected(&self, alive: &[TermId]) -> Finding {
+        garbage::is_collected(&self.books.lock().ledger, alive)
+    }
+
+    /// Counts what nothing will ever delete.
+    pub(crate) fn count_leaks(&self) {
+        let ledger = &self.books.lock().ledger;
+        garbage::remains(ledger)
+            .for_each(|_| self.sim.reach("leak: landed after its term's sweep"));
+        (0..garbage::orphan_layers(ledger)).for_each(|_| self.sim.reach("leak: an orphan layer"));
+    }
+
+    pub(crate) fn stop(&self) {
+        self.books.lock().is_stopped = true;
+    }
+
+    pub(crate) fn handle_write(&self, from: Machine, key: &str, bytes: &Bytes) {
+        match Change::of_write(key, bytes) {
+            Ok(change) => self.handle(from, key, change, bytes),
+            Err(damage) => self.sim.uphold("objects decode", Err(format!("{key}: {damage}"))),
+        }
+    }
+
+    pub(crate) fn handle_delete(&self, from: Machine, key: &str) {
+        self.handle(from, key, Change::Deletion(key), &Bytes::new());
+    }
+
+    pub(crate) fn handle_reply(
+        &self,
+        name: &EntityName,
+        state: State,
+        epoch: Epoch,
+        asked: Duration,
+        lease: Duration,
+    ) {
+        let Books { is_stopped: false, ledger, durability, fencing, .. } = &mut *self.books.lock()
+        else {
+            return;
+        };
+        let finding = durability.is_durable(ledger, name, state);
+        self.sim.uphold("the bucket holds all that a reply shows", finding);
+        let finding = fencing.could_answer(ledger, (name.clone(), epoch), asked, lease);
+        self.sim.uphold("P3: a fenced owner answers nothing", finding);
+    }
+
+    fn handle(&self, from: Machine, key: &str, change: Change<'_>, bytes: &Bytes) {
+        let (sim, books) = (&self.sim, &mut *self.books.lock());
+        for moment in moments::of(&books.ledger, &change) {
+            sim.reach(&format!("step: {moment:?}"));
+            if moment != Moment::SealPlaced {
+                sim.log(Logs::Requests, format_args!("{moment:?} by {from:?}: {key}"));
+            }
+            for (_, tell) in books.awaited.extract_if(.., |(awaited, _)| *awaited == moment) {
+                let _ = tell.send(from);
+            }
+        }
+        if books.is_stopped {
+            return books.ledger.apply(change, sim.now());
+        }
+        for (rule, check) in rules::RULES {
+            sim.uphold(rule, check(&books.ledger, &change));
+        }
+        books.durability.note(&change, bytes);
+        books.fencing.note(&books.ledger, &change, sim.now());
+        let is_record = matches!(change, Change::Entity(_) | Change::Term(_));
+        books.ledger.apply(change, sim.now());
+        if is_record {
+            sim.uphold("what is durable stays so", books.durability.nothing_is_lost(&books.ledger));
+        }
+    }
+}

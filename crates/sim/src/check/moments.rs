@@ -1,0 +1,80 @@
+//! Names for the steps of the protocol that show in the bucket, to count them and to aim faults at them.
+
+use roost_format::{EntityRecord, TermState};
+
+use super::ledger::{Change, Ledger};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moment {
+    TermBegun,
+    Renewed,
+    SealBegun,
+    SealPlaced,
+    /// Between the swap to *sealing* and the end of the seal.
+    SegmentRacedSeal,
+    SegmentAfterSeal,
+    SealFinished,
+    Swept,
+    PackWritten,
+    Claimed,
+    /// A claim from a sealed term whose log held commits.
+    Inherited,
+    /// The same, by a sweep.
+    Settled,
+    ClaimedFromOwnTerm,
+    /// A write that its sender made before it was sealed, or before it knew.
+    ClaimedBySealedTerm,
+    CheckpointedBySealedTerm,
+    Checkpointed,
+    Released,
+    LayerWritten,
+    LayersMerged,
+    LayerDeleted,
+    Shrunk,
+    Shed,
+}
+
+/// `ledger` is from before the change.
+pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
+    let moment = match change {
+        Change::Entity(new) => return of_entity(ledger, new),
+        Change::Term(new) => match (ledger.terms.get(&new.member.term), new.state) {
+            (None, _) => Moment::TermBegun,
+            (Some(old), TermState::Open) if old.shed != new.shed => Moment::Shed,
+            (_, TermState::Open) => Moment::Renewed,
+            (_, TermState::Sealing) => Moment::SealBegun,
+            (Some(old), TermState::Sealed) if old.state == TermState::Sealed => Moment::Swept,
+            (_, TermState::Sealed) => Moment::SealFinished,
+        },
+        Change::Segment(term, ..) => match ledger.terms.get(term).map(|record| record.state) {
+            Some(TermState::Sealing) => Moment::SegmentRacedSeal,
+            Some(TermState::Sealed) => Moment::SegmentAfterSeal,
+            _ => return Vec::new(),
+        },
+        Change::Seal(..) => Moment::SealPlaced,
+        Change::Pack(..) => Moment::PackWritten,
+        Change::Layer(_) => Moment::LayerWritten,
+        Change::Deletion(key) if key.starts_with("layers/") => Moment::LayerDeleted,
+        Change::Deletion(_) | Change::Member(_) | Change::Fleet => return Vec::new(),
+    };
+    vec![moment]
+}
+
+fn of_entity(ledger: &Ledger, new: &EntityRecord) -> Vec<Moment> {
+    let Some(old) = ledger.entities.get(&new.name) else { return vec![Moment::Claimed] };
+    let (is_claim, is_held) = (new.epoch != old.epoch, new.owner.is_some());
+    let is_sealed = |record: &EntityRecord| record.owner.is_some_and(|term| ledger.is_sealed(term));
+    let moments = [
+        (Moment::Claimed, is_claim && is_held),
+        (Moment::Inherited, is_claim && is_held && new.txid > old.txid),
+        (Moment::Settled, is_claim && !is_held),
+        (Moment::ClaimedFromOwnTerm, is_claim && is_held && new.owner == old.owner),
+        (Moment::ClaimedBySealedTerm, is_claim && is_sealed(new)),
+        (Moment::CheckpointedBySealedTerm, !is_claim && is_sealed(old)),
+        (Moment::Checkpointed, !is_claim && is_held),
+        (Moment::Released, !is_claim && !is_held),
+        (Moment::LayersMerged, old.layers.iter().any(|layer| !new.layers.contains(layer))),
+        (Moment::Shrunk, new.page_count < old.page_count),
+    ];
+    moments.into_iter().filter_map(|(moment, is)| is.then_some(moment)).collect()
+}

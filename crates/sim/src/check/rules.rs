@@ -1,0 +1,117 @@
+//! The rules that each change to the bucket must keep, given what the bucket held before it.
+
+use roost_format::{EntityRecord, Slot, TermState, keys};
+use roost_protocol::log::WINDOW;
+
+use super::ledger::{Change, Ledger};
+use super::{Finding, require};
+
+type Checker = fn(&Ledger, &Change<'_>) -> Finding;
+
+pub const RULES: [(&str, Checker); 7] = [
+    ("an epoch is taken only from a released, sealed or own term", claims),
+    ("a record holds only what is durable, and a claim all of it", checkpoints),
+    ("no two versions of a record have the same bytes", revisions),
+    ("a record names only what is there", references),
+    ("nothing that a record names is deleted, nor a seal", deletions),
+    ("a seal takes every slot that its owner may use", complete_seals),
+    ("a sealed term's content is fixed", fixed_content),
+];
+
+fn brief(record: &EntityRecord) -> String {
+    let EntityRecord { name, epoch, owner, revision, txid, .. } = record;
+    format!("{name} (epoch {epoch}.{revision}, txid {txid}, owner {owner:?})")
+}
+
+fn claims(ledger: &Ledger, change: &Change<'_>) -> Finding {
+    let Change::Entity(new) = change else { return Ok(()) };
+    let Some(old) = ledger.entities.get(&new.name) else { return Ok(()) };
+    let is_allowed = if new.epoch == old.epoch {
+        old.owner.is_some() && (new.owner == old.owner || new.owner.is_none())
+    } else {
+        let is_free =
+            old.owner.is_none_or(|term| ledger.is_sealed(term) || Some(term) == new.owner);
+        is_free && new.epoch > old.epoch
+    };
+    require(is_allowed, || format!("{} became {}", brief(old), brief(new)))
+}
+
+fn checkpoints(ledger: &Ledger, change: &Change<'_>) -> Finding {
+    let Change::Entity(new) = change else { return Ok(()) };
+    let durable = ledger.recoverable(&new.name);
+    let is_claim = ledger.entities.get(&new.name).is_none_or(|old| old.epoch != new.epoch);
+    let holds = if is_claim { new.txid == durable } else { new.txid <= durable };
+    require(holds, || format!("{} was written with {durable} durable", brief(new)))
+}
+
+/// Versions that only ever count up cannot repeat.
+fn revisions(ledger: &Ledger, change: &Change<'_>) -> Finding {
+    match change {
+        Change::Entity(new) => {
+            let old = ledger.entities.get(&new.name).map(|old| (old.epoch, old.revision));
+            require(old < Some((new.epoch, new.revision)), || format!("{old:?}, {}", brief(new)))
+        }
+        Change::Term(new) => {
+            let old = ledger.terms.get(&new.member.term).map(|old| old.revision);
+            require(old < Some(new.revision), || format!("{old:?}, {new:?}"))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn references(ledger: &Ledger, change: &Change<'_>) -> Finding {
+    let missing = match change {
+        Change::Entity(new) => (new.layers.iter())
+            .map(|layer| keys::layer(&new.name, layer.id))
+            .find(|key| !ledger.layers.contains(key)),
+        Change::Term(new) => (new.packs.iter())
+            .map(|pack| keys::pack(pack.id))
+            .find(|key| !ledger.packs.contains_key(key)),
+        _ => None,
+    };
+    missing.map_or(Ok(()), Err)
+}
+
+fn deletions(ledger: &Ledger, change: &Change<'_>) -> Finding {
+    let Change::Deletion(key) = change else { return Ok(()) };
+    require(!ledger.refers_to(key), || key.to_string())
+}
+
+fn complete_seals(ledger: &Ledger, change: &Change<'_>) -> Finding {
+    let Change::Term(new) = change else { return Ok(()) };
+    let term = new.member.term;
+    if new.state != TermState::Sealed || ledger.is_sealed(term) {
+        return Ok(());
+    }
+    let used_to = ledger.segments_from(term, new.floor).last().map_or(new.floor, |(n, _)| n.next());
+    (new.floor.0..used_to.0 + WINDOW).map(Slot).try_for_each(|slot| {
+        let has_seal = ledger.seals.contains(&(term, slot)) && new.seals.contains(&slot);
+        require(has_seal || ledger.segments.contains_key(&(term, slot)), || keys::slot(term, slot))
+    })
+}
+
+fn fixed_content(ledger: &Ledger, change: &Change<'_>) -> Finding {
+    match change {
+        Change::Term(new) => {
+            let Some(old) = ledger.terms.get(&new.member.term) else { return Ok(()) };
+            let same_floor = new.floor == old.floor;
+            let is_allowed = match (old.state, new.state) {
+                (TermState::Open, TermState::Open) => new.floor >= old.floor,
+                (TermState::Open, TermState::Sealing) => same_floor && new.packs == old.packs,
+                (TermState::Sealing, TermState::Sealed) => {
+                    same_floor && new.packs.ends_with(&old.packs)
+                }
+                (TermState::Sealed, TermState::Sealed) => {
+                    same_floor && new.seals == old.seals && new.packs.is_empty()
+                }
+                _ => false,
+            };
+            require(is_allowed, || format!("{old:?} became {new:?}"))
+        }
+        // A late copy may bring back a segment that was swept, but none may lie beyond the seals.
+        Change::Segment(term, slot, _) if ledger.is_sealed(*term) => {
+            require(ledger.terms[term].seals.last() > Some(slot), || keys::slot(*term, *slot))
+        }
+        _ => Ok(()),
+    }
+}

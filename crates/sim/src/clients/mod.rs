@@ -1,0 +1,247 @@
+//! Clients that behave as the documentation tells them to, and report all that they see to the checkers.
+
+mod load;
+pub(crate) mod sql;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roost_format::{EntityName, Epoch};
+use roost_hrana::Endpoint;
+use roost_node::{Failure, Request};
+
+pub(crate) use self::load::Load;
+pub use self::sql::{Effect, State};
+use self::sql::{Reply, Write};
+use crate::check::history::{Fate, History};
+use crate::record::Logs;
+use crate::world::Machine;
+use crate::{Fleet, Sim, Unanswered};
+
+pub struct Clients {
+    fleet: Arc<Fleet>,
+    history: Mutex<History>,
+    /// Keyed writes that were answered, each with its reply.
+    answered: Mutex<Vec<(Request, Bytes)>>,
+}
+
+/// How a client goes about one operation.
+#[derive(Clone, Copy, Debug)]
+pub struct Manner {
+    pub keyed: bool,
+    pub strict: bool,
+    /// With `None`, each attempt goes to any machine.
+    pub via: Option<Machine>,
+    /// It hangs up on an attempt after this.
+    pub timeout: Duration,
+    pub attempts: usize,
+}
+
+impl Manner {
+    /// Never gives up.
+    pub const DOGGED: Self = Self {
+        keyed: true,
+        strict: false,
+        via: None,
+        timeout: Duration::from_secs(25),
+        attempts: usize::MAX,
+    };
+
+    /// One attempt, as a stock client makes.
+    pub fn once_via(machine: Machine) -> Self {
+        Self { keyed: false, via: Some(machine), attempts: 1, ..Self::DOGGED }
+    }
+}
+
+/// A request that never got a reply.
+struct GaveUp {
+    may_have_run: bool,
+}
+
+/// The start of an operation: all that was seen before this must be in whatever it sees.
+#[derive(Clone, Copy)]
+struct Began {
+    at: Duration,
+    writes_seen: u64,
+}
+
+impl Clients {
+    pub fn new(fleet: &Arc<Fleet>) -> Arc<Self> {
+        Arc::new(Self {
+            fleet: fleet.clone(),
+            history: Mutex::default(),
+            answered: Mutex::default(),
+        })
+    }
+
+    /// The state that the write made, if it is known to have committed.
+    pub async fn write(&self, name: &EntityName, effect: Effect, manner: Manner) -> Option<State> {
+        let (began, write) = (self.begin(name), self.history.lock().begin_write(name, effect));
+        self.commit(name, write, write.whole(), began, manner).await
+    }
+
+    /// The same in two requests, with `pause` between them.
+    pub async fn transact(
+        &self,
+        name: &EntityName,
+        effect: Effect,
+        pause: Duration,
+        manner: Manner,
+    ) -> Option<State> {
+        let (began, write) = (self.begin(name), self.history.lock().begin_write(name, effect));
+        self.history.lock().settle(name, write, Fate::NotExecuted);
+        let opened = self.send(&self.request(name, write.opening(), manner), manner).await.ok()?;
+        let opened = Reply::parse(&opened);
+        self.observe(name, began, &opened)?;
+        self.sim().sleep(pause).await;
+        self.history.lock().settle(name, write, Fate::InDoubt);
+        let state = self.commit(name, write, write.closing(&opened.baton?), began, manner).await?;
+        let (before, _) = opened.state?;
+        let is_next = state.writes == before.writes + 1;
+        let finding = is_next.then_some(()).ok_or_else(|| format!("{name}: {before:?}, {state:?}"));
+        self.sim().uphold("P2: nothing comes into the middle of a transaction", finding);
+        self.sim().reach("client: an interactive transaction committed");
+        Some(state)
+    }
+
+    pub async fn read(&self, name: &EntityName, deep: bool, manner: Manner) -> Option<State> {
+        let began = self.begin(name);
+        let reply = self.send(&self.request(name, sql::read(deep), manner), manner).await.ok()?;
+        self.observe(name, began, &Reply::parse(&reply))
+    }
+
+    /// Sends an answered write again, which must give its first reply and do nothing.
+    pub async fn repeat_any(&self, manner: Manner) {
+        let chosen = {
+            let answered = self.answered.lock();
+            (!answered.is_empty()).then(|| self.sim().dice().pick(&answered))
+        };
+        let Some((request, first)) = chosen else { return };
+        let Ok(again) = self.send(&request, manner).await else { return };
+        let finding = (again == first).then_some(()).ok_or_else(|| format!("{first:?}, {again:?}"));
+        self.sim().uphold("a repeated key gets its first reply", finding);
+        self.sim().reach("client: a repeated key got its first reply");
+    }
+
+    /// Checks the whole database, and all that was ever said about it. It must have been written to.
+    pub async fn read_back(&self, name: &EntityName) {
+        let (began, manner) = (self.begin(name), Manner { strict: true, ..Manner::DOGGED });
+        let reply = self.send(&self.request(name, sql::read_back(), manner), manner).await;
+        let reply = reply.map(|reply| Reply::parse(&reply)).unwrap_or_default();
+        self.observe(name, began, &reply);
+        match &reply.texts[..] {
+            [verdict, ids] if verdict == "ok" => {
+                let chain: Vec<u64> = ids.split(' ').filter_map(|id| id.parse().ok()).collect();
+                self.history.lock().check_against(self.sim(), name, &chain);
+            }
+            _ => self.sim().uphold("databases are intact", Err(format!("{name}: {reply:?}"))),
+        }
+    }
+
+    fn sim(&self) -> &Sim {
+        &self.fleet.sim
+    }
+
+    fn begin(&self, name: &EntityName) -> Began {
+        Began { at: self.sim().now(), writes_seen: self.history.lock().writes_seen(name) }
+    }
+
+    fn request(&self, name: &EntityName, body: Bytes, manner: Manner) -> Request {
+        Request {
+            name: name.clone(),
+            endpoint: Endpoint::PipelineV3,
+            body,
+            idempotency_key: manner.keyed.then(|| format!("key-{}", self.sim().new_id())),
+            strict: manner.strict,
+        }
+    }
+
+    async fn commit(
+        &self,
+        name: &EntityName,
+        write: Write,
+        body: Bytes,
+        began: Began,
+        manner: Manner,
+    ) -> Option<State> {
+        let request = self.request(name, body, manner);
+        let (state, fate) = match self.send(&request, manner).await {
+            Err(GaveUp { may_have_run: true }) => (None, Fate::InDoubt),
+            Err(GaveUp { may_have_run: false }) => (None, Fate::NotExecuted),
+            Ok(reply) => {
+                let began = Began { writes_seen: began.writes_seen + 1, ..began };
+                let state = self.observe(name, began, &Reply::parse(&reply));
+                if manner.keyed && state.is_some() {
+                    self.answered.lock().push((request, reply));
+                }
+                (state, state.map_or(Fate::NotExecuted, |state| Fate::Committed(state.writes)))
+            }
+        };
+        self.sim().log(Logs::Requests, format_args!("{name}: {write:?} is {fate:?}"));
+        self.history.lock().settle(name, write, fate);
+        state
+    }
+
+    /// Checks a reply at the moment when it arrives. `None` if it is an error that may be expected.
+    fn observe(&self, name: &EntityName, began: Began, reply: &Reply) -> Option<State> {
+        let sim = self.sim();
+        let state = match (&reply.error, reply.state) {
+            (None, Some((state, epoch))) => {
+                let lease = self.fleet.config.lease;
+                self.fleet.audit.handle_reply(name, state, Epoch(epoch), began.at, lease);
+                state
+            }
+            (Some((_, message)), _) if message.contains("no such table") => State::default(),
+            (Some((code, _)), _) if code == "TRANSACTION_LOST" || code == "SQLITE_BUSY" => {
+                sim.reach(&format!("client: {code}"));
+                return None;
+            }
+            _ => {
+                sim.uphold("good SQL succeeds", Err(format!("{name}: {reply:?}")));
+                return None;
+            }
+        };
+        self.history.lock().observe(sim, name, began.writes_seen, state);
+        Some(state)
+    }
+
+    async fn send(&self, request: &Request, manner: Manner) -> Result<Bytes, GaveUp> {
+        let (sim, name, mut may_have_run) = (self.sim(), &request.name, false);
+        for _ in 0..manner.attempts {
+            let via = manner.via.unwrap_or_else(|| sim.dice().pick(&self.fleet.machines()));
+            let answer = sim.within(manner.timeout, self.fleet.request(via, request.clone())).await;
+            let (outcome, is_doubt) = match &answer {
+                Some(Ok(_)) => ("answered", false),
+                None => ("hung up", true),
+                Some(Err(Unanswered::Refused)) => ("found no node", false),
+                Some(Err(Unanswered::Broken)) => ("lost its node", true),
+                Some(Err(Unanswered::Failed(failure))) => match failure {
+                    Failure::Retry(_) => ("told to retry", false),
+                    Failure::Overloaded(_) => ("told of overload", false),
+                    Failure::OutcomeUnknown(_) => ("told of doubt", true),
+                    Failure::BadRequest { .. } | Failure::Damaged(_) => {
+                        let finding = Err(format!("{name} via {via:?}: {failure}"));
+                        sim.uphold("every refusal can be retried", finding);
+                        break;
+                    }
+                },
+            };
+            sim.reach(&format!("client: {outcome}"));
+            let key = request.idempotency_key.as_deref().unwrap_or("no key");
+            let why = answer.as_ref().and_then(|answer| answer.as_ref().err());
+            sim.log(Logs::Requests, format_args!("{name} via {via:?}, {key}: {outcome} {why:?}"));
+            if let Some(Ok(reply)) = answer {
+                sim.trace(&reply);
+                return Ok(reply);
+            }
+            may_have_run |= is_doubt;
+            if may_have_run && !manner.keyed {
+                break;
+            }
+            sim.sleep(sim.dice().seconds(0.02..0.5)).await;
+        }
+        Err(GaveUp { may_have_run })
+    }
+}

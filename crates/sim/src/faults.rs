@@ -1,0 +1,233 @@
+//! Faults, drawn from the seed. Each is a task that lasts as long as the fault, so they overlap freely.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use roost_node::world::Lane;
+
+use crate::check::Moment;
+use crate::dice::Dice;
+use crate::record::Logs;
+use crate::sim::Process;
+use crate::world::{BucketFault, Cut, DiskFault, Host, Machine};
+use crate::{Fleet, Sim};
+
+/// A proof is trusted for 1.8 s and outlasted for 2 s, which holds while rates are this close to true.
+const MAX_DRIFT: f64 = 0.04;
+const MAX_MACHINES: usize = 9;
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Crash,
+    /// A crash that peers see only as silence.
+    PowerOff,
+    Drain,
+    Freeze,
+    FreezeLane,
+    CutFromBucket,
+    CutFromPeers,
+    CutFromAll,
+    /// Peers take it for dead and seal it at once, while it still serves its own clients.
+    SeemGone,
+    Disk,
+    Clocks,
+    Link,
+    Split,
+    Join,
+    WholeBucket,
+    ThirdDies,
+    AllDie,
+    /// Strikes whoever next takes a certain step, just as it lands.
+    Ambush,
+}
+
+const WEIGHTS: [(Kind, f64); 18] = [
+    (Kind::Crash, 3.0),
+    (Kind::PowerOff, 2.0),
+    (Kind::Drain, 2.0),
+    (Kind::Freeze, 4.0),
+    (Kind::FreezeLane, 4.0),
+    (Kind::CutFromBucket, 4.0),
+    (Kind::CutFromPeers, 2.0),
+    (Kind::CutFromAll, 2.0),
+    (Kind::SeemGone, 3.0),
+    (Kind::Disk, 2.0),
+    (Kind::Clocks, 1.0),
+    (Kind::Link, 2.0),
+    (Kind::Split, 1.0),
+    (Kind::Join, 1.0),
+    (Kind::WholeBucket, 3.0),
+    (Kind::ThirdDies, 0.7),
+    (Kind::AllDie, 0.4),
+    (Kind::Ambush, 8.0),
+];
+
+const BAD_MOMENTS: [Moment; 13] = [
+    Moment::TermBegun,
+    Moment::SealBegun,
+    Moment::SealPlaced,
+    Moment::SealFinished,
+    Moment::Swept,
+    Moment::PackWritten,
+    Moment::Claimed,
+    Moment::Inherited,
+    Moment::Settled,
+    Moment::Checkpointed,
+    Moment::Released,
+    Moment::LayerWritten,
+    Moment::LayersMerged,
+];
+
+#[derive(Clone, Debug)]
+pub(crate) struct Faults {
+    per_s: f64,
+    /// Each run leaves some kinds out, so that the others meet more often.
+    kinds: Vec<(Kind, f64)>,
+    /// Whether a frozen node's clock may stand still, against which only strict reads are safe.
+    pub clocks_stop: bool,
+}
+
+impl Faults {
+    pub fn draw(dice: &Dice) -> Self {
+        let mut kinds = WEIGHTS.to_vec();
+        dice.shuffle(&mut kinds);
+        kinds.truncate(dice.among(3..kinds.len() + 1));
+        Self { per_s: dice.magnitude(0.05..0.8), kinds, clocks_stop: dice.chance(0.1) }
+    }
+
+    /// Goes on until `process` is killed, which ends every fault but leaves dead nodes dead.
+    pub async fn run(self, fleet: Arc<Fleet>, process: Process) {
+        let striker = Arc::new(Striker { fleet, clocks_stop: self.clocks_stop });
+        let (sim, dice) = (striker.sim(), striker.sim().dice());
+        striker.fleet.running().into_iter().for_each(|machine| striker.start(machine));
+        loop {
+            sim.sleep(dice.gap(self.per_s)).await;
+            let (striker, kind) = (striker.clone(), dice.weighted(&self.kinds));
+            let victim = dice.pick(&striker.fleet.machines());
+            sim.spawn(process, None, async move { striker.strike(kind, victim).await }.boxed());
+        }
+    }
+}
+
+struct Striker {
+    fleet: Arc<Fleet>,
+    clocks_stop: bool,
+}
+
+impl Striker {
+    fn sim(&self) -> &Sim {
+        &self.fleet.sim
+    }
+
+    async fn strike(&self, kind: Kind, victim: Machine) {
+        let Fleet { sim, bucket, network, .. } = &*self.fleet;
+        let (dice, mut all) = (sim.dice(), self.fleet.machines());
+        dice.shuffle(&mut all);
+        // The longest outlast a sweep, so that a node wakes to find its term collected.
+        let lasts = dice.pick(&[0.05..3.0, 1.0..15.0, 1.0..15.0, 10.0..70.0]);
+        let lasts = dice.seconds(lasts);
+        sim.log(Logs::Events, format_args!("{kind:?} at {victim:?} for {lasts:.3?}"));
+        sim.reach(&format!("fault: {kind:?}"));
+        let host = self.fleet.host(victim);
+        let any_cut =
+            dice.pick(&[Cut::Silent, Cut::Silent, Cut::Refused, Cut::Unroutable, Cut::Flaky]);
+
+        let mut in_force = Vec::new();
+        match kind {
+            Kind::Crash => self.fleet.crash(victim),
+            Kind::PowerOff => {
+                in_force.extend(network.split(&[victim], &all, Cut::Silent));
+                self.fleet.crash(victim);
+            }
+            Kind::Drain => {
+                self.fleet.drain(victim).await;
+                sim.sleep(dice.seconds(0.001..2.0)).await;
+                self.fleet.crash(victim);
+            }
+            Kind::Freeze => {
+                in_force.extend(host.as_ref().map(|host| host.freeze(None)));
+                in_force.extend(host.filter(|_| self.clocks_stop).map(|host| host.stop_clock()));
+            }
+            Kind::FreezeLane => {
+                let lane = dice.pick(&[Lane::Log, Lane::Requests, Lane::Background]);
+                sim.log(Logs::Events, format_args!("the lane is {lane:?}"));
+                in_force.extend(host.map(|host| host.freeze(Some(lane))));
+            }
+            Kind::CutFromBucket => in_force.push(bucket.inject(Some(victim), self.bucket_fault())),
+            Kind::CutFromPeers => in_force.extend(all.iter().flat_map(|&peer| {
+                dice.pick(&[
+                    vec![(victim, peer)],
+                    vec![(peer, victim)],
+                    vec![(peer, victim), (victim, peer)],
+                ])
+                .into_iter()
+                .map(|(from, to)| network.cut(from, to, any_cut))
+            })),
+            Kind::CutFromAll => {
+                in_force.extend(network.split(&[victim], &all, any_cut));
+                in_force.push(bucket.inject(Some(victim), self.bucket_fault()));
+            }
+            Kind::SeemGone => {
+                in_force.extend(all.iter().map(|&peer| network.cut(peer, victim, Cut::Refused)));
+                if dice.chance(0.5) {
+                    in_force.push(bucket.inject(Some(victim), self.bucket_fault()));
+                }
+            }
+            Kind::Disk => {
+                use DiskFault::{Corrupt, Full, Slow, Stale, Unreadable};
+                let fault = dice.pick(&[Full, Unreadable, Corrupt, Stale, Slow]);
+                in_force.extend(all.iter().map(|&machine| self.fleet.disk(machine).inject(fault)));
+            }
+            Kind::Clocks => host.iter().for_each(|host| self.skew(host)),
+            Kind::Link => in_force.push(network.cut(victim, all[0], any_cut)),
+            Kind::Split => {
+                let (left, right) = all.split_at(all.len() / 2);
+                in_force.extend(network.split(left, right, any_cut));
+            }
+            Kind::Join => self.start(Machine(all.len().min(MAX_MACHINES - 1))),
+            Kind::WholeBucket => in_force.push(bucket.inject(None, self.bucket_fault())),
+            Kind::ThirdDies | Kind::AllDie => {
+                let count =
+                    if matches!(kind, Kind::AllDie) { all.len() } else { all.len().div_ceil(3) };
+                let kind = dice.pick(&[Kind::Crash, Kind::PowerOff]);
+                join_all(all[..count].iter().map(|&victim| self.strike_boxed(kind, victim))).await;
+            }
+            Kind::Ambush => {
+                let moment = dice.pick(&BAD_MOMENTS);
+                let victim = self.fleet.audit.next(moment).await;
+                sim.reach(&format!("fault: struck at {moment:?}"));
+                use Kind::{Crash, CutFromAll, Freeze, FreezeLane, SeemGone};
+                let kind = dice.pick(&[Crash, Crash, Freeze, FreezeLane, CutFromAll, SeemGone]);
+                self.strike_boxed(kind, victim).await;
+            }
+        }
+        sim.sleep(lasts).await;
+        if matches!(kind, Kind::Crash | Kind::PowerOff | Kind::Drain) {
+            self.start(victim);
+        }
+    }
+
+    fn strike_boxed(&self, kind: Kind, victim: Machine) -> futures::future::BoxFuture<'_, ()> {
+        self.strike(kind, victim).boxed()
+    }
+
+    fn bucket_fault(&self) -> BucketFault {
+        use BucketFault::{Deaf, LateWrites, Slow, Stall, Throttle, Unreachable};
+        let dice = self.sim().dice();
+        let late = LateWrites(dice.pick(&["", "entities/", "terms/", "log/", "layers/", "packs/"]));
+        let fault = dice.pick(&[Stall, Stall, Deaf, Unreachable, Throttle, Slow, late, late]);
+        self.sim().log(Logs::Events, format_args!("the bucket's fault is {fault:?}"));
+        fault
+    }
+
+    fn start(&self, machine: Machine) {
+        self.skew(&self.fleet.start(machine));
+    }
+
+    fn skew(&self, host: &Host) {
+        let dice = self.sim().dice();
+        host.set_clock_rate(1.0 + MAX_DRIFT * dice.pick(&[-1.0, 1.0, dice.fraction() * 2.0 - 1.0]));
+        host.jump_wall_clock();
+    }
+}

@@ -1,0 +1,169 @@
+//! The machines, and the nodes that start and die on them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use roost_node::world::{Lane, World};
+use roost_node::{Config, Failure, Node, Request};
+
+use crate::Sim;
+use crate::check::Audit;
+use crate::record::Logs;
+use crate::world::{Bucket, Climate, Disk, Host, Machine, Network};
+
+const JOIN_LIMIT: Duration = Duration::from_secs(60);
+
+pub struct Fleet {
+    pub sim: Sim,
+    pub bucket: Bucket,
+    pub network: Network,
+    pub audit: Audit,
+    /// Every node's, but for the name and the address.
+    pub config: Config,
+    disks: Mutex<BTreeMap<Machine, Disk>>,
+    running: Mutex<BTreeMap<Machine, Host>>,
+    draining: Mutex<BTreeSet<Machine>>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Unanswered {
+    /// No node listens there.
+    Refused,
+    /// The node died with the request inside.
+    Broken,
+    Failed(Failure),
+}
+
+impl Fleet {
+    pub fn new(sim: &Sim, config: Config, climate: Climate) -> Arc<Self> {
+        let audit = Audit::new(sim);
+        let (bucket, network) = (Bucket::new(sim, audit.clone(), climate), Network::new(sim));
+        let (disks, running, draining) = Default::default();
+        Arc::new(Self {
+            sim: sim.clone(),
+            bucket,
+            network,
+            audit,
+            config,
+            disks,
+            running,
+            draining,
+        })
+    }
+
+    /// Every machine that has ever run a node.
+    pub fn machines(&self) -> Vec<Machine> {
+        self.disks.lock().keys().copied().collect()
+    }
+
+    pub fn running(&self) -> Vec<Machine> {
+        self.running.lock().keys().copied().collect()
+    }
+
+    pub fn host(&self, machine: Machine) -> Option<Host> {
+        self.running.lock().get(&machine).cloned()
+    }
+
+    pub fn disk(&self, machine: Machine) -> Disk {
+        self.disks.lock().entry(machine).or_insert_with(|| Disk::new(&self.sim)).clone()
+    }
+
+    pub fn node(&self, machine: Machine) -> Option<Node> {
+        self.network.listener(machine).map(|(_, node)| node)
+    }
+
+    /// Does nothing if a node runs there already.
+    pub fn start(&self, machine: Machine) -> Host {
+        if let Some(host) = self.host(machine) {
+            return host;
+        }
+        self.sim.log(Logs::Events, format_args!("{machine:?} starts"));
+        let name = format!("{machine:?}");
+        let process = self.sim.new_process(&name);
+        let host = Host::new(&self.sim, process);
+        self.running.lock().insert(machine, host.clone());
+        let config = Config { address: name.clone(), name, ..self.config.clone() };
+        let world = World {
+            host: Arc::new(host.clone()),
+            bucket: self.bucket.port(machine),
+            network: self.network.port(machine),
+            disk: Arc::new(self.disk(machine)),
+        };
+        let network = self.network.clone();
+        let main = async move {
+            let node = Node::start(config, world).await.expect("the fleet's record is intact");
+            network.listen(machine, process, node);
+        };
+        self.sim.spawn(process, Some(Lane::Requests), main.boxed());
+        host
+    }
+
+    /// Starts nodes on `count` new machines, and waits for the fleet to settle.
+    pub async fn grow(&self, count: usize) -> Vec<Machine> {
+        let first = self.machines().len();
+        let new: Vec<_> = (first..first + count).map(Machine).collect();
+        new.iter().for_each(|&machine| drop(self.start(machine)));
+        let has_settled = self.sim.eventually(JOIN_LIMIT, || self.has_settled()).await;
+        let finding = has_settled.then_some(()).ok_or_else(|| "they do not agree on it".into());
+        self.sim.uphold("nodes form a fleet", finding);
+        new
+    }
+
+    /// Whether every node that runs is ready, and knows of exactly the others that run.
+    pub fn has_settled(&self) -> bool {
+        let term = |machine| self.node(machine).filter(Node::is_ready)?.fleet().term;
+        let Some(mut terms) = self.running().into_iter().map(term).collect::<Option<Vec<_>>>()
+        else {
+            return false;
+        };
+        terms.sort();
+        self.running().into_iter().filter_map(|machine| self.node(machine)).all(|node| {
+            let mut known: Vec<_> = node.fleet().nodes.into_iter().map(|peer| peer.term).collect();
+            known.sort();
+            known == terms
+        })
+    }
+
+    pub fn crash(&self, machine: Machine) {
+        let Some(host) = self.running.lock().remove(&machine) else { return };
+        self.sim.log(Logs::Events, format_args!("{machine:?} is gone"));
+        self.draining.lock().remove(&machine);
+        self.network.stop_listening(machine);
+        self.sim.kill(host.process());
+    }
+
+    /// Hands the node's entities over. The node goes on running.
+    pub async fn drain(&self, machine: Machine) {
+        if let Some((process, node)) = self.network.listener(machine) {
+            self.draining.lock().insert(machine);
+            self.sim.call(process, Some(Lane::Requests), async move { node.drain().await }).await;
+        }
+    }
+
+    pub fn is_draining(&self, machine: Machine) -> bool {
+        self.draining.lock().contains(&machine)
+    }
+
+    /// Dropping this is a client that hangs up: the node drops its work on the request.
+    pub async fn request(&self, via: Machine, request: Request) -> Result<Bytes, Unanswered> {
+        let (process, node) = self.network.listener(via).ok_or(Unanswered::Refused)?;
+        let (work, hang_up) =
+            futures::future::abortable(async move { node.request(request).await });
+        let _line = crate::world::InForce::until(move || hang_up.abort());
+        match self.sim.call(process, Some(Lane::Requests), work).await {
+            Some(Ok(answer)) => answer.map_err(Unanswered::Failed),
+            _ => Err(Unanswered::Broken),
+        }
+    }
+}
+
+impl Drop for Fleet {
+    /// The network holds the nodes, and the nodes hold the network.
+    fn drop(&mut self) {
+        self.running().into_iter().for_each(|machine| self.network.stop_listening(machine));
+    }
+}

@@ -1,0 +1,74 @@
+//! Runs a range of seeds, or replays one.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use roost_sim::{Logs, campaign, run_seed};
+
+/// Runs Roost's nodes in a simulated world, and checks every promise.
+#[derive(Parser)]
+enum Command {
+    /// Runs many seeds, and names those that fail.
+    Run {
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        #[arg(long, default_value_t = 1000)]
+        count: u64,
+        /// By default, one for each core.
+        #[arg(long)]
+        threads: Option<usize>,
+        /// Also prints how often each path was reached, and by how many seeds.
+        #[arg(long)]
+        paths: bool,
+    },
+    /// Runs one seed with logs.
+    Replay {
+        seed: u64,
+        #[arg(long, value_enum, default_value_t = Logs::Events)]
+        logs: Logs,
+    },
+}
+
+fn main() -> ExitCode {
+    let is_clean = match Command::parse() {
+        Command::Run { first, count, threads, paths } => {
+            let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+            run(first, count, threads.unwrap_or_else(cores), paths)
+        }
+        Command::Replay { seed, logs } => {
+            let report = run_seed(seed, logs);
+            println!("trace {:016x}", report.trace);
+            report.violation.inspect(|violation| println!("{violation}")).is_none()
+        }
+    };
+    if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run(first: u64, count: u64, threads: usize, print_paths: bool) -> bool {
+    let began = Instant::now();
+    let (mut failed, mut simulated) = (0, Duration::ZERO);
+    let mut paths: BTreeMap<String, (u64, u64)> = BTreeMap::new();
+    campaign(first..first + count, threads, |report| {
+        simulated += report.simulated;
+        for (path, times) in report.reached {
+            let totals = paths.entry(path).or_default();
+            *totals = (totals.0 + times, totals.1 + 1);
+        }
+        if let Some(violation) = report.violation {
+            failed += 1;
+            println!("seed {} {violation}", report.seed);
+        }
+    });
+    if print_paths {
+        println!("{:>10} {:>7}", "times", "seeds");
+        paths.iter().for_each(|(path, (times, seeds))| println!("{times:10} {seeds:7}  {path}"));
+    }
+    let hours = simulated.as_secs_f64() / 3600.0;
+    println!(
+        "{failed} of {count} seeds failed; {hours:.1} hours simulated in {:.0?}",
+        began.elapsed()
+    );
+    failed == 0
+}

@@ -1,0 +1,62 @@
+//! What a seed stands for. Limits are drawn small, so that a minute holds what takes a real fleet hours.
+
+use std::time::Duration;
+
+use roost_node::Config;
+
+use crate::clients::Load;
+use crate::dice::Dice;
+use crate::faults::Faults;
+use crate::world::Climate;
+
+#[derive(Debug)]
+pub(crate) struct Plan {
+    pub nodes: usize,
+    pub config: Config,
+    pub load: Load,
+    pub faults: Faults,
+    /// How long the faults go on.
+    pub storm: Duration,
+    pub calm_climate: Climate,
+    pub storm_climate: Climate,
+    pub network_trouble: f64,
+    pub hiccups: f64,
+}
+
+impl Plan {
+    pub fn draw(dice: &Dice) -> Self {
+        let sometimes = |range| if dice.chance(0.6) { dice.magnitude(range) } else { 0.0 };
+        let nodes = dice.pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 6]);
+        let faults = Faults::draw(dice);
+        let calm_climate = Climate {
+            spread: dice.magnitude(1.2..4.0),
+            bytes_per_s: dice.magnitude(10e6..100e6),
+            ..Climate::steady(dice.seconds(0.003..0.15))
+        };
+        Self {
+            nodes,
+            config: Config {
+                lease: dice.pick(&[4, 10, 10].map(Duration::from_secs)),
+                cache_bytes: dice.magnitude(4e5..64e6) as u64,
+                disk_bytes: dice.magnitude(1e5..16e6) as u64,
+                bucket_writes_per_s: nodes as f64 * dice.magnitude(30.0..200.0),
+                bucket_reads_per_s: nodes as f64 * dice.magnitude(50.0..300.0),
+                sleep_after: dice.seconds(0.3..60.0),
+                ..Config::new("", "")
+            },
+            load: Load::draw(dice, faults.clocks_stop),
+            faults,
+            storm: dice.seconds(20.0..120.0),
+            calm_climate,
+            storm_climate: Climate {
+                stalls: sometimes(0.001..0.05),
+                refusals: sometimes(0.001..0.1),
+                lost_replies: sometimes(0.001..0.1),
+                late_writes: sometimes(0.001..0.1),
+                ..calm_climate
+            },
+            network_trouble: sometimes(0.000_1..0.03),
+            hiccups: sometimes(0.000_1..0.01),
+        }
+    }
+}

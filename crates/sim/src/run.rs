@@ -1,0 +1,109 @@
+//! The course of one seed: a storm of faults under load, healing, and then a reckoning on fresh nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use roost_format::{EntityName, TermId};
+
+use crate::check::require;
+use crate::clients::{Clients, Effect, Manner};
+use crate::plan::Plan;
+use crate::{Fleet, Logs, Report, Sim};
+
+/// P5.
+const BACK_WITHIN: Duration = Duration::from_secs(20);
+/// A sweep that was cut short begins again after two minutes, and stragglers are looked for as often.
+const COLLECTED_WITHIN: Duration = Duration::from_secs(400);
+/// Deleting a layer waits until no late copy of it is expected.
+const JANITOR_DONE: Duration = Duration::from_secs(50);
+const KEYS_REPEATED: usize = 10;
+
+pub fn run_seed(seed: u64, logs: Logs) -> Report {
+    Sim::run(seed, logs, async |sim| {
+        let plan = Plan::draw(sim.dice());
+        sim.log(Logs::Events, format_args!("{plan:?}"));
+        let fleet = Fleet::new(&sim, plan.config.clone(), plan.calm_climate);
+        let clients = Clients::new(&fleet);
+        fleet.grow(plan.nodes).await;
+
+        storm(&plan, &fleet, &clients).await;
+        heal(&plan, &fleet);
+        all_are_served(&sim, &clients, &plan.load.entities).await;
+        // Half the runs keep their garbage, so that the fresh nodes have long logs to inherit.
+        if sim.dice().chance(0.5) {
+            garbage_goes(&fleet).await;
+        }
+        reckon(&plan, &fleet, &clients).await;
+    })
+}
+
+async fn storm(plan: &Plan, fleet: &Arc<Fleet>, clients: &Arc<Clients>) {
+    let sim = &fleet.sim;
+    fleet.bucket.set_climate(plan.storm_climate);
+    fleet.network.set_trouble(plan.network_trouble);
+    sim.set_hiccups(plan.hiccups);
+    let (load, faults) = (sim.new_process("clients"), sim.new_process("faults"));
+    sim.spawn(load, None, plan.load.clone().run(clients.clone(), load).boxed());
+    sim.spawn(faults, None, plan.faults.clone().run(fleet.clone(), faults).boxed());
+    sim.sleep(plan.storm).await;
+    sim.kill(faults);
+    sim.kill(load);
+}
+
+fn heal(plan: &Plan, fleet: &Fleet) {
+    let sim = &fleet.sim;
+    sim.log(Logs::Events, format_args!("healing"));
+    fleet.bucket.set_climate(plan.calm_climate);
+    fleet.network.set_trouble(0.0);
+    sim.set_hiccups(0.0);
+    for machine in fleet.machines() {
+        // A drain cannot be called off, and some of the dead stay dead.
+        if fleet.is_draining(machine) {
+            fleet.crash(machine);
+        }
+        if sim.dice().chance(0.7) || fleet.running().is_empty() {
+            fleet.start(machine);
+        }
+    }
+}
+
+async fn all_are_served(sim: &Sim, clients: &Clients, entities: &[EntityName]) {
+    let writes = entities.iter().map(async |name| {
+        // The writer's turn may be held by a transaction that its client has left.
+        let write = async {
+            while clients.write(name, Effect::Row { bytes: 10 }, Manner::DOGGED).await.is_none() {}
+        };
+        let is_served = sim.within(BACK_WITHIN, write).await.is_some();
+        sim.uphold("P5: every entity is back soon", require(is_served, || name.to_string()));
+    });
+    join_all(writes).await;
+}
+
+async fn garbage_goes(fleet: &Fleet) {
+    let term_on = |machine| {
+        let term = fleet.node(machine)?.fleet().term?;
+        u64::from_str_radix(&term, 16).ok().map(TermId)
+    };
+    let finding = || {
+        require(fleet.has_settled(), || "the nodes do not agree on who is in the fleet".into())?;
+        let alive: Vec<_> = fleet.running().into_iter().filter_map(term_on).collect();
+        fleet.audit.garbage_is_collected(&alive)
+    };
+    fleet.sim.sleep(JANITOR_DONE).await;
+    fleet.sim.eventually(COLLECTED_WITHIN, || finding().is_ok()).await;
+    fleet.sim.uphold("garbage goes", finding());
+    fleet.audit.count_leaks();
+}
+
+/// Replaces every node, so that all that follows comes from the bucket alone.
+async fn reckon(plan: &Plan, fleet: &Fleet, clients: &Clients) {
+    let sim = &fleet.sim;
+    fleet.running().into_iter().for_each(|machine| fleet.crash(machine));
+    fleet.grow(sim.dice().among(1..4)).await;
+    for _ in 0..KEYS_REPEATED {
+        clients.repeat_any(Manner::DOGGED).await;
+    }
+    join_all(plan.load.entities.iter().map(|name| clients.read_back(name))).await;
+}

@@ -1,0 +1,103 @@
+//! A machine's scratch file. It outlives each node, so the next finds its old contents.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use roost_node::world::{self, BoxFuture};
+
+use super::{Faults, InForce};
+use crate::Sim;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskFault {
+    Full,
+    Unreadable,
+    /// Reads come back with a flipped bit, or short.
+    Corrupt,
+    /// Writes are said to succeed, and the old bytes stay.
+    Stale,
+    Slow,
+}
+
+#[derive(Clone)]
+pub struct Disk(Arc<Shared>);
+
+struct Shared {
+    sim: Sim,
+    file: Mutex<Vec<u8>>,
+    faults: Faults<DiskFault>,
+}
+
+impl Disk {
+    pub(crate) fn new(sim: &Sim) -> Self {
+        Self(Arc::new(Shared {
+            sim: sim.clone(),
+            file: Mutex::default(),
+            faults: Faults::default(),
+        }))
+    }
+
+    pub fn inject(&self, fault: DiskFault) -> InForce {
+        self.0.faults.add(&self.0.sim, fault)
+    }
+}
+
+impl Shared {
+    fn strikes(&self, fault: DiskFault) -> bool {
+        let strikes = self.faults.find(|found| (*found == fault).then_some(())).is_some();
+        if strikes {
+            self.sim.reach(&format!("disk: {fault:?}"));
+        }
+        strikes
+    }
+
+    async fn seek(&self) {
+        let longest_s = if self.strikes(DiskFault::Slow) { 3.0 } else { 0.002 };
+        self.sim.sleep(self.sim.dice().seconds(0.000_1..longest_s)).await;
+    }
+}
+
+impl world::Disk for Disk {
+    fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>> {
+        let disk = self.0.clone();
+        async move {
+            disk.seek().await;
+            disk.sim.reach("disk: read");
+            let found = disk.file.lock().get(offset as usize..offset as usize + len).map(Vec::from);
+            let mut bytes = found.ok_or(io::ErrorKind::UnexpectedEof)?;
+            if disk.strikes(DiskFault::Unreadable) {
+                return Err(io::ErrorKind::Other.into());
+            }
+            if len > 0 && disk.strikes(DiskFault::Corrupt) {
+                let place = disk.sim.dice().among(0..len);
+                if disk.sim.dice().chance(0.8) { bytes[place] ^= 4 } else { bytes.truncate(place) }
+            }
+            Ok(bytes.into())
+        }
+        .boxed()
+    }
+
+    fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
+        let (disk, place) = (self.0.clone(), offset as usize..offset as usize + bytes.len());
+        async move {
+            disk.seek().await;
+            if disk.strikes(DiskFault::Full) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            let mut file = disk.file.lock();
+            if file.len() < place.end {
+                file.resize(place.end, 0);
+            } else if offset == 0 {
+                disk.sim.reach("disk: written over from its start");
+            }
+            if !disk.strikes(DiskFault::Stale) {
+                file[place].copy_from_slice(&bytes);
+            }
+            Ok(())
+        }
+        .boxed()
+    }
+}

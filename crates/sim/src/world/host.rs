@@ -1,0 +1,115 @@
+//! One node's clocks and threads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use roost_node::world::{self, BoxFuture, Instant, Lane};
+
+use super::InForce;
+use crate::sim::{Process, Sim};
+
+/// Some time in 2030.
+const WALL_CLOCK_S: f64 = 1.9e9;
+
+#[derive(Clone)]
+pub struct Host {
+    sim: Sim,
+    process: Process,
+    clock: Arc<Mutex<Clock>>,
+}
+
+struct Clock {
+    rate: f64,
+    /// What it read, and the true time then.
+    set: (Duration, Duration),
+    stops: u32,
+    wall_offset: Duration,
+}
+
+impl Clock {
+    fn read(&self, now: Duration) -> Duration {
+        let rate = if self.stops == 0 { self.rate } else { 0.0 };
+        self.set.0 + (now - self.set.1).mul_f64(rate)
+    }
+
+    fn change(&mut self, now: Duration, change: impl FnOnce(&mut Self)) {
+        self.set = (self.read(now), now);
+        change(self);
+    }
+}
+
+impl Host {
+    pub(crate) fn new(sim: &Sim, process: Process) -> Self {
+        let set = (sim.dice().seconds(0.001..1e6), sim.now());
+        let wall_offset = Duration::from_secs_f64(WALL_CLOCK_S);
+        let clock = Clock { rate: 1.0, set, stops: 0, wall_offset };
+        Self { sim: sim.clone(), process, clock: Arc::new(Mutex::new(clock)) }
+    }
+
+    pub fn set_clock_rate(&self, rate: f64) {
+        self.clock.lock().change(self.sim.now(), |clock| clock.rate = rate);
+    }
+
+    /// By up to ten years, either way.
+    pub fn jump_wall_clock(&self) {
+        let dice = self.sim.dice();
+        let jump_s = dice.magnitude(1.0..3e8) * dice.pick(&[-1.0, 1.0]);
+        self.clock.lock().wall_offset = Duration::from_secs_f64(WALL_CLOCK_S + jump_s);
+    }
+
+    pub fn freeze(&self, lane: Option<Lane>) -> InForce {
+        self.sim.freeze(self.process, lane)
+    }
+
+    /// As when a hypervisor hides a pause. Only strict reads are meant to survive this.
+    pub fn stop_clock(&self) -> InForce {
+        let (sim, clock) = (self.sim.clone(), self.clock.clone());
+        clock.lock().change(sim.now(), |clock| clock.stops += 1);
+        InForce::until(move || clock.lock().change(sim.now(), |clock| clock.stops -= 1))
+    }
+
+    pub(crate) fn process(&self) -> Process {
+        self.process
+    }
+}
+
+impl world::Host for Host {
+    fn now(&self) -> Instant {
+        Instant::from_origin(self.clock.lock().read(self.sim.now()))
+    }
+
+    fn wall_clock(&self) -> Duration {
+        self.clock.lock().wall_offset + self.sim.now()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let (host, due) = (self.clone(), self.now() + duration);
+        async move {
+            loop {
+                // Real timers are a little late too.
+                let late = Duration::from_micros(host.sim.dice().among(1..1000) as u64);
+                let rate = host.clock.lock().rate;
+                host.sim.sleep((due - host.now()).div_f64(rate) + late).await;
+                if host.now() >= due {
+                    return;
+                }
+            }
+        }
+        .boxed()
+    }
+
+    /// A task yields because it has been computing, and that takes time.
+    fn yield_now(&self) -> BoxFuture<'static, ()> {
+        self.sim.sleep(self.sim.dice().seconds(0.000_05..0.002)).boxed()
+    }
+
+    fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
+        self.sim.spawn(self.process, Some(lane), task);
+    }
+
+    fn random(&self) -> u64 {
+        self.sim.dice().bits()
+    }
+}

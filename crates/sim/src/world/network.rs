@@ -1,0 +1,147 @@
+//! The links between machines. Each message travels alone, so any may pass any other.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::{Either, select};
+use parking_lot::Mutex;
+use roost_node::Node;
+use roost_node::world::{self, BoxFuture, CallError, Lane};
+
+use super::{Faults, InForce, Machine};
+use crate::sim::{Process, Sim};
+
+/// What becomes of a message on a link that is cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cut {
+    /// It is held, and arrives when the link is back or never.
+    Silent,
+    /// A firewall makes it seem that nothing listens.
+    Refused,
+    Unroutable,
+    /// Half of all connections break.
+    Flaky,
+}
+
+#[derive(Clone)]
+pub struct Network(Arc<Shared>);
+
+struct Shared {
+    sim: Sim,
+    listeners: Mutex<BTreeMap<Machine, (Process, Node)>>,
+    /// Each is one way: from, to.
+    cuts: Faults<(Machine, Machine, Cut)>,
+    /// The chance that a message is slow, and the same that its connection breaks.
+    trouble: Mutex<f64>,
+}
+
+impl Network {
+    pub(crate) fn new(sim: &Sim) -> Self {
+        let (listeners, cuts, trouble) = Default::default();
+        Self(Arc::new(Shared { sim: sim.clone(), listeners, cuts, trouble }))
+    }
+
+    /// Cuts one direction only.
+    pub fn cut(&self, from: Machine, to: Machine, how: Cut) -> InForce {
+        self.0.cuts.add(&self.0.sim, (from, to, how))
+    }
+
+    /// Cuts every link between the two sides, both ways.
+    pub fn split(&self, left: &[Machine], right: &[Machine], how: Cut) -> Vec<InForce> {
+        let links = left.iter().flat_map(|&a| right.iter().map(move |&b| (a, b)));
+        let links = links.filter(|(a, b)| a != b);
+        links.flat_map(|(a, b)| [self.cut(a, b, how), self.cut(b, a, how)]).collect()
+    }
+
+    pub fn set_trouble(&self, probability: f64) {
+        *self.0.trouble.lock() = probability;
+    }
+
+    pub(crate) fn listen(&self, machine: Machine, process: Process, node: Node) {
+        self.0.listeners.lock().insert(machine, (process, node));
+    }
+
+    pub(crate) fn stop_listening(&self, machine: Machine) {
+        let listener = self.0.listeners.lock().remove(&machine);
+        drop(listener);
+    }
+
+    pub(crate) fn listener(&self, machine: Machine) -> Option<(Process, Node)> {
+        self.0.listeners.lock().get(&machine).cloned()
+    }
+
+    pub(crate) fn port(&self, machine: Machine) -> Arc<dyn world::Network> {
+        Arc::new(Port { network: self.clone(), machine })
+    }
+
+    async fn exchange(
+        &self,
+        from: Machine,
+        to: Machine,
+        message: Bytes,
+        hung_up: impl Future + Send + 'static,
+    ) -> Result<Bytes, CallError> {
+        self.travel(from, to).await?;
+        let answer = match self.listener(to) {
+            None => Err(CallError::Refused),
+            Some((process, node)) => {
+                let work = async move {
+                    match select(pin!(node.answer_peer(message)), pin!(hung_up)).await {
+                        Either::Left((answer, _)) => Some(answer),
+                        Either::Right(_) => None,
+                    }
+                };
+                let answer = self.0.sim.call(process, Some(Lane::Requests), work).await;
+                answer.flatten().ok_or(CallError::Broken)
+            }
+        };
+        self.travel(to, from).await.or(Err(CallError::Broken))?;
+        answer
+    }
+
+    async fn travel(&self, from: Machine, to: Machine) -> Result<(), CallError> {
+        let (sim, dice, trouble) = (&self.0.sim, self.0.sim.dice(), *self.0.trouble.lock());
+        let longest_s = if dice.chance(trouble) { 5.0 } else { 0.002 };
+        sim.sleep(dice.seconds(0.000_1..longest_s)).await;
+        let cut = || self.0.cuts.find(|&(a, b, how)| (a == from && b == to).then_some(how));
+        let mut breaks = trouble;
+        while let Some(how) = cut() {
+            breaks = 0.5;
+            match how {
+                Cut::Silent => sim.sleep(dice.seconds(0.2..3.0)).await,
+                Cut::Refused => return Err(CallError::Refused),
+                Cut::Unroutable => return Err(CallError::NotSent),
+                Cut::Flaky => break,
+            }
+        }
+        if dice.chance(breaks) { Err(CallError::Broken) } else { Ok(()) }
+    }
+}
+
+struct Port {
+    network: Network,
+    machine: Machine,
+}
+
+impl world::Network for Port {
+    fn call(&self, address: &str, message: Bytes) -> BoxFuture<'static, Result<Bytes, CallError>> {
+        let (network, from, to) = (self.network.clone(), self.machine, Machine::at(address));
+        let sim = &self.network.0.sim;
+        let (line, line_dropped) = oneshot::channel::<()>();
+        // The far side may or may not notice that its caller has gone.
+        let hung_up =
+            if sim.dice().chance(0.5) { line_dropped.map(drop).boxed() } else { pending().boxed() };
+        let exchange = async move { network.exchange(from, to, message, hung_up).await };
+        let answer = sim.call(Process::WORLD, None, exchange);
+        async move {
+            let _line = line;
+            answer.await.unwrap_or(Err(CallError::Broken))
+        }
+        .boxed()
+    }
+}
