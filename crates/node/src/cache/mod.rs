@@ -19,6 +19,9 @@ use crate::world::Disk;
 
 /// Fixed, like the hash, so that a simulation evicts the same entries on any machine.
 const SHARDS: usize = 4;
+/// Every shard must have room for a layer's chunk. Otherwise, without a disk, a scan would fetch a
+/// whole chunk for each page, and run out of time however often it was tried.
+const MIN_BLOCK_CACHE_BYTES: u64 = SHARDS as u64 * (1280 << 10);
 
 pub(crate) type Memory<K, V, W> = Cache<K, V, W, FxBuildHasher, DefaultLifecycle<K, V>>;
 
@@ -62,8 +65,8 @@ pub(crate) struct Caches {
 
 impl Caches {
     pub fn new(config: &Config, disk: Arc<dyn Disk>) -> Self {
-        let (pages, block_bytes) =
-            (config.page_cache_bytes() / PAGE_BYTES as u64, config.block_cache_bytes());
+        let pages = config.page_cache_bytes() / PAGE_BYTES as u64;
+        let block_bytes = config.block_cache_bytes().max(MIN_BLOCK_CACHE_BYTES);
         Self {
             pages: new(pages as usize, pages, quick_cache::UnitWeighter),
             blocks: new((block_bytes >> 17) as usize, block_bytes, ByLength),
