@@ -200,6 +200,7 @@ impl Shared {
     }
 
     async fn hold_terms(self: Arc<Self>) {
+        let _let_go = LetGo(&self);
         membership::refresh(&self).await;
         while !self.draining.load(Ordering::SeqCst) {
             let term = Term::begin(&self).await;
@@ -216,7 +217,8 @@ impl Shared {
             }
             term.tasks.end();
             if self.draining.load(Ordering::SeqCst) {
-                return;
+                // Peers that found no term here would seal it too, and wait out its proofs.
+                return std::future::pending().await;
             }
             self.set_term(None);
             drop(term);
@@ -272,6 +274,15 @@ impl Shared {
             Box::pin(self.read_term(term)).await;
         }
         self.roster.peer(term)
+    }
+}
+
+/// A term and its node hold each other. This parts them when the host drops the node's tasks.
+struct LetGo<'a>(&'a Shared);
+
+impl Drop for LetGo<'_> {
+    fn drop(&mut self) {
+        self.0.set_term(None);
     }
 }
 
