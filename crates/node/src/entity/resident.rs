@@ -2,6 +2,7 @@
 
 use std::ops::{Deref, Range};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -20,6 +21,11 @@ use crate::request::Failure;
 use crate::tasks::until;
 use crate::term::{Gate, Term};
 use crate::world::{Instant, Version};
+
+/// A repeat waits here this long for its first copy, and is then sent back to be sent again. Only
+/// the node that took it knows whether its client is still there, and one that has gone must not
+/// take the writer's turn long afterwards.
+const REPEAT_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) struct Resident {
     pub name: EntityName,
@@ -149,7 +155,8 @@ impl Resident {
         sql: &Sql,
         request: &roost_engine::Request,
     ) -> Result<Ungated, Failure> {
-        let _running = self.hold_key(sql.key, term.tasks.now()).await;
+        let held = term.tasks.within(REPEAT_WAIT, self.hold_key(sql.key, term.tasks.now())).await;
+        let _running = held.ok_or_else(|| Failure::unknown("An earlier copy is still running"))?;
         let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&sql.body, sql.endpoint as u64);
         if let Some(reply) = self.earlier_reply(sql.key, hash)? {
             return Ok(Ungated { reply, needs: Some(self.database.txid()) });
