@@ -1,0 +1,127 @@
+//! What operations cost in bucket requests and round trips. Time here is simulated, so it is exact.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use roost_node::Config;
+use roost_sim::clients::{Effect, Manner};
+use roost_sim::world::{BucketRequest, Machine, Verb};
+
+use crate::stage::{ROUND_TRIP, ROW, config, name, play, seconds};
+
+/// What is not a round trip: the wait for the next segment, and transfers.
+const SLACK: Duration = Duration::from_millis(60);
+
+fn sleepy() -> Config {
+    Config { sleep_after: seconds(2), ..config() }
+}
+
+fn count(requests: &[BucketRequest], verb: Verb, prefix: &str) -> usize {
+    requests
+        .iter()
+        .filter(|request| request.verb == verb && request.key.starts_with(prefix))
+        .count()
+}
+
+#[test]
+fn a_wake_and_its_first_commit_take_three_round_trips_at_any_size() {
+    play(3, sleepy(), async |stage| {
+        stage.write(1, Effect::Blob { bytes: 4 << 20 }).await;
+        for entity in [0, 1] {
+            // A wake teaches the record which pages the next will want.
+            for _ in 0..2 {
+                stage.write(entity, ROW).await;
+                stage.until_asleep(entity).await;
+            }
+            let ((), took) = stage.timed(stage.write(entity, ROW)).await;
+            assert!(took < ROUND_TRIP * 3 + SLACK, "e{entity} took {took:?}");
+        }
+        assert!(!stage.audit.record(&name(1)).unwrap().layers.is_empty());
+    });
+}
+
+#[test]
+fn a_small_entity_wakes_and_sleeps_with_one_read_and_two_writes() {
+    play(3, sleepy(), async |stage| {
+        let wake_and_sleep = async || {
+            stage.write(0, ROW).await;
+            stage.until_asleep(0).await;
+        };
+        wake_and_sleep().await;
+        let requests = stage.bucket.requests_during(wake_and_sleep()).await;
+        assert_eq!(count(&requests, Verb::Get, "entities/"), 1);
+        assert_eq!(count(&requests, Verb::Put, "entities/"), 2);
+        assert!(requests.iter().all(|request| !request.key.starts_with("layers/")));
+    });
+}
+
+#[test]
+fn a_warm_read_waits_for_no_round_trip_and_a_strict_one_for_one() {
+    play(3, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let read = async |strict| {
+            let manner = Manner { strict, ..Manner::DOGGED };
+            stage.timed(stage.clients.read(&name(0), false, manner)).await.1
+        };
+        assert!(read(false).await < ROUND_TRIP / 10);
+        assert!((ROUND_TRIP..ROUND_TRIP + SLACK).contains(&read(true).await));
+    });
+}
+
+#[test]
+fn an_idle_fleets_traffic_does_not_depend_on_its_entities() {
+    play(3, Config { sleep_after: seconds(200), ..config() }, async |stage| {
+        let idle_minute = async || {
+            stage.sim.sleep(seconds(15)).await;
+            stage.bucket.requests_during(stage.sim.sleep(seconds(60))).await.len()
+        };
+        let with_none = idle_minute().await;
+        stage.write_all(300, Manner::DOGGED).await;
+        let awake = idle_minute().await;
+        for entity in 0..300 {
+            stage.until_asleep(entity).await;
+        }
+        let asleep = idle_minute().await;
+        assert!(awake.max(asleep) < with_none * 21 / 20, "{with_none}, {awake}, {asleep}");
+    });
+}
+
+#[test]
+fn a_commit_of_ten_megabytes_delays_no_other_entity() {
+    play(1, config(), async |stage| {
+        stage.write_all(11, Manner::DOGGED).await;
+        let large = stage.write(10, Effect::Blob { bytes: 5 << 20 });
+        let ((), longest) = join(large, stage.keep_writing(10, seconds(5), Manner::DOGGED)).await;
+        assert!(longest < ROUND_TRIP + SLACK, "{longest:?}");
+    });
+}
+
+#[test]
+fn one_entity_takes_eight_hundred_commits_a_second() {
+    play(2, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let commit = async |number: u32| {
+            stage.sim.sleep(seconds(1) * number / 800).await;
+            stage.timed(stage.write(0, ROW)).await.1
+        };
+        let mut waits = Vec::new();
+        let commits = async { waits = join_all((0..2400).map(&commit)).await };
+        let requests = stage.bucket.requests_during(commits).await;
+        assert!(waits.iter().all(|&wait| wait < ROUND_TRIP + SLACK), "{:?}", waits.iter().max());
+        assert!(count(&requests, Verb::Put, "") < 200);
+        stage.read_back(1).await;
+    });
+}
+
+#[test]
+fn a_scan_with_no_disk_and_a_tiny_cache_fetches_each_chunk_about_once() {
+    play(1, Config { cache_bytes: 1 << 20, disk_bytes: 0, ..sleepy() }, async |stage| {
+        stage.write(0, Effect::Blob { bytes: 2 << 20 }).await;
+        stage.until_asleep(0).await;
+        let scan = async {
+            stage.clients.read(&name(0), true, Manner::once_via(Machine(0))).await.unwrap()
+        };
+        let requests = stage.bucket.requests_during(scan).await;
+        assert!(count(&requests, Verb::Get, "layers/") < 15, "{requests:?}");
+    });
+}

@@ -1,0 +1,155 @@
+//! Objects that are damaged or missing. Each stops only what depends on it, and the error names it.
+
+use roost_format::bundle::Index;
+use roost_format::{EntityName, keys};
+use roost_hrana::Endpoint;
+use roost_node::{Config, Failure, Request};
+use roost_sim::Unanswered;
+use roost_sim::check::Moment;
+use roost_sim::clients::{Effect, Manner};
+
+use crate::stage::{ROW, Stage, config, name, play, seconds};
+
+type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
+
+const FLIP_FIRST: Harm = |bytes| flip(bytes, 9);
+const FLIP_MIDDLE: Harm = |bytes| flip(bytes.clone(), bytes.len() / 2);
+const TRUNCATE: Harm = |bytes| Some(bytes[..bytes.len() / 2].to_vec());
+const REMOVE: Harm = |_| None;
+
+fn flip(mut bytes: Vec<u8>, place: usize) -> Option<Vec<u8>> {
+    bytes[place] ^= 1;
+    Some(bytes)
+}
+
+/// Harms the entity's last commit in a segment or a pack, if it has one there.
+fn flip_commit_of(entity: &EntityName, bytes: Vec<u8>) -> Option<Vec<u8>> {
+    match Index::decode(&bytes).unwrap().runs.iter().find(|(run, _)| run.name == *entity) {
+        Some((_, place)) => flip(bytes, place.end as usize - 1),
+        None => Some(bytes),
+    }
+}
+
+fn sleepy() -> Config {
+    Config { sleep_after: seconds(2), ..config() }
+}
+
+/// Reads every page of the first entity, which must fail and name `object`.
+async fn expect_damage(stage: &Stage, object: &str) {
+    let body = r#"{"requests":[{"type":"execute","stmt":{"sql":"PRAGMA integrity_check"}}]}"#;
+    let (name, endpoint, body) = (name(0), Endpoint::PipelineV3, body.into());
+    let request = Request { name, endpoint, body, idempotency_key: None, strict: false };
+    match stage.request(stage.running()[0], request).await {
+        Err(Unanswered::Failed(Failure::Damaged(why))) => assert!(why.contains(object), "{why}"),
+        other => panic!("{object}: {other:?}"),
+    }
+}
+
+/// The first entity stays stopped, through sweeps and sleeps, and the second carries on.
+async fn expect_only_the_first_to_stop(stage: &Stage, object: &str) {
+    for _ in 0..2 {
+        expect_damage(stage, object).await;
+        stage.write(1, ROW).await;
+        stage.clients.read_back(&name(1)).await;
+        stage.sim.sleep(seconds(100)).await;
+    }
+}
+
+async fn replace_the_node(stage: &Stage, meanwhile: impl FnOnce()) {
+    stage.crash(stage.owner(0));
+    stage.sim.sleep(seconds(1)).await;
+    meanwhile();
+    stage.grow(1).await;
+}
+
+#[test]
+fn a_damaged_record_stops_only_its_entity() {
+    for harm in [FLIP_FIRST, FLIP_MIDDLE, TRUNCATE] {
+        play(2, sleepy(), move |stage| async move {
+            stage.write_all(2, Manner::DOGGED).await;
+            stage.until_asleep(0).await;
+            stage.bucket.tamper(&keys::entity(&name(0)), harm);
+            expect_only_the_first_to_stop(&stage, &keys::entity(&name(0))).await;
+        });
+    }
+}
+
+#[test]
+fn a_damaged_or_missing_layer_stops_only_its_entity() {
+    for harm in [FLIP_FIRST, FLIP_MIDDLE, TRUNCATE, REMOVE] {
+        play(2, sleepy(), move |stage| async move {
+            stage.write(0, Effect::Blob { bytes: 500_000 }).await;
+            stage.until_asleep(0).await;
+            let layer = stage.bucket.keys("layers/").remove(0);
+            stage.bucket.tamper(&layer, harm);
+            expect_only_the_first_to_stop(&stage, &layer).await;
+        });
+    }
+}
+
+#[test]
+fn a_damaged_commit_in_a_pack_stops_only_its_entity() {
+    play(1, config(), async |stage| {
+        stage.write_all(2, Manner::DOGGED).await;
+        stage.sim.sleep(seconds(15)).await;
+        let pack = stage.bucket.keys("packs/").remove(0);
+        replace_the_node(&stage, || stage.bucket.tamper(&pack, |b| flip_commit_of(&name(0), b)))
+            .await;
+        expect_only_the_first_to_stop(&stage, &pack).await;
+    });
+}
+
+#[test]
+fn a_pack_that_is_missing_or_has_no_index_stops_only_its_terms_entities() {
+    for harm in [FLIP_FIRST, REMOVE] {
+        play(1, config(), move |stage| async move {
+            stage.write(0, ROW).await;
+            stage.sim.sleep(seconds(15)).await;
+            let pack = stage.bucket.keys("packs/").remove(0);
+            replace_the_node(&stage, || stage.bucket.tamper(&pack, harm)).await;
+            expect_only_the_first_to_stop(&stage, &pack).await;
+        });
+    }
+}
+
+#[test]
+fn a_commit_that_is_damaged_in_every_segment_stops_only_its_entity() {
+    play(1, config(), async |stage| {
+        stage.write_all(2, Manner::DOGGED).await;
+        assert_eq!(stage.times(Moment::PackWritten), 0);
+        let segments = stage.bucket.keys("log/");
+        let log = segments[0].rsplit_once('/').unwrap().0;
+        let harm_all = || {
+            for segment in stage.bucket.keys("log/") {
+                stage.bucket.tamper(&segment, |bytes| flip_commit_of(&name(0), bytes));
+            }
+        };
+        replace_the_node(&stage, harm_all).await;
+        expect_only_the_first_to_stop(&stage, log).await;
+    });
+}
+
+#[test]
+fn a_carried_copy_makes_up_for_a_damaged_or_missing_segment() {
+    let harm_commit: Harm = |bytes| flip_commit_of(&name(0), bytes);
+    for harm in [harm_commit, REMOVE] {
+        play(1, config(), move |stage| async move {
+            stage.write(0, ROW).await;
+            let carrier = stage.bucket.keys("log/").pop().unwrap();
+            replace_the_node(&stage, || stage.bucket.tamper(&carrier, harm)).await;
+            stage.read_back(1).await;
+        });
+    }
+}
+
+#[test]
+fn a_damaged_or_missing_term_record_stops_only_its_entities() {
+    for harm in [FLIP_MIDDLE, REMOVE] {
+        play(1, config(), move |stage| async move {
+            stage.write(0, ROW).await;
+            let term = stage.bucket.keys("terms/").remove(0);
+            replace_the_node(&stage, || stage.bucket.tamper(&term, harm)).await;
+            expect_only_the_first_to_stop(&stage, &term).await;
+        });
+    }
+}

@@ -1,0 +1,147 @@
+//! Entities changing hands.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use roost_node::Config;
+use roost_sim::check::Moment;
+use roost_sim::clients::{Effect, Manner};
+use roost_sim::world::Cut;
+
+use crate::stage::{ROW, config, name, play, seconds};
+
+const ENTITIES: usize = 20;
+
+#[test]
+fn a_stock_client_sees_a_crash_as_a_short_delay() {
+    play(4, config(), async |stage| {
+        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        let manner = Manner::once_via(stage.all_but(stage.owner(0))[0]);
+        let crash = async {
+            stage.sim.sleep(seconds(2)).await;
+            stage.crash(stage.owner(0));
+        };
+        let ((), longest) = join(crash, stage.keep_writing(ENTITIES, seconds(10), manner)).await;
+        assert!(longest < seconds(4), "{longest:?}");
+        stage.read_back(ENTITIES).await;
+    });
+}
+
+#[test]
+fn a_drain_waits_for_no_proof_to_run_out_and_fails_no_request() {
+    play(4, config(), async |stage| {
+        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        let leaver = stage.owner(0);
+        let drain = async {
+            stage.sim.sleep(seconds(2)).await;
+            stage.drain(leaver).await;
+            assert_eq!(stage.times(Moment::SealFinished), 1);
+        };
+        let load = stage.keep_writing(ENTITIES, seconds(6), Manner::once_via(leaver));
+        let ((), longest) = join(drain, load).await;
+        assert!(longest < seconds(2), "{longest:?}");
+        assert!(!stage.node(leaver).unwrap().is_ready());
+        stage.crash(leaver);
+        stage.read_back(ENTITIES).await;
+    });
+}
+
+#[test]
+fn a_failover_is_finished_when_the_sealer_and_then_the_heir_die_in_turn() {
+    play(5, config(), async |stage| {
+        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        let deaths = async {
+            stage.crash(stage.owner(0));
+            stage.crash(stage.audit.next(Moment::SealPlaced).await);
+            stage.crash(stage.audit.next(Moment::Inherited).await);
+        };
+        let ((), longest) = join(deaths, stage.write_all(ENTITIES, Manner::DOGGED)).await;
+        assert!(longest < seconds(20), "{longest:?}");
+        stage.read_back(ENTITIES).await;
+    });
+}
+
+#[test]
+fn an_owner_that_wakes_after_its_term_was_swept_changes_nothing() {
+    play(3, config(), async |stage| {
+        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        let sleeper = stage.owner(0);
+        let frozen = stage.host(sleeper).unwrap().freeze(None);
+        let thaw = async {
+            stage.audit.next(Moment::Swept).await;
+            stage.write_all(ENTITIES, Manner::once_via(stage.all_but(sleeper)[0])).await;
+            drop(frozen);
+        };
+        let patient = Manner { timeout: seconds(100), ..Manner::once_via(sleeper) };
+        join(thaw, stage.write_all(ENTITIES, patient)).await;
+        assert!(stage.times(Moment::Settled) > 0);
+        stage.until(|| stage.has_settled()).await;
+        assert_eq!(stage.node(sleeper).unwrap().fleet().terms_lost, 1);
+        stage.read_back(ENTITIES).await;
+    });
+}
+
+#[test]
+fn a_node_that_joins_is_given_its_share() {
+    play(2, config(), async |stage| {
+        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        let new = stage.grow(1).await[0];
+        let longest = stage.keep_writing(ENTITIES, seconds(10), Manner::once_via(new)).await;
+        assert!(longest < seconds(1), "{longest:?}");
+        assert!((0..ENTITIES).any(|entity| stage.owner(entity) == new));
+        assert_eq!(stage.times(Moment::SealBegun), 0);
+    });
+}
+
+#[test]
+fn a_key_survives_a_failover_a_checkpoint_a_layer_and_a_sleep() {
+    play(3, Config { cache_bytes: 4 << 20, sleep_after: seconds(10), ..config() }, async |stage| {
+        let repeat = || stage.clients.repeat_any(Manner::DOGGED);
+        stage.write(0, ROW).await;
+        stage.crash(stage.owner(0));
+        repeat().await;
+        for (bytes, moment) in [(50_000, Moment::Checkpointed), (500_000, Moment::LayerWritten)] {
+            let keyless = Manner::once_via(stage.owner(0));
+            stage.clients.write(&name(0), Effect::Blob { bytes }, keyless).await.unwrap();
+            stage.audit.next(moment).await;
+            repeat().await;
+        }
+        stage.until_asleep(0).await;
+        repeat().await;
+        assert_eq!(stage.sim.times_reached("client: a repeated key got its first reply"), 4);
+        stage.read_back(1).await;
+    });
+}
+
+#[test]
+fn an_open_transaction_dies_with_its_owner() {
+    play(3, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let (owner, entity) = (stage.owner(0), name(0));
+        let power_off = async {
+            stage.sim.sleep(seconds(1)).await;
+            stage.crash(owner);
+            stage.network.split(&[owner], &stage.running(), Cut::Silent)
+        };
+        let manner = Manner::once_via(stage.all_but(owner)[0]);
+        let transaction = stage.clients.transact(&entity, ROW, seconds(2), manner);
+        assert_eq!(join(power_off, transaction).await.1, None);
+        assert_eq!(stage.sim.times_reached("client: TRANSACTION_LOST"), 1);
+        stage.read_back(1).await;
+    });
+}
+
+#[test]
+fn retries_of_clients_that_have_gone_do_not_keep_a_writer_waiting() {
+    play(2, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let (entity, via) = (name(0), Some(stage.all_but(stage.owner(0))[0]));
+        let impatient =
+            Manner { via, timeout: Duration::from_millis(50), attempts: 8, ..Manner::DOGGED };
+        let begin = || stage.clients.transact(&entity, ROW, seconds(1000), impatient);
+        stage.sim.within(seconds(3), join_all((0..20).map(|_| begin()))).await;
+        let ((), took) = stage.timed(stage.write(0, ROW)).await;
+        // The longest wait for the turn, and then the idleness that ends the last to have got it.
+        assert!(took < seconds(10 + 5), "{took:?}");
+    });
+}

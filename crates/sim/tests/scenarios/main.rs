@@ -1,0 +1,7 @@
+//! Stories on the simulator that pin one behaviour each. Every checker runs beneath all of them.
+
+mod cost;
+mod damage;
+mod failover;
+mod partitions;
+mod stage;

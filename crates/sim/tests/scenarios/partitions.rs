@@ -1,0 +1,91 @@
+//! Troubles that must not be taken for deaths, and cuts that must be settled once and not over and over.
+
+use futures::future::join;
+use roost_sim::check::Moment;
+use roost_sim::clients::Manner;
+use roost_sim::world::{BucketFault, Cut, Machine};
+
+use crate::stage::{ROW, config, name, play, seconds};
+
+const ENTITIES: usize = 20;
+const CUTS: [Cut; 3] = [Cut::Silent, Cut::Refused, Cut::Unroutable];
+
+#[test]
+fn trouble_with_the_whole_bucket_ends_with_no_takeover() {
+    use BucketFault::{Deaf, Stall, Throttle, Unreachable};
+    for fault in [Stall, Deaf, Unreachable, Throttle] {
+        play(5, config(), move |stage| async move {
+            stage.write_all(ENTITIES, Manner::DOGGED).await;
+            for lasts in [3, 12, 45] {
+                let trouble = async {
+                    let _trouble = stage.bucket.inject(None, fault);
+                    stage.sim.sleep(seconds(lasts)).await;
+                };
+                let load = stage.keep_writing(ENTITIES, seconds(lasts + 10), Manner::DOGGED);
+                let ((), longest) = join(trouble, load).await;
+                assert!(longest < seconds(lasts + 4), "{fault:?}: {longest:?}");
+            }
+            assert_eq!(stage.times(Moment::SealBegun), 0, "{fault:?}");
+            stage.read_back(ENTITIES).await;
+        });
+    }
+}
+
+#[test]
+fn one_broken_link_causes_no_seal_and_no_error() {
+    for cut in CUTS {
+        play(4, config(), move |stage| async move {
+            stage.write_all(ENTITIES, Manner::DOGGED).await;
+            let _cut = stage.network.split(&[Machine(0)], &[Machine(1)], cut);
+            stage.keep_writing(ENTITIES, seconds(60), Manner::once_via(Machine(0))).await;
+            assert_eq!(stage.times(Moment::SealBegun), 0, "{cut:?}");
+        });
+    }
+}
+
+#[test]
+fn a_node_cut_off_from_its_peers_is_sealed_once_and_returns_when_it_can() {
+    for cut in CUTS {
+        play(5, config(), move |stage| async move {
+            stage.write_all(ENTITIES, Manner::DOGGED).await;
+            let (alone, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
+            let cuts = stage.network.split(&[alone], &others, cut);
+            stage.keep_writing(ENTITIES, seconds(90), Manner::once_via(others[0])).await;
+            assert_eq!(stage.times(Moment::SealBegun), 1, "{cut:?}");
+            drop(cuts);
+            stage.until(|| stage.has_settled()).await;
+            assert_eq!(stage.times(Moment::SealBegun), 1, "{cut:?}");
+            stage.read_back(ENTITIES).await;
+        });
+    }
+}
+
+#[test]
+fn an_even_split_seals_one_side_once() {
+    for cut in CUTS {
+        play(6, config(), move |stage| async move {
+            stage.write_all(ENTITIES, Manner::DOGGED).await;
+            let machines = stage.running();
+            let cuts = stage.network.split(&machines[..3], &machines[3..], cut);
+            stage.keep_writing(ENTITIES, seconds(120), Manner::DOGGED).await;
+            drop(cuts);
+            stage.until(|| stage.has_settled()).await;
+            assert_eq!(stage.times(Moment::SealBegun), 3, "{cut:?}");
+            stage.read_back(ENTITIES).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_cut_off_from_the_bucket_answers_no_read_after_two_seconds_and_is_sealed_once() {
+    play(3, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let owner = stage.owner(0);
+        let _cut = stage.bucket.inject(Some(owner), BucketFault::Stall);
+        stage.sim.sleep(seconds(2)).await;
+        let briefly = Manner { timeout: seconds(1), ..Manner::once_via(owner) };
+        assert_eq!(stage.clients.read(&name(0), false, briefly).await, None);
+        stage.keep_writing(ENTITIES, seconds(60), Manner::once_via(stage.all_but(owner)[0])).await;
+        assert_eq!(stage.times(Moment::SealBegun), 1);
+    });
+}

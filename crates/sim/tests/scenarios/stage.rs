@@ -1,0 +1,111 @@
+//! A calm fleet on a bucket whose every request takes the same time, so that round trips can be counted.
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use roost_format::EntityName;
+use roost_node::Config;
+use roost_sim::check::Moment;
+use roost_sim::clients::{Clients, Effect, Manner};
+use roost_sim::world::{Climate, Machine};
+use roost_sim::{Fleet, Logs, Sim};
+
+pub const ROUND_TRIP: Duration = Duration::from_millis(100);
+pub const ROW: Effect = Effect::Row { bytes: 100 };
+/// Each story is told with this many seeds, which differ in scheduling and in the terms' ids.
+const SEEDS: u64 = 3;
+
+pub fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+pub fn name(number: usize) -> EntityName {
+    format!("e{number}").parse().unwrap()
+}
+
+pub fn config() -> Config {
+    Config::new("", "")
+}
+
+pub struct Stage {
+    fleet: Arc<Fleet>,
+    pub clients: Arc<Clients>,
+}
+
+impl Deref for Stage {
+    type Target = Fleet;
+
+    fn deref(&self) -> &Fleet {
+        &self.fleet
+    }
+}
+
+pub fn play<F>(nodes: usize, config: Config, story: impl Fn(Stage) -> F + Copy + Send + 'static)
+where
+    F: Future<Output = ()> + Send + 'static,
+{
+    for seed in 0..SEEDS {
+        let config = config.clone();
+        let report = Sim::run(seed, Logs::Events, async move |sim| {
+            let fleet = Fleet::new(&sim, config, Climate::steady(ROUND_TRIP));
+            fleet.grow(nodes).await;
+            story(Stage { clients: Clients::new(&fleet), fleet }).await;
+        });
+        assert_eq!(report.violation, None, "seed {seed}");
+    }
+}
+
+impl Stage {
+    pub fn times(&self, moment: Moment) -> u64 {
+        self.sim.times_reached(&format!("step: {moment:?}"))
+    }
+
+    pub async fn timed<T>(&self, work: impl Future<Output = T>) -> (T, Duration) {
+        let began = self.sim.now();
+        (work.await, self.sim.now() - began)
+    }
+
+    pub async fn write(&self, entity: usize, effect: Effect) {
+        self.clients.write(&name(entity), effect, Manner::DOGGED).await.unwrap();
+    }
+
+    /// Writes once to each of the first `entities`, side by side, and returns the longest wait.
+    pub async fn write_all(&self, entities: usize, manner: Manner) -> Duration {
+        let write = async |entity| self.clients.write(&name(entity), ROW, manner).await.unwrap();
+        self.timed(join_all((0..entities).map(&write))).await.1
+    }
+
+    /// The same, over and over.
+    pub async fn keep_writing(&self, entities: usize, time: Duration, manner: Manner) -> Duration {
+        let (end, mut longest) = (self.sim.now() + time, Duration::ZERO);
+        while self.sim.now() < end {
+            longest = longest.max(self.write_all(entities, manner).await);
+            self.sim.sleep(ROUND_TRIP).await;
+        }
+        longest
+    }
+
+    pub async fn read_back(&self, entities: usize) {
+        for entity in 0..entities {
+            self.clients.read_back(&name(entity)).await;
+        }
+    }
+
+    pub fn owner(&self, entity: usize) -> Machine {
+        self.audit.owner(&name(entity)).unwrap()
+    }
+
+    pub fn all_but(&self, machine: Machine) -> Vec<Machine> {
+        self.running().into_iter().filter(|&other| other != machine).collect()
+    }
+
+    pub async fn until(&self, condition: impl FnMut() -> bool) {
+        assert!(self.sim.eventually(seconds(200), condition).await);
+    }
+
+    pub async fn until_asleep(&self, entity: usize) {
+        self.until(|| self.audit.owner(&name(entity)).is_none()).await;
+    }
+}

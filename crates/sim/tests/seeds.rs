@@ -1,0 +1,89 @@
+//! Whole runs, with everything drawn from the seed.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use roost_sim::{Logs, Report, campaign, run_seed};
+
+/// Each has failed before; `journal/bugs.md` says how.
+const SEEDS_THAT_HAVE_FAILED: &[u64] = &[4, 56, 65, 119, 597, 1004, 2260];
+
+/// The mix of faults must be such that a few hundred seeds reach each of these.
+const RARE_PATHS: &[&str] = &[
+    "bucket: a read of layers found nothing",
+    "bucket: a read of log found nothing",
+    "bucket: a write to entities lost to another",
+    "bucket: a write to entities lost to its own copy",
+    "bucket: a write to log lost to another",
+    "bucket: a write to terms lost to another",
+    "client: TRANSACTION_LOST",
+    "client: a write in doubt had committed",
+    "client: a write in doubt had not committed",
+    "client: told of doubt",
+    "client: told of overload",
+    "client: told to retry",
+    "disk: Corrupt",
+    "disk: Full",
+    "disk: Stale",
+    "disk: written over from its start",
+    "fault: struck at Inherited",
+    "fault: struck at LayerWritten",
+    "fault: struck at SealPlaced",
+    "fault: struck at Swept",
+    "node: most of the fleet cannot reach this node, so it takes no entities",
+    "node: sealing: it cannot write to the bucket",
+    "node: sealing: it does not answer, and its log is silent",
+    "node: sealing: it is cut off from most of the fleet",
+    "node: sealing: its seal was left unfinished",
+    "step: CheckpointedBySealedTerm",
+    "step: ClaimedBySealedTerm",
+    "step: LayerDeleted",
+    "step: LayersMerged",
+    "step: SegmentAfterSeal",
+    "step: SegmentRacedSeal",
+    "step: Settled",
+    "step: Shrunk",
+];
+
+fn run_all(seeds: std::ops::Range<u64>) -> Vec<Report> {
+    let mut reports = Vec::new();
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    campaign(seeds, threads, |report| reports.push(report));
+    reports.sort_by_key(|report| report.seed);
+    reports
+}
+
+fn assert_clean(report: &Report) {
+    if let Some(violation) = &report.violation {
+        panic!("`roost-sim replay {}` fails {violation}", report.seed);
+    }
+}
+
+#[test]
+fn a_few_hundred_seeds_keep_every_promise_and_reach_every_rare_path() {
+    let reports = run_all(0..300);
+    reports.iter().for_each(assert_clean);
+    let reached: BTreeSet<&str> =
+        reports.iter().flat_map(|r| r.reached.keys()).map(|path| &**path).collect();
+    let missed: Vec<_> = RARE_PATHS.iter().filter(|&path| !reached.contains(path)).collect();
+    assert!(missed.is_empty(), "{missed:#?}");
+}
+
+#[test]
+fn seeds_that_have_failed_pass() {
+    SEEDS_THAT_HAVE_FAILED.iter().for_each(|&seed| assert_clean(&run_seed(seed, Logs::Off)));
+}
+
+#[test]
+fn one_seed_gives_one_run_on_any_thread_and_in_any_process() {
+    let reports = run_all(0..8);
+    for report in &reports {
+        assert_eq!(run_seed(report.seed, Logs::Off), *report);
+        let mut replay = Command::new(env!("CARGO_BIN_EXE_roost-sim"));
+        replay.args(["replay", &report.seed.to_string(), "--logs", "requests"]);
+        let printed = String::from_utf8(replay.output().unwrap().stdout).unwrap();
+        assert!(printed.contains(&format!("trace {:016x}", report.trace)));
+    }
+    let traces: BTreeSet<_> = reports.iter().map(|report| report.trace).collect();
+    assert_eq!(traces.len(), reports.len());
+}
