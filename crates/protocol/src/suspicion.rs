@@ -28,7 +28,9 @@ pub enum Probe {
     /// The same, but the bucket does answer it, with 503s.
     Throttled,
     Unreachable,
-    /// Nothing listens at its address, or another term does.
+    /// Nothing listens at its address, or a firewall makes it seem so.
+    Refused,
+    /// Its address answers, and not for this term.
     Gone,
 }
 
@@ -37,7 +39,8 @@ pub enum Reason {
     Gone,
     Silent,
     Unproven,
-    /// Holds only if this node is on the larger side: see [`is_majority`].
+    /// These two hold only if this node is on the larger side: see [`is_majority`].
+    Refusing,
     Isolated,
     Unfinished,
     Draining,
@@ -49,6 +52,7 @@ impl fmt::Display for Reason {
             Self::Gone => "its process is gone",
             Self::Silent => "it does not answer, and its log is silent",
             Self::Unproven => "it cannot write to the bucket",
+            Self::Refusing => "it refuses connections",
             Self::Isolated => "it is cut off from most of the fleet",
             Self::Unfinished => "its seal was left unfinished",
             Self::Draining => "it is shutting down",
@@ -116,7 +120,10 @@ impl Suspicion {
         let isolated = |(since, probes)| now - since >= ISOLATION && probes >= ISOLATION_PROBES;
         match self.probe {
             Probe::Gone => Some(Reason::Gone),
-            Probe::Unreachable if silent_for(SILENCE_IF_UNREACHABLE) => Some(Reason::Silent),
+            Probe::Unreachable | Probe::Refused if silent_for(SILENCE_IF_UNREACHABLE) => {
+                Some(Reason::Silent)
+            }
+            Probe::Refused => Some(Reason::Refusing),
             Probe::Unreachable if self.unreachable.is_some_and(isolated) => Some(Reason::Isolated),
             Probe::Unproven if silent_for(SILENCE_IF_UNPROVEN) => Some(Reason::Unproven),
             Probe::Throttled if silent_for(lease) => Some(Reason::Unproven),

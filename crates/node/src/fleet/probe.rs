@@ -51,10 +51,11 @@ pub(crate) async fn probe(node: &Shared, peer: &Peer) -> Probe {
         Ok(pong) if pong.proven => Probe::Healthy,
         Ok(pong) if pong.throttled => Probe::Throttled,
         Ok(_) => Probe::Unproven,
-        Err(CallError::Refused) => Probe::Gone,
+        Err(CallError::Refused) => Probe::Refused,
         Err(_) => Probe::Unreachable,
     };
-    peer.unreachable.store(matches!(probe, Probe::Gone | Probe::Unreachable), Ordering::Relaxed);
+    let is_unreachable = matches!(probe, Probe::Gone | Probe::Refused | Probe::Unreachable);
+    peer.unreachable.store(is_unreachable, Ordering::Relaxed);
     probe
 }
 

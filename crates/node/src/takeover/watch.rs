@@ -91,7 +91,7 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
         Probe::Unproven | Probe::Throttled => {
             rank(term, &node.roster.open_terms(), subject) >= WATCHERS
         }
-        Probe::Unreachable | Probe::Gone => false,
+        Probe::Unreachable | Probe::Refused | Probe::Gone => false,
     };
     let first = probe(node, peer).await;
     if is_cleared(first) {
@@ -130,7 +130,7 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
             if is_our_turn(term, subject, began) {
                 let verdict = suspicion.lock().verdict(term.tasks.now(), node.config.lease);
                 match verdict {
-                    Some(Reason::Isolated) if !is_with_majority(term).await => {}
+                    Some(Reason::Isolated | Reason::Refusing) if !is_with_majority(term).await => {}
                     Some(reason) => {
                         return Some((reason, Wait::Since(suspicion.lock().sighting())));
                     }
@@ -167,7 +167,7 @@ async fn is_with_majority(term: &Term) -> bool {
     for (peer, found) in peers.iter().zip(probes) {
         match found {
             Probe::Gone => {}
-            Probe::Unreachable => theirs.push(peer.member.term),
+            Probe::Unreachable | Probe::Refused => theirs.push(peer.member.term),
             _ => ours.push(peer.member.term),
         }
     }
