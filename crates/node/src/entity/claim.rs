@@ -18,7 +18,7 @@ use super::layer::Layer;
 use super::resident::Resident;
 use super::table::Absent;
 use crate::node::Shared;
-use crate::request::{Damaged, Failure};
+use crate::request::Damaged;
 use crate::store::{Purpose, Written};
 use crate::takeover::Unreadable;
 use crate::tasks::until;
@@ -58,8 +58,15 @@ pub(super) async fn wake(
         let (age, references) = (record.age, record.layers.clone());
         let heads = references.into_iter().map(|layer| Layer::open(node, name, layer, age));
         let claim = swap(node, Purpose::Claim, &mut record, when, previous.is_some());
-        if let (Some(version), layers) = join(claim, try_join_all(heads)).await {
-            return Ok(Resident::new(term, record, version, layers.map_err(Failure::from)?));
+        match join(claim, try_join_all(heads)).await {
+            (None, _) => {}
+            (Some(version), Ok(layers)) => return Ok(Resident::new(term, record, version, layers)),
+            // Unless the record is still ours, the next owner may have merged the layer away.
+            (Some(version), Err(damaged)) => {
+                if read_record(node, Purpose::Claim, name).await?.1 == Condition::Matches(version) {
+                    return Err(damaged.into());
+                }
+            }
         }
     }
 }
