@@ -56,9 +56,6 @@ impl Term {
             }
         };
         let id = record.member.term;
-        // Listed before it writes anything else, so that whatever it leaves is swept one day.
-        mark_member(node, id).await;
-
         let tasks = node.tasks.subgroup();
         let term = Arc::new(Self {
             id,
@@ -70,7 +67,10 @@ impl Term {
             garbage: Garbage::default(),
             tasks,
         });
+        // A peer that finds it listed may ping at once, and would take any other answer for a death.
         node.set_term(Some(term.clone()));
+        // Listed before it writes anything else, so that whatever it leaves is swept one day.
+        mark_member(node, id).await;
         node.roster.learn(record);
         term.tasks.spawn(Lane::Log, lease::keep(term.clone(), version));
         term.tasks.spawn(Lane::Log, shipper::ship(term.clone()));
