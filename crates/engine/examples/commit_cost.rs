@@ -3,6 +3,8 @@
 //!     cargo run --release -p roost-engine --example commit_cost -- time ENTITIES
 //!     cargo run --release -p roost-engine --example commit_cost -- bytes
 
+#![expect(clippy::disallowed_methods, reason = "it measures real time")]
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::hint::black_box;
 use std::sync::Arc;

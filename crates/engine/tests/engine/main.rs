@@ -1,5 +1,7 @@
 //! The engine, driven through Hrana's JSON as a node drives it.
 
+#![expect(clippy::disallowed_methods, reason = "the tests are the outside world")]
+
 mod batons;
 mod differential;
 mod harness;
