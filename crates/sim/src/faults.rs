@@ -16,6 +16,7 @@ use crate::{Fleet, Sim};
 /// A proof is trusted for 1.8 s and outlasted for 2 s, which holds while rates are this close to true.
 const MAX_DRIFT: f64 = 0.04;
 const MAX_MACHINES: usize = 9;
+const PREFIXES: [&str; 6] = ["entities/", "layers/", "log/", "members/", "packs/", "terms/"];
 
 #[derive(Clone, Copy, Debug)]
 enum Kind {
@@ -25,11 +26,16 @@ enum Kind {
     Drain,
     Freeze,
     FreezeLane,
+    /// Its requests' threads are always behind, so it refuses work and sheds entities.
+    Overload,
     CutFromBucket,
     CutFromPeers,
     CutFromAll,
     /// Peers take it for dead and seal it at once, while it still serves its own clients.
     SeemGone,
+    /// Cut off from everything, and then given the bucket back a prefix at a time. So it can finish
+    /// what it had begun, long after it was replaced and before it finds out.
+    Overtaken,
     Disk,
     Clocks,
     Link,
@@ -42,7 +48,7 @@ enum Kind {
     Ambush,
 }
 
-const WEIGHTS: [(Kind, f64); 18] = [
+const WEIGHTS: [(Kind, f64); 20] = [
     (Kind::Crash, 3.0),
     (Kind::PowerOff, 2.0),
     (Kind::Drain, 2.0),
@@ -52,6 +58,8 @@ const WEIGHTS: [(Kind, f64); 18] = [
     (Kind::CutFromPeers, 2.0),
     (Kind::CutFromAll, 2.0),
     (Kind::SeemGone, 3.0),
+    (Kind::Overtaken, 4.0),
+    (Kind::Overload, 1.5),
     (Kind::Disk, 2.0),
     (Kind::Clocks, 1.0),
     (Kind::Link, 2.0),
@@ -154,6 +162,14 @@ impl Striker {
                 sim.log(Logs::Events, format_args!("the lane is {lane:?}"));
                 in_force.extend(host.map(|host| host.freeze(Some(lane))));
             }
+            Kind::Overload => {
+                let end = sim.now() + lasts * 2;
+                while let Some(host) = host.as_ref().filter(|_| sim.now() < end) {
+                    sim.sleep(dice.seconds(0.001..0.01)).await;
+                    let _behind = host.freeze(Some(Lane::Requests));
+                    sim.sleep(dice.seconds(0.1..0.3)).await;
+                }
+            }
             Kind::CutFromBucket => in_force.push(bucket.inject(Some(victim), self.bucket_fault())),
             Kind::CutFromPeers => in_force.extend(all.iter().flat_map(|&peer| {
                 dice.pick(&[
@@ -172,6 +188,17 @@ impl Striker {
                 in_force.extend(all.iter().map(|&peer| network.cut(peer, victim, Cut::Refused)));
                 if dice.chance(0.5) {
                     in_force.push(bucket.inject(Some(victim), self.bucket_fault()));
+                }
+            }
+            Kind::Overtaken => {
+                in_force.extend(network.split(&[victim], &all, Cut::Refused));
+                let stall = |prefix| bucket.inject(Some(victim), BucketFault::StallUnder(prefix));
+                let mut stalls = Vec::from(PREFIXES.map(stall));
+                dice.shuffle(&mut stalls);
+                sim.sleep(dice.seconds(3.0..50.0)).await;
+                for stall in stalls {
+                    drop(stall);
+                    sim.sleep(dice.seconds(0.1..3.0)).await;
                 }
             }
             Kind::Disk => {
@@ -197,8 +224,10 @@ impl Striker {
                 let moment = dice.pick(&BAD_MOMENTS);
                 let victim = self.fleet.audit.next(moment).await;
                 sim.reach(&format!("fault: struck at {moment:?}"));
-                use Kind::{Crash, CutFromAll, Freeze, FreezeLane, SeemGone};
-                let kind = dice.pick(&[Crash, Crash, Freeze, FreezeLane, CutFromAll, SeemGone]);
+                use Kind::{Crash, CutFromAll, Freeze, FreezeLane, Overtaken, SeemGone};
+                let kind = dice.pick(&[
+                    Crash, Crash, Freeze, FreezeLane, CutFromAll, SeemGone, Overtaken, Overtaken,
+                ]);
                 self.strike_boxed(kind, victim).await;
             }
         }
@@ -213,10 +242,17 @@ impl Striker {
     }
 
     fn bucket_fault(&self) -> BucketFault {
-        use BucketFault::{Deaf, LateWrites, Slow, Stall, Throttle, Unreachable};
+        use BucketFault::{Deaf, LateWrites, Slow, Stall, StallUnder, Throttle, Unreachable};
         let dice = self.sim().dice();
-        let late = LateWrites(dice.pick(&["", "entities/", "terms/", "log/", "layers/", "packs/"]));
-        let fault = dice.pick(&[Stall, Stall, Deaf, Unreachable, Throttle, Slow, late, late]);
+        let prefix = dice.pick(&PREFIXES);
+        let aimed = dice.pick(&[
+            LateWrites(""),
+            LateWrites(prefix),
+            StallUnder(prefix),
+            StallUnder(prefix),
+        ]);
+        let fault =
+            dice.pick(&[Stall, Deaf, Unreachable, Throttle, Slow, aimed, aimed, aimed, aimed]);
         self.sim().log(Logs::Events, format_args!("the bucket's fault is {fault:?}"));
         fault
     }

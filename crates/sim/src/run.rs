@@ -27,12 +27,18 @@ pub fn run_seed(seed: u64, logs: Logs) -> Report {
         let fleet = Fleet::new(&sim, plan.config.clone(), plan.calm_climate);
         let clients = Clients::new(&fleet);
         fleet.grow(plan.nodes).await;
+        let seals = sim.times_reached("step: SealBegun");
+        sim.uphold("a fleet forms with no seal", require(seals == 0, || format!("{seals} seals")));
 
         storm(&plan, &fleet, &clients).await;
         heal(&plan, &fleet);
+        // Some runs ask for nothing at first, which leaves the dead terms' entities to the sweep.
+        if sim.dice().chance(0.15) {
+            garbage_goes(&fleet).await;
+        }
         all_are_served(&sim, &clients, &plan.load.entities).await;
-        // Half the runs keep their garbage, so that the fresh nodes have long logs to inherit.
-        if sim.dice().chance(0.5) {
+        // Others keep their garbage, so that the fresh nodes have long logs to inherit.
+        if sim.dice().chance(0.4) {
             garbage_goes(&fleet).await;
         }
         reckon(&plan, &fleet, &clients).await;

@@ -6,12 +6,16 @@ use std::process::Command;
 use roost_sim::{Logs, Report, campaign, run_seed};
 
 /// Each has failed before; `journal/bugs.md` says how.
-const SEEDS_THAT_HAVE_FAILED: &[u64] = &[4, 56, 65, 119, 597, 1004, 2260];
+const SEEDS_THAT_HAVE_FAILED: &[u64] = &[
+    4, 56, 65, 119, 597, 817, 1004, 2260, 2939, 3070, 3177, 3334, 3434, 3565, 3585, 3678, 4670,
+    4965, 5003, 5266, 5578, 5652, 5896, 6723, 7242,
+];
 
-/// The mix of faults must be such that a few hundred seeds reach each of these.
+/// The mix of faults must be such that a test run reaches each of these.
 const RARE_PATHS: &[&str] = &[
     "bucket: a read of layers found nothing",
     "bucket: a read of log found nothing",
+    "bucket: a read of packs found nothing",
     "bucket: a write to entities lost to another",
     "bucket: a write to entities lost to its own copy",
     "bucket: a write to log lost to another",
@@ -42,6 +46,7 @@ const RARE_PATHS: &[&str] = &[
     "step: SegmentAfterSeal",
     "step: SegmentRacedSeal",
     "step: Settled",
+    "step: Shed",
     "step: Shrunk",
 ];
 
@@ -61,11 +66,17 @@ fn assert_clean(report: &Report) {
 
 #[test]
 fn a_few_hundred_seeds_keep_every_promise_and_reach_every_rare_path() {
-    let reports = run_all(0..300);
-    reports.iter().for_each(assert_clean);
-    let reached: BTreeSet<&str> =
-        reports.iter().flat_map(|r| r.reached.keys()).map(|path| &**path).collect();
-    let missed: Vec<_> = RARE_PATHS.iter().filter(|&path| !reached.contains(path)).collect();
+    let mut missed = RARE_PATHS.to_vec();
+    // Any change to the node changes what each seed does, and the rarest paths take one seed in a hundred.
+    for first in (0..3000).step_by(300) {
+        for report in run_all(first..first + 300) {
+            assert_clean(&report);
+            missed.retain(|&path| !report.reached.contains_key(path));
+        }
+        if missed.is_empty() {
+            break;
+        }
+    }
     assert!(missed.is_empty(), "{missed:#?}");
 }
 

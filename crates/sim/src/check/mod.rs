@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use roost_format::{EntityName, EntityRecord, Epoch, TermId};
+use roost_format::{EntityName, EntityRecord, Epoch, TermId, TxId};
 
 use self::durability::Durability;
 use self::fencing::Fencing;
@@ -112,6 +112,12 @@ impl Audit {
         self.sim.uphold("the bucket holds all that a reply shows", finding);
         let finding = fencing.could_answer(ledger, (name.clone(), epoch), asked, lease);
         self.sim.uphold("P3: a fenced owner answers nothing", finding);
+    }
+
+    pub(crate) fn handle_description(&self, name: &EntityName, txid: TxId) {
+        let durable = self.books.lock().ledger.recoverable(name);
+        let finding = require(txid <= durable, || format!("{name}: {txid} with {durable} durable"));
+        self.sim.uphold("the bucket holds all that a description shows", finding);
     }
 
     fn handle(&self, from: Machine, key: &str, change: Change<'_>, bytes: &Bytes) {

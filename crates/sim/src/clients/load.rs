@@ -19,11 +19,15 @@ enum Operation {
     Transact,
     Read,
     Repeat,
+    Describe,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct Load {
     pub entities: Vec<EntityName>,
+    /// The others rest until the favourites change, which may be after a sleep or a sweep.
+    favourites: usize,
+    changes_per_s: f64,
     per_s: f64,
     mix: Vec<(Operation, f64)>,
     /// The chances that a write is a blob, and that it shrinks the database.
@@ -38,14 +42,18 @@ impl Load {
         let name = |number| format!("e{number}").parse().expect("a valid name");
         let (blobs, largest_blob_bytes) =
             dice.pick(&[(0.01, 8e5), (0.1, 2e5), (0.3, 5e4), (0.0, 0.0)]);
+        let entities = dice.magnitude(1.0..24.0) as usize;
         Self {
-            entities: (0..dice.magnitude(1.0..24.0) as usize).map(name).collect(),
+            entities: (0..entities).map(name).collect(),
+            favourites: dice.among(1..entities + 1),
+            changes_per_s: dice.magnitude(0.02..0.5),
             per_s: dice.magnitude(2.0..30.0),
             mix: vec![
                 (Operation::Write, 1.0),
                 (Operation::Transact, dice.magnitude(0.01..0.4)),
                 (Operation::Read, dice.magnitude(0.3..3.0)),
                 (Operation::Repeat, 0.1),
+                (Operation::Describe, 0.1),
             ],
             blobs,
             shrinks: blobs * dice.magnitude(0.02..0.3),
@@ -60,11 +68,10 @@ impl Load {
         let mut by_popularity = load.entities.clone();
         loop {
             sim.sleep(sim.dice().gap(load.per_s)).await;
-            // Favourites change every few seconds, so that entities fall asleep and wake.
-            if sim.dice().chance(0.2 / load.per_s) {
+            if sim.dice().chance(load.changes_per_s / load.per_s) {
                 sim.dice().shuffle(&mut by_popularity);
             }
-            let rank = sim.dice().fraction().powi(3) * by_popularity.len() as f64;
+            let rank = sim.dice().fraction().powi(2) * load.favourites as f64;
             if Arc::strong_count(&load) <= MAX_UNDER_WAY {
                 let name = by_popularity[rank as usize].clone();
                 sim.spawn(process, None, load.clone().operate(clients.clone(), name).boxed());
@@ -90,6 +97,7 @@ impl Load {
                 clients.transact(&name, self.effect(dice), pause, manner).await;
             }
             Operation::Read => drop(clients.read(&name, dice.chance(0.15), manner).await),
+            Operation::Describe => clients.describe(&name).await,
             Operation::Repeat => clients.repeat_any(manner).await,
         }
     }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_format::{EntityName, Epoch};
 use roost_hrana::Endpoint;
+use roost_node::world::Lane;
 use roost_node::{Failure, Request};
 
 pub(crate) use self::load::Load;
@@ -110,6 +111,18 @@ impl Clients {
         let began = self.begin(name);
         let reply = self.send(&self.request(name, sql::read(deep), manner), manner).await.ok()?;
         self.observe(name, began, &Reply::parse(&reply))
+    }
+
+    pub async fn describe(&self, name: &EntityName) {
+        let via = self.sim().dice().pick(&self.fleet.machines());
+        let Some((process, node)) = self.fleet.network.listener(via) else { return };
+        let asked = name.clone();
+        let describe = async move { node.describe(&asked).await };
+        if let Some(Ok(Some(found))) =
+            self.sim().call(process, Some(Lane::Requests), describe).await
+        {
+            self.fleet.audit.handle_description(name, found.txid);
+        }
     }
 
     /// Sends an answered write again, which must give its first reply and do nothing.

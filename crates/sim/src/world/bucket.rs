@@ -51,6 +51,8 @@ impl Climate {
 pub enum BucketFault {
     /// Requests are held, and take effect when it ends.
     Stall,
+    /// The same, for the keys under one prefix.
+    StallUnder(&'static str),
     /// Requests take effect, and their replies are held.
     Deaf,
     Unreachable,
@@ -179,8 +181,8 @@ impl Shared {
         self.faults.find(|&(on, fault)| (strikes(on) && wanted(fault)).then_some(())).is_some()
     }
 
-    async fn hold_while(&self, from: Machine, holding: BucketFault) {
-        while self.has_fault(from, |fault| fault == holding) {
+    async fn hold_while(&self, from: Machine, holds: impl Fn(BucketFault) -> bool) {
+        while self.has_fault(from, &holds) {
             self.sim.sleep(self.sim.dice().seconds(0.1..1.0)).await;
         }
     }
@@ -203,7 +205,11 @@ impl Shared {
         }
         let way_there = time.mul_f64(dice.fraction());
         sim.sleep(way_there + Duration::from_secs_f64(bytes as f64 / climate.bytes_per_s)).await;
-        self.hold_while(from, BucketFault::Stall).await;
+        let stalls = |fault| match fault {
+            BucketFault::StallUnder(prefix) => key.starts_with(prefix),
+            _ => fault == BucketFault::Stall,
+        };
+        self.hold_while(from, stalls).await;
 
         let failed = |why: &str| Err(Mishap::NotApplied(BucketError::Failed(why.into())));
         if suffers(BucketFault::Unreachable) {
@@ -227,7 +233,7 @@ impl Shared {
 
         let output = effect(&self);
         sim.sleep(time - way_there).await;
-        self.hold_while(from, BucketFault::Deaf).await;
+        self.hold_while(from, |fault| fault == BucketFault::Deaf).await;
         if dice.chance(climate.lost_replies) { Err(Mishap::InDoubt) } else { Ok(output) }
     }
 }

@@ -6,7 +6,7 @@ use futures::future::{join, join_all};
 use roost_node::Config;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::Cut;
+use roost_sim::world::{BucketFault, Cut};
 
 use crate::stage::{ROW, config, name, play, seconds};
 
@@ -78,6 +78,34 @@ fn an_owner_that_wakes_after_its_term_was_swept_changes_nothing() {
         stage.until(|| stage.has_settled()).await;
         assert_eq!(stage.node(sleeper).unwrap().fleet().terms_lost, 1);
         stage.read_back(ENTITIES).await;
+    });
+}
+
+#[test]
+fn a_claimant_that_is_replaced_while_it_opens_a_layer_does_not_call_the_layer_damaged() {
+    play(3, Config { sleep_after: seconds(2), ..config() }, async |stage| {
+        let blob = Effect::Blob { bytes: 200_000 };
+        stage.write(0, blob).await;
+        let (home, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
+        stage.until_asleep(0).await;
+        let stall = |prefix| stage.bucket.inject(Some(home), BucketFault::StallUnder(prefix));
+        let slow_layer = stall("layers/");
+        let replace = async {
+            stage.audit.next(Moment::Claimed).await;
+            let cut_off = (
+                stall("log/"),
+                stall("terms/"),
+                stage.network.split(&[home], &others, Cut::Refused),
+            );
+            let heir = Manner::once_via(others[0]);
+            stage.clients.write(&name(0), blob, heir).await.unwrap();
+            stage.audit.next(Moment::LayerDeleted).await;
+            drop(slow_layer);
+            stage.sim.sleep(seconds(2)).await;
+            drop(cut_off);
+        };
+        join(replace, stage.write_all(1, Manner { via: Some(home), ..Manner::DOGGED })).await;
+        stage.read_back(1).await;
     });
 }
 

@@ -1,0 +1,56 @@
+# Bugs
+
+Each bug that a test found after its code was written: how it was found, why earlier tests missed it, and its fix.
+A seed is that of the simulator at the time; any change to the node changes what a seed does, so most also have a scenario
+in `crates/sim/tests/scenarios`.
+
+## One firewalled node sealed the whole fleet
+
+- **Found** by the scenarios for an isolated node and an even split, with links that refuse connections and do not drop them.
+  One isolated node of five caused 5 seals where 1 was due; an even split of six caused 13 where 3 were.
+- **Cause.** A refused connection was proof of death, and sealed at once. To a node behind a rejecting firewall everyone is dead.
+- **Missed** because every earlier cut was silent.
+- **Fix.** A refusal seals at once only on the larger side of the fleet, with refusers counted against it. Otherwise it takes 2 s
+  of silence in the log. It costs those 2 s when half of the fleet or more is gone and nothing answers at its addresses.
+
+## A scan never ended with a small cache and no disk
+
+- **Found** by seeds 4, 56, 65 and 119: the final read-back ran out of time on every attempt, for an hour.
+- **Cause.** A layer's chunk (1 MiB) did not fit in a shard of the block cache when `--cache-mb` was under about 33. With a full or
+  small disk as well, each page cost a fetch of its whole chunk.
+- **Missed** because no test had both a tiny cache and a layer larger than the disk.
+- **Fix.** The block cache has a floor of 5 MiB. Scenario: `a_scan_with_no_disk_and_a_tiny_cache_fetches_each_chunk_about_once`.
+
+## Retries of clients that had gone kept an entity from being written to
+
+- **Found** by seeds 597 and 1004, and 18 of the next 6,000: no write was served within 20 s of the healing. (Two were traced; the
+  others failed the same check.)
+- **Cause.** A forwarded request runs on after its client hangs up. Copies of one `BEGIN IMMEDIATE` waited behind each other's key,
+  then each waited 10 s for the writer's turn, and each transaction that one opened held the turn for 5 s.
+- **Missed** because no test abandoned and retried interactive transactions on a busy entity.
+- **Fix.** A repeat waits 1 s for its first copy, and then goes back to its router, which sends it again only if its client is
+  still there. Scenario: `retries_of_clients_that_have_gone_do_not_keep_a_writer_waiting`.
+- **Left.** A *first* copy whose client has gone still opens its transaction, because a hang-up does not cross the peer link.
+
+## A healthy node was sealed as it joined
+
+- **Found** by seed 817, one in 1,500, with no fault at all.
+- **Cause.** A term was listed under `members/` before its node would answer pings for it. A peer that listed and pinged between
+  that write's landing and its reply took the term for gone.
+- **Missed** because the window is part of one round trip, and the node starts afresh by itself.
+- **Fix.** The node answers for the term first. Every seed now checks that its fleet forms with no seal.
+
+## An intact layer was called damaged
+
+- **Found** by reading `claim::wake`, and confirmed by the scenario
+  `a_claimant_that_is_replaced_while_it_opens_a_layer_does_not_call_the_layer_damaged`.
+- **Cause.** A claim won, its read of a layer's head was slow, the node was replaced, and the heir merged the layer away. The 404
+  reached the client as "restore that object from a backup", against rule 6.
+- **Missed** by 8,000 seeds, because no fault yet held some of a node's bucket requests and let others pass. Two now do.
+- **Fix.** The record is read again, and the layer is damaged only if the record is unchanged.
+
+## A node's memory outlived its tasks
+
+- **Found** because 200 seeds took 1.7 GB.
+- **Cause.** A term and its node held each other. A real process exits instead, so nothing else could see it.
+- **Fix.** The task that holds terms lets go of the last one when it is dropped. 2,000 seeds then took 0.5 GB.
