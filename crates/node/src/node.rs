@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_engine::Engine;
-use roost_format::{EntityName, FleetRecord, RequestKey, Stored, TermId, TermRecord, keys};
+use roost_format::{
+    EntityName, FleetRecord, RequestKey, Slot, Stored, TermId, TermRecord, bundle, keys,
+};
 use serde::Serialize;
 
 use crate::admission::{self, Admission, Shedder};
@@ -225,6 +227,10 @@ impl Shared {
             tracing::warn!(term = %id, "this term was sealed; starting afresh");
             self.terms_lost.fetch_add(1, Ordering::Relaxed);
             self.read_term(id).await;
+            // A node that cannot write a log would be sealed again as soon as it had joined. One
+            // more seal in a log that is over shows that it can, and changes nothing.
+            let first_slot = keys::slot(id, Slot(0));
+            self.store.write(Purpose::Lease, &first_slot, bundle::seal(), Condition::Absent).await;
             let node = self.clone();
             self.tasks.spawn(Lane::Background, async move {
                 node.tasks.sleep(RELIST_AFTER).await;
