@@ -13,6 +13,14 @@ in `crates/sim/tests/scenarios`.
 - **Fix.** A refusal seals at once only on the larger side of the fleet, with refusers counted against it. Otherwise it takes 2 s
   of silence in the log. It costs those 2 s when half of the fleet or more is gone and nothing answers at its addresses.
 
+## A node that could not write its log was sealed over and over
+
+- **Found** by the scenario `whatever_lasting_trouble_an_owner_has_its_entities_are_back_within_twenty_seconds`, with only the
+  keys under `log/` stalled for one node: 9 seals in 40 s, each of which stopped that node's share of the entities again.
+- **Cause.** A node joined as soon as it could write a term's record.
+- **Missed** because earlier cuts took the whole bucket away, and whole runs do not bound the number of seals.
+- **Fix.** Before it joins again, a node writes one more seal into the log that it lost.
+
 ## A scan never ended with a small cache and no disk
 
 - **Found** by seeds 4, 56, 65 and 119: the final read-back ran out of time on every attempt, for an hour.

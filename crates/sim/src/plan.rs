@@ -28,6 +28,9 @@ impl Plan {
         let sometimes = |range| if dice.chance(0.6) { dice.magnitude(range) } else { 0.0 };
         let nodes = dice.pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 6]);
         let faults = Faults::draw(dice);
+        // A few runs are long enough for receipts to expire.
+        let storm =
+            if dice.chance(0.02) { dice.seconds(700.0..1200.0) } else { dice.seconds(20.0..120.0) };
         let calm_climate = Climate {
             spread: dice.magnitude(1.2..4.0),
             bytes_per_s: dice.magnitude(10e6..100e6),
@@ -46,7 +49,7 @@ impl Plan {
             },
             load: Load::draw(dice, faults.clocks_stop),
             faults,
-            storm: dice.seconds(20.0..120.0),
+            storm,
             calm_climate,
             storm_climate: Climate {
                 stalls: sometimes(0.001..0.05),

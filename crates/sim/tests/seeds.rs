@@ -39,6 +39,7 @@ const RARE_PATHS: &[&str] = &[
     "node: sealing: it does not answer, and its log is silent",
     "node: sealing: it is cut off from most of the fleet",
     "node: sealing: its seal was left unfinished",
+    "step: Aged",
     "step: CheckpointedBySealedTerm",
     "step: ClaimedBySealedTerm",
     "step: LayerDeleted",

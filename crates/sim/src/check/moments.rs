@@ -1,6 +1,7 @@
 //! Names for the steps of the protocol that show in the bucket, to count them and to aim faults at them.
 
-use roost_format::{EntityRecord, TermState};
+use roost_format::{Age, EntityRecord, TermState};
+use roost_protocol::receipts::has_expired;
 
 use super::ledger::{Change, Ledger};
 
@@ -31,6 +32,8 @@ pub enum Moment {
     LayersMerged,
     LayerDeleted,
     Shrunk,
+    /// A swap of the record of an entity whose first receipts have expired.
+    Aged,
     Shed,
 }
 
@@ -74,6 +77,7 @@ fn of_entity(ledger: &Ledger, new: &EntityRecord) -> Vec<Moment> {
         (Moment::Checkpointed, !is_claim && is_held),
         (Moment::Released, !is_claim && !is_held),
         (Moment::LayersMerged, old.layers.iter().any(|layer| !new.layers.contains(layer))),
+        (Moment::Aged, has_expired(Age::default(), new.age)),
         (Moment::Shrunk, new.page_count < old.page_count),
     ];
     moments.into_iter().filter_map(|(moment, is)| is.then_some(moment)).collect()

@@ -21,11 +21,21 @@ use crate::record::Logs;
 use crate::world::Machine;
 use crate::{Fleet, Sim, Unanswered};
 
+/// Keys are kept for ten minutes, of which a repeat may spend several on its way.
+const REPEATED_WITHIN: Duration = Duration::from_secs(300);
+
 pub struct Clients {
     fleet: Arc<Fleet>,
     history: Mutex<History>,
-    /// Keyed writes that were answered, each with its reply.
-    answered: Mutex<Vec<(Request, Bytes)>>,
+    answered: Mutex<Vec<Answered>>,
+}
+
+/// A keyed write that committed.
+#[derive(Clone)]
+struct Answered {
+    first_sent: Duration,
+    request: Request,
+    reply: Bytes,
 }
 
 /// How a client goes about one operation.
@@ -125,13 +135,18 @@ impl Clients {
         }
     }
 
-    /// Sends an answered write again, which must give its first reply and do nothing.
+    /// Sends a recent write again, which must give its first reply and do nothing.
     pub async fn repeat_any(&self, manner: Manner) {
+        self.answered.lock().retain(|write| self.sim().now() - write.first_sent < REPEATED_WITHIN);
+        self.repeat_any_however_old(manner).await;
+    }
+
+    pub async fn repeat_any_however_old(&self, manner: Manner) {
         let chosen = {
             let answered = self.answered.lock();
             (!answered.is_empty()).then(|| self.sim().dice().pick(&answered))
         };
-        let Some((request, first)) = chosen else { return };
+        let Some(Answered { request, reply: first, .. }) = chosen else { return };
         let Ok(again) = self.send(&request, manner).await else { return };
         let finding = (again == first).then_some(()).ok_or_else(|| format!("{first:?}, {again:?}"));
         self.sim().uphold("a repeated key gets its first reply", finding);
@@ -187,7 +202,7 @@ impl Clients {
                 let began = Began { writes_seen: began.writes_seen + 1, ..began };
                 let state = self.observe(name, began, &Reply::parse(&reply));
                 if manner.keyed && state.is_some() {
-                    self.answered.lock().push((request, reply));
+                    self.answered.lock().push(Answered { first_sent: began.at, request, reply });
                 }
                 (state, state.map_or(Fate::NotExecuted, |state| Fate::Committed(state.writes)))
             }

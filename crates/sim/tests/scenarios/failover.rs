@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use roost_node::Config;
+use roost_node::world::Lane;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::{BucketFault, Cut};
+use roost_sim::world::{BucketFault, Climate, Cut, InForce, Machine};
 
-use crate::stage::{ROW, config, name, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds};
 
 const ENTITIES: usize = 20;
 
@@ -24,6 +25,67 @@ fn a_stock_client_sees_a_crash_as_a_short_delay() {
         let ((), longest) = join(crash, stage.keep_writing(ENTITIES, seconds(10), manner)).await;
         assert!(longest < seconds(4), "{longest:?}");
         stage.read_back(ENTITIES).await;
+    });
+}
+
+#[test]
+fn whatever_lasting_trouble_an_owner_has_its_entities_are_back_within_twenty_seconds() {
+    type Trouble = fn(&Stage, Machine) -> Vec<InForce>;
+    fn freeze(stage: &Stage, owner: Machine, lane: Option<Lane>) -> Vec<InForce> {
+        vec![stage.host(owner).unwrap().freeze(lane)]
+    }
+    fn hide(stage: &Stage, owner: Machine, how: Cut) -> Vec<InForce> {
+        stage.all_but(owner).into_iter().map(|peer| stage.network.cut(peer, owner, how)).collect()
+    }
+    let troubles: [Trouble; 11] = [
+        |stage, owner| freeze(stage, owner, None),
+        |stage, owner| freeze(stage, owner, Some(Lane::Log)),
+        |stage, owner| freeze(stage, owner, Some(Lane::Requests)),
+        |stage, owner| hide(stage, owner, Cut::Silent),
+        |stage, owner| hide(stage, owner, Cut::Refused),
+        |stage, owner| hide(stage, owner, Cut::Unroutable),
+        |stage, owner| stage.network.split(&[owner], &stage.running(), Cut::Silent),
+        |stage, owner| vec![stage.bucket.inject(Some(owner), BucketFault::Stall)],
+        |stage, owner| vec![stage.bucket.inject(Some(owner), BucketFault::Deaf)],
+        |stage, owner| vec![stage.bucket.inject(Some(owner), BucketFault::Unreachable)],
+        |stage, owner| vec![stage.bucket.inject(Some(owner), BucketFault::StallUnder("log/"))],
+    ];
+    for (number, trouble) in troubles.into_iter().enumerate() {
+        for nodes in [3, 5] {
+            play(nodes, config(), move |stage| async move {
+                let steady = Climate::steady(ROUND_TRIP);
+                stage.bucket.set_climate(Climate {
+                    spread: 3.0,
+                    stalls: 0.002,
+                    refusals: 0.002,
+                    ..steady
+                });
+                stage.write_all(ENTITIES, Manner::DOGGED).await;
+                let owner = stage.owner(0);
+                let _trouble = trouble(&stage, owner);
+                let manner = Manner { via: Some(stage.all_but(owner)[0]), ..Manner::DOGGED };
+                let load = stage.keep_writing(ENTITIES, seconds(40), manner);
+                let longest = stage.sim.within(seconds(60), load).await;
+                assert!(longest.is_some_and(|wait| wait < seconds(20)), "{number}: {longest:?}");
+                assert_eq!(stage.times(Moment::SealBegun), 1, "{number}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_key_is_kept_for_ten_minutes_on_a_fast_clock() {
+    play(1, Config { cache_bytes: 4 << 20, ..config() }, async |stage| {
+        stage.host(Machine(0)).unwrap().set_clock_rate(1.04);
+        stage.write(0, ROW).await;
+        let end = stage.sim.now() + seconds(600);
+        while stage.sim.now() < end {
+            stage.clients.repeat_any_however_old(Manner::DOGGED).await;
+            let blob = Effect::Blob { bytes: 50_000 };
+            stage.clients.write(&name(0), blob, Manner::once_via(Machine(0))).await.unwrap();
+            stage.sim.sleep(seconds(5)).await;
+        }
+        stage.read_back(1).await;
     });
 }
 
