@@ -5,13 +5,16 @@ use std::collections::BTreeSet;
 use crate::{PAGE_BYTES, PageNo};
 
 /// New rows, and their overflow pages, are mostly at the end of the file.
-const TAIL_PAGES: usize = 24;
+const TAIL_PAGES: usize = 16;
+/// A tree grows where it is being written to, so its newest pages are the likeliest to be again.
+const NEWEST_OF_TREE: usize = 16;
 
 const INTERIOR: [u8; 2] = [2, 5];
 const LEAF: [u8; 2] = [10, 13];
 
 /// Every page's number, the likeliest to be needed first: the schema; the right edge of each tree,
-/// where rows are appended; the end of the file; the other interior pages; and then the rest.
+/// where rows are appended; the end of the file; each tree's newest pages; the other interior
+/// pages; and then the rest.
 pub(crate) fn hottest_first(pages: &[[u8; PAGE_BYTES]]) -> Vec<PageNo> {
     let all = 1..=pages.len();
     let children = |number: usize| children(pages, number);
@@ -23,12 +26,24 @@ pub(crate) fn hottest_first(pages: &[[u8; PAGE_BYTES]]) -> Vec<PageNo> {
     let roots = all.clone().filter(is_tree).filter(|number| !has_parent.contains(number));
 
     let mut order: Vec<usize> = all.clone().take(1).flat_map(children).collect();
+    let mut newest = Vec::new();
+    let mut unvisited: BTreeSet<usize> = all.clone().collect();
     for root in roots {
-        // The depth is limited because a damaged file may have a cycle.
         let edge = std::iter::successors(Some(root), |&number| children(number).pop());
+        // The depth is limited because a damaged file may have a cycle.
         order.extend(edge.take(20));
+
+        let (mut tree, mut stack) = (Vec::new(), vec![root]);
+        while let Some(number) = stack.pop() {
+            tree.push(number);
+            stack.extend(children(number).into_iter().filter(|child| unvisited.remove(child)));
+        }
+        tree.sort_unstable();
+        newest.extend(tree.into_iter().rev().take(NEWEST_OF_TREE).enumerate());
     }
     order.extend(all.clone().rev().take(TAIL_PAGES));
+    newest.sort_unstable();
+    order.extend(newest.into_iter().map(|(_, number)| number));
     order.extend(all.clone().filter(|&number| !children(number).is_empty()));
     order.extend(all.rev());
 

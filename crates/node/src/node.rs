@@ -15,7 +15,7 @@ use serde::Serialize;
 use crate::admission::{self, Admission, Shedder};
 use crate::cache::Caches;
 use crate::config::Config;
-use crate::entity::{self, Janitor};
+use crate::entity::{self, Janitor, Prefetcher};
 use crate::fleet::messages::{Call, Message, Outcome, Pong, Sql, Work, decode, encode};
 use crate::fleet::roster::{Peer, Roster};
 use crate::fleet::{membership, router};
@@ -45,6 +45,7 @@ pub(crate) struct Shared {
     pub caches: Caches,
     pub estates: Estates,
     pub janitor: Janitor,
+    pub prefetcher: Prefetcher,
     pub shedder: Shedder,
     /// The requests of this node's own clients.
     clients: Admission,
@@ -93,6 +94,7 @@ impl Node {
             roster: Roster::default(),
             estates: Estates::default(),
             janitor: Janitor::default(),
+            prefetcher: Prefetcher::default(),
             shedder: Shedder::default(),
             clients: Admission::default(),
             term: Mutex::default(),
@@ -101,6 +103,7 @@ impl Node {
         });
         node.tasks.spawn(Lane::Requests, admission::measure_lag(node.clone()));
         node.tasks.spawn(Lane::Background, entity::run_errands(node.clone()));
+        node.tasks.spawn(Lane::Background, entity::prefetch(node.clone()));
         node.tasks.spawn(Lane::Log, membership::follow(node.clone()));
         node.tasks.spawn(Lane::Log, node.clone().hold_terms());
         Ok(Self(node))

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 const QUANTILE: f64 = 0.9;
-const STEP: f64 = 0.05;
-const BOUNDS_S: (f64, f64) = (0.05, 1.0);
+const STEP: f64 = 0.08;
+const BOUNDS_S: (f64, f64) = (0.05, 2.5);
 
 /// A running estimate of a high quantile. Each sample moves it by a small fixed factor, so that a
 /// stall of any length counts as one slow request.
@@ -39,6 +39,6 @@ mod tests {
     fn it_settles_near_the_ninetieth_percentile() {
         let mut latency = Latency::default();
         (0..5000).for_each(|n| latency.handle_sample(Duration::from_millis(n * 377 % 600)));
-        assert!((490..600).contains(&latency.slow().as_millis()), "{latency:?}");
+        assert!((480..620).contains(&latency.slow().as_millis()), "{latency:?}");
     }
 }

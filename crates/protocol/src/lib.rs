@@ -4,6 +4,7 @@ pub mod budget;
 pub mod latency;
 pub mod log;
 pub mod merge;
+pub mod misses;
 pub mod overload;
 pub mod placement;
 pub mod receipts;

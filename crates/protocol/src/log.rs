@@ -21,13 +21,19 @@ pub const PROOF_OUTLASTED: Duration = Duration::from_secs(2);
 /// How long the owner trusts a proof. The difference is for clocks that run at different rates.
 pub const PROOF_TRUSTED: Duration = Duration::from_millis(1800);
 
-/// An idle log renews its proof at this age, and tries again at the shorter interval.
+/// A proof of this age is renewed by an empty segment, which no load can make slow, and that is
+/// tried again at the shorter interval.
 const HEARTBEAT: Duration = Duration::from_millis(800);
 const HEARTBEAT_RETRY: Duration = Duration::from_millis(250);
 
 /// A record rides in this many segments in a row. More would add bytes and hardly any speed.
 const MAX_CARRIES: u32 = 8;
 const CARRIED_BYTES: usize = 1 << 20;
+/// The most that copies, as opposed to first sends, may have in flight. On a narrow bucket copies
+/// slow everything, which would call for more copies. With this limit, slowness means fewer.
+const COPY_BYTES_IN_FLIGHT: usize = 4 << 20;
+/// A write that has taken this long is taken for lost, and counts against that limit no more.
+const GIVEN_UP: Duration = Duration::from_secs(3);
 const SEGMENT_BYTES: usize = 4 << 20;
 /// A larger record would slow the segments that it rode in, so it goes in a bulk segment.
 const BULK_BYTES: usize = 256 << 10;
@@ -57,6 +63,7 @@ pub struct Log<T> {
     proof: Option<Instant>,
     last_sent: Option<Instant>,
     last_bulk_sent: Option<Instant>,
+    last_heartbeat: Option<Instant>,
     /// The first send since anything landed.
     unanswered_since: Option<Instant>,
     /// The first and the latest landing of the current spell of good health.
@@ -69,6 +76,8 @@ struct Pending<T> {
     tag: T,
     first_slot: Option<Slot>,
     sends: u32,
+    /// How many of those have not failed.
+    live_sends: u32,
     resend_at: Instant,
     /// It is in the bucket, but an earlier record of its entity is not.
     landed: bool,
@@ -79,6 +88,7 @@ struct Flight {
     last_sent: Instant,
     sequences: Vec<u64>,
     records: Vec<LogRecord>,
+    copy_bytes: usize,
     writes_under_way: u32,
 }
 
@@ -104,6 +114,7 @@ impl<T> Default for Log<T> {
             proof: None,
             last_sent: None,
             last_bulk_sent: None,
+            last_heartbeat: None,
             unanswered_since: None,
             health: None,
         }
@@ -119,6 +130,7 @@ impl<T> Log<T> {
             tag,
             first_slot: None,
             sends: 0,
+            live_sends: 0,
             resend_at: Instant::default(),
             landed: false,
         });
@@ -148,12 +160,17 @@ impl<T> Log<T> {
                 return self.send(&bulk, now);
             }
         }
+        let heartbeat_gap = HEARTBEAT_RETRY.max(gap * 2);
+        let heartbeat = after(self.proof, HEARTBEAT).max(after(self.last_heartbeat, heartbeat_gap));
+        if now >= heartbeat {
+            self.last_heartbeat = Some(now);
+            return self.send(&[], now);
+        }
         if now < next_beat {
             return Step::Pace(next_beat);
         }
         let chosen = self.choose(now, false);
-        let heartbeat = after(self.proof, HEARTBEAT).max(after(self.last_sent, HEARTBEAT_RETRY));
-        if !chosen.is_empty() || self.landed_to < self.wanted_to || now >= heartbeat {
+        if !chosen.is_empty() || self.landed_to < self.wanted_to {
             self.last_sent = Some(now);
             return self.send(&chosen, now);
         }
@@ -184,12 +201,12 @@ impl<T> Log<T> {
 
     /// The write was refused, or its outcome is unknown. The slot is left as it is, and its records
     /// go again in a later one.
-    pub fn handle_failed(&mut self, slot: Slot, now: Instant) {
+    pub fn handle_failed(&mut self, slot: Slot) {
         let Some(flight) = self.flights.get_mut(&slot) else { return };
         flight.writes_under_way -= 1;
         for pending in &mut self.pending {
             if flight.sequences.binary_search(&pending.sequence).is_ok() {
-                pending.resend_at = pending.resend_at.min(now + RESEND / 4);
+                pending.live_sends = pending.live_sends.saturating_sub(1);
             }
         }
         self.forget_needless_flights();
@@ -218,17 +235,22 @@ impl<T> Log<T> {
 
     /// The indexes of the pending records that the next segment of this kind should hold.
     fn choose(&self, now: Instant, bulk: bool) -> Vec<usize> {
-        let (mut chosen, mut bytes, mut carried_bytes) = (Vec::new(), 0, 0);
+        let under_way = self.flights.values().filter(|flight| flight.writes_under_way > 0);
+        let recent = under_way.filter(|flight| now - flight.last_sent < GIVEN_UP);
+        let copy_room = COPY_BYTES_IN_FLIGHT.saturating_sub(recent.map(|f| f.copy_bytes).sum());
+        let (mut chosen, mut bytes, mut copy_bytes) = (Vec::new(), 0, 0);
         for (index, pending) in self.pending.iter().enumerate() {
             let size = pending.record.stored_bytes();
             if pending.landed || (size > BULK_BYTES) != bulk {
                 continue;
             }
-            if now < pending.resend_at {
-                if bulk || pending.sends >= MAX_CARRIES || carried_bytes + size > CARRIED_BYTES {
+            if pending.live_sends > 0 {
+                let rides =
+                    !bulk && pending.sends < MAX_CARRIES && copy_bytes + size <= CARRIED_BYTES;
+                if copy_bytes >= copy_room || !(rides || now >= pending.resend_at) {
                     continue;
                 }
-                carried_bytes += size;
+                copy_bytes += size;
             }
             chosen.push(index);
             bytes += size;
@@ -246,8 +268,11 @@ impl<T> Log<T> {
         let records: Vec<_> = chosen.iter().map(|&i| self.pending[i].record.clone()).collect();
         let bytes: usize = records.iter().map(LogRecord::stored_bytes).sum();
         let transfer = Duration::from_secs_f64(bytes as f64 / RESEND_BYTES_PER_S);
+        let mut copy_bytes = 0;
         for &index in chosen {
             let pending = &mut self.pending[index];
+            copy_bytes += if pending.live_sends > 0 { pending.record.stored_bytes() } else { 0 };
+            pending.live_sends += 1;
             pending.first_slot.get_or_insert(slot);
             pending.sends += 1;
             // On a narrow bucket, copies that come too soon only slow each other.
@@ -259,6 +284,7 @@ impl<T> Log<T> {
             last_sent: now,
             sequences,
             records: records.clone(),
+            copy_bytes,
             writes_under_way: 1,
         };
         self.flights.insert(slot, flight);
@@ -273,6 +299,10 @@ impl<T> Log<T> {
             .expect("every slot in the window has a flight");
         flight.last_sent = now;
         flight.writes_under_way += 1;
+        let sequences = &flight.sequences;
+        let resent =
+            self.pending.iter_mut().filter(|p| sequences.binary_search(&p.sequence).is_ok());
+        resent.for_each(|pending| pending.live_sends += 1);
         self.last_sent = Some(now);
         Step::Send(slot, flight.records.clone())
     }

@@ -10,7 +10,7 @@ use crate::Instant;
 
 /// Each node is watched by this many.
 pub const WATCHERS: usize = 3;
-/// Sealers step in this far apart, in order of rank.
+/// The second in rank steps in this long after the first.
 pub const RANK_STEP: Duration = Duration::from_secs(2);
 
 const SILENCE_IF_UNREACHABLE: Duration = Duration::from_secs(2);

@@ -11,6 +11,7 @@ use roost_format::{
     TermState, keys,
 };
 use roost_protocol::budget::Priority;
+use roost_protocol::misses::{self, Urgency};
 use roost_protocol::receipts::Receipts;
 
 use super::checkpoint::{is_new_to, pack_pages};
@@ -46,21 +47,29 @@ pub(super) async fn wake(
         if !may_claim && previous != Some(term.id) {
             return Err(Absent::Unclaimed);
         }
+        let age_at_checkpoint = record.age;
         // A record that names this term without our holding it is from a claim that served nothing.
-        if let Some(dead) = previous.filter(|&owner| owner != term.id) {
-            match inherit(node, Purpose::Claim, dead, &mut record).await {
-                Ok(_) => {}
+        let commits = match previous.filter(|&owner| owner != term.id) {
+            None => 0,
+            Some(dead) => match inherit(node, Purpose::Claim, dead, &mut record).await {
+                Ok(commits) => commits,
                 Err(Unreadable::Stale) => continue,
                 Err(Unreadable::Damaged(damaged)) => return Err(damaged.into()),
-            }
-        }
+            },
+        };
         record.owner = Some(term.id);
         let (age, references) = (record.age, record.layers.clone());
         let heads = references.into_iter().map(|layer| Layer::open(node, name, layer, age));
         let claim = swap(node, Purpose::Claim, &mut record, when, previous.is_some());
         match join(claim, try_join_all(heads)).await {
             (None, _) => {}
-            (Some(version), Ok(layers)) => return Ok(Resident::new(term, record, version, layers)),
+            (Some(version), Ok(layers)) => {
+                let resident = Resident::new(term, record, version, layers);
+                if misses::is_busy(commits, age.0.saturating_sub(age_at_checkpoint.0)) {
+                    resident.image().prefetch(Urgency::Now);
+                }
+                return Ok(resident);
+            }
             // Unless the record is still ours, the next owner may have merged the layer away.
             (Some(version), Err(damaged)) => {
                 if read_record(node, Purpose::Claim, name).await?.1 == Condition::Matches(version) {

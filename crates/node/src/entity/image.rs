@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use roost_engine::{PageSource, SourceError};
 use roost_format::{Damage, EntityRecord, PackedPage, Page, PageNo, keys};
+use roost_protocol::misses::{Misses, Urgency};
 use rustc_hash::FxHashMap;
 
 use super::layer::Layer;
@@ -25,6 +26,7 @@ pub(super) struct Image {
     inline: FxHashMap<PageNo, usize>,
     source: SourceId,
     first_reads: Mutex<Vec<PageNo>>,
+    misses: Mutex<Misses>,
     node: Arc<Shared>,
 }
 
@@ -46,6 +48,7 @@ impl Image {
             layers,
             source: node.caches.new_source(),
             first_reads: Mutex::new(first_reads),
+            misses: Mutex::default(),
             node: node.clone(),
         })
     }
@@ -64,6 +67,16 @@ impl Image {
         }
     }
 
+    /// Sends for whatever is not on the disk yet.
+    pub fn prefetch(&self, urgency: Urgency) {
+        self.layers.iter().for_each(|layer| self.node.prefetcher.add(layer, urgency));
+    }
+
+    fn missed(&self) {
+        let urgency = self.misses.lock().handle_miss(self.node.tasks.now());
+        urgency.into_iter().for_each(|urgency| self.prefetch(urgency));
+    }
+
     fn locate(&self, number: PageNo) -> Option<Place<'_>> {
         if let Some(&index) = self.inline.get(&number) {
             return Some(Place::Inline(&self.record.pages[index].1));
@@ -77,8 +90,11 @@ impl Image {
         match self.locate(number).ok_or_else(|| in_record(Damage::Malformed))? {
             Place::Inline(packed) => packed.unpack().map_err(in_record),
             Place::InLayer(layer, position) => {
-                let page =
-                    layer.page(position).await?.unpack().map_err(Damaged::at(layer.key()))?;
+                let page = layer
+                    .page(position, || self.missed())
+                    .await?
+                    .unpack()
+                    .map_err(Damaged::at(layer.key()))?;
                 self.node.caches.keep_page(layer.source, number, page.clone());
                 Ok(page)
             }

@@ -1,24 +1,21 @@
-//! Errands that nobody waits for: deleting layers, looking for orphans, and prefetching.
+//! Errands that nobody waits for: deleting layers, and looking for orphans.
 //!
 //! They outlive a term. Each deletion rests on a swap that has already won, and nothing undoes that.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_format::{EntityName, EntityRecord, Epoch, LayerId, keys};
-use tokio::sync::Notify;
 
-use super::layer::Layer;
 use crate::node::Shared;
 use crate::store::Purpose;
-use crate::tasks::until;
 use crate::world::Instant;
 
 /// Until this long after a write, a late copy of it could bring back what was deleted.
 const LATE_WRITES: Duration = Duration::from_secs(40);
-/// Beyond this an errand is dropped, which wastes some storage or some time and nothing else.
+/// Beyond this an errand is dropped, which wastes some storage and nothing else.
 const MAX_ERRANDS: usize = 200_000;
 const ROUND: Duration = Duration::from_secs(1);
 const SEARCHES_PER_ROUND: usize = 16;
@@ -28,8 +25,6 @@ pub(crate) struct Janitor {
     /// Each with the time at which this node wrote it, if it did.
     deletions: Mutex<Vec<(String, Option<Instant>)>>,
     searches: Mutex<VecDeque<Search>>,
-    prefetches: Mutex<VecDeque<Weak<Layer>>>,
-    prefetch_wanted: Notify,
 }
 
 /// An owner may die between writing a layer and naming it, or between dropping one and deleting
@@ -61,21 +56,9 @@ impl Janitor {
             });
         }
     }
-
-    pub(super) fn prefetch(&self, layer: &Arc<Layer>) {
-        let mut prefetches = self.prefetches.lock();
-        if prefetches.len() < MAX_ERRANDS {
-            prefetches.push_back(Arc::downgrade(layer));
-            self.prefetch_wanted.notify_waiters();
-        }
-    }
 }
 
 pub(crate) async fn run_errands(node: Arc<Shared>) {
-    futures::future::join(clean_up(&node), prefetch(&node)).await;
-}
-
-async fn clean_up(node: &Shared) {
     let janitor = &node.janitor;
     loop {
         node.tasks.sleep_about(ROUND).await;
@@ -83,7 +66,8 @@ async fn clean_up(node: &Shared) {
         let is_settled = |written: Instant| now - written >= LATE_WRITES;
         let due = || janitor.searches.lock().pop_front_if(|search| is_settled(search.claimed_at));
         let searches = std::iter::from_fn(due).take(SEARCHES_PER_ROUND);
-        let orphans = futures::future::join_all(searches.map(|search| orphans(node, search))).await;
+        let orphans =
+            futures::future::join_all(searches.map(|search| orphans(&node, search))).await;
         let mut keys = orphans.concat();
         keys.extend(
             (janitor.deletions.lock())
@@ -99,15 +83,4 @@ async fn orphans(node: &Shared, search: Search) -> Vec<String> {
     let is_orphan = |id: LayerId| id.epoch < search.epoch && !search.named.contains(&id);
     listed.retain(|key| keys::layer_of(key).is_some_and(is_orphan));
     listed
-}
-
-/// One layer at a time, so that on a narrow bucket it takes only one request's share.
-async fn prefetch(node: &Shared) {
-    let janitor = &node.janitor;
-    loop {
-        let next = until(&janitor.prefetch_wanted, || janitor.prefetches.lock().pop_front()).await;
-        if let Some(layer) = next.upgrade() {
-            layer.prefetch().await;
-        }
-    }
 }

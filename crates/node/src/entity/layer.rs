@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_format::{
     Age, Damage, EntityName, LayerIndex, LayerRef, NewLayer, PackedPage, ReceiptBlock, keys,
@@ -17,9 +18,10 @@ use crate::request::Damaged;
 use crate::store::Purpose;
 use crate::world::{Instant, Lane};
 
-/// A miss fetches this many pages. Their transfer takes a tenth as long as the round trip.
-const CHUNK_PAGES: usize = 256;
-const CHUNKS_PER_PREFETCH: usize = 8;
+/// A miss fetches this many pages: few enough for thousands of misses at once on a narrow bucket.
+const CHUNK_PAGES: usize = 64;
+const CHUNKS_PER_SPAN: usize = 32;
+const CHUNKS_MERGED_AT_ONCE: usize = 16;
 
 pub(crate) struct Layer {
     pub reference: LayerRef,
@@ -28,8 +30,6 @@ pub(crate) struct Layer {
     node: Arc<Shared>,
     key: String,
     on_disk: Mutex<Vec<Option<DiskPlace>>>,
-    /// Whether the rest is on its way, after a miss.
-    prefetching: AtomicBool,
     /// If this node wrote it.
     written_at: Option<Instant>,
     retired: AtomicBool,
@@ -76,7 +76,6 @@ impl Layer {
             source: node.caches.new_source(),
             node: node.clone(),
             key,
-            prefetching: AtomicBool::new(false),
             written_at,
             retired: AtomicBool::new(false),
         })
@@ -91,8 +90,12 @@ impl Layer {
         self.retired.store(true, Ordering::SeqCst);
     }
 
-    /// The page at `position`, for a request that is waiting.
-    pub async fn page(self: &Arc<Self>, position: usize) -> Result<PackedPage, Damaged> {
+    /// The page at `position`, for a request that is waiting. `missed` is told if it takes a fetch.
+    pub async fn page(
+        self: &Arc<Self>,
+        position: usize,
+        missed: impl FnOnce(),
+    ) -> Result<PackedPage, Damaged> {
         let chunk = position / CHUNK_PAGES;
         let key = BlockKey::Chunk(self.source, chunk);
         let caches = &self.node.caches;
@@ -102,6 +105,7 @@ impl Layer {
                 if let Some(page) = self.page_from_disk(position).await {
                     return Ok(page);
                 }
+                missed();
                 caches.block(key, self.fetch_on_miss(chunk)).await?
             }
         };
@@ -114,40 +118,50 @@ impl Layer {
         positions: &[usize],
         why: Purpose,
     ) -> Result<Vec<PackedPage>, Damaged> {
-        let mut pages = Vec::new();
-        for positions in positions.chunk_by(|a, b| a / CHUNK_PAGES == b / CHUNK_PAGES) {
-            let chunk = positions[0] / CHUNK_PAGES;
-            let pick = |bytes: Bytes| -> Result<Vec<_>, _> {
-                positions.iter().map(|&position| self.page_in(&bytes, position)).collect()
-            };
-            let place = self.place(chunk..chunk + 1);
-            pages.extend(match self.read_disk(chunk, place.clone()).await.map(pick) {
-                Some(Ok(intact)) => intact,
-                _ => pick(self.node.store.range(why, &self.key, place).await?)?,
-            });
-        }
-        Ok(pages)
+        let by_chunk = positions.chunk_by(|a, b| a / CHUNK_PAGES == b / CHUNK_PAGES);
+        let reads: Vec<_> = by_chunk.map(|positions| self.pages_of_chunk(positions, why)).collect();
+        stream::iter(reads).buffered(CHUNKS_MERGED_AT_ONCE).try_concat().await
     }
 
-    /// Brings to the disk whatever is not there yet.
-    pub async fn prefetch(&self) {
-        for first in (0..self.chunk_count()).step_by(CHUNKS_PER_PREFETCH) {
-            let mut wanted =
-                (first..self.chunk_count()).take(CHUNKS_PER_PREFETCH).filter(|&chunk| {
-                    self.on_disk.lock()[chunk]
-                        .is_none_or(|place| !self.node.caches.disk.holds(place))
-                });
-            let Some(first) = wanted.next() else { continue };
-            let chunks = first..wanted.last().unwrap_or(first) + 1;
-            let place = self.place(chunks.clone());
-            let start = place.start;
-            match self.node.store.range(Purpose::Cleanup, &self.key, place).await {
-                Ok(bytes) if self.keep_on_disk(chunks, &bytes, start).await => {}
-                // It is not tried again: the object is gone, or the disk is of no use.
-                _ => return,
-            }
+    async fn pages_of_chunk(
+        &self,
+        positions: &[usize],
+        why: Purpose,
+    ) -> Result<Vec<PackedPage>, Damaged> {
+        let chunk = positions[0] / CHUNK_PAGES;
+        let pick = |bytes: Bytes| -> Result<Vec<_>, _> {
+            positions.iter().map(|&position| self.page_in(&bytes, position)).collect()
+        };
+        let place = self.place(chunk..chunk + 1);
+        match self.read_disk(chunk, place.clone()).await.map(pick) {
+            Some(Ok(intact)) => Ok(intact),
+            _ => pick(self.node.store.range(why, &self.key, place).await?),
         }
-        self.prefetching.store(false, Ordering::Relaxed);
+    }
+
+    /// Stretches of chunks, each fit for one read, that cover what is not on the disk.
+    pub fn missing_spans(&self) -> Vec<Range<usize>> {
+        let starts = (0..self.chunk_count()).step_by(CHUNKS_PER_SPAN);
+        starts.filter_map(|start| self.missing_of(start..start + CHUNKS_PER_SPAN)).collect()
+    }
+
+    /// Brings a span to the disk. False if the object is gone or the disk is of no use.
+    pub async fn prefetch(&self, span: Range<usize>, why: Purpose) -> bool {
+        let Some(span) = self.missing_of(span) else { return true };
+        let place = self.place(span.clone());
+        let start = place.start;
+        match self.node.store.range(why, &self.key, place).await {
+            Ok(bytes) => self.keep_on_disk(span, &bytes, start).await,
+            Err(_) => false,
+        }
+    }
+
+    fn missing_of(&self, mut chunks: Range<usize>) -> Option<Range<usize>> {
+        let (on_disk, disk) = (self.on_disk.lock(), &self.node.caches.disk);
+        chunks.end = chunks.end.min(on_disk.len());
+        let mut missing = chunks.filter(|&chunk| on_disk[chunk].is_none_or(|at| !disk.holds(at)));
+        let first = missing.next()?;
+        Some(first..missing.next_back().unwrap_or(first) + 1)
     }
 
     async fn fetch_on_miss(self: &Arc<Self>, chunk: usize) -> Result<Bytes, Damaged> {
@@ -155,10 +169,7 @@ impl Layer {
         let bytes = self.node.store.range(Purpose::Claim, &self.key, place.clone()).await?;
         let (layer, copy) = (self.clone(), bytes.clone());
         self.node.tasks.spawn(Lane::Background, async move {
-            let kept = layer.keep_on_disk(chunk..chunk + 1, &copy, place.start).await;
-            if kept && !layer.prefetching.swap(true, Ordering::Relaxed) {
-                layer.node.janitor.prefetch(&layer);
-            }
+            layer.keep_on_disk(chunk..chunk + 1, &copy, place.start).await;
         });
         Ok(bytes)
     }

@@ -12,7 +12,7 @@ use roost_format::{
     ReceiptBlock, RequestKey, TxId,
 };
 use roost_protocol::receipts::Receipts;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use super::image::Image;
 use super::layer::Layer;
@@ -35,6 +35,8 @@ pub(super) struct Resident {
     /// Held around each publish and each cut, so that a cut has the receipts of exactly its commits.
     state: Mutex<State>,
     key_freed: Notify,
+    /// A busy entity comes out of a failover with thousands of requests, more than the engine takes at once.
+    room: Semaphore,
     woke: Instant,
     age_at_wake: Age,
 }
@@ -113,9 +115,14 @@ impl Resident {
                 standing,
             }),
             key_freed: Notify::new(),
+            room: Semaphore::new(term.node.config.limits.requests_per_database.div_ceil(2)),
             woke: now,
             age_at_wake: age,
         }
+    }
+
+    pub fn image(&self) -> Arc<Image> {
+        self.state.lock().base.image.clone()
     }
 
     pub fn age(&self, now: Instant) -> Age {
@@ -155,6 +162,8 @@ impl Resident {
         sql: &Sql,
         request: &roost_engine::Request,
     ) -> Result<Ungated, Failure> {
+        // The others may all be waiting for a transaction, so that never waits for them.
+        let _room = if request.in_transaction() { None } else { self.room.acquire().await.ok() };
         let held = term.tasks.within(REPEAT_WAIT, self.hold_key(sql.key, term.tasks.now())).await;
         let _running = held.ok_or_else(|| Failure::unknown("An earlier copy is still running"))?;
         let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&sql.body, sql.endpoint as u64);

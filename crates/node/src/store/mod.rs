@@ -21,6 +21,8 @@ use crate::request::Damaged;
 use crate::tasks::Tasks;
 use crate::world::{Bucket, BucketError, Condition, Instant, Lane, Object, Put, Version};
 
+/// At most this many segments are sent in the time that a slow request takes.
+const SEGMENTS_IN_FLIGHT: u32 = 12;
 /// Copies of one request that may be in flight at once.
 const MAX_COPIES: usize = 3;
 /// Each request in flight is a connection, so there is a limit to those that clients can cause.
@@ -113,6 +115,11 @@ impl Store {
     pub fn share_among(&self, nodes: usize) {
         self.writes.share_among(nodes);
         self.reads.share_among(nodes);
+    }
+
+    /// The time between segments. On a slow bucket, a fast pace would add many bytes and little speed.
+    pub fn segment_gap(&self) -> Duration {
+        self.writes.segment_gap().max(self.latency.lock().slow() / SEGMENTS_IN_FLIGHT)
     }
 
     pub async fn get(&self, why: Purpose, key: &str, range: Option<Range<u64>>) -> Option<Object> {

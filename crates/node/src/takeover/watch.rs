@@ -71,7 +71,8 @@ pub(super) fn rank(term: &Term, peers: &[Arc<Peer>], subject: TermId) -> usize {
 
 fn is_our_turn(term: &Term, subject: TermId, since: Instant) -> bool {
     let rank = rank(term, &term.node.roster.open_terms(), subject) as u32;
-    term.tasks.now() >= since + RANK_STEP * rank
+    // Ever further apart, because on a slow bucket each sealer slows the others.
+    term.tasks.now() >= since + RANK_STEP * (rank * (rank + 1) / 2)
 }
 
 /// Returns when the peer turns out to be well, or its term is over.

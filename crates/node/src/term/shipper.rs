@@ -119,7 +119,7 @@ impl Shipper {
 pub(super) async fn ship(term: Arc<Term>) {
     let (shipper, tasks) = (&term.log, &term.tasks);
     loop {
-        let (gap, now) = (term.node.store.writes.segment_gap(), tasks.now());
+        let (gap, now) = (term.node.store.segment_gap(), tasks.now());
         let step = {
             let mut state = shipper.state.lock();
             let step = state.log.poll(now, gap);
@@ -142,6 +142,6 @@ async fn send(term: Arc<Term>, slot: Slot, records: Vec<LogRecord>) {
         Some(Written::Won(_)) => term.log.handle_landed(slot),
         // Nobody else writes here but a sealer.
         Some(Written::Lost(_)) => term.tasks.end(),
-        None => term.log.state.lock().log.handle_failed(slot, term.tasks.now()),
+        None => term.log.state.lock().log.handle_failed(slot),
     }
 }

@@ -18,6 +18,14 @@ fn append(log: &mut Log<String>, name: &str, txid: u64, bytes: u64) {
     log.append(record, format!("{name}{txid}"));
 }
 
+/// A log that has its first proof, from slot 0.
+fn proven_log() -> Log<String> {
+    let mut log = Log::default();
+    assert_eq!(send(&mut log, 0), (0, "".into()));
+    land(&mut log, 0, 0);
+    log
+}
+
 fn send(log: &mut Log<String>, ms: u64) -> (u64, String) {
     let Step::Send(slot, records) = log.poll(at(ms), GAP) else {
         panic!("nothing to send at {ms}")
@@ -33,38 +41,56 @@ fn land(log: &mut Log<String>, slot: u64, ms: u64) -> String {
 
 #[test]
 fn a_commit_waits_for_the_fastest_segment_that_carries_it() {
-    let mut log = Log::default();
+    let mut log = proven_log();
     append(&mut log, "a", 1, 100);
-    assert_eq!(send(&mut log, 0), (0, "a1".into()));
+    assert_eq!(send(&mut log, 0), (1, "a1".into()));
     append(&mut log, "b", 1, 100);
     assert!(matches!(log.poll(at(49), GAP), Step::Pace(_)));
-    assert_eq!(send(&mut log, 50), (1, "a1 b1".into()));
-    assert_eq!(land(&mut log, 1, 110), "a1 b1");
-    assert_eq!(land(&mut log, 0, 5000), "");
+    assert_eq!(send(&mut log, 50), (2, "a1 b1".into()));
+    assert_eq!(land(&mut log, 2, 110), "a1 b1");
+    assert_eq!(land(&mut log, 1, 5000), "");
 }
 
 #[test]
 fn a_large_commit_holds_up_only_its_own_entity() {
-    let mut log = Log::default();
+    let mut log = proven_log();
     append(&mut log, "a", 1, 10 << 20);
     append(&mut log, "a", 2, 100);
     append(&mut log, "b", 1, 100);
-    assert_eq!(send(&mut log, 0), (0, "a1".into()));
-    assert_eq!(send(&mut log, 0), (1, "a2 b1".into()));
-    assert_eq!(land(&mut log, 1, 60), "b1");
-    assert_eq!(log.floor(), Slot(0));
-    assert_eq!(land(&mut log, 0, 300), "a1 a2");
-    assert_eq!(log.floor(), Slot(2));
+    assert_eq!(send(&mut log, 0), (1, "a1".into()));
+    assert_eq!(send(&mut log, 0), (2, "a2 b1".into()));
+    assert_eq!(land(&mut log, 2, 60), "b1");
+    assert_eq!(log.floor(), Slot(1));
+    assert_eq!(land(&mut log, 1, 300), "a1 a2");
+    assert_eq!(log.floor(), Slot(3));
 }
 
 #[test]
 fn a_large_commit_that_stalls_is_sent_again() {
-    let mut log = Log::default();
+    let mut log = proven_log();
     append(&mut log, "a", 1, 1 << 20);
-    assert_eq!(send(&mut log, 0), (0, "a1".into()));
-    assert_eq!(send(&mut log, 100), (1, "".into()));
+    assert_eq!(send(&mut log, 0), (1, "a1".into()));
+    assert!(matches!(log.poll(at(100), GAP), Step::Idle(_)));
     assert_eq!(send(&mut log, 500), (2, "a1".into()));
     assert_eq!(land(&mut log, 2, 600), "a1");
+}
+
+#[test]
+fn on_a_bucket_that_answers_nothing_the_copies_in_flight_are_bounded() {
+    let mut log = proven_log();
+    let (mut appended, mut sent) = (0, 0);
+    for ms in (0..2_500).step_by(10) {
+        append(&mut log, "a", ms, 50_000);
+        appended += 50_100;
+        while let Step::Send(slot, records) = log.poll(at(ms), GAP) {
+            sent += records.iter().map(LogRecord::stored_bytes).sum::<usize>();
+            if records.is_empty() {
+                land(&mut log, slot.0, ms);
+            }
+        }
+    }
+    assert!(sent <= appended + COPY_BYTES_IN_FLIGHT + 50_100, "{sent} of {appended}");
+    assert!(at(2_500) - log.proof().unwrap() < PROOF_TRUSTED, "empty segments keep the proof");
 }
 
 #[test]
@@ -73,14 +99,14 @@ fn at_the_end_of_the_window_old_slots_are_sent_again_unchanged() {
     let mut first_sent = Vec::new();
     for n in 0..3 * WINDOW {
         append(&mut log, "a", n + 1, 100);
-        let (slot, content) = send(&mut log, n * 1000);
-        log.handle_failed(Slot(slot), at(n * 1000));
+        let (slot, content) = send(&mut log, n * 500);
+        log.handle_failed(Slot(slot));
         assert_eq!(slot, n % WINDOW);
         first_sent.push(content.clone());
         assert_eq!(content, first_sent[slot as usize]);
     }
     land(&mut log, 4, 100_000);
-    assert_eq!(log.proof(), Some(at(4000)), "a proof dates from the first send");
+    assert_eq!(log.proof(), Some(at(2000)), "a proof dates from the first send");
     assert_eq!(send(&mut log, 100_000).0, WINDOW);
 }
 
