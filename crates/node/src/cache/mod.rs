@@ -11,6 +11,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use roost_format::{PAGE_BYTES, PackId, Page, PageNo};
 use rustc_hash::FxBuildHasher;
+use tokio::sync::Semaphore;
 
 pub(crate) use self::disk::{DiskCache, DiskPlace};
 use crate::config::Config;
@@ -19,6 +20,7 @@ use crate::world::Disk;
 
 /// Fixed, like the hash, so that a simulation evicts the same entries on any machine.
 const SHARDS: usize = 4;
+const SCANS_AT_ONCE: usize = 8;
 /// Every shard must have room for a layer's chunk. Otherwise, without a disk, a scan would fetch a
 /// whole chunk for each page, and run out of time however often it was tried.
 const MIN_BLOCK_CACHE_BYTES: u64 = SHARDS as u64 * (1280 << 10);
@@ -60,6 +62,9 @@ pub(crate) struct Caches {
     /// Stretches of packs and layers as they came from the bucket.
     blocks: Memory<BlockKey, Bytes, ByLength>,
     pub disk: DiskCache,
+    /// Scans of what is not in memory take turns. Side by side they would evict each other's
+    /// pages, and none would finish in time.
+    pub scans: Arc<Semaphore>,
     sources: AtomicU64,
 }
 
@@ -71,6 +76,7 @@ impl Caches {
             pages: new(pages as usize, pages, quick_cache::UnitWeighter),
             blocks: new((block_bytes >> 17) as usize, block_bytes, ByLength),
             disk: DiskCache::new(disk, config.disk_bytes),
+            scans: Arc::new(Semaphore::new(SCANS_AT_ONCE)),
             sources: AtomicU64::new(0),
         }
     }
@@ -102,6 +108,10 @@ impl Caches {
 
     pub fn cached_block(&self, key: BlockKey) -> Option<Bytes> {
         self.blocks.get(&key)
+    }
+
+    pub fn keep_block(&self, key: BlockKey, block: Bytes) {
+        self.blocks.insert(key, block);
     }
 
     pub fn forget_block(&self, key: BlockKey) {

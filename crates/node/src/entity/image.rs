@@ -1,12 +1,14 @@
 //! An entity's pages as of one version of its record: what the engine reads beneath its own changes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_engine::{PageSource, SourceError};
 use roost_format::{Damage, EntityRecord, PackedPage, Page, PageNo, keys};
 use roost_protocol::misses::{Misses, Urgency};
 use rustc_hash::FxHashMap;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::layer::Layer;
 use crate::cache::SourceId;
@@ -17,6 +19,10 @@ use crate::world::BoxFuture;
 
 /// The first pages that a wake reads are the best guess at what the next wake will.
 const FIRST_READS: usize = 16;
+/// Fetching this many pages without finishing a request makes a scan.
+const SCAN_PAGES: usize = 128;
+/// Short enough to leave a scan that does get its turn the time to finish.
+const SCAN_WAIT: Duration = Duration::from_secs(12);
 
 pub(super) struct Image {
     /// Without its receipts, which the entity keeps in a form that can be searched.
@@ -27,7 +33,14 @@ pub(super) struct Image {
     source: SourceId,
     first_reads: Mutex<Vec<PageNo>>,
     misses: Mutex<Misses>,
+    scan: Mutex<Scan>,
     node: Arc<Shared>,
+}
+
+#[derive(Default)]
+struct Scan {
+    pages: usize,
+    turn: Option<OwnedSemaphorePermit>,
 }
 
 enum Place<'a> {
@@ -49,6 +62,7 @@ impl Image {
             source: node.caches.new_source(),
             first_reads: Mutex::new(first_reads),
             misses: Mutex::default(),
+            scan: Mutex::default(),
             node: node.clone(),
         })
     }
@@ -70,6 +84,25 @@ impl Image {
     /// Sends for whatever is not on the disk yet.
     pub fn prefetch(&self, urgency: Urgency) {
         self.layers.iter().for_each(|layer| self.node.prefetcher.add(layer, urgency));
+    }
+
+    pub fn end_scan(&self) {
+        *self.scan.lock() = Scan::default();
+    }
+
+    /// Counts a fetch, and makes a scan wait its turn. False if that did not come.
+    async fn may_fetch(&self) -> bool {
+        {
+            let mut scan = self.scan.lock();
+            scan.pages += 1;
+            if scan.pages < SCAN_PAGES || scan.turn.is_some() {
+                return true;
+            }
+        }
+        let turn = self.node.caches.scans.clone().acquire_owned();
+        let Some(turn) = self.node.tasks.within(SCAN_WAIT, turn).await else { return false };
+        self.scan.lock().turn = turn.ok();
+        true
     }
 
     fn missed(&self) {
@@ -137,6 +170,9 @@ impl PageSource for Image {
 
     fn fetch(self: Arc<Self>, number: PageNo) -> BoxFuture<'static, Result<Page, SourceError>> {
         Box::pin(async move {
+            if !self.may_fetch().await {
+                return Err(SourceError::Unavailable("Too many scans are running".into()));
+            }
             match self.load(number).await {
                 Ok(page) => Ok(page),
                 Err(damaged) => Err(self.explain(damaged).await),

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,6 +30,7 @@ pub(crate) struct Layer {
     node: Arc<Shared>,
     key: String,
     on_disk: Mutex<Vec<Option<DiskPlace>>>,
+    last_from_disk: AtomicUsize,
     /// If this node wrote it.
     written_at: Option<Instant>,
     retired: AtomicBool,
@@ -76,6 +77,7 @@ impl Layer {
             source: node.caches.new_source(),
             node: node.clone(),
             key,
+            last_from_disk: AtomicUsize::new(usize::MAX),
             written_at,
             retired: AtomicBool::new(false),
         })
@@ -99,16 +101,14 @@ impl Layer {
         let chunk = position / CHUNK_PAGES;
         let key = BlockKey::Chunk(self.source, chunk);
         let caches = &self.node.caches;
-        let bytes = match caches.cached_block(key) {
-            Some(bytes) => bytes,
-            None => {
-                if let Some(page) = self.page_from_disk(position).await {
-                    return Ok(page);
-                }
-                missed();
-                caches.block(key, self.fetch_on_miss(chunk)).await?
-            }
-        };
+        if let Some(bytes) = caches.cached_block(key) {
+            return self.page_in(&bytes, position).inspect_err(|_| caches.forget_block(key));
+        }
+        if let Some(page) = self.page_from_disk(position).await {
+            return Ok(page);
+        }
+        missed();
+        let bytes = caches.block(key, self.fetch_on_miss(chunk)).await?;
         self.page_in(&bytes, position).inspect_err(|_| caches.forget_block(key))
     }
 
@@ -174,9 +174,20 @@ impl Layer {
         Ok(bytes)
     }
 
+    /// A second read near the first is taken for a scan, and brings its whole chunk to memory.
     async fn page_from_disk(&self, position: usize) -> Option<PackedPage> {
-        let place = self.index.place(position..position + 1);
-        self.index.verify(position, self.read_disk(position / CHUNK_PAGES, place).await?).ok()
+        let chunk = position / CHUNK_PAGES;
+        if self.last_from_disk.swap(position, Ordering::Relaxed).abs_diff(position) > CHUNK_PAGES {
+            let place = self.index.place(position..position + 1);
+            return self.index.verify(position, self.read_disk(chunk, place).await?).ok();
+        }
+        let bytes = self.read_disk(chunk, self.place(chunk..chunk + 1)).await?;
+        // Damage to the disk must not get as far as memory, where it would be blamed on the bucket.
+        let mut positions =
+            chunk * CHUNK_PAGES..self.index.page_count().min((chunk + 1) * CHUNK_PAGES);
+        positions.try_for_each(|position| self.page_in(&bytes, position).map(drop)).ok()?;
+        self.node.caches.keep_block(BlockKey::Chunk(self.source, chunk), bytes.clone());
+        self.page_in(&bytes, position).ok()
     }
 
     /// `place` is in the layer's object, and within `chunk`.

@@ -150,7 +150,7 @@ impl Resident {
     pub fn rebase(&self, base: Base, debt_paid: u64, now: Instant) {
         self.database.rebase(base.image.record.txid, base.image.clone());
         let mut state = self.state.lock();
-        state.base = base;
+        std::mem::replace(&mut state.base, base).image.end_scan();
         state.standing.debt -= debt_paid;
         state.standing.last_swap = now;
     }
@@ -219,7 +219,10 @@ struct HeldKey<'a> {
 
 impl Drop for HeldKey<'_> {
     fn drop(&mut self) {
-        self.resident.state.lock().keys_running.retain(|&key| key != self.key);
+        let mut state = self.resident.state.lock();
+        state.keys_running.retain(|&key| key != self.key);
+        state.base.image.end_scan();
+        drop(state);
         self.resident.key_freed.notify_waiters();
     }
 }
