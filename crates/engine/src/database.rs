@@ -29,7 +29,8 @@ pub(crate) struct Shared {
 pub(crate) struct State {
     pub history: History,
     pub streams: Streams,
-    pub pool: Pool,
+    /// Found when the first connection is put away, and again after each change of schema.
+    pub pool: Option<Arc<Pool>>,
     pub closed: bool,
 }
 
@@ -40,8 +41,7 @@ impl Database {
         epoch: Epoch,
         history: History,
     ) -> Self {
-        let state =
-            State { history, streams: Streams::default(), pool: Pool::default(), closed: false };
+        let state = State { history, streams: Streams::default(), pool: None, closed: false };
         let turn = Arc::new(Semaphore::new(1));
         Self(Arc::new(Shared { engine, name, epoch, turn, state: Mutex::new(state) }))
     }
@@ -92,7 +92,8 @@ impl Database {
         let Common { env, limits, .. } = &*self.0.engine;
         let now = env.now();
         let mut state = self.0.state.lock();
-        let expired = (state.streams.expire(now, limits), state.pool.expire(now, limits));
+        let connections = state.pool.as_ref().map(|pool| pool.expire(now, limits));
+        let expired = (state.streams.expire(now, limits), connections);
         drop(state);
         drop(expired);
     }
@@ -117,7 +118,7 @@ impl Database {
         let mut state = self.0.state.lock();
         state.closed = true;
         self.0.turn.close();
-        let freed = (std::mem::take(&mut state.streams), std::mem::take(&mut state.pool));
+        let freed = (std::mem::take(&mut state.streams), state.pool.take());
         drop(state);
         drop(freed);
     }

@@ -8,6 +8,7 @@ use roost_hrana::{Endpoint, Pipeline, StreamRequest};
 use tokio::sync::Semaphore;
 
 use crate::pages::History;
+use crate::pool::Pools;
 use crate::stream::{Baton, BatonKey, Hold};
 use crate::{BadRequest, Database, Environment, Limits, PageSource, vfs};
 
@@ -21,7 +22,7 @@ pub(crate) struct Common {
     pub limits: Limits,
     pub request_quota: Semaphore,
     pub held_stream_quota: Arc<Semaphore>,
-    pub pool_quota: Arc<Semaphore>,
+    pub pools: Arc<Pools>,
 }
 
 impl Engine {
@@ -33,7 +34,7 @@ impl Engine {
             baton_key: BatonKey::new(baton_key),
             request_quota: Semaphore::new(limits.requests_per_node),
             held_stream_quota: Arc::new(Semaphore::new(limits.held_streams_per_node)),
-            pool_quota: Arc::new(Semaphore::new(limits.pooled_connections_per_node)),
+            pools: Pools::new(&limits),
             limits,
         }))
     }

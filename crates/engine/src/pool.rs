@@ -1,20 +1,51 @@
-//! A database's unused connections, which keep their parsed schema and compiled statements.
+//! Unused connections, which keep their parsed schema and compiled statements, and no page.
+//!
+//! The databases that have the same [`Schema`] share one pool. Most of a node's entities belong to a
+//! few applications, so a request usually gets a connection that is still in the processor's cache.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Limits;
+use crate::sql::Schema;
 use crate::vfs::Connection;
 
-const MAX_CONNECTIONS: usize = 16;
+const MAX_CONNECTIONS: usize = 32;
 /// Connections other than the last one used serve only a burst, and go soon after it.
 const SPARE_IDLE: Duration = Duration::from_secs(2);
 
-/// The most recently used is last.
-#[derive(Default)]
-pub struct Pool(Vec<Unused>);
+/// All the pools of a node. Each lasts as long as some database holds it.
+pub struct Pools {
+    by_schema: Mutex<BTreeMap<Schema, Weak<Pool>>>,
+    quota: Arc<Semaphore>,
+}
+
+impl Pools {
+    pub fn new(limits: &Limits) -> Arc<Self> {
+        let quota = Arc::new(Semaphore::new(limits.pooled_connections_per_node));
+        Arc::new(Self { by_schema: Mutex::default(), quota })
+    }
+
+    pub fn of(self: &Arc<Self>, schema: Schema) -> Arc<Pool> {
+        let mut by_schema = self.by_schema.lock();
+        by_schema.get(&schema).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let pool = Arc::new(Pool { schema, unused: Mutex::default(), pools: self.clone() });
+            by_schema.insert(schema, Arc::downgrade(&pool));
+            pool
+        })
+    }
+}
+
+pub struct Pool {
+    pub schema: Schema,
+    /// The most recently used is last.
+    unused: Mutex<Vec<Unused>>,
+    pools: Arc<Pools>,
+}
 
 pub struct Unused {
     connection: Connection,
@@ -23,20 +54,16 @@ pub struct Unused {
 }
 
 impl Pool {
-    pub fn take(&mut self) -> Option<Connection> {
-        self.0.pop().map(|unused| unused.connection)
+    pub fn take(&self) -> Option<Connection> {
+        self.unused.lock().pop().map(|unused| unused.connection)
     }
 
-    /// Hands the connection back if there is no room for it, here or in the node's `quota`.
-    pub fn put(
-        &mut self,
-        connection: Connection,
-        now: Duration,
-        quota: &Arc<Semaphore>,
-    ) -> Option<Connection> {
-        match quota.clone().try_acquire_owned() {
-            Ok(slot) if self.0.len() < MAX_CONNECTIONS => {
-                self.0.push(Unused { connection, since: now, _slot: slot });
+    /// Hands the connection back if there is no room for it, here or in the node's quota.
+    pub fn put(&self, connection: Connection, now: Duration) -> Option<Connection> {
+        let mut unused = self.unused.lock();
+        match self.pools.quota.clone().try_acquire_owned() {
+            Ok(slot) if unused.len() < MAX_CONNECTIONS => {
+                unused.push(Unused { connection, since: now, _slot: slot });
                 None
             }
             _ => Some(connection),
@@ -44,13 +71,24 @@ impl Pool {
     }
 
     /// Returns what expired, to be closed outside the database's lock.
-    pub fn expire(&mut self, now: Duration, limits: &Limits) -> Vec<Unused> {
-        let last = self.0.len().saturating_sub(1);
-        let expired = self.0.iter().enumerate().take_while(|(index, unused)| {
+    pub fn expire(&self, now: Duration, limits: &Limits) -> Vec<Unused> {
+        let mut unused = self.unused.lock();
+        let last = unused.len().saturating_sub(1);
+        let expired = unused.iter().enumerate().take_while(|(index, unused)| {
             let limit = if *index == last { limits.connection_idle } else { SPARE_IDLE };
             now.saturating_sub(unused.since) >= limit
         });
         let count = expired.count();
-        self.0.drain(..count).collect()
+        unused.drain(..count).collect()
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        let mut by_schema = self.pools.by_schema.lock();
+        // Its successor may be listed already.
+        if by_schema.get(&self.schema).is_some_and(|listed| listed.strong_count() == 0) {
+            by_schema.remove(&self.schema);
+        }
     }
 }

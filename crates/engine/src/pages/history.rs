@@ -8,8 +8,15 @@ use super::map::{Changed, PageMap};
 use super::overlay::Overlay;
 use crate::PageSource;
 
-/// Where SQLite's header counts changes to the schema.
-const SCHEMA_COOKIE: std::ops::Range<usize> = 40..44;
+/// SQLite's count of the changes to a schema. In one database's history it never comes back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SchemaCookie([u8; 4]);
+
+impl SchemaCookie {
+    pub fn of(header: &[u8]) -> Self {
+        Self(*header[40..].first_chunk().expect("a header has 100 bytes"))
+    }
+}
 
 /// The database at one transaction. A clone is a snapshot, and is cheap.
 #[derive(Clone)]
@@ -48,7 +55,7 @@ pub struct History {
     /// The schema has not changed after this transaction.
     schema_txid: TxId,
     /// Unknown until the first commit, since the base's header may not be in memory.
-    schema_cookie: Option<[u8; 4]>,
+    schema_cookie: Option<SchemaCookie>,
 }
 
 impl History {
@@ -66,8 +73,13 @@ impl History {
         self.head.changed.len()
     }
 
-    pub fn schema_changed_after(&self, txid: TxId) -> bool {
-        self.schema_txid > txid
+    pub fn schema_txid(&self) -> TxId {
+        self.schema_txid
+    }
+
+    /// Whether a schema that the database has had in this epoch is still its schema.
+    pub fn has_schema(&self, cookie: SchemaCookie) -> bool {
+        self.schema_cookie.is_none_or(|present| present == cookie)
     }
 
     /// Makes the next version. A page's first change after a cut is recorded whole.
@@ -78,7 +90,7 @@ impl History {
             return ChangesBuilder::new(self.head.page_count).finish();
         };
         if let Some(header) = pages.get(&PageNo(1)) {
-            let cookie = header[SCHEMA_COOKIE].try_into().ok();
+            let cookie = Some(SchemaCookie::of(&header[..]));
             if std::mem::replace(&mut self.schema_cookie, cookie) != cookie {
                 self.schema_txid = txid;
             }

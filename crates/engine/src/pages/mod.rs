@@ -7,6 +7,6 @@ mod overlay;
 mod turn;
 mod view;
 
-pub use history::{Cut, History};
+pub use history::{Cut, History, SchemaCookie};
 pub use turn::Turn;
 pub use view::{Refusal, View};

@@ -39,7 +39,8 @@ pub struct View {
 }
 
 impl View {
-    pub fn new(shared: Arc<Shared>) -> Self {
+    /// `seen` is the transaction that the schema in its connection comes from.
+    pub fn new(shared: Arc<Shared>, seen: TxId) -> Self {
         Self {
             shared,
             uncommitted: None,
@@ -47,7 +48,7 @@ impl View {
             snapshot: None,
             turn: None,
             in_write_transaction: false,
-            seen: TxId::default(),
+            seen,
             waited: Duration::ZERO,
             failure: None,
         }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use roost_format::PAGE_BYTES;
+use roost_format::{PAGE_BYTES, TxId};
 
-use super::{Context, Settings, run_own};
-use crate::database::Shared;
+use super::{Context, Schema, Settings, run_own};
+use crate::database::{Shared, State};
 use crate::pages::View;
 use crate::vfs::{Connection, SqliteError, codes};
 use crate::{ExecuteError, SourceError};
@@ -26,22 +26,21 @@ pub fn connect(shared: &Arc<Shared>, settings: &Settings) -> Result<Connection, 
 }
 
 /// SQLite notices a new schema when a statement runs, but would describe or reject a statement by
-/// the old one. So a connection that has missed a change of schema is not used again.
-fn take_pooled(shared: &Shared) -> Option<Connection> {
-    loop {
-        let mut state = shared.state.lock();
-        let connection = state.pool.take()?;
-        let outdated = state.history.schema_changed_after(connection.context().view.seen());
-        drop(state);
-        if !outdated {
-            return Some(connection);
-        }
-    }
+/// the old one. So a database whose schema has changed leaves its pool.
+fn take_pooled(shared: &Arc<Shared>) -> Option<Connection> {
+    let mut state = shared.state.lock();
+    let State { history, pool, .. } = &mut *state;
+    let outdated = pool.take_if(|pool| !history.has_schema(pool.schema.cookie));
+    let connection = pool.as_ref().and_then(|pool| pool.take());
+    let schema_txid = history.schema_txid();
+    drop(state);
+    drop(outdated);
+    connection.inspect(|taken| taken.context().view = View::new(shared.clone(), schema_txid))
 }
 
 fn open(shared: &Arc<Shared>) -> Result<Connection, ExecuteError> {
     let limits = &shared.engine.limits;
-    let context = Context::new(View::new(shared.clone()));
+    let context = Context::new(View::new(shared.clone(), TxId::default()));
     let connection = Connection::open(context, limits).or(Err(ExecuteError::Busy))?;
     let max_pages = limits.database_bytes / PAGE_BYTES as u64;
     for pragma in [
@@ -54,6 +53,8 @@ fn open(shared: &Arc<Shared>) -> Result<Connection, ExecuteError> {
     ] {
         run_own(&connection, pragma).map_err(|error| unusable(&connection, error))?;
     }
+    let schema = Schema::read(&connection).map_err(|error| unusable(&connection, error))?;
+    connection.context().schema = schema;
     Ok(connection)
 }
 

@@ -4,6 +4,7 @@ mod connect;
 mod errors;
 mod pace;
 mod sandbox;
+mod schema;
 mod settings;
 mod statement;
 mod text;
@@ -12,8 +13,11 @@ pub use connect::connect;
 pub use errors::{PARSE_ERROR, explain, may_end_transaction};
 pub use pace::Pace;
 pub use sandbox::{Action, Verdict};
+pub use schema::Schema;
 pub use settings::{ChangeCounts, Settings};
-pub use statement::{Failure, bind, check_text, compile, compile_first, run, run_own};
+pub use statement::{
+    Failure, bind, check_text, compile, compile_afresh, compile_first, run, run_own,
+};
 pub use text::{Kind, is_blank};
 
 use crate::pages::View;
@@ -24,6 +28,8 @@ pub struct Context {
     pub sandbox: sandbox::Sandbox,
     pub pace: Pace,
     pub tally: settings::Tally,
+    /// What the database had when the connection was opened.
+    pub schema: Schema,
     flags: settings::Flags,
 }
 
@@ -34,6 +40,7 @@ impl Context {
             view,
             sandbox: sandbox::Sandbox::default(),
             tally: settings::Tally::default(),
+            schema: Schema::default(),
             flags: settings::Flags::default(),
         }
     }

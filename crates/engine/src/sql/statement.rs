@@ -41,14 +41,21 @@ pub fn compile<'c>(
     if let Some(statement) = connection.cached(sql) {
         return Ok(statement);
     }
+    let mut statement = compile_afresh(connection, sql)?;
+    if !matches!(kind, Kind::PragmaOrExplain | Kind::Schema | Kind::Vacuum) {
+        statement.cache_as(sql);
+    }
+    Ok(statement)
+}
+
+/// For a statement that will not be run. Until it runs, one from the cache may have the columns of
+/// a change of schema that was rolled back.
+pub fn compile_afresh<'c>(connection: &'c Connection, sql: &str) -> Result<Statement<'c>, Failure> {
     check_text(sql).map_err(Failure::Invalid)?;
-    let (mut statement, rest) = compile_first(connection, sql)?;
+    let (statement, rest) = compile_first(connection, sql)?;
     if !is_blank(rest) {
         let message = "the SQL has more than one statement; send a batch or a sequence";
         return Err(invalid("SQL_MANY_STATEMENTS", message));
-    }
-    if !matches!(kind, Kind::PragmaOrExplain | Kind::Schema | Kind::Vacuum) {
-        statement.cache_as(sql);
     }
     Ok(statement)
 }
@@ -149,17 +156,25 @@ pub fn run(
 
 /// Runs a statement of the engine's own, outside the sandbox. Returns its first value, if that is an integer.
 pub fn run_own(connection: &Connection, sql: &str) -> Result<Option<i64>, SqliteError> {
-    let run = || {
-        let mut statement = connection.compile(sql)?.0.expect("our own SQL is not blank");
+    with_own(connection, sql, |mut statement| {
         statement.step()?;
         Ok(match statement.row().next() {
             Some(ValueRef::Integer(integer)) => Some(integer),
             _ => None,
         })
-    };
+    })
+}
+
+/// Compiles a statement of the engine's own for `run`, and keeps the sandbox open meanwhile.
+pub(super) fn with_own<T>(
+    connection: &Connection,
+    sql: &str,
+    run: impl FnOnce(Statement<'_>) -> Result<T, SqliteError>,
+) -> Result<T, SqliteError> {
     connection.context().begin_statement();
     connection.context().sandbox.trusted = true;
-    let outcome = run();
+    let compiled = connection.compile(sql);
+    let outcome = compiled.and_then(|(first, _)| run(first.expect("our own SQL is not blank")));
     connection.context().sandbox.trusted = false;
     outcome
 }

@@ -183,7 +183,7 @@ fn destination(
             return Err(ExecuteError::Busy);
         }
         ticket.reserve_stream(sequence)
-    } else if used_temp {
+    } else if used_temp || connection.has_cached_pages() {
         Ok(Destination::Nowhere)
     } else {
         Ok(Destination::Pool)

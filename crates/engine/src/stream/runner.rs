@@ -151,8 +151,8 @@ impl<'a> Runner<'a> {
     fn describe(&mut self, sql: &str, reply: &mut Reply) -> Result<(), Error> {
         self.begin_statement()?;
         self.trace.touched_data = true;
-        let statement = sql::compile(self.connection, sql, Kind::of(sql))
-            .map_err(|failure| self.explain(failure))?;
+        let statement =
+            sql::compile_afresh(self.connection, sql).map_err(|failure| self.explain(failure))?;
         let parameters = 0..statement.parameter_count();
         reply.describe(&Description {
             parameters: parameters.map(|index| statement.parameter_name(index)).collect(),

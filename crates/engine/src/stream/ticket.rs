@@ -122,8 +122,12 @@ impl Ticket {
         if let Some(id) = self.resumed {
             state.streams.remember(id, latest);
         }
+        let schema = connection.context().schema;
         match destination {
-            Destination::Pool => state.pool.put(connection, now, &engine.pool_quota),
+            Destination::Pool if state.history.has_schema(schema.cookie) => {
+                state.pool.take_if(|pool| pool.schema != schema);
+                state.pool.get_or_insert_with(|| engine.pools.of(schema)).put(connection, now)
+            }
             _ => Some(connection),
         }
     }

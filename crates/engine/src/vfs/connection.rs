@@ -5,6 +5,7 @@ use std::ffi::{CStr, c_int};
 use std::ptr;
 use std::rc::Rc;
 
+use roost_format::PAGE_BYTES;
 use rusqlite::ffi::{self, SQLITE_OK};
 
 use super::file::{File, VFS_NAME};
@@ -105,6 +106,12 @@ impl Connection {
         // SAFETY: the connection is open, and both answers have a place.
         unsafe { ffi::sqlite3_db_status(self.db, op, &mut bytes, &mut peak, 0) };
         bytes as u32 as usize
+    }
+
+    /// A connection that has any must not serve another database: SQLite might take them for that one's.
+    pub fn has_cached_pages(&self) -> bool {
+        // An empty cache counts as one page of scratch space and a little more.
+        self.cache_bytes() >= 2 * PAGE_BYTES
     }
 
     /// Frees the cached pages that can be read again.

@@ -9,7 +9,7 @@ use rusqlite::ffi;
 
 use super::{Connection, SqliteError};
 
-const MAX_CACHED: usize = 16;
+const MAX_CACHED: usize = 32;
 /// A longer text probably has its values written into it, and will not come again.
 const MAX_CACHED_SQL_BYTES: usize = 2048;
 

@@ -89,6 +89,7 @@ impl PageSource for Base {
 pub struct Entity {
     pub engine: Engine,
     pub db: Database,
+    name: EntityName,
     epoch: Epoch,
     base: Mutex<Arc<Base>>,
     /// The commits since the base.
@@ -107,7 +108,13 @@ impl Entity {
 
     pub fn with_limits(limits: Limits) -> Arc<Self> {
         let env = TestEnvironment { origin: Instant::now(), draws: AtomicU64::new(0) };
-        Self::open(Engine::new(Arc::new(env), [7; 32], limits), Epoch(1), TxId(0), Arc::default())
+        Self::open(
+            Engine::new(Arc::new(env), [7; 32], limits),
+            name(),
+            Epoch(1),
+            TxId(0),
+            Arc::default(),
+        )
     }
 
     /// With a table `t(x)` that holds the row 1.
@@ -117,10 +124,21 @@ impl Entity {
         entity
     }
 
-    fn open(engine: Engine, epoch: Epoch, txid: TxId, base: Arc<Base>) -> Arc<Self> {
-        let db = engine.open(name(), epoch, txid, base.pages.len() as u32, base.clone());
+    /// Another entity, still empty, on the same node.
+    pub fn neighbour(&self, name: &str) -> Arc<Self> {
+        Self::open(self.engine.clone(), name.parse().unwrap(), Epoch(1), TxId(0), Arc::default())
+    }
+
+    fn open(
+        engine: Engine,
+        name: EntityName,
+        epoch: Epoch,
+        txid: TxId,
+        base: Arc<Base>,
+    ) -> Arc<Self> {
+        let db = engine.open(name.clone(), epoch, txid, base.pages.len() as u32, base.clone());
         let (base, log, keys) = (Mutex::new(base), Mutex::default(), AtomicU64::new(0));
-        Arc::new(Self { engine, db, epoch, base, log, keys })
+        Arc::new(Self { engine, db, name, epoch, base, log, keys })
     }
 
     pub fn client(self: &Arc<Self>) -> Client {
@@ -160,11 +178,11 @@ impl Entity {
     pub fn fail_over(&self) -> Arc<Self> {
         self.db.close();
         let base = Arc::new(Base { pages: self.recover(), ..Base::default() });
-        Self::open(self.engine.clone(), self.epoch.next(), self.db.txid(), base)
+        Self::open(self.engine.clone(), self.name.clone(), self.epoch.next(), self.db.txid(), base)
     }
 
     pub fn parse(&self, endpoint: Endpoint, body: &Value) -> Request {
-        self.engine.parse(&name(), endpoint, &Bytes::from(body.to_string())).unwrap()
+        self.engine.parse(&self.name, endpoint, &Bytes::from(body.to_string())).unwrap()
     }
 
     pub fn new_key(&self) -> u128 {

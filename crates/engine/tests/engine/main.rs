@@ -9,4 +9,5 @@ mod limits;
 mod pages;
 mod protocol;
 mod sandbox;
+mod sharing;
 mod transactions;

@@ -1,0 +1,75 @@
+//! Entities with the same schema share connections, and nothing else.
+
+use std::sync::Arc;
+
+use serde_json::json;
+
+use crate::harness::Entity;
+
+/// Two entities on one node. They differ only in `$`, so even SQLite's change counters agree.
+async fn twins(setup: &[&str]) -> [Arc<Entity>; 2] {
+    let first = Entity::new();
+    let twins = [first.neighbour("twin"), first];
+    for (entity, letter) in twins.iter().zip(["a", "b"]) {
+        for sql in setup {
+            entity.client().all_ok(&[&sql.replace('$', letter)]).await;
+        }
+    }
+    twins
+}
+
+async fn answers(twins: &[Arc<Entity>; 2], sql: &str) -> [String; 2] {
+    [twins[0].client().sql(sql).await, twins[1].client().sql(sql).await]
+}
+
+#[tokio::test]
+async fn twins_each_read_and_write_their_own_rows() {
+    let twins = twins(&["CREATE TABLE t(x UNIQUE)", "INSERT INTO t VALUES ('$')"]).await;
+    for _ in 0..3 {
+        answers(&twins, "UPDATE t SET x = x || substr(x, 1, 1)").await;
+    }
+    assert_eq!(answers(&twins, "SELECT x FROM t").await, ["aaaa", "bbbb"]);
+    let twins = twins.map(|entity| entity.fail_over());
+    assert_eq!(answers(&twins, "SELECT x FROM t").await, ["aaaa", "bbbb"]);
+    assert_eq!(answers(&twins, "PRAGMA integrity_check").await, ["ok", "ok"]);
+}
+
+#[tokio::test]
+async fn schemas_that_differ_by_a_letter_are_kept_apart() {
+    let twins = twins(&["CREATE TABLE t(x DEFAULT '$')"]).await;
+    for _ in 0..3 {
+        assert_eq!(answers(&twins, "INSERT INTO t DEFAULT VALUES RETURNING x").await, ["a", "b"]);
+    }
+}
+
+#[tokio::test]
+async fn a_change_of_schema_stays_with_its_entity() {
+    let twins = twins(&["CREATE TABLE t(x)", "INSERT INTO t VALUES ('$')"]).await;
+    assert_eq!(answers(&twins, "SELECT * FROM t").await, ["a", "b"]);
+    twins[0].client().all_ok(&["ALTER TABLE t ADD y DEFAULT 1", "SELECT * FROM t"]).await;
+    assert_eq!(answers(&twins, "SELECT * FROM t").await, ["a,1", "b"]);
+    twins[1].client().all_ok(&["ALTER TABLE t ADD y DEFAULT 2", "SELECT * FROM t"]).await;
+    assert_eq!(answers(&twins, "SELECT * FROM t").await, ["a,1", "b,2"]);
+}
+
+#[tokio::test]
+async fn a_change_of_schema_that_was_rolled_back_leaves_no_trace() {
+    let twins = twins(&["CREATE TABLE t(x)", "INSERT INTO t VALUES ('$')"]).await;
+    answers(&twins, "SELECT 1").await;
+    let undone = ["BEGIN", "ALTER TABLE t ADD secret", "SELECT * FROM t", "ROLLBACK"];
+    twins[0].client().all_ok(&undone).await;
+    let describe = json!({"type": "describe", "sql": "SELECT * FROM t"});
+    let described = twins[1].client().send(&[describe]).await;
+    assert_eq!(described[0]["response"]["result"]["cols"].as_array().unwrap().len(), 1);
+    assert_eq!(answers(&twins, "SELECT * FROM t").await, ["a", "b"]);
+}
+
+#[tokio::test]
+async fn a_virtual_table_answers_from_its_own_entity() {
+    let setup = ["CREATE VIRTUAL TABLE f USING fts5(x)", "INSERT INTO f VALUES ('$')"];
+    let twins = twins(&setup).await;
+    twins[1].client().all_ok(&["INSERT INTO f VALUES ('b')"]).await;
+    for _ in 0..2 {
+        assert_eq!(answers(&twins, "SELECT count(*) FROM f('a OR b')").await, ["1", "2"]);
+    }
+}
