@@ -50,6 +50,9 @@ pub enum Action<'a> {
         name: &'a str,
         value: Option<&'a str>,
     },
+    Call {
+        function: &'a str,
+    },
     UseTemp,
 }
 
@@ -90,6 +93,11 @@ impl Sandbox {
                 "ATTACH and VACUUM INTO are not allowed: a database reaches nothing outside itself",
             ),
             Action::Pragma { name, value } => self.judge_pragma(&name.to_ascii_lowercase(), value),
+            // Given a bound argument, it reveals or installs a pointer to code.
+            Action::Call { function: "fts3_tokenizer" } => {
+                self.deny("fts3_tokenizer() is not allowed")
+            }
+            Action::Call { .. } => Verdict::Allow,
             Action::UseTemp => {
                 self.used_temp = true;
                 Verdict::Allow

@@ -72,6 +72,7 @@ unsafe extern "C" fn authorize(
         ffi::SQLITE_PRAGMA => {
             Action::Pragma { name: first.as_deref().unwrap_or(""), value: second.as_deref() }
         }
+        ffi::SQLITE_FUNCTION => Action::Call { function: second.as_deref().unwrap_or("") },
         // Creating anything inserts a row into its schema's catalogue.
         ffi::SQLITE_INSERT if schema.as_deref() == Some("temp") => Action::UseTemp,
         ffi::SQLITE_CREATE_TEMP_TRIGGER => Action::UseTemp,

@@ -30,6 +30,15 @@ async fn files_and_unsafe_pragmas_are_out_of_reach() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sql_cannot_learn_an_address_in_the_process() {
+    let args = [json!({"type": "text", "value": "simple"})];
+    let statement = json!({"sql": "SELECT FTS3_Tokenizer(?)", "args": args});
+    let request = json!({"type": "execute", "stmt": statement});
+    let results = Entity::new().client().send(&[request]).await;
+    assert_eq!(results[0]["type"], "error", "{}", results[0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn pragmas_of_habit_succeed_and_do_nothing() {
     let mut client = Entity::with_table().await.client();
     assert_eq!(client.sql("PRAGMA journal_mode=WAL").await, "wal");
