@@ -91,4 +91,14 @@ impl Request {
     pub fn in_transaction(&self) -> bool {
         matches!(self.baton.hold, Hold::Connection { in_transaction: true, .. })
     }
+
+    /// Names this step of an interactive transaction, which only one request can take.
+    pub fn transaction_step(&self) -> Option<[u8; 16]> {
+        let Hold::Connection { stream, in_transaction: true, .. } = self.baton.hold else {
+            return None;
+        };
+        let step =
+            xxhash_rust::xxh3::xxh3_128_with_seed(&self.baton.sequence.to_le_bytes(), stream.0);
+        Some(step.to_le_bytes())
+    }
 }

@@ -112,12 +112,19 @@ impl Node {
     /// Runs a request wherever its entity is, and returns the body of the response.
     pub async fn request(&self, request: Request) -> Result<Bytes, Failure> {
         let Request { name, endpoint, body, idempotency_key, strict } = request;
+        let key_is_clients = idempotency_key.is_some();
         let key = RequestKey(match idempotency_key {
             Some(key) => *blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
             None => self.0.tasks.random_bytes(),
         });
         let _inside = self.0.clients.admit(body.len())?;
-        match router::route(&self.0, name, Work::Sql(Sql { endpoint, body, key, strict })).await {
+        match router::route(
+            &self.0,
+            name,
+            Work::Sql(Sql { endpoint, body, key, key_is_clients, strict }),
+        )
+        .await
+        {
             Ok(Outcome::Reply(reply)) => Ok(reply),
             Ok(_) => Err(Failure::unknown("The database's owner gave a senseless answer")),
             Err(refusal @ Failure::Overloaded(_)) => {
@@ -142,10 +149,13 @@ impl Node {
     pub async fn answer_peer(&self, message: Bytes) -> Bytes {
         let node = &self.0;
         match decode(&message) {
-            Some(Message::Call { to, call }) => encode(&match node.shedder.admit(call.lot) {
-                Ok(()) => node.serve(to, call).await,
-                Err(refusal) => Outcome::Failed(refusal),
-            }),
+            Some(Message::Call { to, call }) => {
+                let outcome = match node.shedder.admit(call.lot) {
+                    Ok(()) => node.serve(to, call).await,
+                    Err(refusal) => Outcome::Failed(refusal),
+                };
+                encode(&(node.tasks.now(), outcome))
+            }
             Some(Message::Look(term)) => {
                 // The rare cases are boxed, or every request's task would have room for them.
                 node.tasks.within(node.config.patience, Box::pin(node.read_term(term))).await;
@@ -259,10 +269,14 @@ impl Shared {
     pub async fn serve(&self, to: TermId, call: Call) -> Outcome {
         let is_addressed = |term: &Arc<Term>| term.id == to && !term.tasks.has_ended();
         let Some(term) = self.term().filter(is_addressed) else { return Outcome::TermOver };
-        let work = self.tasks.within(self.config.patience, entity::serve(&term, call));
+        let time_left = (call.deadline - self.tasks.now()).min(self.config.patience);
+        if time_left.is_zero() {
+            return Outcome::Late;
+        }
+        let work = self.tasks.within(time_left, entity::serve(&term, call));
         match unless(term.tasks.ended(), work).await.flatten() {
             Some(outcome) => outcome,
-            None => Outcome::Failed(Failure::unknown("The database's owner lost its lease")),
+            None => Outcome::Failed(Failure::unknown("The database's owner could not finish")),
         }
     }
 

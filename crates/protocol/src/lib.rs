@@ -6,6 +6,7 @@ pub mod log;
 pub mod merge;
 pub mod misses;
 pub mod overload;
+pub mod peer_clock;
 pub mod placement;
 pub mod receipts;
 pub mod seal;

@@ -15,9 +15,9 @@ pub const RANK_STEP: Duration = Duration::from_secs(2);
 
 const SILENCE_IF_UNREACHABLE: Duration = Duration::from_secs(2);
 const SILENCE_IF_UNPROVEN: Duration = Duration::from_secs(3);
-const ISOLATION: Duration = Duration::from_secs(5);
-/// So that a pause of our own is not taken for five seconds of failed probes.
-const ISOLATION_PROBES: u32 = 5;
+const ISOLATION: Duration = Duration::from_millis(3500);
+/// So that a pause of our own is not taken for seconds of failed probes.
+const ISOLATION_PROBES: u32 = 4;
 
 /// What came of asking a peer how it is, directly and through others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -185,7 +185,7 @@ mod tests {
     #[test]
     fn isolation_takes_many_probes_and_not_only_time() {
         let mut suspicion = Suspicion::new(Probe::Unreachable, at(0));
-        for now in 60..64 {
+        for now in 61..64 {
             assert_eq!(suspicion.verdict(at(now), LEASE), None);
             suspicion.handle_probe(Probe::Unreachable, at(now));
         }

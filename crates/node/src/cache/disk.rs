@@ -29,7 +29,7 @@ impl DiskCache {
     /// `None` if the disk is too small, full or failing.
     pub async fn store(&self, bytes: Bytes) -> Option<DiskPlace> {
         let len = bytes.len() as u64;
-        if len == 0 || len > self.capacity {
+        if len == 0 || !self.could_hold(len) {
             return None;
         }
         // Nothing straddles the end of the file.
@@ -40,6 +40,10 @@ impl DiskCache {
         let reserve = |end| start_after(end) + len;
         let start = start_after(self.written.update(Ordering::SeqCst, Ordering::SeqCst, reserve));
         self.disk.write(start % self.capacity, bytes).await.ok().map(|()| DiskPlace(start))
+    }
+
+    pub fn could_hold(&self, bytes: u64) -> bool {
+        bytes <= self.capacity
     }
 
     pub fn holds(&self, place: DiskPlace) -> bool {

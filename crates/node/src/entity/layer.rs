@@ -139,8 +139,11 @@ impl Layer {
         }
     }
 
-    /// Stretches of chunks, each fit for one read, that cover what is not on the disk.
+    /// Stretches of chunks, each fit for one read, that cover what is not on the disk and could be.
     pub fn missing_spans(&self) -> Vec<Range<usize>> {
+        if !self.node.caches.disk.could_hold(self.place(0..self.chunk_count()).end) {
+            return Vec::new();
+        }
         let starts = (0..self.chunk_count()).step_by(CHUNKS_PER_SPAN);
         starts.filter_map(|start| self.missing_of(start..start + CHUNKS_PER_SPAN)).collect()
     }

@@ -161,23 +161,36 @@ impl Resident {
         term: &Term,
         sql: &Sql,
         request: &roost_engine::Request,
+        deadline: Instant,
     ) -> Result<Ungated, Failure> {
+        // A client that sets no key may still send a COMMIT twice. Without its receipt, the second
+        // would be told that the transaction was lost, and the client would run it again.
+        let step = request.transaction_step().filter(|_| !sql.key_is_clients);
+        let key = step.map_or(sql.key, RequestKey);
         // The others may all be waiting for a transaction, so that never waits for them.
         let _room = if request.in_transaction() { None } else { self.room.acquire().await.ok() };
-        let held = term.tasks.within(REPEAT_WAIT, self.hold_key(sql.key, term.tasks.now())).await;
+        let held = term.tasks.within(REPEAT_WAIT, self.hold_key(key, term.tasks.now())).await;
         let _running = held.ok_or_else(|| Failure::unknown("An earlier copy is still running"))?;
         let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&sql.body, sql.endpoint as u64);
-        if let Some(reply) = self.earlier_reply(sql.key, hash)? {
-            return Ok(Ungated { reply, needs: Some(self.database.txid()) });
+        match self.receipt(key)? {
+            Some(receipt) if receipt.request != hash => return Err(reused(step.is_some())),
+            Some(Receipt { reply, .. }) => {
+                return Ok(Ungated { reply, needs: Some(self.database.txid()) });
+            }
+            None => {}
         }
 
-        let executed = self.database.execute(request, u128::from_le_bytes(sql.key.0)).await?;
+        let executed = self.database.execute(request, u128::from_le_bytes(key.0)).await?;
         let Some(write) = executed.write else {
             return Ok(Ungated { reply: executed.reply, needs: executed.saw });
         };
-        let receipt = Receipt { key: sql.key, request: hash, reply: executed.reply.clone() };
-        let age = self.age(term.tasks.now());
+        let receipt = Receipt { key, request: hash, reply: executed.reply.clone() };
         let mut state = self.state.lock();
+        let now = term.tasks.now();
+        if now >= deadline {
+            return Err(Failure::retry("The request ran out of time"));
+        }
+        let age = self.age(now);
         let published = write.publish(|txid, changes| {
             let changes = changes.as_bytes().clone();
             state.standing.debt += (changes.len() + receipt.reply.len()) as u64;
@@ -190,15 +203,9 @@ impl Resident {
         Ok(Ungated { reply: executed.reply, needs: Some(txid) })
     }
 
-    fn earlier_reply(&self, key: RequestKey, request: u64) -> Result<Option<Bytes>, Failure> {
+    fn receipt(&self, key: RequestKey) -> Result<Option<Receipt>, Failure> {
         let found = self.state.lock().receipts.find(key);
-        match found.map_err(|damage| Failure::Damaged(format!("A receipt is damaged: {damage}")))? {
-            Some(receipt) if receipt.request != request => Err(Failure::BadRequest {
-                code: "IDEMPOTENCY_KEY_REUSED".into(),
-                message: "This Idempotency-Key was used for another request. Use a new key.".into(),
-            }),
-            found => Ok(found.map(|receipt| receipt.reply)),
-        }
+        found.map_err(|damage| Failure::Damaged(format!("A receipt is damaged: {damage}")))
     }
 
     async fn hold_key(&self, key: RequestKey, now: Instant) -> HeldKey<'_> {
@@ -210,6 +217,21 @@ impl Resident {
         .await;
         HeldKey { resident: self, key }
     }
+}
+
+fn reused(baton: bool) -> Failure {
+    let (code, message) = if baton {
+        (
+            "BATON_REUSED",
+            "An earlier request ended this transaction, and may have committed it. Look, on a new stream.",
+        )
+    } else {
+        (
+            "IDEMPOTENCY_KEY_REUSED",
+            "This Idempotency-Key was used for another request. Use a new key.",
+        )
+    };
+    Failure::BadRequest { code: code.into(), message: message.into() }
 }
 
 struct HeldKey<'a> {

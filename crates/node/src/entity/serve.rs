@@ -6,7 +6,7 @@ use std::time::Duration;
 use roost_format::{EntityName, EntityRecord, PAGE_BYTES, Slot, TxId};
 
 use super::claim::read_record;
-use super::resident::Resident;
+use super::resident::{Resident, Ungated};
 use super::table::Absent;
 use crate::fleet::messages::{Addressee, Call, Outcome, Sql, Work};
 use crate::request::{Description, Failure};
@@ -19,7 +19,7 @@ const PROOF_WAIT: Duration = Duration::from_secs(1);
 
 pub(crate) async fn serve(term: &Arc<Term>, call: Call) -> Outcome {
     let served = match &call.work {
-        Work::Sql(sql) => run(term, &call.name, call.addressee, sql).await,
+        Work::Sql(sql) => run(term, &call, sql).await,
         Work::Describe => Box::pin(describe(term, &call.name, call.addressee)).await,
     };
     served.unwrap_or_else(|absent| match absent {
@@ -29,24 +29,28 @@ pub(crate) async fn serve(term: &Arc<Term>, call: Call) -> Outcome {
     })
 }
 
-async fn run(
-    term: &Arc<Term>,
-    name: &EntityName,
-    addressee: Addressee,
-    sql: &Sql,
-) -> Result<Outcome, Absent> {
+async fn run(term: &Arc<Term>, call: &Call, sql: &Sql) -> Result<Outcome, Absent> {
     let _inside = term.admission.admit(sql.body.len())?;
     // Parsed before the claim, so that bad input creates nothing.
-    let request = term.node.engine.parse(name, sql.endpoint, &sql.body).map_err(Failure::from)?;
+    let request =
+        term.node.engine.parse(&call.name, sql.endpoint, &sql.body).map_err(Failure::from)?;
     admit(term, &request).await?;
     let strict = sql.strict.then(|| term.log.want_new_proof());
     let (resident, ungated) = {
-        let in_use = term.entities.enter(term, name, addressee).await?;
-        (Arc::clone(&in_use), in_use.execute(term, sql, &request).await?)
+        let in_use = term.entities.enter(term, &call.name, call.addressee).await?;
+        (Arc::clone(&in_use), in_use.execute(term, sql, &request, call.deadline).await)
     };
     drop(request);
-    pass_gate(term, &resident, ungated.needs, strict).await;
-    Ok(Outcome::Reply(ungated.reply))
+    let (outcome, needs) = match ungated {
+        Ok(Ungated { reply, needs }) => (Outcome::Reply(reply), needs),
+        // That a key or a baton has been used before is news of a commit too.
+        Err(bad @ Failure::BadRequest { .. }) => {
+            (Outcome::Failed(bad), Some(resident.database.txid()))
+        }
+        Err(failure) => return Err(failure.into()),
+    };
+    pass_gate(term, &resident, needs, strict).await;
+    Ok(outcome)
 }
 
 async fn admit(term: &Term, request: &roost_engine::Request) -> Result<(), Failure> {

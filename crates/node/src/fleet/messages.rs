@@ -8,10 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::Lot;
 use crate::request::{Description, Failure};
+use crate::world::Instant;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// Answered with an [`Outcome`].
+    /// Answered with the time on the answerer's clock, and an [`Outcome`].
     Call { to: TermId, call: Call },
     /// This term's record has changed, and is worth reading.
     Look(TermId),
@@ -35,6 +36,8 @@ pub(crate) struct Call {
     pub work: Work,
     pub addressee: Addressee,
     pub lot: Lot,
+    /// On the receiver's clock. Nothing of the call is published after it.
+    pub deadline: Instant,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +51,8 @@ pub(crate) struct Sql {
     pub endpoint: Endpoint,
     pub body: Bytes,
     pub key: RequestKey,
+    /// Otherwise the node that took the request made it up.
+    pub key_is_clients: bool,
     pub strict: bool,
 }
 
@@ -71,6 +76,8 @@ pub(crate) enum Outcome {
     NotOwner,
     /// Not executed: the term that was called is over.
     TermOver,
+    /// Not executed: its deadline had passed.
+    Late,
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 
 use parking_lot::Mutex;
 use roost_format::{EntityName, Member, TermId, TermRecord, TermState};
+use roost_protocol::peer_clock::PeerClock;
 use roost_protocol::placement::Placement;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -25,6 +26,7 @@ pub(crate) struct Peer {
     pub unreachable: AtomicBool,
     /// It has called itself overloaded since this was last cleared.
     pub refused: AtomicBool,
+    pub clock: Mutex<PeerClock>,
     shed: AtomicU8,
     route: Mutex<Route>,
 }
@@ -48,6 +50,7 @@ impl Peer {
             suspected: AtomicBool::new(false),
             unreachable: AtomicBool::new(false),
             refused: AtomicBool::new(false),
+            clock: Mutex::default(),
             shed: AtomicU8::new(0),
         }
     }

@@ -24,6 +24,8 @@ const SLOW: Duration = Duration::from_secs(1);
 /// No attempt is begun with less time than this left, so that most requests that run out of time
 /// can be said not to have been executed.
 const LAST_ATTEMPT: Duration = Duration::from_millis(1500);
+/// Calls are void this long before their client is told that the outcome is unknown.
+const VOID_EARLY: Duration = Duration::from_millis(250);
 
 /// One request's way through the fleet.
 struct Journey<'a> {
@@ -45,19 +47,28 @@ pub(crate) async fn route(
 ) -> Result<Outcome, Failure> {
     let lot = Lot(node.tasks.random() as u32);
     node.shedder.admit(lot)?;
+    let (now, patience) = (node.tasks.now(), node.config.patience);
+    let void_at = now + patience.saturating_sub(VOID_EARLY);
     let mut journey = Journey {
         node,
-        call: Call { name, work, addressee: Addressee::Home { not: None }, lot },
+        call: Call { name, work, addressee: Addressee::Home { not: None }, lot, deadline: void_at },
         owner: None,
         in_doubt: false,
         attempt_under_way: false,
-        last_attempt_at: node.tasks.now() + node.config.patience.saturating_sub(LAST_ATTEMPT),
+        last_attempt_at: now + patience.saturating_sub(LAST_ATTEMPT),
     };
-    match node.tasks.within(node.config.patience, journey.travel()).await {
-        Some(Ok(outcome)) => Ok(outcome),
-        Some(Err(failure)) if !journey.in_doubt => Err(failure),
+    let travel = async {
+        let ended = journey.travel().await;
+        if ended.is_err() && journey.in_doubt {
+            // The client may look next, and no copy must be able to commit after that.
+            std::future::pending::<()>().await;
+        }
+        ended
+    };
+    match node.tasks.within(patience, travel).await {
+        Some(ended) => ended,
         None if !journey.in_doubt && !journey.attempt_under_way => Err(unreachable_owner()),
-        _ => Err(Failure::unknown("The database's owner did not answer in time")),
+        None => Err(Failure::unknown("The database's owner did not answer in time")),
     }
 }
 
@@ -67,7 +78,7 @@ fn unreachable_owner() -> Failure {
 
 impl Journey<'_> {
     async fn travel(&mut self) -> Result<Outcome, Failure> {
-        let (mut pause, mut refusal) = (FIRST_PAUSE, None);
+        let (mut pause, mut refusal, mut was_late) = (FIRST_PAUSE, None, false);
         loop {
             let roster_changed = self.node.roster.changed.notified();
             let home = || self.node.roster.view().home(&self.call.name).cloned();
@@ -83,6 +94,11 @@ impl Journey<'_> {
                             continue;
                         }
                     }
+                    // Its answer told us the time on its clock, so the next attempt will do better.
+                    Outcome::Late if !std::mem::replace(&mut was_late, true) => {
+                        self.owner = Some(peer);
+                        continue;
+                    }
                     Outcome::Failed(Failure::OutcomeUnknown(_)) => self.in_doubt = true,
                     Outcome::Failed(retry @ Failure::Retry(_)) => refusal = Some(retry),
                     Outcome::Failed(Failure::Overloaded(_)) if self.in_doubt => {
@@ -90,7 +106,8 @@ impl Journey<'_> {
                         pause = LONGEST_PAUSE;
                     }
                     Outcome::Failed(failure) => return Err(failure),
-                    Outcome::OwnedBy(_) | Outcome::NotOwner | Outcome::TermOver => {}
+                    Outcome::OwnedBy(_) | Outcome::NotOwner | Outcome::TermOver | Outcome::Late => {
+                    }
                     done @ (Outcome::Reply(_) | Outcome::Described(_)) => return Ok(done),
                 }
                 if self.call.addressee == Addressee::Owner {
@@ -101,7 +118,7 @@ impl Journey<'_> {
                 return Err(refusal.unwrap_or_else(unreachable_owner));
             }
             unless(roster_changed, self.node.tasks.sleep_about(pause)).await;
-            pause = (pause * 2).min(LONGEST_PAUSE);
+            (pause, was_late) = ((pause * 2).min(LONGEST_PAUSE), false);
         }
     }
 
@@ -111,6 +128,7 @@ impl Journey<'_> {
         let outcome = if peer.member.address == self.node.config.address {
             self.node.serve(to, call).await
         } else {
+            let call = Call { deadline: peer.clock.lock().at_least(call.deadline), ..call };
             forward(self.node, peer, encode(&Message::Call { to, call })).await
         };
         self.attempt_under_way = false;
@@ -139,7 +157,10 @@ async fn forward(node: &Shared, peer: &Peer, message: Bytes) -> Outcome {
     };
     let doubt = || Outcome::Failed(Failure::unknown("The database's owner was lost"));
     match unless(route.abandoned.cancelled(), answered).await {
-        Some(Ok(answer)) => decode(&answer).unwrap_or_else(doubt),
+        Some(Ok(answer)) => decode(&answer).map_or_else(doubt, |(clock, outcome)| {
+            peer.clock.lock().handle_reading(clock, node.tasks.now());
+            outcome
+        }),
         Some(Err(CallError::Refused | CallError::NotSent)) => Outcome::TermOver,
         Some(Err(CallError::Broken)) | None => {
             node.roster.suspect(peer);
