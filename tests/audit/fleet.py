@@ -1,0 +1,150 @@
+"""A test bucket and real nodes on loopback, and the switches that break them."""
+
+import asyncio
+import contextlib
+import ctypes
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import time
+
+from wire import Http
+
+NODES = 5
+BUCKET_FLAGS = """--latency=cloud --stall-fraction=0.002 --lost-reply-fraction=0.01
+    --late-write-fraction=0.01 --conflict-fraction=0.01""".split()
+# Caches so small that checkpoints, layers, merges and the disk are all in constant use.
+NODE_FLAGS = "--threads=2 --cache-mb=24 --disk-mb=32".split()
+PR_SET_PDEATHSIG = 1
+
+
+def spawn(command, log, **options):
+    """The process dies with this one, however that ends."""
+    die_with_parent = lambda: ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    with open(log, "ab") as out:
+        return subprocess.Popen(command, stdout=out, stderr=out, preexec_fn=die_with_parent, **options)
+
+
+def free_ports(host, count):
+    with contextlib.ExitStack() as held:
+        return [held.enter_context(socket.create_server((host, 0))).getsockname()[1] for _ in range(count)]
+
+
+async def until(condition, limit_s):
+    deadline = time.monotonic() + limit_s
+    while not await condition():
+        if time.monotonic() > deadline:
+            return False
+        await asyncio.sleep(0.05)
+    return True
+
+
+class Node:
+    """Peers reach it through a proxy of ours, which tells them apart by their addresses."""
+
+    def __init__(self, fleet, index):
+        self.fleet, self.name, self.host = fleet, f"n{index}", f"{fleet.subnet}.{index + 2}"
+        self.port, self.peer_port, self.proxy_port = free_ports(self.host, 3)
+        self.http = Http(self.host, self.port)
+        self.disk = fleet.data / self.name
+        self.process = self.proxy = None
+        self.cut_from = set()
+
+    async def start(self):
+        fleet = self.fleet
+        command = [fleet.binaries / "roost", "serve", "--bucket=s3://audit", *NODE_FLAGS]
+        command += [f"--endpoint=http://{fleet.subnet}.1:{fleet.bucket_port}", f"--name={self.name}"]
+        command += [f"--listen={self.host}:{self.port}", f"--peer-listen={self.host}:{self.peer_port}"]
+        command += [f"--advertise={self.host}:{self.proxy_port}", f"--data={self.disk}"]
+        env = {"AWS_ACCESS_KEY_ID": self.name, "AWS_SECRET_ACCESS_KEY": "unused", "NO_COLOR": "1"}
+        self.process = spawn(command, fleet.logs / f"{self.name}.log", env=env)
+        self.proxy = self.proxy or await asyncio.start_server(self.relay, self.host, self.proxy_port)
+
+    async def stop(self, how=signal.SIGKILL, refuse=True):
+        """Returns the exit status. With `refuse`, peers find its port closed afterwards."""
+        process = self.process
+        process.send_signal(how)
+        status = await asyncio.to_thread(process.wait)
+        self.process = None
+        if refuse:
+            self.proxy.close()
+            self.proxy = None
+        return status
+
+    async def freeze(self):
+        self.process.send_signal(signal.SIGSTOP)
+        await asyncio.to_thread(os.waitid, os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def thaw(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def wipe(self):
+        shutil.rmtree(self.disk)
+
+    async def is_ready(self):
+        return (await self.http.send("GET", "/ready", timeout=1))[0] == 200
+
+    async def relay(self, reader, writer):
+        """Across a cut, bytes wait as they would in TCP, and arrive when it heals."""
+        caller = self.fleet.by_host[writer.get_extra_info("peername")[0]]
+
+        async def passable():
+            while caller in self.cut_from or self in caller.cut_from:
+                await asyncio.sleep(0.05)
+
+        async def pump(source, sink):
+            with contextlib.suppress(OSError), contextlib.closing(sink):
+                while data := await source.read(1 << 18):
+                    await passable()
+                    sink.write(data)
+                    await sink.drain()
+                await passable()
+
+        with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
+            await passable()
+            inner_reader, inner_writer = await asyncio.open_connection(self.host, self.peer_port)
+            await asyncio.gather(pump(reader, inner_writer), pump(inner_reader, writer))
+
+
+class Fleet:
+    def __init__(self, binaries, data, logs):
+        self.binaries, self.data, self.logs = binaries, data, logs
+        # Addresses of its own, so that a port is still free when its node comes back.
+        self.subnet = f"127.{100 + os.getpid() // 250 % 100}.{os.getpid() % 250}"
+        self.nodes = [Node(self, index) for index in range(NODES)]
+        self.by_host = {node.host: node for node in self.nodes}
+        (self.bucket_port,) = free_ports(f"{self.subnet}.1", 1)
+        self.bucket_http, self.bucket = Http(f"{self.subnet}.1", self.bucket_port), None
+
+    async def start(self):
+        command = [self.binaries / "roost-lab", "bucket", f"--listen={self.subnet}.1:{self.bucket_port}"]
+        command += [f"--data={self.data / 'bucket'}", *BUCKET_FLAGS]
+        self.bucket = spawn(command, self.logs / "bucket.log")
+
+        async def bucket_answers():
+            return (await self.bucket_http.send("POST", "/_control", b'"stats"'))[0] == 200
+
+        assert await until(bucket_answers, 30), "the bucket did not start"
+        for node in self.nodes:
+            await node.start()
+        assert await until(self.is_ready, 60), "the fleet did not start"
+
+    async def is_ready(self):
+        return all(await asyncio.gather(*(node.is_ready() for node in self.nodes)))
+
+    async def control(self, command):
+        status, _, reply = await self.bucket_http.send("POST", "/_control", json.dumps(command).encode())
+        assert status == 200, (command, status, reply)
+        return json.loads(reply)
+
+    async def inject(self, fault, node=None):
+        callers = {"one": node.name} if node else "all"
+        return await self.control({"inject": {"callers": callers, "fault": fault}})
+
+    def close(self):
+        for process in filter(None, [self.bucket, *(node.process for node in self.nodes)]):
+            process.kill()
+            process.wait()

@@ -1,0 +1,120 @@
+#!/usr/bin/env python3
+"""Records what clients see while a real fleet fails under load, and checks it against each promise.
+
+It shares no code with the lab's checker, so that one mistake cannot blind both. It needs Linux,
+Python 3.11, and `cargo build --release -p roost -p roost-lab`. The seed fixes the order, victims and
+lengths of the faults and each client's choices, but not how the processes interleave.
+"""
+
+import argparse
+import asyncio
+import gc
+import random
+import resource
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+import checks
+import doctored
+import faults
+import record
+from clients import BULKY, BUSY, SLEEPY, Clients
+from fleet import Fleet
+
+ROOT = Path(__file__).resolve().parents[2]
+EXAMPLES = 3
+
+
+async def run(args, data):
+    fleet, log = Fleet(args.binaries, data, args.out), record.Record()
+    driver = faults.Faults(fleet, log, random.Random(args.seed))
+    clients, databases = Clients(fleet, driver, log, args.seed), BUSY + BULKY + SLEEPY
+    try:
+        await fleet.start()
+        await asyncio.gather(*map(clients.create, databases))
+        clients.start_load()
+        await asyncio.sleep(4)
+        await driver.play(faults.SHORT if args.short else faults.ALL)
+        # The last kill too finds the fleet under load.
+        stopping = asyncio.create_task(clients.stop_load())
+        await driver.kill_all(0)
+        await stopping
+        await driver.heal()
+        await asyncio.gather(*map(clients.read_back, databases))
+        await asyncio.gather(*clients.tasks)
+        await clients.stop_load()
+    finally:
+        fleet.close()
+        log.save(args.out / "record.json.gz")
+    return log.entries
+
+
+def print_figures(h):
+    """What the run reached. A check proves little about a case that never came up."""
+    kind = lambda call: h.ops[call["op"]]["kind"]
+    in_doubt = {call["op"] for call in h.calls if call["commits"] and call["status"] in (504, "no reply")}
+    in_doubt -= h.acknowledged
+    ages = [c["sent"] - h.first_sent(c["op"]) for c in h.calls if c["commits"] and c["status"] == 200]
+    sizes = [d["size_bytes"] for d in h.descriptions]
+    corrupted = sum(corruption["bytes"] for corruption in h.corruptions)
+    gaps = sorted(checks.outages(h), key=lambda gap: gap[1] - gap[2])[:200]
+    figures = {
+        "calls": dict(Counter(call["status"] for call in h.calls)),
+        "probes through unharmed nodes": dict(Counter(c["status"] for c in h.calls if kind(c) == "probe")),
+        "SQL errors": dict(Counter(error for call in h.calls for error in record.errors(call))),
+        "writes acknowledged": len(h.acknowledged),
+        "writes left in doubt, and of those applied": (len(in_doubt), sum(bool(h.rows_of[op]) for op in in_doubt)),
+        "keys answered 10 s or more after their first use": f"{sum(a >= 10 for a in ages)}, up to {max(ages):.0f} s",
+        "epochs that wrote": len({(db, row.epoch) for db, log in h.log.items() for row in log.values()}),
+        "found asleep": sum(d["owner"] is None and d["name"] in SLEEPY for d in h.descriptions),
+        "cache files corrupted": f"{sum(c['bytes'] > 0 for c in h.corruptions)}, holding {corrupted / 1e6:.0f} MB",
+        "largest database": f"{max(sizes) / 1e6:.1f} MB",
+        "longest gap in a database's writes": "{} from {:.1f} to {:.1f} s".format(*gaps[0]),
+        "longest failover": f"{max(checks.longest_failover(h, start, end) for _, start, end in gaps):.1f} s",
+    }
+    for name, value in figures.items():
+        print(f"{name}: {value}")
+
+
+def judge(entries):
+    # The record is millions of objects with no cycles, which the collector would walk again and again.
+    gc.disable()
+    history, passed = checks.History(entries), True
+    print_figures(history)
+    for check in checks.CHECKS:
+        found = list(check(history))
+        print(f"{'FAIL' if found else 'ok  '} {check.__name__}" + f": {len(found)}" * bool(found))
+        for violation in found[:EXAMPLES]:
+            print(f"       {violation:.700}")
+        passed &= not found
+    missed = doctored.missed(history)
+    print(f"{len(doctored.FORGERIES) - len(missed)} of {len(doctored.FORGERIES)} doctored records were caught")
+    for forgery in missed:
+        print(f"FAIL {forgery}")
+    return passed and not missed
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--short", action="store_true", help="three scenes in a minute, not eleven in four")
+    parser.add_argument("--binaries", type=Path, default=ROOT / "target/release")
+    parser.add_argument("--out", type=Path, default=ROOT / "out/audit", help="for the record and the nodes' logs")
+    parser.add_argument("--check", type=Path, metavar="RECORD", help="only check the record of an earlier run")
+    args = parser.parse_args()
+    if args.check:
+        return judge(record.load(args.check))
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    args.out /= f"{'short' if args.short else 'full'}-{args.seed}"
+    shutil.rmtree(args.out, ignore_errors=True)
+    args.out.mkdir(parents=True)
+    with tempfile.TemporaryDirectory(prefix="roost-audit-") as data:
+        return judge(asyncio.run(run(args, Path(data))))
+
+
+if __name__ == "__main__":
+    sys.exit(0 if main() else 1)
