@@ -81,13 +81,16 @@ fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
         }
         unattended_debt += standing.debt;
         let is_away = |home: &Arc<Peer>| home.member.term != term.id && home.is_reachable();
+        // A release is put off while the entity is in use, and its checkpoints must not be with it.
+        let may_leave = || !resident.database.has_open_transactions();
         if now - standing.last_swap < MIN_SWAP_GAP {
             continue;
-        } else if now - standing.last_used >= config.sleep_after {
+        } else if now - standing.last_used >= config.sleep_after && may_leave() {
             sleepers.push(resident);
         } else if movers.len() < MOVES_PER_ROUND
             && view.home(&resident.name).is_some_and(is_away)
-            && !resident.database.has_open_transactions()
+            && standing.debt <= config.entity_debt_bytes()
+            && may_leave()
         {
             movers.push(resident);
         } else if standing.debt > 0 {
