@@ -40,6 +40,15 @@ in `crates/sim/tests/scenarios`.
   still there. Scenario: `retries_of_clients_that_have_gone_do_not_keep_a_writer_waiting`.
 - **Left.** A *first* copy whose client has gone still opens its transaction, because a hang-up does not cross the peer link.
 
+## One open transaction made a node refuse all work
+
+- **Found** by seed 15848, one in 6,000: 20 s after the healing a node still said that its checkpoints had fallen behind.
+- **Cause.** An idle entity was planned to sleep and so not to be checkpointed, but its open transaction put the sleep off in
+  every round. Its debt stayed, and was over the node's limit. A busy entity that was due to move could starve in the same way.
+- **Missed** because it takes a transaction that is idle for longer than `sleep_after`, on an entity with a large debt.
+- **Fix.** An entity with an open transaction is a debtor like any other, and one with a large debt pays it before it moves.
+  Scenario: `an_entity_that_cannot_sleep_for_an_open_transaction_is_still_checkpointed`.
+
 ## A healthy node was sealed as it joined
 
 - **Found** by seed 817, one in 1,500, with no fault at all.

@@ -114,6 +114,21 @@ fn one_entity_takes_eight_hundred_commits_a_second() {
 }
 
 #[test]
+fn an_entity_that_cannot_sleep_for_an_open_transaction_is_still_checkpointed() {
+    let config = Config { cache_bytes: 1 << 20, sleep_after: ROUND_TRIP, ..config() };
+    play(1, config, async |stage| {
+        let entity = name(0);
+        stage.write(0, Effect::Blob { bytes: 2 << 20 }).await;
+        let left_open = stage.clients.transact(&entity, ROW, seconds(20), Manner::DOGGED);
+        let other = async {
+            stage.sim.sleep(seconds(3)).await;
+            stage.clients.write(&name(1), ROW, Manner::once_via(Machine(0))).await.unwrap();
+        };
+        join(left_open, other).await.0.unwrap();
+    });
+}
+
+#[test]
 fn a_scan_with_no_disk_and_a_tiny_cache_fetches_each_chunk_about_once() {
     play(1, Config { cache_bytes: 1 << 20, disk_bytes: 0, ..sleepy() }, async |stage| {
         stage.write(0, Effect::Blob { bytes: 2 << 20 }).await;
