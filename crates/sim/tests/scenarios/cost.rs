@@ -137,6 +137,8 @@ fn a_scan_with_no_disk_and_a_tiny_cache_fetches_each_chunk_about_once() {
             stage.clients.read(&name(0), true, Manner::once_via(Machine(0))).await.unwrap()
         };
         let requests = stage.bucket.requests_during(scan).await;
-        assert!(count(&requests, Verb::Get, "layers/") < 15, "{requests:?}");
+        // A thousand pages are seventeen chunks.
+        let reads = count(&requests, Verb::Get, "layers/");
+        assert!(reads < 25, "{reads}");
     });
 }
