@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use roost_node::Config;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketRequest, Machine, Verb};
@@ -117,14 +117,18 @@ fn one_entity_takes_eight_hundred_commits_a_second() {
 fn an_entity_that_cannot_sleep_for_an_open_transaction_is_still_checkpointed() {
     let config = Config { cache_bytes: 1 << 20, sleep_after: ROUND_TRIP, ..config() };
     play(1, config, async |stage| {
-        let entity = name(0);
-        stage.write(0, Effect::Blob { bytes: 2 << 20 }).await;
-        let left_open = stage.clients.transact(&entity, ROW, seconds(20), Manner::DOGGED);
+        stage.write(0, ROW).await;
+        let debt = stage.write(0, Effect::Blob { bytes: 2 << 20 });
+        let left_open = async {
+            stage.sim.sleep(Duration::from_millis(1)).await;
+            let manner = Manner::once_via(Machine(0));
+            stage.clients.transact(&name(0), ROW, seconds(20), manner).await.unwrap();
+        };
         let other = async {
-            stage.sim.sleep(seconds(3)).await;
+            stage.sim.sleep(seconds(5)).await;
             stage.clients.write(&name(1), ROW, Manner::once_via(Machine(0))).await.unwrap();
         };
-        join(left_open, other).await.0.unwrap();
+        join3(debt, left_open, other).await;
     });
 }
 

@@ -1,0 +1,82 @@
+# The simulator
+
+## The problem
+
+The bugs that matter need a write that lands late, a freeze and a seal to meet within one round trip. Real processes meet such
+a thing rarely and never twice. `crates/sim` runs the real `Node`, SQLite included, on one thread, with every choice drawn from a seed.
+
+    cargo run -p roost-sim --profile sim -- run --count 10000 --paths
+    cargo run -p roost-sim --profile sim -- replay 817 --logs requests
+    scripts/breaks
+
+A seed draws the fleet, its limits, the clients, and a subset of 20 kinds of fault. After 20 to 120 s of them (one run in fifty
+lasts long enough for receipts to expire) everything heals. Every entity must then take a write within 20 s, in about half of the
+runs the garbage must go, and fresh nodes read everything back.
+
+## Choices
+
+- **An executor of our own**, and not tokio with a paused clock: it picks among ready tasks at random, freezes a lane or one task
+  at any await, and gives each node its own clock. The node already took its world through traits, so no other was tried.
+- **The checkers see only replies and the bucket.** They decode each write as it lands and work out what an heir could recover.
+  That may never fall, and must cover whatever a reply shows. So a lost write is caught when the bucket first allows it, and needs
+  no failover at the right moment afterwards. Receipts tie a reply to its transaction, and `roost_epoch()` ties it to a term.
+- **Each reply shows a digest of all writes so far**, so the history needs no search for a linearisation.
+- **A fault is a value that is dropped.** Healing is killing the tasks that hold them.
+- **A request to the bucket is a task of the world's**, so it lands after its sender has given up or died.
+
+## Can the checkers fail?
+
+`scripts/breaks` applies each patch in `crates/sim/breaks`. Seeds that failed, of the first 200:
+
+| break | seeds | break | seeds |
+|---|---|---|---|
+| acknowledge before the PUT | 200 | resume after a slow release | 54 |
+| no seal | 200 | durable out of order | 24 |
+| a seal one slot short | 199 | no wait for proofs | 17 |
+| no gate on reads | 178 | doubt is forgotten | 17 |
+| a reused epoch | 175 | no proof for reads | 16 |
+| keys dropped at a checkpoint | 174 | delete before the swap | 14 |
+| a claim before the seal ends | 156 | the sweep forgets commits | 7 |
+| keys dropped at a failover | 148 | the floor passes pending records | 6 |
+| a 409 taken as a loss (by the node's own assertion) | 97 | the disk is trusted | 6 |
+| no gate on checkpoints | 84 | strict reads trust the clock | 3 |
+
+## Rare paths
+
+The first mix reached three paths only once in 200 seeds. Three things were added for them: a fault that gives a replaced node the
+bucket back one prefix at a time, entities that rest, and runs that ask for nothing until the sweep is over.
+
+| seeds that reach it | first mix, of 200 | now, of 6,000 |
+|---|---|---|
+| a sweep moves commits into a record | 1 | 271 |
+| a sealed term's claim lands | 1 | 89 |
+| a pack has gone when it is read | 1 | 136 |
+| a sealed term's checkpoint lands | 7 | 374 |
+| a node sheds entities | 0 | 615 |
+
+No seed reaches a claim from the claimant's own term, which takes a damaged layer; the damage scenarios do.
+Nothing collects two kinds of garbage, and the same 6,000 seeds counted them: 170 orphan layers in 87 seeds, and 793 segments
+or packs that landed 28 s or more after their term's seal, in 238.
+
+## Campaigns
+
+On 8 threads of a busy 32-core machine, with the `sim` profile.
+
+| seeds | simulated | took | failed |
+|---|---|---|---|
+| 2,000 to 7,999 | 161 h | 218 s | 18, none served within 20 s (abandoned retries) |
+| 10,000 to 15,999 | 200 h | 183 s | 1 (the open transaction) |
+
+## Wrong guesses
+
+- We expected lost writes. None of the bugs in `bugs.md` broke P1 to P4; they were stalls, needless seals and a false error.
+  Three came from scenarios that say what must *not* happen, which whole runs do not bound.
+- A seed that failed makes a weak test, because any change to the node changes what it does. The seeds are kept, and the scenarios
+  are what pins the bugs.
+
+## What it cannot see
+
+- Two threads inside one poll: tasks change only at awaits, and code takes no time to run.
+- `crates/host` and `crates/api`, which it replaces.
+- Damage that leaves no trace. An entity's record that is removed looks like an entity that was never used, and a removed segment
+  looks like one that never landed, unless another carried its commits.
