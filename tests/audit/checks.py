@@ -106,6 +106,9 @@ def nothing_seen_disappears(h):
         name = h.ops[call["op"]].get("name")
         if name and "SQLITE_CONSTRAINT" in errors(call) and name not in h.winner:
             yield f"{call} lost {name} to a write that is gone"
+        rival = h.ops[call["op"]].get("rival")
+        if rival and call["status"] == 400 and not h.rows_of[rival]:
+            yield f"{call} lost its key to a write that is gone"
 
 
 def reads_are_fresh(h):
@@ -155,6 +158,8 @@ def writes_apply_once(h):
     for id, op in h.ops.items():
         if len(h.rows_of[id]) > op["parts"]:
             yield f"{id} left {h.rows_of[id]}"
+        if "rival" in op and h.rows_of[id] and h.rows_of[op["rival"]]:
+            yield f"{id} and {op['rival']} both applied under one key"
 
 
 def repeats_get_the_first_reply(h):
@@ -176,6 +181,21 @@ def refused_writes_never_apply(h):
         failed = any(error != "TRANSACTION_LOST" for call in calls for error in errors(call))
         if h.rows_of[id] and (failed or not may_have_run):
             yield f"{id} is in the log after {[(call['status'], errors(call)) for call in calls]}"
+
+
+def a_look_settles_a_504(h):
+    """A write that a read after its 504 does not find never appears."""
+    sights = defaultdict(list)
+    for sight in h.sights:
+        if results(sight.call, "head"):
+            sights[sight.db].append(sight)
+    for id, op in h.ops.items():
+        calls = [call for call in h.calls_of[id] if call["commits"]]
+        statuses = {call["status"] for call in calls}
+        if h.rows_of[id] and 504 in statuses and not statuses & {200, NO_REPLY}:
+            told, row = max(call["done"] for call in calls), h.rows_of[id][0]
+            if look := next((s for s in sights[op["db"]] if s.sent > told and s.seq < row.seq), None):
+                yield f"{row} appeared after {calls[-1]} and then {look.call}"
 
 
 def lost_transactions_did_not_commit(h):
@@ -273,7 +293,11 @@ def requests_end_in_three_ways(h):
         "keyless transaction": {"TRANSACTION_LOST"},
         "snapshot": {"TRANSACTION_LOST"},
     }
-    bad_input = {("misuse", 400, "IDEMPOTENCY_KEY_REUSED"), ("keyless transaction", 400, "BATON_REUSED")}
+    bad_input = {
+        ("misuse", 400, "IDEMPOTENCY_KEY_REUSED"),
+        ("rival", 400, "IDEMPOTENCY_KEY_REUSED"),
+        ("keyless transaction", 400, "BATON_REUSED"),
+    }
     freezes = [fault for fault in h.faults if fault["kind"] == "freeze"]
     for call in h.calls:
         kind, ending = h.ops[call["op"]]["kind"], (call["status"], call.get("code"))
@@ -322,6 +346,7 @@ CHECKS = [
     writes_apply_once,
     repeats_get_the_first_reply,
     refused_writes_never_apply,
+    a_look_settles_a_504,
     lost_transactions_did_not_commit,
     blobs_are_intact,
     epochs_fence,

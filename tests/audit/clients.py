@@ -123,6 +123,13 @@ class Clients:
         request = self.append_one(db, "twins", True)
         await asyncio.gather(*(self.send(request, node, 5) for node in rng.sample(self.fleet.nodes, 3)))
 
+    async def rival_bodies(self, db, rng):
+        """One key on two requests at once. The refusal of either is news that the other committed."""
+        one, other = self.begin(db, "rival", 1), self.begin(db, "rival", 1)
+        one["rival"], other["rival"] = other["id"], one["id"]
+        requests = [Request(op, [append(op)], key=one["id"], commits=True) for op in (one, other)]
+        await asyncio.gather(*(self.send(request, rng.choice(self.fleet.nodes), 3) for request in requests))
+
     async def take_name(self, db, rng):
         """Rivals race for a name, so the loser's error comes from a commit that is moments old."""
 
@@ -270,7 +277,7 @@ class Clients:
     def start_load(self):
         writes = {self.keyless: 4, self.pipeline: 2, self.cursor: 2, self.twins: 1, self.take_name: 2}
         transactions = {self.transaction: 1, self.keyless_transaction: 1, self.snapshot: 1}
-        others = {self.repeat: 2, self.read: 6}
+        others = {self.rival_bodies: 1, self.repeat: 2, self.read: 6}
         # The keys of sleepy databases are repeated by their own client, so that nothing else wakes them.
         self.keyed = [request for request in self.keyed if request.op["db"] not in SLEEPY]
         for db in BUSY:

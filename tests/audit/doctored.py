@@ -88,6 +88,12 @@ def a_constraint_error_comes_from_a_commit_that_was_undone(h):
     remove_rows(h.final[h.db(call)]["log"], h.winner[h.ops[call["op"]]["name"]].op)
 
 
+@caught_by(checks.nothing_seen_disappears)
+def a_key_is_taken_by_a_commit_that_was_undone(h):
+    call = find(h, "rival", lambda call: call["status"] == 400)
+    remove_rows(h.final[h.db(call)]["log"], h.ops[call["op"]]["rival"])
+
+
 @caught_by(checks.reads_are_fresh)
 def a_read_is_one_commit_behind(h):
     call, head = head_read(h)
@@ -122,6 +128,12 @@ def a_keyless_write_applies_twice(h):
     add_row(log, call["op"])
 
 
+@caught_by(checks.writes_apply_once)
+def two_bodies_apply_under_one_key(h):
+    call, log = write(h, "rival")
+    add_row(log, h.ops[call["op"]]["rival"])
+
+
 @caught_by(checks.repeats_get_the_first_reply)
 def a_repeat_gets_another_reply(h):
     find(h, "twins", lambda call: sum(map(succeeded, h.calls_of[call["op"]])) > 1 and succeeded(call))["reply"] = ""
@@ -141,6 +153,11 @@ def a_write_that_ran_is_called_not_executed(h):
 def a_write_stays_after_its_constraint_error(h):
     call = find(h, "name", errors)
     add_row(h.final[h.db(call)]["log"], call["op"])
+
+
+@caught_by(checks.a_look_settles_a_504)
+def a_write_commits_long_after_its_504(h):
+    write(h, "keyless")[0].update(status=504, steps=[], sent=0, done=1)
 
 
 @caught_by(checks.lost_transactions_did_not_commit)
