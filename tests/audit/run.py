@@ -12,6 +12,7 @@ import gc
 import random
 import resource
 import shutil
+import signal
 import sys
 import tempfile
 from collections import Counter
@@ -107,6 +108,7 @@ def main():
     args = parser.parse_args()
     if args.check:
         return judge(record.load(args.check))
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     args.out /= f"{'short' if args.short else 'full'}-{args.seed}"
