@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 use roost_node::world::{BoxFuture, Host, Instant, Lane};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::oneshot;
 
 /// Threads for disk I/O and name look-ups, started only when needed.
 const MAX_BLOCKING_THREADS: usize = 16;
@@ -21,26 +22,18 @@ const CLOCK: ClockId = ClockId::Monotonic;
 
 /// Owns the lanes' threads.
 pub struct Runtimes {
-    log: Runtime,
-    requests: Runtime,
-    background: Runtime,
+    log: Threads,
+    requests: Threads,
+    background: Threads,
 }
 
 impl Runtimes {
     pub fn start(request_threads: NonZeroUsize) -> io::Result<Self> {
-        let builder = |name: &str, threads: usize| {
-            let mut builder = Builder::new_multi_thread();
-            builder.thread_name(name).worker_threads(threads);
-            builder.max_blocking_threads(MAX_BLOCKING_THREADS).enable_all();
-            builder
-        };
         let background_threads = if request_threads.get() >= 4 { 2 } else { 1 };
         Ok(Self {
-            log: builder("log", 1).build()?,
-            requests: builder("requests", request_threads.get()).build()?,
-            background: builder("background", background_threads)
-                .on_thread_start(lower_thread_priority)
-                .build()?,
+            log: Threads::start("log", 1, || {})?,
+            requests: Threads::start("requests", request_threads.get(), || {})?,
+            background: Threads::start("background", background_threads, lower_thread_priority)?,
         })
     }
 
@@ -54,7 +47,42 @@ impl Runtimes {
 
     /// Runs `main` on this thread. What it spawns runs on the Requests lane.
     pub fn block_on<T>(&self, main: impl Future<Output = T>) -> T {
-        self.requests.block_on(main)
+        self.requests.handle().block_on(main)
+    }
+}
+
+/// One lane's threads, which end when this is dropped.
+enum Threads {
+    /// With nobody to steal work from, tokio's simpler scheduler does less each time that it wakes.
+    One {
+        handle: Handle,
+        _stop: oneshot::Sender<()>,
+    },
+    Several(Runtime),
+}
+
+impl Threads {
+    fn start(name: &str, count: usize, on_start: fn()) -> io::Result<Self> {
+        let mut builder =
+            if count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+        builder.thread_name(name).worker_threads(count).on_thread_start(on_start);
+        let runtime = builder.max_blocking_threads(MAX_BLOCKING_THREADS).enable_all().build()?;
+        if count > 1 {
+            return Ok(Self::Several(runtime));
+        }
+        let (handle, (_stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        std::thread::Builder::new().name(name.to_owned()).spawn(move || {
+            on_start();
+            runtime.block_on(stopped).ok();
+        })?;
+        Ok(Self::One { handle, _stop })
+    }
+
+    fn handle(&self) -> &Handle {
+        match self {
+            Self::One { handle, .. } => handle,
+            Self::Several(runtime) => runtime.handle(),
+        }
     }
 }
 
