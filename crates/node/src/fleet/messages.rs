@@ -81,7 +81,10 @@ pub(crate) enum Outcome {
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(message).expect("writing to memory cannot fail").into()
+    // Measured first, or the buffer would grow for the body and be copied for the fields after it.
+    let encoded = postcard::experimental::serialized_size(message)
+        .and_then(|len| postcard::to_io(message, Vec::with_capacity(len)));
+    encoded.expect("writing to memory cannot fail").into()
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
