@@ -16,12 +16,17 @@ const MAX_CACHED_SQL_BYTES: usize = 2048;
 /// The most recently used is last.
 pub(super) type StatementCache = Vec<(Box<str>, Compiled)>;
 
-pub(super) struct Compiled(NonNull<ffi::sqlite3_stmt>);
+pub(super) struct Compiled {
+    raw: NonNull<ffi::sqlite3_stmt>,
+    /// The integer that is bound to each parameter, if one is. SQLite compiles a statement again
+    /// whenever an argument that it planned by is bound, as in `LIMIT ?`, even to the same value.
+    integers: Vec<Option<i64>>,
+}
 
 impl Drop for Compiled {
     fn drop(&mut self) {
         // SAFETY: we own the statement, and its connection is still open.
-        unsafe { ffi::sqlite3_finalize(self.0.as_ptr()) };
+        unsafe { ffi::sqlite3_finalize(self.raw.as_ptr()) };
     }
 }
 
@@ -54,7 +59,7 @@ impl Connection {
         })?;
         let statement = NonNull::new(raw).map(|raw| Statement {
             connection: self,
-            compiled: Some(Compiled(raw)),
+            compiled: Some(Compiled { raw, integers: Vec::new() }),
             cache_as: None,
         });
         Ok((statement, sql.get(tail.addr() - start.addr()..).unwrap_or("")))
@@ -88,6 +93,12 @@ impl Statement<'_> {
     }
 
     pub fn bind(&mut self, index: usize, value: &Value) -> Result<(), SqliteError> {
+        let integer = if let Value::Integer(integer) = value { Some(*integer) } else { None };
+        let integers = &mut self.compiled.as_mut().expect("present until dropped").integers;
+        integers.resize(integers.len().max(index + 1), None);
+        if std::mem::replace(&mut integers[index], integer) == integer && integer.is_some() {
+            return Ok(());
+        }
         let (raw, at, copy) = (self.raw(), index as c_int + 1, ffi::SQLITE_TRANSIENT());
         // SAFETY: the statement is live, and SQLite checks the index and copies the bytes.
         self.connection.check(unsafe {
@@ -163,23 +174,28 @@ impl Statement<'_> {
     }
 
     fn raw(&self) -> *mut ffi::sqlite3_stmt {
-        self.compiled.as_ref().expect("present until dropped").0.as_ptr()
+        self.compiled.as_ref().expect("present until dropped").raw.as_ptr()
     }
 }
 
 impl Drop for Statement<'_> {
     fn drop(&mut self) {
-        let Some(sql) = self.cache_as.take() else { return };
-        // SAFETY: the statement is live.
+        let (Some(sql), Some(compiled)) = (self.cache_as.take(), self.compiled.take()) else {
+            return;
+        };
+        // SAFETY: the statement is live, and SQLite checks the index.
         unsafe {
-            ffi::sqlite3_reset(self.raw());
-            ffi::sqlite3_clear_bindings(self.raw());
+            ffi::sqlite3_reset(compiled.raw.as_ptr());
+            // Texts and blobs may be large. No run sees an old integer, as each binds every parameter.
+            for (at, _) in (1..).zip(&compiled.integers).filter(|(_, integer)| integer.is_none()) {
+                ffi::sqlite3_bind_null(compiled.raw.as_ptr(), at);
+            }
         }
         let mut cache = self.connection.statements.borrow_mut();
         if cache.len() == MAX_CACHED {
             cache.remove(0);
         }
-        cache.extend(self.compiled.take().map(|compiled| (sql, compiled)));
+        cache.push((sql, compiled));
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde_json::json;
 
-use crate::harness::Entity;
+use crate::harness::{Entity, outcome};
 
 /// Two entities on one node. They differ only in `$`, so even SQLite's change counters agree.
 async fn twins(setup: &[&str]) -> [Arc<Entity>; 2] {
@@ -62,6 +62,25 @@ async fn a_change_of_schema_that_was_rolled_back_leaves_no_trace() {
     let described = twins[1].client().send(&[describe]).await;
     assert_eq!(described[0]["response"]["result"]["cols"].as_array().unwrap().len(), 1);
     assert_eq!(answers(&twins, "SELECT * FROM t").await, ["a", "b"]);
+}
+
+#[tokio::test]
+async fn a_compiled_statement_runs_only_with_the_arguments_of_its_request() {
+    let twins = twins(&["CREATE TABLE t(x)", "INSERT INTO t VALUES ('$'), ('$')"]).await;
+    let integer = |digits: &str| json!([{"type": "integer", "value": digits}]);
+    let text = json!([{"type": "text", "value": "2"}]);
+    for (twin, args, expected) in [
+        (0, integer("1"), "a"),
+        (1, integer("1"), "b"),
+        (0, json!([]), "ARGS_INVALID"),
+        (1, text, "b;b"),
+        (0, integer("1"), "a"),
+        (1, integer("0"), ""),
+    ] {
+        let statement = json!({"sql": "SELECT x FROM t LIMIT ?", "args": args});
+        let request = json!({"type": "execute", "stmt": statement});
+        assert_eq!(outcome(&twins[twin].client().send(&[request]).await[0]), expected);
+    }
 }
 
 #[tokio::test]
