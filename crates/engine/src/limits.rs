@@ -30,7 +30,7 @@ pub struct Limits {
     pub blocking_transaction_idle: Duration,
     /// Between the requests of a stream that has TEMP objects.
     pub temp_idle: Duration,
-    /// How long a pool keeps its last unused connection.
+    /// How long a pool keeps an unused connection.
     pub connection_idle: Duration,
 
     /// Requests that are running or waiting. Each has a stack, which costs two memory mappings.

@@ -14,9 +14,9 @@ use crate::Limits;
 use crate::sql::Schema;
 use crate::vfs::Connection;
 
-const MAX_CONNECTIONS: usize = 32;
-/// Connections other than the last one used serve only a burst, and go soon after it.
-const SPARE_IDLE: Duration = Duration::from_secs(2);
+/// Every request that waits holds a connection. If a backlog did not fit, its connections would be
+/// closed and opened again just when the node has least time for that.
+const MAX_CONNECTIONS: usize = 1024;
 
 /// All the pools of a node. Each lasts as long as some database holds it.
 pub struct Pools {
@@ -73,12 +73,8 @@ impl Pool {
     /// Returns what expired, to be closed outside the database's lock.
     pub fn expire(&self, now: Duration, limits: &Limits) -> Vec<Unused> {
         let mut unused = self.unused.lock();
-        let last = unused.len().saturating_sub(1);
-        let expired = unused.iter().enumerate().take_while(|(index, unused)| {
-            let limit = if *index == last { limits.connection_idle } else { SPARE_IDLE };
-            now.saturating_sub(unused.since) >= limit
-        });
-        let count = expired.count();
+        let has_expired = |one: &&Unused| now.saturating_sub(one.since) >= limits.connection_idle;
+        let count = unused.iter().take_while(has_expired).count();
         unused.drain(..count).collect()
     }
 }
