@@ -8,7 +8,8 @@ use tokio::sync::Semaphore;
 
 use crate::engine::Common;
 use crate::pages::History;
-use crate::pool::Pool;
+use crate::pool::{Pool, Pools};
+use crate::sql::Schema;
 use crate::stream::{self, Streams, Ticket};
 use crate::{Cut, ExecuteError, Executed, PageSource, Request, vfs};
 
@@ -29,9 +30,20 @@ pub(crate) struct Shared {
 pub(crate) struct State {
     pub history: History,
     pub streams: Streams,
-    /// Found when the first connection is put away, and again after each change of schema.
+    /// Joined when the first connection is opened, and again after each change of schema.
     pub pool: Option<Arc<Pool>>,
     pub closed: bool,
+}
+
+impl State {
+    /// The pool for a schema that was read from this database, unless that is its schema no more.
+    pub fn join_pool(&mut self, schema: Schema, pools: &Arc<Pools>) -> Option<&Pool> {
+        if self.closed || !self.history.has_schema(schema.cookie) {
+            return None;
+        }
+        self.pool.take_if(|pool| pool.schema != schema);
+        Some(self.pool.get_or_insert_with(|| pools.of(schema)))
+    }
 }
 
 impl Database {

@@ -18,7 +18,13 @@ const CACHE_PAGES: usize = 64;
 pub fn connect(shared: &Arc<Shared>, settings: &Settings) -> Result<Connection, ExecuteError> {
     let connection = match take_pooled(shared) {
         Some(connection) => connection,
-        None => open(shared)?,
+        None => {
+            let opened = open(shared)?;
+            let schema = opened.context().schema;
+            shared.state.lock().join_pool(schema, &shared.engine.pools);
+            // One that has served other databases has its statements compiled already.
+            take_pooled(shared).unwrap_or(opened)
+        }
     };
     connection.context().begin_request();
     settings.apply(&connection).map_err(|error| unusable(&connection, error))?;

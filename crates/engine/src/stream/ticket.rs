@@ -124,10 +124,10 @@ impl Ticket {
         }
         let schema = connection.context().schema;
         match destination {
-            Destination::Pool if state.history.has_schema(schema.cookie) => {
-                state.pool.take_if(|pool| pool.schema != schema);
-                state.pool.get_or_insert_with(|| engine.pools.of(schema)).put(connection, now)
-            }
+            Destination::Pool => match state.join_pool(schema, &engine.pools) {
+                Some(pool) => pool.put(connection, now),
+                None => Some(connection),
+            },
             _ => Some(connection),
         }
     }
