@@ -115,5 +115,6 @@ pub fn run(workload: &Workload, options: &Options, progress: &Progress) -> Resul
 fn lanes_for(workload: &Workload, part: Part) -> usize {
     let rate: f64 = workload.groups.iter().map(|group| arrivals::peak_rate(workload, group)).sum();
     let lanes = rate / part.count as f64 / REQUESTS_PER_THREAD_S;
-    (lanes.ceil() as usize).min(threads::cores())
+    // In a failover the retries come on top, and the generator must not be what times out.
+    (lanes.ceil() as usize).max(threads::cores() / 6).min(threads::cores())
 }
