@@ -1,18 +1,17 @@
 //! The bounds on what a node takes on, so that past its capacity it refuses early and keeps working.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use roost_protocol::overload::Overload;
-use serde::{Deserialize, Serialize};
+use parking_lot::Mutex;
+use roost_protocol::overload::{MARKER_EVERY, Overload};
 use tokio::sync::Notify;
 
 use crate::node::Shared;
 use crate::request::Failure;
-use crate::tasks::until;
+use crate::tasks::{Tasks, until};
+use crate::world::Lane;
 
-const SAMPLE_EVERY: Duration = Duration::from_millis(50);
 /// What the requests that are waiting, in one place, may hold between them.
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// What a waiting request holds besides its body.
@@ -62,38 +61,41 @@ impl Drop for Ticket<'_> {
     }
 }
 
-/// A number that a request draws once. Every node on its way refuses from the same end, so a
-/// request that got past one is not thrown away by the next for no better reason.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Lot(pub u32);
-
-/// Turns away a part of all new requests while the threads that run them are behind.
+/// Turns new requests away while the threads that run them are behind.
 #[derive(Default)]
 pub(crate) struct Shedder {
-    /// Lots below this are refused.
-    refused: AtomicU32,
+    overload: Mutex<Overload>,
+    /// A copy, so that a node that is keeping up takes no lock.
+    is_overloaded: AtomicBool,
 }
 
 impl Shedder {
-    pub fn admit(&self, lot: Lot) -> Result<(), Failure> {
-        if lot.0 < self.refused.load(Ordering::Relaxed) {
+    pub fn admit(&self, tasks: &Tasks) -> Result<(), Failure> {
+        if self.is_overloaded()
+            && self.overload.lock().refuse_from().is_some_and(|from| tasks.now() >= from)
+        {
             return Err(Failure::overloaded("The node has more work than it can do"));
         }
         Ok(())
     }
 
-    pub fn is_refusing(&self) -> bool {
-        self.refused.load(Ordering::Relaxed) > 0
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded.load(Ordering::Relaxed)
     }
 }
 
-pub(crate) async fn measure_lag(node: Arc<Shared>) {
-    let mut overload = Overload::default();
+pub(crate) async fn send_markers(node: Arc<Shared>) {
     loop {
-        let due = node.tasks.now() + SAMPLE_EVERY;
-        node.tasks.sleep(SAMPLE_EVERY).await;
-        overload.handle_lag(node.tasks.now() - due);
-        let refused = (1.0 - overload.admitted()) * f64::from(u32::MAX);
-        node.shedder.refused.store(refused as u32, Ordering::Relaxed);
+        node.tasks.sleep(MARKER_EVERY).await;
+        let mut overload = node.shedder.overload.lock();
+        if overload.handle_tick(node.tasks.now()) {
+            let marked = node.clone();
+            node.tasks.spawn(Lane::Requests, async move {
+                // A runtime may keep tasks from other threads and its own in different queues.
+                marked.tasks.yield_now().await;
+                marked.shedder.overload.lock().handle_marker_out();
+            });
+        }
+        node.shedder.is_overloaded.store(overload.is_overloaded(), Ordering::Relaxed);
     }
 }

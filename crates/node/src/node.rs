@@ -101,7 +101,7 @@ impl Node {
             terms_lost: AtomicU64::new(0),
             draining: AtomicBool::new(false),
         });
-        node.tasks.spawn(Lane::Requests, admission::measure_lag(node.clone()));
+        node.tasks.spawn(Lane::Log, admission::send_markers(node.clone()));
         node.tasks.spawn(Lane::Background, entity::run_errands(node.clone()));
         node.tasks.spawn(Lane::Background, entity::prefetch(node.clone()));
         node.tasks.spawn(Lane::Log, membership::follow(node.clone()));
@@ -150,7 +150,7 @@ impl Node {
         let node = &self.0;
         match decode(&message) {
             Some(Message::Call { to, call }) => {
-                let outcome = match node.shedder.admit(call.lot) {
+                let outcome = match node.shedder.admit(&node.tasks) {
                     Ok(()) => node.serve(to, call).await,
                     Err(refusal) => Outcome::Failed(refusal),
                 };

@@ -1,46 +1,56 @@
 //! Refusing work early when the node's threads cannot keep up.
+//!
+//! Markers are sent through the queue that requests stand in, and the oldest that has not come out
+//! shows how long that queue is. Refusing is much cheaper than serving, so refusing whenever the
+//! queue is too long soon shortens it, and every moment that is left goes to useful work.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Tasks that wait longer than this for a thread, sample after sample, are standing in a queue.
-const STANDING: Duration = Duration::from_millis(40);
-/// A burst, a long statement or a pause of the process is over in fewer samples than this.
-const STANDING_SAMPLES: u32 = 3;
+use crate::Instant;
 
-const CUT: f64 = 0.85;
-const RECOVERY: f64 = 0.02;
-const LEAST: f64 = 0.02;
+pub const MARKER_EVERY: Duration = Duration::from_millis(50);
+const TOO_LONG: Duration = Duration::from_millis(60);
+/// A burst, a long statement or a pause of the process is over in fewer markers than this. Only a
+/// queue that stands is a reason to give clients errors.
+const STANDING_MARKERS: u32 = 12;
+/// The overload is over once this many markers in a row have found the queue short.
+const CALM_MARKERS: u32 = 40;
+const MAX_MARKERS: usize = 256;
 
-/// Finds the fraction of requests that the node can take without a standing queue.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Overload {
-    admitted: f64,
-    late_samples: u32,
-    previous_lag: Duration,
-}
-
-impl Default for Overload {
-    fn default() -> Self {
-        Self { admitted: 1.0, late_samples: 0, previous_lag: Duration::ZERO }
-    }
+    /// When each marker that is in the queue went in.
+    queued: VecDeque<Instant>,
+    overloaded: bool,
+    /// How many markers in a row have found the opposite of `overloaded`.
+    against: u32,
 }
 
 impl Overload {
-    /// `lag` is how long a task that was ready had to wait for a thread.
-    pub fn handle_lag(&mut self, lag: Duration) {
-        self.late_samples = if lag > STANDING { self.late_samples + 1 } else { 0 };
-        // While the queue is shrinking the last cut is enough, and another would overshoot.
-        let shrinking = lag < self.previous_lag.mul_f64(0.95);
-        self.previous_lag = lag;
-        if self.late_samples == 0 {
-            self.admitted = (self.admitted + RECOVERY).min(1.0);
-        } else if self.late_samples >= STANDING_SAMPLES && !shrinking {
-            self.admitted = (self.admitted * CUT).max(LEAST);
+    /// Call every [`MARKER_EVERY`], from a thread that requests cannot hold up. Says whether to send a marker.
+    pub fn handle_tick(&mut self, now: Instant) -> bool {
+        let is_long = self.queued.front().is_some_and(|&sent| now - sent > TOO_LONG);
+        self.against = if is_long == self.overloaded { 0 } else { self.against + 1 };
+        if self.against >= if self.overloaded { CALM_MARKERS } else { STANDING_MARKERS } {
+            (self.overloaded, self.against) = (!self.overloaded, 0);
         }
+        let has_room = self.queued.len() < MAX_MARKERS;
+        self.queued.extend(has_room.then_some(now));
+        has_room
     }
 
-    pub fn admitted(&self) -> f64 {
-        self.admitted
+    pub fn handle_marker_out(&mut self) {
+        self.queued.pop_front();
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.overloaded
+    }
+
+    /// Requests are to be refused from this time on, until the next marker comes out.
+    pub fn refuse_from(&self) -> Option<Instant> {
+        self.queued.front().filter(|_| self.overloaded).map(|&sent| sent + TOO_LONG)
     }
 }
 
@@ -48,26 +58,41 @@ impl Overload {
 mod tests {
     use super::*;
 
-    #[test]
-    fn one_long_pause_refuses_nothing() {
-        let mut overload = Overload::default();
-        overload.handle_lag(Duration::from_secs(15));
-        overload.handle_lag(Duration::from_millis(200));
-        assert_eq!(overload.admitted(), 1.0);
+    fn at(ms: u64) -> Instant {
+        Instant::from_origin(Duration::from_millis(ms))
     }
 
     #[test]
-    fn at_three_times_capacity_the_queue_stays_short_and_the_threads_busy() {
-        let (mut overload, mut queue_s, mut done_s) = (Overload::default(), 0.0_f64, 0.0);
-        for step in 0..2000 {
-            queue_s += 0.05 * 3.0 * overload.admitted();
-            done_s += queue_s.min(0.05);
-            queue_s = (queue_s - 0.05).max(0.0);
-            overload.handle_lag(Duration::from_secs_f64(queue_s));
-            assert!(step < 200 || queue_s < 0.3, "{queue_s}");
+    fn a_pause_of_the_process_refuses_nothing() {
+        let mut overload = Overload::default();
+        for ms in [0, 15_000, 15_050, 15_100] {
+            overload.handle_tick(at(ms));
+            assert_eq!(overload.refuse_from(), None);
         }
-        assert!(done_s > 0.9 * 2000.0 * 0.05, "{done_s}");
-        (0..50).for_each(|_| overload.handle_lag(Duration::ZERO));
-        assert_eq!(overload.admitted(), 1.0);
+    }
+
+    /// One thread, on which serving takes a millisecond and refusing no time.
+    #[test]
+    fn at_three_times_capacity_the_queue_stays_short_and_the_thread_busy() {
+        let (mut overload, mut queue, mut served) = (Overload::default(), VecDeque::new(), 0);
+        for ms in 0..25_000 {
+            if ms % 50 == 0 && overload.handle_tick(at(ms)) {
+                queue.push_back(None);
+            }
+            queue.extend(vec![Some(ms); if ms < 20_000 { 3 } else { 0 }]);
+            while let Some(next) = queue.pop_front() {
+                match next {
+                    None => overload.handle_marker_out(),
+                    Some(_) if overload.refuse_from().is_some_and(|from| at(ms) >= from) => {}
+                    Some(arrived) => {
+                        assert!(ms < 2_000 || ms - arrived <= 110, "{arrived} {ms}");
+                        served += 1;
+                        break;
+                    }
+                }
+            }
+        }
+        assert!(served >= 20_000, "{served}");
+        assert!(!overload.is_overloaded());
     }
 }

@@ -123,7 +123,7 @@ async fn shed_when_overloaded(term: &Arc<Term>) {
     loop {
         term.tasks.sleep(ROUND).await;
         streak =
-            if term.node.shedder.is_refusing() { streak.max(0) + 1 } else { streak.min(0) - 1 };
+            if term.node.shedder.is_overloaded() { streak.max(0) + 1 } else { streak.min(0) - 1 };
         let wanted = match streak {
             SHED_AFTER_ROUNDS.. if !is_fleet_overloaded(term) => (shed + SHED_STEP).min(MAX_SHED),
             SHED_AFTER_ROUNDS.. => shed,

@@ -6,7 +6,6 @@ use roost_hrana::Endpoint;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::admission::Lot;
 use crate::request::{Description, Failure};
 use crate::world::Instant;
 
@@ -35,7 +34,6 @@ pub(crate) struct Call {
     pub name: EntityName,
     pub work: Work,
     pub addressee: Addressee,
-    pub lot: Lot,
     /// On the receiver's clock. Nothing of the call is published after it.
     pub deadline: Instant,
 }

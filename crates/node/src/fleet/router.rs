@@ -11,7 +11,6 @@ use roost_format::EntityName;
 use super::messages::{Addressee, Call, Message, Outcome, Work, decode, encode};
 use super::probe;
 use super::roster::Peer;
-use crate::admission::Lot;
 use crate::node::Shared;
 use crate::request::Failure;
 use crate::tasks::unless;
@@ -45,13 +44,12 @@ pub(crate) async fn route(
     name: EntityName,
     work: Work,
 ) -> Result<Outcome, Failure> {
-    let lot = Lot(node.tasks.random() as u32);
-    node.shedder.admit(lot)?;
+    node.shedder.admit(&node.tasks)?;
     let (now, patience) = (node.tasks.now(), node.config.patience);
     let void_at = now + patience.saturating_sub(VOID_EARLY);
     let mut journey = Journey {
         node,
-        call: Call { name, work, addressee: Addressee::Home { not: None }, lot, deadline: void_at },
+        call: Call { name, work, addressee: Addressee::Home { not: None }, deadline: void_at },
         owner: None,
         in_doubt: false,
         attempt_under_way: false,
@@ -102,7 +100,6 @@ impl Journey<'_> {
                     Outcome::Failed(Failure::OutcomeUnknown(_)) => self.in_doubt = true,
                     Outcome::Failed(retry @ Failure::Retry(_)) => refusal = Some(retry),
                     Outcome::Failed(Failure::Overloaded(_)) if self.in_doubt => {
-                        self.call.lot = Lot(self.node.tasks.random() as u32);
                         pause = LONGEST_PAUSE;
                     }
                     Outcome::Failed(failure) => return Err(failure),

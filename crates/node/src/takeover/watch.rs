@@ -161,6 +161,10 @@ async fn listen_to_log(term: &Term, subject: TermId, suspicion: &Mutex<Suspicion
 }
 
 async fn is_with_majority(term: &Term) -> bool {
+    // Answers come through the threads that are behind, so their silence may be our own.
+    if term.node.shedder.is_overloaded() {
+        return false;
+    }
     let mut peers = term.node.roster.open_terms();
     peers.retain(|peer| peer.member.term != term.id);
     let probes = join_all(peers.iter().map(|peer| probe(&term.node, peer))).await;
