@@ -135,7 +135,7 @@ impl Node {
         }
     }
 
-    /// `None` if the entity has never been used. Wakes nothing.
+    /// `None` if the entity has never been used. One that is asleep stays so.
     pub async fn describe(&self, name: &EntityName) -> Result<Option<Description>, Failure> {
         match router::route(&self.0, name.clone(), Work::Describe).await {
             Ok(Outcome::Described(description)) => Ok(description),

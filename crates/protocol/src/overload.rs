@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::Instant;
 
 pub const MARKER_EVERY: Duration = Duration::from_millis(50);
-const TOO_LONG: Duration = Duration::from_millis(60);
+const TOO_LONG: Duration = Duration::from_millis(200);
 /// A burst, a long statement or a pause of the process is over in fewer markers than this. Only a
 /// queue that stands is a reason to give clients errors.
 const STANDING_MARKERS: u32 = 12;
@@ -85,7 +85,7 @@ mod tests {
                     None => overload.handle_marker_out(),
                     Some(_) if overload.refuse_from().is_some_and(|from| at(ms) >= from) => {}
                     Some(arrived) => {
-                        assert!(ms < 2_000 || ms - arrived <= 110, "{arrived} {ms}");
+                        assert!(ms < 3_000 || ms - arrived <= 300, "{arrived} {ms}");
                         served += 1;
                         break;
                     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_format::{EntityName, EntityRecord, PAGE_BYTES, Slot, TxId};
+use roost_format::{EntityName, EntityRecord, PAGE_BYTES, TxId};
 
 use super::claim::read_record;
 use super::resident::{Resident, Ungated};
@@ -11,11 +11,12 @@ use super::table::Absent;
 use crate::fleet::messages::{Addressee, Call, Outcome, Sql, Work};
 use crate::request::{Description, Failure};
 use crate::store::Purpose;
-use crate::term::Term;
-use crate::world::Condition;
+use crate::term::{ProofNeeded, Term};
+use crate::world::{Condition, Instant};
 
-/// How long a call waits for a proof before it is refused, while it can still be said not to have run.
-const PROOF_WAIT: Duration = Duration::from_secs(1);
+/// How long a call waits for a proof before it goes back to its router, which sends it again if its
+/// client is still there. In a stall of the bucket, every waiting request costs a call this often.
+const PROOF_WAIT: Duration = Duration::from_secs(3);
 
 pub(crate) async fn serve(term: &Arc<Term>, call: Call) -> Outcome {
     let served = match &call.work {
@@ -34,8 +35,8 @@ async fn run(term: &Arc<Term>, call: &Call, sql: &Sql) -> Result<Outcome, Absent
     // Parsed before the claim, so that bad input creates nothing.
     let request =
         term.node.engine.parse(&call.name, sql.endpoint, &sql.body).map_err(Failure::from)?;
-    admit(term, &request).await?;
-    let strict = sql.strict.then(|| term.log.want_new_proof());
+    admit(term, &request, call.deadline).await?;
+    let proof = term.log.need_proof(sql.strict);
     let (resident, ungated) = {
         let in_use = term.entities.enter(term, &call.name, call.addressee).await?;
         (Arc::clone(&in_use), in_use.execute(term, sql, &request, call.deadline).await)
@@ -49,11 +50,15 @@ async fn run(term: &Arc<Term>, call: &Call, sql: &Sql) -> Result<Outcome, Absent
         }
         Err(failure) => return Err(failure.into()),
     };
-    pass_gate(term, &resident, needs, strict).await;
+    pass_gate(term, &resident, needs, proof).await;
     Ok(outcome)
 }
 
-async fn admit(term: &Term, request: &roost_engine::Request) -> Result<(), Failure> {
+async fn admit(
+    term: &Term,
+    request: &roost_engine::Request,
+    deadline: Instant,
+) -> Result<(), Failure> {
     // A transaction that is open has taken its memory already, and is better finished than lost.
     if !request.in_transaction() {
         if term.admission.is_closed() {
@@ -63,16 +68,18 @@ async fn admit(term: &Term, request: &roost_engine::Request) -> Result<(), Failu
             return Err(Failure::overloaded("The node's checkpoints have fallen behind"));
         }
     }
-    let proven = term.tasks.within(PROOF_WAIT, term.log.proven(None)).await;
+    // Refused in good time, while it can still be said not to have run.
+    let wait = PROOF_WAIT.min((deadline - term.tasks.now()) / 2);
+    let proven = term.tasks.within(wait, term.log.proven(term.log.need_proof(false))).await;
     proven.ok_or_else(|| Failure::retry("The database's owner cannot reach the bucket"))
 }
 
 /// The one way out: what a reply was computed from is durable, and the entity is still ours.
-async fn pass_gate(term: &Term, resident: &Resident, needs: Option<TxId>, strict: Option<Slot>) {
+async fn pass_gate(term: &Term, resident: &Resident, needs: Option<TxId>, proof: ProofNeeded) {
     if let Some(txid) = needs {
         resident.gate.pass(txid).await;
     }
-    term.log.proven(strict).await;
+    term.log.proven(proof).await;
 }
 
 async fn describe(
@@ -99,7 +106,7 @@ async fn describe(
     let resident = Arc::clone(&*term.entities.enter(term, name, addressee).await?);
     // The size is read first, so that the gate covers the commit that it comes from.
     let (page_count, txid) = (resident.database.page_count(), resident.database.txid());
-    pass_gate(term, &resident, Some(txid), None).await;
+    pass_gate(term, &resident, Some(txid), term.log.need_proof(false)).await;
     Ok(Outcome::Described(Some(Description {
         owner: Some(term.node.config.name.clone()),
         epoch: resident.epoch,

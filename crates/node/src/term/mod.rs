@@ -16,6 +16,7 @@ pub(crate) use self::gate::Gate;
 use self::lease::Lease;
 use self::packer::Garbage;
 pub(crate) use self::packer::write_pack;
+pub(crate) use self::shipper::ProofNeeded;
 use self::shipper::Shipper;
 use crate::admission::Admission;
 use crate::entity::{self, Table};
@@ -61,7 +62,7 @@ impl Term {
             id,
             node: node.clone(),
             lease: Lease::new(&record),
-            log: Shipper::new(tasks.clone()),
+            log: Shipper::new(tasks.clone(), node.config.lease),
             admission: Admission::default(),
             entities: Table::default(),
             garbage: Garbage::default(),

@@ -1,6 +1,7 @@
 //! Runs a term's [`Log`] against the bucket.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_format::bundle::{self, Label};
@@ -20,7 +21,15 @@ pub(crate) struct Shipper {
     proof: Mutex<Proof>,
     work_arrived: Notify,
     landed: Notify,
+    /// However a request arrived, a node that is cut off answers nothing after this.
+    oldest_proof: Duration,
     tasks: Tasks,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ProofNeeded {
+    arrived: Instant,
+    landed_to: Slot,
 }
 
 #[derive(Default)]
@@ -40,12 +49,13 @@ struct Proof {
 }
 
 impl Shipper {
-    pub fn new(tasks: Tasks) -> Self {
+    pub fn new(tasks: Tasks, lease: Duration) -> Self {
         Self {
             state: Mutex::default(),
             proof: Mutex::default(),
             work_arrived: Notify::new(),
             landed: Notify::new(),
+            oldest_proof: lease * 9 / 10,
             tasks,
         }
     }
@@ -55,21 +65,22 @@ impl Shipper {
         self.give_work(|log| log.append(record, gate));
     }
 
-    /// Asks for a proof that is newer than this moment, and trusts no clock.
-    pub fn want_new_proof(&self) -> Slot {
-        self.give_work(Log::want_segment)
+    /// What a request that arrives now needs of a proof. A strict one trusts no clock, and asks for
+    /// a segment that is sent after it.
+    pub fn need_proof(&self, strict: bool) -> ProofNeeded {
+        let landed_to = if strict { self.give_work(Log::want_segment) } else { Slot(0) };
+        ProofNeeded { arrived: self.tasks.now(), landed_to }
     }
 
     /// Whether no other node can be serving this term's entities.
     pub fn is_proven(&self) -> bool {
-        self.is_proven_to(Slot(0))
+        self.has(self.need_proof(false))
     }
 
-    /// `wanted` is from `want_new_proof`.
-    pub async fn proven(&self, wanted: Option<Slot>) {
-        let wanted = wanted.unwrap_or_default();
-        if !self.is_proven_to(wanted) {
-            until(&self.landed, || self.is_proven_to(wanted).then_some(())).await;
+    /// Returns once it is certain that no other node served this term's entities before the request arrived.
+    pub async fn proven(&self, needed: ProofNeeded) {
+        if !self.has(needed) {
+            until(&self.landed, || self.has(needed).then_some(())).await;
         }
     }
 
@@ -88,10 +99,12 @@ impl Shipper {
         (std::mem::take(&mut state.unpacked), state.log.floor())
     }
 
-    fn is_proven_to(&self, wanted: Slot) -> bool {
+    fn has(&self, needed: ProofNeeded) -> bool {
         let proof = *self.proof.lock();
-        let is_fresh = |sent| self.tasks.now() - sent < PROOF_TRUSTED;
-        !proof.renounced && proof.landed_to >= wanted && proof.sent.is_some_and(is_fresh)
+        let is_fresh = |sent| {
+            needed.arrived - sent < PROOF_TRUSTED && self.tasks.now() - sent < self.oldest_proof
+        };
+        !proof.renounced && proof.landed_to >= needed.landed_to && proof.sent.is_some_and(is_fresh)
     }
 
     fn give_work<T>(&self, work: impl FnOnce(&mut Log<Arc<Gate>>) -> T) -> T {
