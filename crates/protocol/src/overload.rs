@@ -30,7 +30,9 @@ pub struct Overload {
 impl Overload {
     /// Call every [`MARKER_EVERY`], from a thread that requests cannot hold up. Says whether to send a marker.
     pub fn handle_tick(&mut self, now: Instant) -> bool {
-        let is_long = self.queued.front().is_some_and(|&sent| now - sent > TOO_LONG);
+        // Refusals hold the queue at the limit, which must not pass for calm.
+        let limit = if self.overloaded { TOO_LONG / 2 } else { TOO_LONG };
+        let is_long = self.queued.front().is_some_and(|&sent| now - sent > limit);
         self.against = if is_long == self.overloaded { 0 } else { self.against + 1 };
         if self.against >= if self.overloaded { CALM_MARKERS } else { STANDING_MARKERS } {
             (self.overloaded, self.against) = (!self.overloaded, 0);
