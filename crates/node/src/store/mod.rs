@@ -39,6 +39,8 @@ const ATTEMPT_LIMIT: Duration = Duration::from_secs(20);
 const BYTES_PER_S: f64 = 4e6;
 /// Deletes go in small batches, because the bucket counts each key.
 const DELETE_BATCH_S: f64 = 0.25;
+/// On the shortest budget deletes get one turn a second, and must still outrun the slowest log.
+const MIN_DELETE_BATCH: usize = 4;
 
 /// Why a request is made, which decides its lane, its turn in the budget, and how soon it is sent again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,7 +157,8 @@ impl Store {
 
     pub async fn delete(&self, why: Purpose, mut keys: &[String]) {
         while !keys.is_empty() {
-            let most = ((self.writes.share() * DELETE_BATCH_S) as usize).clamp(1, 1000);
+            let most =
+                ((self.writes.share() * DELETE_BATCH_S) as usize).clamp(MIN_DELETE_BATCH, 1000);
             let batch = keys.split_off(..most.min(keys.len())).expect("within the slice");
             let cost = Cost { pacer: &self.writes, requests: batch.len(), bytes: 0 };
             self.persist(why, cost, || self.bucket.delete(why.lane(), batch.to_vec())).await;
