@@ -49,6 +49,14 @@ in `crates/sim/tests/scenarios`.
 - **Fix.** An entity with an open transaction is a debtor like any other, and one with a large debt pays it before it moves.
   Scenario: `an_entity_that_cannot_sleep_for_an_open_transaction_is_still_checkpointed`.
 
+## Segments piled up on a very short budget
+
+- **Found** by seed 51, a long run whose fleet grew to nine nodes on a budget for one: dead terms were still being swept 450 s
+  after the healing.
+- **Cause.** The log may always write two segments a second, but below 8 writes/s a node its deletes were sure of only one key a second.
+- **Missed** because it takes both that budget and many minutes.
+- **Fix.** A batch of deletes has room for at least four keys. Scenario: `segments_do_not_pile_up_on_a_budget_that_the_log_alone_uses_up`.
+
 ## A healthy node was sealed as it joined
 
 - **Found** by seed 817, one in 1,500, with no fault at all.

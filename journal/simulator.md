@@ -66,6 +66,9 @@ On 8 threads of a busy 32-core machine, with the `sim` profile.
 |---|---|---|---|
 | 2,000 to 7,999 | 161 h | 218 s | 18, none served within 20 s (abandoned retries) |
 | 10,000 to 15,999 | 200 h | 183 s | 1 (the open transaction) |
+| 20,000 to 25,999 | 200 h | 231 s | none |
+
+The crate's tests took 66 s on 8 of those cores, and 186 s of CPU, in the `dev` profile.
 
 ## Wrong guesses
 

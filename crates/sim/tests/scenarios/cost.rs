@@ -133,6 +133,15 @@ fn an_entity_that_cannot_sleep_for_an_open_transaction_is_still_checkpointed() {
 }
 
 #[test]
+fn segments_do_not_pile_up_on_a_budget_that_the_log_alone_uses_up() {
+    play(1, Config { bucket_writes_per_s: 3.0, ..config() }, async |stage| {
+        stage.keep_writing(1, seconds(200), Manner::DOGGED).await;
+        let segments = stage.bucket.keys("log/").len();
+        assert!(segments < 40, "{segments}");
+    });
+}
+
+#[test]
 fn a_scan_with_no_disk_and_a_tiny_cache_fetches_each_chunk_about_once() {
     play(1, Config { cache_bytes: 1 << 20, disk_bytes: 0, ..sleepy() }, async |stage| {
         stage.write(0, Effect::Blob { bytes: 2 << 20 }).await;
