@@ -1,0 +1,43 @@
+# Refusing work
+
+## The problem
+
+Clients retry, and they do not wait for each other. A node that falls behind therefore gets more requests, and spends its time on ones whose
+clients have gone. We met this before we had tested for it: the first full `peak`, on a machine that was also compiling, fell from
+25,000 commits a second to 262 and never came back. It sealed 112 healthy terms, and one node grew to 3.2 GB.
+
+## First try: a fraction, tuned by feedback
+
+A task on the request threads slept for 50 ms and measured how late it woke. Each late sample cut the admitted fraction by 15%. Its
+unit test, a queue on paper, passed.
+
+The first collapse showed four faults around it, all fixed in `38db0d4`:
+
+- A request's future was 11 KB, because each nested timeout held its argument twice. It is now 2 KB.
+- Nodes that were all overloaded passed entities to each other. A node now does so only if few of its peers are refusing.
+- Slow peers were taken for isolated ones. Any answer, however late, now clears that suspicion.
+- Clients retried a 429 after 10 ms. The refusal is now held for 400 ms, which costs no CPU and bounds such a loop.
+
+That was not enough. The test: 3 nodes of 2 threads on an 8-core virtual machine, half of all requests scans of 1 MB databases. They keep up with
+12,000 requests a second, and were offered 19,200 for 15 s, with 2,400 before and after. One run each:
+
+| | unanswered | healthy takeovers | largest node | longest wait |
+|---|---|---|---|---|
+| feedback on a fraction (`0f04d51`) | 306,468 | 14 | 6,347 MB | never recovered |
+| markers, refusing while the queue is over 60 ms | 0 | 0 | 1,160 MB | 35 s |
+SPIKE_NOW
+
+The controller ran in the queue that it was measuring. With the queue at 2 s it made one cut every 2 s. The paper queue had sampled on time.
+
+## Now: no controller
+
+The log's thread puts a marker in the request queue every 50 ms. The age of the oldest that has not come out *is* the length of the queue, and can be
+read at any moment. A request is refused if that is too long when its turn comes. Refusals are cheap, so the queue shortens at
+once, and there is nothing to tune. Nothing is refused until the queue has stood for over half a second, so a burst or a pause of the process costs no errors.
+
+The limit is 200 ms. At 60 ms, a machine that is merely busy would turn short delays into refusals that cost 400 ms or more.
+
+## What is left
+
+A refusal still costs an HTTP request, and often a forward. Clients that retry for ever, with a backlog large enough, can use up a node with those alone.
+The longest waits above belong to requests that were refused many times; there is no fairness between them.
