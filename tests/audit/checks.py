@@ -52,9 +52,10 @@ class History:
 
     def sights_in(self, call):
         op = self.ops[call["op"]]
-        # A repeat may be given the first reply, which is as old as the first sending.
-        same_key = (other for other in self.calls_of[op["id"]] if other["key"] == call["key"])
-        sent = next(same_key)["sent"] if call["key"] else call["sent"]
+        # A repeat may be given the first reply, which is as old as the first sending. A COMMIT that is
+        # sent again is a repeat even with no key.
+        copies = (c for c in self.calls_of[op["id"]] if (c["key"], c["commits"]) == (call["key"], call["commits"]))
+        sent = next(copies)["sent"] if call["key"] or call["commits"] else call["sent"]
         sight = lambda seq, mark, epoch, *_: Sight(op["db"], seq, mark, epoch, sent, call["done"], call)
         for role, result in call["steps"]:
             if role == "head" and not isinstance(result, str):

@@ -16,6 +16,9 @@ from wire import statement
 
 BUSY = [f"busy-{n}" for n in range(15)]
 BULKY = [f"bulky-{n}" for n in range(4)]
+# Written only through unharmed nodes. An owner that is cut off then has no commit pending, which
+# would hold a stale read at the gate and hide it.
+QUIET = [f"quiet-{n}" for n in range(20)]
 SLEEPY = [f"sleepy-{n}" for n in range(12)]
 
 SCHEMA = [
@@ -227,11 +230,11 @@ class Clients:
         """Keeps asking the nodes that are frozen or cut off, and waits for what they say when they are back."""
         while self.running:
             if self.faults.struck:
-                node, db = rng.choice(self.faults.struck), rng.choice(BUSY)
-                self.start(self.read(db, rng, node, PATIENT_S))
+                node = rng.choice(self.faults.struck)
+                self.start(self.read(rng.choice(BUSY + QUIET), rng, node, PATIENT_S))
                 if rng.random() < 0.3:
-                    self.start(self.send(self.append_one(db, "keyless", False), node))
-            await sleep(0.03)
+                    self.start(self.send(self.append_one(rng.choice(BUSY), "keyless", False), node))
+            await sleep(0.02)
 
     async def keep_stream(self, rng, db):
         """One stream for the whole run, outside any transaction."""
@@ -287,7 +290,7 @@ class Clients:
         for db in BULKY:
             self.start(self.mix(self.rng(db), db, {self.grow: 18, self.shrink: 1}, 0.15))
             self.start(self.mix(self.rng(db, "reader"), db, {self.read_blob: 1}, 0.3))
-        for db in BUSY + BULKY:
+        for db in BUSY + BULKY + QUIET:
             self.start(self.probe(self.rng(db, "probe"), db))
         for db in SLEEPY:
             self.start(self.nap(self.rng(db, "nap"), db))

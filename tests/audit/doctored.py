@@ -90,7 +90,7 @@ def a_constraint_error_comes_from_a_commit_that_was_undone(h):
 
 @caught_by(checks.nothing_seen_disappears)
 def a_key_is_taken_by_a_commit_that_was_undone(h):
-    call = find(h, "rival", lambda call: call["status"] == 400)
+    call = find(h, "rival", lambda call: call["status"] == 400 and h.rows_of[h.ops[call["op"]]["rival"]])
     remove_rows(h.final[h.db(call)]["log"], h.ops[call["op"]]["rival"])
 
 

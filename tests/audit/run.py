@@ -22,7 +22,7 @@ import checks
 import doctored
 import faults
 import record
-from clients import BULKY, BUSY, SLEEPY, Clients
+from clients import BULKY, BUSY, QUIET, SLEEPY, Clients
 from fleet import Fleet
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -32,7 +32,7 @@ EXAMPLES = 3
 async def run(args, data):
     fleet, log = Fleet(args.binaries, data, args.out), record.Record()
     driver = faults.Faults(fleet, log, random.Random(args.seed))
-    clients, databases = Clients(fleet, driver, log, args.seed), BUSY + BULKY + SLEEPY
+    clients, databases = Clients(fleet, driver, log, args.seed), BUSY + BULKY + QUIET + SLEEPY
     try:
         await fleet.start()
         await asyncio.gather(*map(clients.create, databases))
