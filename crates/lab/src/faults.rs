@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use roost_bucket::{Callers, FaultId};
 use rustix::process::Signal;
 
-use crate::fleet::{Cut, Fleet, Node};
+use crate::fleet::{Cut, DiskCopy, Fleet, Node};
 use crate::timeline::{FaultKind, Hit};
 use crate::trouble::Troubles;
 use crate::workload::{Fault, Workload};
@@ -29,12 +29,10 @@ impl<'a> Injector<'a> {
 
     /// If it is dropped early, the faults then in force stay so.
     pub async fn run(&self, workload: &Workload, troubles: &Troubles) {
-        let due = |fault: &Fault| workload.warmup_s + fault.at_s;
         join_all(workload.faults.iter().map(|fault| async move {
-            tokio::time::sleep_until((self.origin + Duration::from_secs_f64(due(fault))).into())
-                .await;
             let what = || format!("the {} at {} s", fault.kind, fault.at_s);
-            troubles.note(self.inflict(fault).await.with_context(what));
+            let due_s = workload.warmup_s + fault.at_s;
+            troubles.note(self.inflict(fault, due_s).await.with_context(what));
         }))
         .await;
     }
@@ -43,8 +41,15 @@ impl<'a> Injector<'a> {
         self.hits.into_inner()
     }
 
-    async fn inflict(&self, fault: &Fault) -> Result<()> {
+    async fn inflict(&self, fault: &Fault, due_s: f64) -> Result<()> {
         let nodes: Vec<&Node> = fault.nodes.iter().map(|&node| &self.fleet.nodes[node]).collect();
+        let mut old_disks = Vec::new();
+        if let Some(age_s) = fault.old_disk_s {
+            self.sleep_until((due_s - age_s).max(0.0)).await;
+            old_disks = try_join_all(nodes.iter().map(|node| node.copy_disk())).await?;
+        }
+        self.sleep_until(due_s).await;
+
         let began = self.origin.elapsed();
         let in_bucket = self.apply(fault, &nodes).await?;
         let hit = self.record(fault, began);
@@ -52,7 +57,9 @@ impl<'a> Injector<'a> {
 
         let is_exit = matches!(fault.kind, FaultKind::Kill | FaultKind::Drain);
         if is_exit {
-            try_join_all(nodes.iter().map(|node| see_out(node, fault))).await?;
+            let each = nodes.iter().enumerate();
+            try_join_all(each.map(|(index, node)| see_out(node, fault, old_disks.get(index))))
+                .await?;
         }
         let lasts_s = match fault.kind {
             FaultKind::Join => Some(0.0),
@@ -63,6 +70,10 @@ impl<'a> Injector<'a> {
         tokio::time::sleep(Duration::from_secs_f64(lasts_s)).await;
         end();
         self.undo(fault, &nodes, in_bucket).await
+    }
+
+    async fn sleep_until(&self, seconds: f64) {
+        tokio::time::sleep_until((self.origin + Duration::from_secs_f64(seconds)).into()).await;
     }
 
     fn record(&self, fault: &Fault, began: Duration) -> usize {
@@ -81,6 +92,7 @@ impl<'a> Injector<'a> {
                 FaultKind::Freeze => node.freeze().await?,
                 FaultKind::Join => self.fleet.start_node(node).await?,
                 FaultKind::ClockJump => node.jump_clock(factor(fault)?)?,
+                FaultKind::FullDisk => node.fill_disk(1)?,
                 // The load brings its own spikes, and the rest are the bucket's or the links'.
                 _ => {}
             }
@@ -100,6 +112,7 @@ impl<'a> Injector<'a> {
                 FaultKind::Kill | FaultKind::Drain => self.fleet.start_node(node).await?,
                 FaultKind::Freeze => node.thaw()?,
                 FaultKind::ClockJump => node.jump_clock(-factor(fault)?)?,
+                FaultKind::FullDisk => node.fill_disk(-1)?,
                 _ => {}
             }
         }
@@ -113,12 +126,16 @@ impl<'a> Injector<'a> {
     }
 }
 
-async fn see_out(node: &Node, fault: &Fault) -> Result<()> {
+async fn see_out(node: &Node, fault: &Fault, old_disk: Option<&DiskCopy>) -> Result<()> {
     if let Some(status) = node.ended().await? {
         let was_killed = status.signal() == Some(Signal::KILL.as_raw());
         ensure!(status.success() || was_killed, "{} did not drain cleanly ({status})", node.name);
     }
-    if fault.wipe { node.wipe() } else { Ok(()) }
+    match old_disk {
+        Some(copy) => node.restore_disk(copy),
+        None if fault.wipe => node.wipe(),
+        None => Ok(()),
+    }
 }
 
 fn peer_cuts(kind: FaultKind, nodes: &[&Node]) -> Vec<Cut> {

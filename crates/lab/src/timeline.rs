@@ -24,6 +24,7 @@ pub enum FaultKind {
     BucketStall,
     BucketThrottle,
     ClockJump,
+    FullDisk,
     LoadSpike,
 }
 

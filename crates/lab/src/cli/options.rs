@@ -26,6 +26,9 @@ pub struct WorkloadArgs {
     /// Time the load for this long, leaving out the faults that would come later
     #[arg(long, value_name = "SECONDS")]
     duration_s: Option<f64>,
+    /// Draw this many faults from the seed, in place of the workload's
+    #[arg(long, value_name = "N")]
+    random_faults: Option<usize>,
 }
 
 impl WorkloadArgs {
@@ -55,6 +58,10 @@ impl WorkloadArgs {
             if left_out > 0 {
                 departures.push(format!("That left out {left_out} of its faults."));
             }
+        }
+        if let Some(count) = self.random_faults {
+            workload = workload.with_random_faults(count)?;
+            departures.push(format!("Its {count} faults were drawn from seed {}.", workload.seed));
         }
         Ok((workload, departures))
     }

@@ -1,6 +1,7 @@
 //! A bucket and its nodes, as real processes on this machine.
 
 mod clock;
+mod disk;
 mod janitor;
 mod network;
 mod node;
@@ -22,6 +23,7 @@ use serde::Deserialize;
 use tokio::net::TcpListener;
 
 use self::clock::WallClock;
+pub use self::disk::DiskCopy;
 use self::janitor::Janitor;
 use self::network::Network;
 pub use self::node::Node;
@@ -164,6 +166,7 @@ impl Fleet {
         for node in &self.nodes {
             node.ended().await?;
             node.wipe()?;
+            node.free_disk();
         }
         self.set_cuts(Vec::new());
         self.bucket.lift_all().await?;
@@ -211,7 +214,7 @@ impl Fleet {
         [writes_per_s, reads_per_s]: [Option<f64>; 2],
     ) -> Result<()> {
         ensure!(node.life().is_none(), "{} is running already", node.name);
-        let mut command = Command::new(&self.paths.roost);
+        let mut command = disk::fillable(&self.paths.roost);
         command.arg("serve").args(&self.settings);
         for (kind, budget) in [("writes", writes_per_s), ("reads", reads_per_s)] {
             command.arg(format!("--bucket-{kind}-per-s={}", budget.unwrap_or(NO_BUDGET).ceil()));
@@ -231,8 +234,7 @@ impl Fleet {
             proxy = Some(links.proxy(listener, node.addresses.peer));
             command.arg(format!("--advertise={}", node.addresses.proxy));
         }
-        node.begin_life(Process::spawn(command, &node.log, &self.janitor)?, proxy);
-        Ok(())
+        node.begin_life(Process::spawn(command, &node.log, &self.janitor)?, proxy)
     }
 
     async fn settle(&self, nodes: &[Node]) -> Result<()> {

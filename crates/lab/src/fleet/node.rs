@@ -1,7 +1,5 @@
 //! One node through all its lives: started, signalled, wiped and started again.
 
-use std::fs;
-use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus};
 use std::time::Duration;
@@ -12,6 +10,7 @@ use rustix::process::Signal;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::clock::WallClock;
+use super::disk::{self, Disk, DiskCopy};
 use super::network::Addresses;
 use super::process::Process;
 use super::{until, usage};
@@ -22,7 +21,7 @@ const SIGNAL_LIMIT: Duration = Duration::from_secs(60);
 pub struct Node {
     pub name: String,
     pub addresses: Addresses,
-    pub(super) data: PathBuf,
+    disk: Disk,
     pub(super) log: PathBuf,
     clock: Option<Mutex<WallClock>>,
     state: Mutex<State>,
@@ -33,6 +32,14 @@ struct State {
     life: Option<Life>,
     lives: u32,
     cpu_of_past_lives: Duration,
+    disk_fills: i32,
+}
+
+impl State {
+    fn limit_files(&self) -> Result<()> {
+        let pid = self.life.as_ref().and_then(|life| life.process.pid());
+        pid.map_or(Ok(()), |pid| disk::set_full(pid, self.disk_fills > 0))
+    }
 }
 
 struct Life {
@@ -51,7 +58,8 @@ impl Node {
         log: PathBuf,
         clock: Option<WallClock>,
     ) -> Self {
-        Self { name, addresses, data, log, clock: clock.map(Mutex::new), state: Mutex::default() }
+        let (disk, clock) = (Disk::new(data), clock.map(Mutex::new));
+        Self { name, addresses, disk, log, clock, state: Mutex::default() }
     }
 
     /// Adds what makes `roost serve` this node.
@@ -61,7 +69,7 @@ impl Node {
             .args(["--listen", &self.addresses.client.to_string()])
             .args(["--peer-listen", &self.addresses.peer.to_string()])
             .arg("--data")
-            .arg(&self.data)
+            .arg(&self.disk.path)
             // This is how the bucket tells its callers apart.
             .env("AWS_ACCESS_KEY_ID", &self.name);
         if let Some(clock) = &self.clock {
@@ -69,10 +77,15 @@ impl Node {
         }
     }
 
-    pub(super) fn begin_life(&self, process: Process, proxy: Option<AbortOnDropHandle<()>>) {
+    pub(super) fn begin_life(
+        &self,
+        process: Process,
+        proxy: Option<AbortOnDropHandle<()>>,
+    ) -> Result<()> {
         let mut state = self.state.lock();
         state.life = Some(Life { process, told_to_end: false, freezes: 0, _proxy: proxy });
         state.lives += 1;
+        state.limit_files()
     }
 
     /// The number of its present life, if it is running.
@@ -143,16 +156,32 @@ impl Node {
         clock.jump(seconds)
     }
 
-    /// Empties the disk at once, by moving it aside; the space comes back a little later.
     pub fn wipe(&self) -> Result<()> {
-        ensure!(self.life().is_none(), "{} is running, so its disk cannot be wiped", self.name);
-        let aside = self.data.with_extension(format!("wiped-{}", self.state.lock().lives));
-        match fs::rename(&self.data, &aside) {
-            Ok(()) => drop(std::thread::spawn(|| fs::remove_dir_all(aside))),
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Err(error) => return Err(error).with_context(|| format!("wiping {}", self.name)),
-        }
-        Ok(())
+        self.idle_disk()?.wipe().with_context(|| format!("wiping {}", self.name))
+    }
+
+    pub async fn copy_disk(&self) -> Result<DiskCopy> {
+        self.disk.copy().await
+    }
+
+    pub fn restore_disk(&self, copy: &DiskCopy) -> Result<()> {
+        self.idle_disk()?.restore(copy)
+    }
+
+    /// Adds a fault that keeps the disk full, through restarts too, or takes one away.
+    pub fn fill_disk(&self, change: i32) -> Result<()> {
+        let mut state = self.state.lock();
+        state.disk_fills += change;
+        state.limit_files()
+    }
+
+    pub(super) fn free_disk(&self) {
+        self.state.lock().disk_fills = 0;
+    }
+
+    fn idle_disk(&self) -> Result<&Disk> {
+        ensure!(self.life().is_none(), "{} is running, and using its disk", self.name);
+        Ok(&self.disk)
     }
 
     /// Over all its lives.
@@ -167,7 +196,7 @@ impl Node {
 
     /// Walks the disk, and so may take a while.
     pub fn disk_bytes(&self) -> u64 {
-        usage::disk_bytes(&self.data, self.pid())
+        usage::disk_bytes(&self.disk.path, self.pid())
     }
 
     fn pid(&self) -> Option<u32> {

@@ -18,6 +18,8 @@ pub struct Fault {
     pub for_s: Option<f64>,
     #[serde(default)]
     pub wipe: bool,
+    /// The node comes back with its disk as it was this long before the fault.
+    pub old_disk_s: Option<f64>,
     pub restart_after_s: Option<f64>,
     pub factor: Option<f64>,
     pub group: Option<String>,
@@ -38,6 +40,7 @@ impl Fault {
             ("for_s", self.for_s.is_some(), lasts, lasts || kind == ClockJump),
             ("factor", self.factor.is_some(), has_factor, has_factor),
             ("wipe", self.wipe, false, ends_process),
+            ("old_disk_s", self.old_disk_s.is_some(), false, ends_process && !self.wipe),
             ("restart_after_s", self.restart_after_s.is_some(), false, ends_process),
             ("group", self.group.is_some(), false, kind == LoadSpike),
         ] {
@@ -47,6 +50,7 @@ impl Fault {
 
         ensure!(self.for_s.is_none_or(is_positive), "for_s must be positive");
         ensure!(self.restart_after_s.is_none_or(is_amount), "restart_after_s is negative");
+        ensure!(self.old_disk_s.is_none_or(is_positive), "old_disk_s must be positive");
         let in_range = |factor: f64| is_positive(factor) || kind == ClockJump && factor.is_finite();
         ensure!(self.factor.is_none_or(in_range), "factor must be positive");
         if kind == CutLink {

@@ -1,5 +1,6 @@
 //! A workload file: the fleet, the bucket, the load, the faults and the marks to meet.
 
+mod draw;
 mod fault;
 mod group;
 mod scale;
