@@ -64,6 +64,8 @@ fn log_to_stderr() {
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(stderr)
+        // Or a log on a full disk would be reported to that same log, by a macro that panics.
+        .log_internal_errors(false)
         .with_ansi(stderr().is_terminal())
         .init();
 }

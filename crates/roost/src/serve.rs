@@ -1,5 +1,6 @@
 //! `roost serve`: one node, joined to the real world.
 
+use std::io::{Write, stdout};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -112,7 +113,7 @@ async fn serve(args: Args, lanes: Lanes) -> Result<()> {
     let listener = client_port.listen(max_clients).context("cannot listen for clients")?;
     let clients = roost_api::Server::start(listener, node.clone());
     tracing::info!(name, clients = %client_address, peers = %peer_address, bucket = %args.bucket, "serving");
-    println!("listening on {client_address}");
+    writeln!(stdout(), "listening on {client_address}").ok();
 
     stop.next().await;
     tracing::info!("draining; a second signal stops at once");
