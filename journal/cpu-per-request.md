@@ -1,0 +1,84 @@
+# CPU per request
+
+## The problem
+
+`peak` puts 80 nodes, the bucket and the generator on one machine. At 40% of its load a request cost the nodes
+450 to 500 µs, and 368 µs on 8 nodes; the generator took another 85 µs and the bucket 0.7 cores. In full that
+leaves nothing of 32 cores, and `dense` allows 200 µs.
+
+There is no hot spot. Everything runs on cold caches, several times slower than in a loop: the engine and its
+parser take about 30 µs in `commit_cost`, and about 130 µs here.
+
+| share of the request threads, with callees (80 nodes, 40% of `peak`) | |
+|---|---|
+| system calls, half of it waking threads and going to sleep | 26% |
+| running SQL and writing the reply; of that, compiling | 25%; 3% |
+| HTTP/2 connections, with their writes | 12% |
+| publishing a commit; of that, zstd | 10%; 8% |
+| parsing JSON | 4% |
+| faults on fresh memory | 4% |
+
+## How it was measured
+
+On a 32-core VM with other work (load 25 to 75), where one binary cost anything from 404 to 516 µs. So variants
+ran **side by side**, each as its own fleet, for 20 s of warm-up and 12 s, built with frame pointers. Compare
+figures only within a column. Each is one run, and 2% is noise. Runs this short hold many wakes and few checkpoints.
+
+| µs a request, at 40% of a node's load in `peak` (A to C) or `dense` (D) | A | B | C | D |
+|---|---|---|---|---|
+| nodes × request threads | 10 × 3 | 10 × 1 | 8 × 1 | 3 × 5 |
+| before | 516 | | 404 | 235 |
+| **1. connections shared by schema** | 509 | 425 | | |
+| **2. and the simple scheduler for one thread** | | 407 | 391 | |
+| **3. and the small things below** | | | 378 | 210 |
+| **1 and 2, with fat LTO and one codegen unit** | | | 364 | |
+| before, with jemalloc on huge pages | 521 | | | |
+| 1, with LZ4 for log records | 487 | | | |
+| 2, and mimalloc never purges | | 415 | | |
+| 2, and it neither purges nor gives up full pages | | 399 | | |
+| 3, and it never gives up full pages | | | 371 | 222 |
+
+In D all three fleets were short of cores (commit p99 1.1 to 1.5 s), which lowers the cost by batching. One after the
+other on 8 nodes at 40% of `dense`, before cost 283 µs, and 3 without its last item cost 271.
+
+With all that was kept, in the runs of the first paragraph (25 + 20 s, one each, no frame pointers), a request cost 387 µs on
+80 nodes and 311 µs on 8. That is 14 to 23% less, but the generator, which did not change, was also 8 to 19% cheaper
+at that hour, so trust the table more. Neither workload was run in full for this, and 200 µs is not reached.
+
+## Kept
+
+- **Connections shared by schema.** Entities whose header and `sqlite_schema` agree byte for byte use one pool, so
+  a request finds a warm connection with its statements compiled. `engine/src/sql/schema.rs` says why that is safe.
+  It saves 11 to 14% of a node's memory, but less CPU than I expected (I guessed 10%): the pages are still cold.
+  Four of its tests fail if a pooled connection keeps its cached pages.
+- **The simple scheduler** for a lane of one thread.
+- **Small things.** SQLite compiled `LIMIT ?` again at every run (1.3% of the profile), because binding the same
+  value counts as a change. A peer message was copied as its buffer grew (1%). An entity's first request gives up its
+  new connection for a warm one, once the schema is known.
+- **Fat LTO with one codegen unit**, the largest single gain. A clean build of the node and the lab took 4 minutes
+  against 2, on a busy machine, so it is a profile of its own, `production`.
+
+## Not kept
+
+- **LZ4 for log records:** 4% less in the nodes, but 32% more bytes to and from the bucket, whose own CPU took back
+  half the gain. A takeover would have to read those bytes too.
+- **jemalloc.** I blamed mimalloc's cold free lists for its 9%. An allocator that reuses the last block freed cost the same.
+- **mimalloc's options:** within the noise, in both directions, for up to 9% more memory.
+- **A shared pool of at most 32 connections.** In a backlog they were closed and opened again, and opening and
+  compiling rose to 8% of the profile. The bound is now 1,024.
+- Tried earlier, with no real gain: pinning to cores, `SCHED_BATCH`, program text on huge pages (which applied only in
+  part), and a nap of 1 ms before a thread sleeps. A nap of 3 ms saved 9%, but every hop waits for it.
+- One request thread instead of two, with the request's future cut from 11 KB to 2 KB, gave 499 to 477 µs, and stayed.
+
+## Runs that collapsed
+
+Two fleets side by side at a node's full load, three of 32 nodes at 40%, and single runs at 40% of `peak` (twice) and
+`dense` (twice) had waits of seconds, at 351 to 52,000 µs a request. In the first two, old and new binaries fell alike; the
+other four were all of new binaries. Builds or other runs shared the machine, and a later pair of `dense` runs, old and new, was healthy. I did not
+find the cause. This VM hands freed pages back to its host, so memory that grows may stall it.
+
+## What is left
+
+Nothing over 3% that is ours. A forwarded request wakes a thread four times, and a thread that has slept is cold, so the
+cost falls as a node gets busier. A client that sent each request to its owner would save the forwarding, about a fifth
+by the profile. Profile-guided optimisation was not tried, and the generator was left as it is.
