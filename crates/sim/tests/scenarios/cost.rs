@@ -152,6 +152,6 @@ fn a_scan_with_no_disk_and_a_tiny_cache_fetches_each_chunk_about_once() {
         let requests = stage.bucket.requests_during(scan).await;
         // A thousand pages are seventeen chunks.
         let reads = count(&requests, Verb::Get, "layers/");
-        assert!(reads < 25, "{reads}");
+        assert!(reads <= 1 + 17, "{reads}");
     });
 }
