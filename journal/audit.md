@@ -1,0 +1,79 @@
+# The audit
+
+The lab and the simulator were written beside the node, from the same design, and could share its blind spots.
+`tests/audit/` was written by someone who wrote none of them, from the documents, in another language. What is promised and
+what checks it is in [docs/guarantees.md](../docs/guarantees.md).
+
+## How it judges
+
+Every write appends to a table with no unique column, and each row holds a running sum of numbers that the *server* draws.
+So (position, sum) names one execution of one history. The log read back after the loss of every node and disk gives the
+order of all writes, and linearizability is then a comparison of times, with no search.
+
+## Runs
+
+Five nodes, cloud latency, 1% each of lost replies, late writes and conflicts, on a shared 32-core machine that was often
+busy. A full run takes 3 min 45 s and about one core; a short one 57 s. "Gap" is the longest that a database took no write,
+counted from the latest fault and leaving out fleet-wide ones.
+
+| node | run | calls | writes acknowledged | gap | violations |
+|---|---|---|---|---|---|
+| 38db0d4 | short, before any check for A1-A3 | 23,640 | 8,251 | 7.3 s | none of the node's; see the audit's mistakes |
+| 6216af2 | seed 1, no check yet for A2, A3 | 77,677 | 26,750 | 9.8 s | A1: 17 |
+| 6216af2 | short | 17,455 | 5,903 | 7.3 s | A1: 11 |
+| 916e500 | seed 1 | 79,932 | 28,197 | 11.6 s | A1: 23, A2: 17, A3: 2 |
+| 0f04d51, with their fixes | seed 1 | 83,896 | 30,583 | 11.6 s | none of the node's; see the audit's mistakes |
+| b9b1b33 | seed 1 | 90,687 | 35,534 | 9.5 s | none |
+| b9b1b33 | seed 2 | 97,548 | 37,905 | 15.3 s (A7) | none |
+| b9b1b33 | short | 22,462 | 8,775 | 5.7 s | none |
+
+Four more runs were stopped early, unjudged, to free the machine, so nothing after b9b1b33 has been audited: not the
+change that measures a proof from its request's arrival, which was only read. No run lost an acknowledged write or showed a row that later disappeared.
+
+## Findings
+
+A1 to A3 were found by reading and then reproduced; each now has a check that fails on the old node.
+
+- **A1. `TRANSACTION_LOST` was said of transactions that had committed.** A `COMMIT` with no key, sent again with its baton
+  after its stream was forgotten, found no receipt. The client would start again and apply it twice. Fixed: the baton is the key.
+- **A2. "Or look" was unsafe after a 504.** A forwarded call had no deadline, waited out a cut, and committed after the client had
+  looked. Fixed by a deadline on the owner's clock. After no reply at all it remains so, and the documents now say that.
+- **A3. `IDEMPOTENCY_KEY_REUSED` skipped the gate**, and told of a commit that then vanished. Fixed.
+- **A4. Each abandoned `BEGIN IMMEDIATE` holds the writer's turn for 5 s.** Eight, delayed by a cut of half a second, gave a
+  healthy database 10.3 s with no write and then a 429 (on 6216af2). Open.
+- **A5. A bucket that took over 1.8 s for every write was a total outage.** By reading only. Fixed; the audit has no such scene.
+- **A6. `GET /db/NAME` claims a database whose owner has died**, though it was said to wake nothing. Harmless.
+- **A7. `DELETE` and `VACUUM` on a database larger than the disk cache held up its writes for 15 s**, twice, with a healthy
+  owner. Probably its cold chunks are fetched one after another; that was not traced. Open. At 20 s it would fail P5's check.
+
+## Whether the checks can fail
+
+Every run ends by doctoring its own record in 31 ways, each of which a named check must catch. Four broken nodes were also
+built, and each given one short run:
+
+| the node | violations |
+|---|---|
+| does not wait for a commit to be durable | 23 lost writes, 42 vanished states, and four other checks |
+| does not gate reads | 9 vanished states, and two other checks |
+| drops receipts in a failover | 191 writes applied twice, and four other checks |
+| trusts a proof of any age | **none at first**; then 9 stale reads, 12 of a dead epoch, 15 during a cut |
+
+## The audit's own mistakes
+
+- **Busy databases hide stale reads.** The last broken node took a write that could never be durable, and every later read
+  waited behind it. Twenty databases are now written only through unharmed nodes.
+- **The first corruption hit five empty files**, just after a wipe. It now goes on through the run, and the bytes are reported.
+- It expected SQLite's extended constraint code, which nothing promises: 1,490 false alarms in the first run.
+- Once A1 was fixed it raised 670 alarms of stale reads. All were a second keyless `COMMIT` that rightly got the first reply, and
+  was dated from the second sending. It is now dated from the first, like a keyed repeat, and the same record passes.
+
+## Three tests that their author had changed
+
+- **`an_owner_that_thaws_…`: the change is right, and stricter.** Without the wait the old owner could take the write itself, and
+  the higher epoch proves that it did not. But the test is weaker than its name: it reads *after* SIGCONT, in a race with the
+  node's finding out. The same steps against the node that trusts any proof caught it 3 times in 8, and 8 in 8 with the read sent
+  *before* SIGCONT. The audit does the latter.
+- **Bad SQL may raise `txid`: as strict as it needs to be.** A key binds a request that tries to write, so the receipt is required.
+  Rows and schema are still compared, and the tests of 4xx still require an unchanged `txid`.
+- **`BEGIN TRANSACTION READONLY` forbids nothing: none of P1 to P5 needs it**, and `docs/api.md` says so. But a write in such a
+  transaction does commit, which a JavaScript user who asks for `"read"` will not expect, and no test pins either behaviour.
