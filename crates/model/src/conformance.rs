@@ -1,0 +1,235 @@
+//! The real [`Log`], with its real window, beside the [`Owner`] that stands for it in the other models.
+//!
+//! A `Log` can be neither copied nor hashed, so a state is the events so far, and they are played
+//! anew each time. Every sequence of a given length is tried.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use roost_format::{LogRecord, Slot};
+use roost_protocol::Instant;
+use roost_protocol::log::{self, Log, WINDOW};
+use stateright::Property;
+
+use crate::check::{Checked, Next, Protocol};
+use crate::log::owner::Owner;
+use crate::log::scan::{number_of, record};
+use crate::set::Set;
+
+const COMMITS: usize = 3;
+const GAP: Duration = Duration::from_millis(100);
+/// No event but a stall takes many slots, and two stalls need a landing between them.
+const SLOTS: usize = 5 * WINDOW as usize;
+
+const CONFORMS: &str = "the real log does only what the model's owner may";
+
+#[derive(Clone, Copy, Debug)]
+pub struct Conformance {
+    pub events: usize,
+    pub flaw: Option<Flaw>,
+}
+
+/// Flaws of the stand-in, since the real log is not ours to break here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    NarrowerWindow,
+    DurablePastAGap,
+    FloorAtNewestLanded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Event {
+    Append,
+    AppendBulk,
+    /// One gap passes, and the log sends all that it wants to.
+    Beat,
+    /// Nothing lands until the log has reached the end of its window and sent a slot again.
+    Stall,
+    Land(Write),
+    Fail(Write),
+}
+
+/// Which of the writes under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Write {
+    Oldest,
+    SecondOldest,
+    Newest,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    events: Vec<Event>,
+    seen: Seen,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Seen {
+    difference: bool,
+    carried: bool,
+    held_up: bool,
+    resent: bool,
+}
+
+#[derive(Default)]
+struct Pair {
+    real: Log<()>,
+    model: Owner<SLOTS>,
+    flaw: Option<Flaw>,
+    now: Instant,
+    appended: usize,
+    durable: Set,
+    first_sent: Vec<Instant>,
+    under_way: Vec<Slot>,
+    seen: Seen,
+}
+
+/// Each commit, small and in bulk.
+static RECORDS: LazyLock<[[LogRecord; 2]; COMMITS]> = LazyLock::new(|| {
+    let states = std::iter::successors(Some(1u64), |state| {
+        Some(state.wrapping_mul(6364136223846793005).wrapping_add(1))
+    });
+    let noise: Vec<u8> = states.map(|state| (state >> 56) as u8).take(300 << 10).collect();
+    std::array::from_fn(|number| [record(number, Vec::new()), record(number, noise.clone())])
+});
+
+impl Pair {
+    /// `None` if the event cannot happen now.
+    fn play(&mut self, event: Event) -> Option<()> {
+        match event {
+            Event::Append | Event::AppendBulk => {
+                let record = &RECORDS.get(self.appended)?[usize::from(event == Event::AppendBulk)];
+                self.real.append(record.clone(), ());
+                self.appended += 1;
+            }
+            Event::Beat => _ = self.pass(GAP),
+            // A log that never came to its window's end would run out of the model's slots.
+            Event::Stall => while !self.pass(Duration::from_secs(1)) {},
+            Event::Land(write) => {
+                let slot = self.finish(write)?;
+                let durable = self.real.handle_landed(slot, self.now);
+                self.durable |= durable.iter().map(|(record, ())| number_of(record)).collect();
+                self.model.handle_landed(slot.0 as usize);
+            }
+            Event::Fail(write) => {
+                let slot = self.finish(write)?;
+                self.real.handle_failed(slot);
+            }
+        }
+        self.compare();
+        Some(())
+    }
+
+    fn finish(&mut self, write: Write) -> Option<Slot> {
+        let count = self.under_way.len();
+        let index = match write {
+            Write::Oldest => (count > 0).then_some(0),
+            Write::SecondOldest => (count > 1).then_some(1),
+            Write::Newest => (count > 2).then(|| count - 1),
+        };
+        Some(self.under_way.remove(index?))
+    }
+
+    /// Returns whether a slot was sent again.
+    fn pass(&mut self, time: Duration) -> bool {
+        self.now = self.now + time;
+        let mut resent = false;
+        while let log::Step::Send(slot, records) = self.real.poll(self.now, GAP) {
+            let commits: Set = records.iter().map(number_of).collect();
+            let is_allowed = match self.model.segments().get(slot.0 as usize) {
+                Some(&before) => {
+                    resent = true;
+                    commits == before
+                }
+                None => self.send(slot, commits),
+            };
+            self.seen.difference |= !is_allowed;
+            self.under_way.push(slot);
+        }
+        self.seen.resent |= resent;
+        resent
+    }
+
+    /// Returns whether the model's owner could have sent this.
+    fn send(&mut self, slot: Slot, commits: Set) -> bool {
+        let window = WINDOW as usize - usize::from(self.flaw == Some(Flaw::NarrowerWindow));
+        let is_allowed = slot.0 as usize == self.model.next_slot()
+            && self.model.is_within(window)
+            && (commits & self.model.landed).is_empty();
+        self.seen.carried |= self.model.segments().iter().any(|&sent| !(sent & commits).is_empty());
+        self.model.send(commits);
+        self.first_sent.push(self.now);
+        is_allowed
+    }
+
+    fn compare(&mut self) {
+        let (real, model) = (&self.real, &self.model);
+        let (durable, floor) = match self.flaw {
+            Some(Flaw::DurablePastAGap) => (model.landed, model.floor()),
+            Some(Flaw::FloorAtNewestLanded) => (model.durable(), model.landed_to()),
+            _ => (model.durable(), model.floor()),
+        };
+        let proof = model.landed_to().checked_sub(1).map(|newest| self.first_sent[newest]);
+        self.seen.difference |= (self.durable, real.floor(), real.landed_to(), real.proof())
+            != (durable, Slot(floor as u64), Slot(model.landed_to() as u64), proof);
+        self.seen.held_up |= model.landed != model.durable();
+    }
+}
+
+impl Protocol for Conformance {
+    type State = State;
+    type Step = Event;
+
+    fn steps(&self, now: &State, next: &mut Next<'_, Self>) {
+        if now.events.len() == self.events {
+            return;
+        }
+        let writes = [Write::Oldest, Write::SecondOldest, Write::Newest];
+        let events = [Event::Append, Event::AppendBulk, Event::Beat, Event::Stall].into_iter();
+        for event in events.chain(writes.map(Event::Land)).chain(writes.map(Event::Fail)) {
+            let mut pair = Pair { flaw: self.flaw, ..Pair::default() };
+            if now.events.iter().chain([&event]).try_for_each(|&e| pair.play(e)).is_some() {
+                next.step(event, |s| {
+                    s.events.push(event);
+                    s.seen = pair.seen;
+                });
+            }
+        }
+    }
+
+    fn properties() -> Vec<Property<Checked<Self>>> {
+        type P = Property<Checked<Conformance>>;
+        vec![
+            P::always(CONFORMS, |_, s| !s.seen.difference),
+            P::sometimes("a commit is carried", |_, s| s.seen.carried),
+            P::sometimes("a commit lands before an earlier one", |_, s| s.seen.held_up),
+            P::sometimes("a slot is sent again at the window's end", |_, s| s.seen.resent),
+        ]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::check::{assert_breaks, assert_holds};
+
+    const SIZE: Conformance = Conformance { events: 6, flaw: None };
+
+    #[test]
+    fn the_real_log_does_only_what_the_models_owner_may() {
+        assert_holds(SIZE, &[]);
+    }
+
+    #[test]
+    #[ignore = "slow"]
+    fn the_real_log_conforms_in_longer_runs() {
+        assert_holds(Conformance { events: 7, ..SIZE }, &[]);
+    }
+
+    #[test]
+    fn every_flaw_is_caught() {
+        for flaw in [Flaw::NarrowerWindow, Flaw::DurablePastAGap, Flaw::FloorAtNewestLanded] {
+            assert_breaks(Conformance { flaw: Some(flaw), ..SIZE }, CONFORMS);
+        }
+    }
+}

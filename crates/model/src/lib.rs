@@ -1,0 +1,27 @@
+//! Models of Roost's protocol, each small enough for every one of its states to be visited.
+//!
+//! | model | shows | takes as given |
+//! |---|---|---|
+//! | [`log`] | A sealed log holds all that its owner will ever take for durable. | |
+//! | [`conformance`] | The real `Log` does only what the owner in that model may. | |
+//! | [`proofs`] | No read that arrives after a term's seal passes its gate. | |
+//! | [`packs`] | Packs keep what the record lacks, and go only when nobody needs them. | `log` |
+//! | [`ownership`] | An entity has one history, with every acknowledged commit in it. | `log`, `packs` |
+//! | [`layers`] | A layer that the record names is there. | |
+//!
+//! No model has a step for a crash or a pause. Any actor may take no further step, or take its next
+//! one arbitrarily late, and a write that it has sent may land all the same.
+//!
+//! Each has a `Flaw`: ways to break the protocol, all of which the checker must catch.
+//! `cargo test -p roost-model -- --nocapture` prints the shortest way to each failure, and
+//! `-- --ignored` runs larger sizes, which take minutes and gigabytes.
+
+pub mod check;
+pub mod conformance;
+pub mod layers;
+pub mod log;
+pub mod ownership;
+pub mod packs;
+pub mod proofs;
+mod set;
+mod swap;

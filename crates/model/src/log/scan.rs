@@ -1,0 +1,106 @@
+//! A sealer's way through a log. What it does next, and what it has found, is asked of the real [`Tail`].
+//!
+//! The real window is too wide to explore, so one slot here stands for a block of real ones. A
+//! segment is in the last slot of its block, and the sealer fills the rest with seals.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+
+use roost_format::bundle::{self, Label};
+use roost_format::{Age, Commit, Epoch, LogRecord, Receipt, RequestKey, Slot, TermId, TxId};
+use roost_protocol::seal::Tail;
+
+use super::{SLOTS, WINDOW};
+use crate::set::Set;
+
+const BLOCK: u64 = roost_protocol::log::WINDOW / WINDOW as u64;
+const TERM: TermId = TermId(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Content {
+    Segment(Set),
+    Seal,
+}
+
+/// A second sealer that lists the first one's seals goes a window beyond them.
+pub type Slots = [Option<Content>; SLOTS + 2 * WINDOW];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Scan {
+    pub floor: u8,
+    pub newest_listed: Option<u8>,
+    pub seen: Slots,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Findings {
+    pub open: Set,
+    pub seals: Set,
+    pub newest_segment: Option<u8>,
+    pub commits: Set,
+}
+
+pub fn newest_listed(bucket: &Slots, from: u8) -> Option<u8> {
+    bucket.iter().rposition(Option::is_some).map(|slot| slot as u8).filter(|&slot| slot >= from)
+}
+
+impl Scan {
+    pub fn new(floor: u8, newest_listed: Option<u8>) -> Self {
+        Self { floor, newest_listed, seen: Slots::default() }
+    }
+
+    /// Puts a seal in the slot, or else reads what is there.
+    pub fn take(&mut self, slot: usize, bucket: &mut Slots) {
+        self.seen[slot] = Some(*bucket[slot].get_or_insert(Content::Seal));
+    }
+
+    pub fn findings(&self) -> Findings {
+        thread_local!(static KNOWN: RefCell<HashMap<Scan, Findings>> = RefCell::default());
+        KNOWN.with_borrow_mut(|known| *known.entry(*self).or_insert_with(|| self.ask_tail()))
+    }
+
+    fn ask_tail(&self) -> Findings {
+        let last_of = |block: u64| Slot((block + 1) * BLOCK - 1);
+        let listed = self.newest_listed.map(|block| last_of(block.into()));
+        let mut tail = Tail::new(TERM, Slot(u64::from(self.floor) * BLOCK), listed);
+        for (block, content) in (0..).zip(self.seen) {
+            let Some(content) = content else { continue };
+            let last = last_of(block);
+            (block * BLOCK..last.0).for_each(|n| tail.handle_content(Slot(n), &bundle::seal()));
+            let bytes = match content {
+                Content::Seal => bundle::seal(),
+                Content::Segment(commits) => {
+                    let records: Vec<_> = commits.iter().map(|n| record(n, Vec::new())).collect();
+                    bundle::encode(Label::Segment(TERM, last), records.iter())
+                }
+            };
+            tail.handle_content(last, &bytes);
+        }
+        let block_of = |slot: Slot| (slot.0 / BLOCK) as usize;
+        let blocks = |slots: Vec<Slot>| {
+            slots
+                .into_iter()
+                .filter(|&slot| slot == last_of(slot.0 / BLOCK))
+                .map(block_of)
+                .collect()
+        };
+        Findings {
+            open: blocks(tail.open_slots()),
+            seals: blocks(tail.seals()),
+            newest_segment: tail.newest_segment().map(|slot| block_of(slot) as u8),
+            commits: tail.records().map(number_of).collect(),
+        }
+    }
+}
+
+/// The real record for a model's commit.
+pub fn record(number: usize, changes: Vec<u8>) -> LogRecord {
+    let receipt = Receipt { key: RequestKey([0; 16]), request: 0, reply: "".into() };
+    let commit = Commit { age: Age::default(), receipt, changes: changes.into() };
+    let name = "entity".parse().expect("a valid name");
+    LogRecord::new(name, Epoch(1), TxId(number as u64 + 1), &commit)
+}
+
+pub fn number_of(record: &LogRecord) -> usize {
+    record.txid.0 as usize - 1
+}

@@ -1,0 +1,47 @@
+use super::*;
+use crate::check::{assert_breaks, assert_holds};
+
+const TWO_TERMS: Ownership =
+    Ownership { terms: 2, commits: 3, epochs: 3, checkpoints: 2, sweeps: true, flaw: None };
+const THREE_TERMS: Ownership =
+    Ownership { terms: 3, commits: 2, epochs: 3, checkpoints: 1, sweeps: false, flaw: None };
+
+#[test]
+fn an_entity_keeps_one_history_through_checkpoints_and_releases() {
+    assert_holds(TWO_TERMS, &["a third term serves the commits of two that never checkpointed"]);
+}
+
+#[test]
+fn an_entity_keeps_one_history_when_its_heirs_die_too() {
+    assert_holds(
+        THREE_TERMS,
+        &[
+            "a swept term's claim lands, over another's commits",
+            "an heir's claim beats the sweep's",
+        ],
+    );
+}
+
+#[test]
+#[ignore = "slow"]
+fn an_entity_keeps_one_history_while_three_terms_are_swept() {
+    assert_holds(Ownership { sweeps: true, ..THREE_TERMS }, &[]);
+}
+
+#[test]
+fn every_flaw_is_caught() {
+    for (flaw, promise) in [
+        (Flaw::ClaimWithoutASeal, DURABLE),
+        (Flaw::ClaimKeepsTheReplayInMemory, DURABLE),
+        (Flaw::ReplayPastAGap, SERIAL),
+        (Flaw::LostClaimIsServed, CURRENT),
+        (Flaw::ResumeAfterAnUnknownRelease, DURABLE),
+        (Flaw::PackBeforeTheCheckpointWins, DURABLE),
+        (Flaw::RefusalIsTakenForALoss, UNDISTURBED),
+        (Flaw::LostReleaseIsAContradiction, UNDISTURBED),
+        (Flaw::SweepWithoutSettling, DURABLE),
+        (Flaw::SweepGivesUpOnALostSwap, DURABLE),
+    ] {
+        assert_breaks(Ownership { flaw: Some(flaw), ..TWO_TERMS }, promise);
+    }
+}

@@ -1,0 +1,87 @@
+# Models of the protocol
+
+**Problem.** The simulator runs the real node, but samples its interleavings. A loss that needs six rare events in one
+order could outlast any campaign. `crates/model` visits every state of a small system instead, with `stateright`.
+
+**Result.** No model found a way to lose a commit, fork a history, answer a stale read or delete what is needed.
+One found that storage can leak; see below.
+
+## Shape
+
+Six models, each of which takes the others' promises as given. That they fit together is argued, not checked.
+There is no step for a crash: any actor may stop for ever, and what it has sent may still land. A swap that landed
+and was replaced may pass for lost, as it does in `Store::write`.
+
+| model | size | states | seconds |
+|---|---|--:|--:|
+| log | window 2, 4 slots, 2 commits, 1 sealer | 1,071,894 | 3.8 |
+| | 2 slots, 2 commits, 2 sealers | 775,759 | 2.7 |
+| conformance | every run of 6 events | 169,437 | 2.8 |
+| proofs | 3 slots, a clock a tenth slower | 1,230,138 | 4.8 |
+| | 4 slots, strict reads, no clocks | 209,292 | 0.6 |
+| packs | 3 commits, 2 sealers, an heir, the sweep | 2,873,709 | 7.7 |
+| ownership | 2 terms, 3 commits, 3 epochs with 2 checkpoints each, the sweep | 5,604,486 | 15.1 |
+| | 3 terms, 2 commits, 3 epochs with 1 checkpoint each, no sweep | 2,987,175 | 9.7 |
+| layers | 2 nodes, 3 epochs with 2 checkpoints each | 2,905,122 | 4.7 |
+| **with `--ignored`** | | | |
+| log | 4 slots, 3 commits, 1 sealer | 9,866,239 | 44 |
+| | 3 slots, 2 commits, 2 sealers | 17,786,223 | 107 |
+| conformance | every run of 7 events | 1,641,359 | 29 |
+| proofs | 4 slots | 9,524,228 | 57 |
+| ownership | 3 terms, with the sweep | 34,702,352 | 177 |
+
+Each is one run on one thread of a busy machine. `cargo test -p roost-model`, with all 48 broken variants, took 32 s on 2 cores.
+
+Every model also has `sometimes` properties, 27 in all, and a test fails if one is not reached: an heir of an
+heir with no checkpoint between, a swept term's claim, a slow sealer that finds less after the sweep, and so on.
+
+## What is real
+
+- The sealer asks the real `Tail` which slots are open and what it has found. A window of 32 cannot be explored, so a
+  model's slot stands for 16 real ones.
+- `Log` cannot be hashed, and what it carries depends on time. The model's owner may carry anything, and `conformance`
+  shows on every short run that the real `Log`, with its real window, sends, acknowledges and sets its floor within that.
+- The proofs use the real two waits and the real `Suspicion`.
+- Claims, checkpoints, packs, the sweep, the janitor and the choice of a sealer's wait are asynchronous code in `node`.
+  They were copied into the models by hand, so **a change to them does not show here** until someone makes it twice.
+
+To see that the tie is real, nine changes were made to `protocol` itself, one at a time, and each failed a model. In `Tail`: a seal
+one slot short, gaps skipped, and an end that never moves. In `Log`: a window one slot wider, too high a floor, durable past a gap,
+a proof dated from its resend, and one trusted for 1.85 s. In `Suspicion`: a sighting dated from when the listing was asked for.
+
+## Flaws that must be caught
+
+| model | promise broken | by |
+|---|---|---|
+| log | a sealed log holds every durable commit | no window; acknowledging when sent, or past a gap; a floor at the newest slot landed; deleting before the floor is published; a floor that moves while sealing; sealing only the next slot; gaps left open; a late sealer that overwrites |
+| | no write succeeds that the seal did not find | a sweep that deletes seals |
+| | sealers find the same commits | gaps left open |
+| conformance | the real log is within the model | a stand-in with a narrower window, durable past a gap, or a higher floor |
+| proofs | no read is answered that arrived after the seal | no wait; a proof dated from its reply; counting a sighting of an older slot, or of none; not waiting anew for an unlisted segment; sealing itself with the gate open; a strict read that takes a segment in flight; a clock at 89% of the sealer's |
+| packs | every durable commit can be recovered | leaving out before the checkpoint wins; publishing or sealing before the pack is written; deleting before the renewal wins; an heir that reads before the seal, or claims with no condition |
+| | every named pack is there | deleting after a lost renewal |
+| | no false alarm of damage | a sweep that deletes before its swap; not reading the term again on a missing pack |
+| ownership | every acknowledged commit can be recovered | a claim without a seal, or that keeps its replay in memory; resuming after an unknown release; packing before the checkpoint wins; a sweep that does not settle, or gives up on a lost swap |
+| | one history | replaying past a gap |
+| | an open term that serves is the owner | serving after a lost claim |
+| | an open term's record is its own | a refusal taken for a loss; a lost release taken for a contradiction |
+| layers | every named layer is there | naming it before it is written; deleting before the swap, or after a lost one (the old layers, or the new); searching after a lost claim, or in the claim's own epoch |
+| | no false alarm of damage | not reading the record again on a missing layer |
+
+## What was learned
+
+- **The margin for clocks is exactly a tenth.** A holder at 90% of the sealer's rate is safe, and one at 89% is not.
+- **Layers can leak**, which costs storage and nothing else, and is not fixed. The model's shortest way: an owner writes a layer
+  and is replaced before it names it; the swap that replaced it lands, loses its reply and is itself replaced, so it passes for lost
+  and starts no search. A claim of a released entity does not search either, so the layer stays until a later takeover. By reading,
+  the same goes for layers dropped by a release that passes for lost, and those in a janitor's queue when its process ends.
+- A lost swap must not delete even the layer that it has just written: it may have landed, and the heir names that layer.
+- Runs of 8 events in `conformance` were stopped unfinished after 200 s.
+
+## Not modelled
+
+Deleting and re-creating an entity, which is not built. Liveness of any kind, and who decides to seal. Damage and losses.
+Pages, receipts, transactions and batons: a commit is a number. More than one entity in a log.
+Two sweeps at once. A late copy that brings back a deleted pack or layer (one that brings back a segment
+is covered). The roster's forgetting of sealed terms. Time finer than a second. `stateright` tells states apart by a
+64-bit hash, so a collision could hide one.
