@@ -116,5 +116,5 @@ fn lanes_for(workload: &Workload, part: Part) -> usize {
     let rate: f64 = workload.groups.iter().map(|group| arrivals::peak_rate(workload, group)).sum();
     let lanes = rate / part.count as f64 / REQUESTS_PER_THREAD_S;
     // In a failover the retries come on top, and the generator must not be what times out.
-    (lanes.ceil() as usize).max(threads::cores() / 6).min(threads::cores())
+    (lanes.ceil() as usize).max((threads::cores() / 2).min(5)).min(threads::cores())
 }
