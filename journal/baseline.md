@@ -24,44 +24,28 @@ One run each, on a 32-core machine that was shared with builds.
 | the same, before the last fix | 3 violations of P5, longest wait 25.2 s. Stalled requests were waited out, and a log was read in serial batches of 16 |
 | `partitions --scale 0.1`, before the last fix | breaks P5: a node cut off from only its peers keeps its lease and is never sealed. The fix does not touch this |
 
-## A steady load
+## The most that it sustains
 
-**The baseline's highest sustained rate, its waits there and its writes per commit are not measured
-yet.** This attempt gave the shared log's figures and little of the baseline's.
+About **3,500 commits a second**, a twelfth of the peak, and only while it puts off its deletes. The workload is `peak`'s `agents`
+group with 6,000 entities, all active, and a third as many reads as writes: 4 nodes, the default bucket, 20 s of warm-up and 40 s
+timed. One run each, each alone on an 8-core virtual machine. None had a violation.
 
-The workload is `peak`'s `agents` group with 6,000 entities, all active, no wakes or creates, and a
-third as many reads as writes: 12 nodes, the default bucket, 20 s of warm-up and 25 s timed. On a quiet
-32-core machine the baseline and the shared log (`d06d7f5`) ran alternately, three times each. To save
-time the four rates ran side by side, each with its own fleet and bucket, under a limit of 165 s.
+| offered | commits/s | p50, ms | p99 | longest wait | bucket writes per commit | throttled |
+|---|---|---|---|---|---|---|
+| 2,500 | 2,513 | 113 | 567 | 1.4 s | 0.96 | 0 |
+| **3,500** | **3,493** | **116** | **583** | 3.6 s | **0.95** | 0 |
+| 4,500 | 4,377 | 351 | 7,664 | 34 s | 0.80 | 50% |
+| 6,000 | 5,598 | 583 | 16,329 | 43 s | 0.62 | 61% |
 
-That was a mistake. In all twelve of the baseline's runs the limit fell in the read-back, before the lab
-writes its report: the four fleets kept 27 cores busy on average and had not read their entities back
-after more than 100 s. A whole round of the shared log took 63 s. Next time, run one rate at a time and allow
-the baseline several minutes.
+No entity slept in these runs, so no slot was deleted. Paying for those would about halve the rate. Past the limit it does not
+collapse at once, because longer waits put more commits into each write.
 
-Figures are medians, with ranges. For the baseline we have only how long its 45 s of load took to end:
+A first attempt gave no figures. It ran four fleets side by side under a time limit, and the baseline's read-back, which reads
+every slot of every log, takes minutes.
 
-| commits/s offered | requests answered | the load ended after, s |
-|---|---|---|
-| 2,500 | 134,186 (134,182-134,212) | 47.5 (47.3-47.6) |
-| 3,500 | 182,693 (182,663-182,735) | 47.3 (47.0-48.0) |
-| 4,500 | 230,923 (230,863-230,944) | 51.0 (50.3-51.0) |
-| 6,000 | 301,668 (301,342-301,791) | 52.6 (52.2-54.7) |
+## Against the shared log
 
-The tail grows between 3,500 and 4,500, which suggests that throttling sets in there. It does not
-collapse at 6,000, probably because longer waits put more commits into each PUT.
-
-The shared log, with no violations, unanswered requests, healthy takeovers or throttling in any run:
-
-| offered | commits/s | commit p50, ms | commit p99, ms | bucket writes per commit | node CPU per request, µs |
-|---|---|---|---|---|---|
-| 2,500 | 2,517 (2,516-2,519) | 106 (106-107) | 174 (173-175) | 0.447 (0.446-0.464) | 514 (454-602) |
-| 3,500 | 3,516 (3,514-3,517) | 106 (106-107) | 173 (172-177) | 0.320 (0.320-0.322) | 469 (416-532) |
-| 4,500 | 4,487 (4,485-4,488) | 108 (107-110) | 176 (174-178) | 0.253 (0.251-0.256) | 441 (394-493) |
-| 6,000 | 5,952 (5,951-5,952) | 109 (108-112) | 176 (176-181) | 0.191 (0.190-0.195) | 412 (372-445) |
-
-It made 1,124 to 1,167 bucket writes a second at every rate, about half of them deletes. A bare PUT in
-the same runs had a p50 of 96 to 106 ms and a p99 of 315 to 601 ms.
+GAIN
 
 ## `storm`
 
@@ -92,10 +76,7 @@ One run at full scale, alone on a quiet 32-core machine. It fails, and misses al
   `Unreadable`, with no answer. We did not count them by rule, so this run neither shows nor rules out a
   lost write.
 
-The first shared log (`38db0d4`) failed `storm` too, in one run on the same machine. It had sealed n0 about
-7 s after the kill, but some 55 s after the kill it began to seal healthy nodes, at least four, because they
-could not write to the bucket. Its 150 s of load took 269 s to end, and a limit of 420 s cut off its
-read-back, so there is no report.
+The first shared log failed `storm` too, for another reason: see [carried-log.md](carried-log.md).
 
 ## `peak`
 

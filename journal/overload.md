@@ -25,7 +25,7 @@ That was not enough. The test: 3 nodes of 2 threads on an 8-core virtual machine
 |---|---|---|---|---|
 | feedback on a fraction (`0f04d51`) | 306,468 | 14 | 6,347 MB | never recovered |
 | markers, refusing while the queue is over 60 ms | 0 | 0 | 1,160 MB | 35 s |
-SPIKE_NOW
+| **the same at 200 ms** (`aed56fe`) | 0 | 0 | 1,082 MB | 31 s |
 
 The controller ran in the queue that it was measuring. With the queue at 2 s it made one cut every 2 s. The paper queue had sampled on time.
 

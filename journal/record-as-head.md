@@ -15,7 +15,19 @@ A larger one writes a layer only when its record overflows, about once for every
 
 The price is that a claim uploads the pages that it has just downloaded. At 80 MB/s that is 2 ms at most.
 
-HEAD_SIZES
+How much should it hold? We changed the two constants by hand and ran `wake` (databases of 1 to 50 MB) for 50 s, once each,
+on 8-core virtual machines. The record's limit was 2.5 times the hot part.
+
+| hot part | wake p50, ms | p99 | bucket traffic, MB/s |
+|---|---|---|---|
+| none | 764 | 1,252 | 53 |
+| 16 KB | 563 | 1,024 | 46 |
+| **64 KB** | **367** | **748** | **18** |
+| 256 KB | 365 | 713 | 28 |
+
+64 KB is where the misses stop, and more only costs bytes. With nothing in the record, `peak --scale 0.1` on a tenth of the bucket's limit
+spent 124 writes a second on records and layers where it now spends 68. The log got 202 in place of 248, and commit p99 was 320 ms in place of 275.
+At full `peak`, records and layers take 776 writes a second for 350 wakes and sleeps and all checkpoints.
 
 ## Whole download against pages on demand
 
@@ -27,7 +39,7 @@ it fetches the layer in one request, beside the claim.
 |---|---|---|---|
 | whole download | 363 / 722 | 405 / 910 | 612 / 1,116 |
 | on demand, first guess at the hot pages | 419 / 766 | 478 / 908 | 494 / 941 |
-ON_DEMAND_NOW
+| on demand, second guess (below) | not run | not run | 510 / 919 |
 
 We expected pages on demand to win at every size, and at first it lost at 1 and 10 MB. A miss is a whole round trip,
 while 10 MB compresses to 3 MB, which at 80 MB/s hides behind the claim's own round trip. And nearly every wake missed.
@@ -36,7 +48,8 @@ The first guess for a database that has never run here was the schema, the right
 It forgot indexes whose keys do not rise, where an insert lands in the middle. A tree allocates pages where it is being
 written, so the guess now adds each tree's 16 newest pages. On the real `wake` workload that took p50 from 469 to 365 ms and p99 from
 844 to 732, and the disk used from 1,024 to 323 MB (a miss also became smaller, and one alone no longer fetches the rest).
-Once an entity has run, no guess is needed: the record keeps what the last wake read first and what changed last.
+At 50 MB a wake still misses once, probably because the
+index is too large for the guess. Once an entity has run, no guess is needed: the record keeps what the last wake read first and what changed last.
 
 On demand stays, because on a narrow bucket the bytes do count: `storm` would have to move 3 GB at 200 MB/s before its last entity
 answered. On a wide one, downloading layers of a few MB whole at the wake would be as fast and would spare later misses. That is not built.

@@ -94,8 +94,13 @@ async fn an_owner_that_thaws_after_a_takeover_never_answers_from_its_old_state()
     let insert = fleet.db(other, "a").call(&["INSERT INTO notes VALUES ('new')"]).key("k");
     until("a takeover", async || insert.send().await.status == 200).await;
     assert!(epoch(&fleet.db(other, "a")).await > old_epoch);
-    fleet.signal(owner, Signal::CONT);
-    assert_eq!(fleet.db(owner, "a").notes().await, ["new"]);
+    // The read waits in the owner's socket, so that it comes before the owner can learn of its seal.
+    let stale = fleet.db(owner, "a");
+    let thaw = async {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        fleet.signal(owner, Signal::CONT);
+    };
+    assert_eq!(tokio::join!(stale.notes(), thaw).0, ["new"]);
     let rejoined = async || {
         let view = fleet.get(owner, "/fleet").await.json();
         view["terms_lost"] == 1 && view["term"].is_string()
