@@ -79,3 +79,12 @@ in `crates/sim/tests/scenarios`.
 - **Found** because 200 seeds took 1.7 GB.
 - **Cause.** A term and its node held each other. A real process exits instead, so nothing else could see it.
 - **Fix.** The task that holds terms lets go of the last one when it is dropped. 2,000 seeds then took 0.5 GB.
+
+## A node whose cut had just healed sealed half the fleet
+
+- **Found** by the first 500 random faults on real processes: 2 of 5 runs broke P5, and 3 had healthy takeovers, 16 in all. Those that we
+  traced were this.
+- **Cause.** To a node that is cut off, everyone has been unreachable for long. Only its lack of a majority held it back, and that was
+  checked once. Real connections come back one by one, so it found a majority and sealed the rest.
+- **Missed** because the simulator's network heals all at once, and in `partitions` the cut node is itself sealed first.
+- **Fix.** Three counts in a row must find the peer outnumbered. Test: `a_node_whose_own_cut_has_just_healed_calls_nobody_isolated`.

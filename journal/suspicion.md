@@ -28,8 +28,8 @@ From the nodes' logs, one run each on 8-core virtual machines:
 |---|---|---|---|
 | `deploy`: SIGTERM | under 0.6 s | 1.0 to 1.2 s | 3.3 s |
 | `freeze`: SIGSTOP | 3.2 s | 1.4 s | 8.5 s |
-| `zone`: 8 of 24 killed | under 1 s | 1.6 to 2.9 s | 11.7 s, in a later run |
-| `storm`: killed, slow and narrow bucket | about 1 s | 5.3 s | 11.0 s |
+| `zone`: 8 of 24 killed | about 1 s | 1.6 to 2.9 s | 11.7 s, in a later run |
+| `storm`: killed, slow and narrow bucket | 1 to 2 s | 5.3 s | 11.0 s |
 
 After a kill the seal cannot take less than 2 s, the wait for the last proof. The longest waits in `deploy` and `freeze` were those of the entity with 800
 commits a second, which comes back to thousands of queued requests and a cold database. A client's own 3 s timeout, spent on the frozen node, adds to it.

@@ -16,8 +16,9 @@ pub const RANK_STEP: Duration = Duration::from_secs(2);
 const SILENCE_IF_UNREACHABLE: Duration = Duration::from_secs(2);
 const SILENCE_IF_UNPROVEN: Duration = Duration::from_secs(3);
 const ISOLATION: Duration = Duration::from_millis(3500);
-/// So that a pause of our own is not taken for seconds of failed probes.
-const ISOLATION_PROBES: u32 = 4;
+/// One count is not enough. When our own cut heals, most peers answer again a moment before the
+/// rest, who by then have been silent for long.
+const ISOLATION_COUNTS: u32 = 3;
 
 /// What came of asking a peer how it is, directly and through others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +72,7 @@ pub struct Sighting {
 #[derive(Debug)]
 pub struct Suspicion {
     probe: Probe,
-    /// Since when, and for how many probes.
+    /// Since when, and how many counts in a row have found it outnumbered.
     unreachable: Option<(Instant, u32)>,
     sighting: Option<Sighting>,
     silence: Duration,
@@ -86,8 +87,19 @@ impl Suspicion {
 
     pub fn handle_probe(&mut self, probe: Probe, now: Instant) {
         self.probe = probe;
-        let (since, probes) = self.unreachable.unwrap_or((now, 0));
-        self.unreachable = (probe == Probe::Unreachable).then_some((since, probes + 1));
+        let spell = self.unreachable.unwrap_or((now, 0));
+        self.unreachable = (probe == Probe::Unreachable).then_some(spell);
+    }
+
+    pub fn is_unreachable(&self) -> bool {
+        self.unreachable.is_some()
+    }
+
+    /// Everyone was probed, to see whether the peer is on the smaller side of a split.
+    pub fn handle_count(&mut self, outnumbered: bool) {
+        if let Some((_, counts)) = &mut self.unreachable {
+            *counts = if outnumbered { *counts + 1 } else { 0 };
+        }
     }
 
     /// However late, an answer shows that the peer is not cut off.
@@ -117,7 +129,7 @@ impl Suspicion {
 
     pub fn verdict(&self, now: Instant, lease: Duration) -> Option<Reason> {
         let silent_for = |limit: Duration| self.silence >= limit.min(lease);
-        let isolated = |(since, probes)| now - since >= ISOLATION && probes >= ISOLATION_PROBES;
+        let isolated = |(since, counts)| now - since >= ISOLATION && counts >= ISOLATION_COUNTS;
         match self.probe {
             Probe::Gone => Some(Reason::Gone),
             Probe::Unreachable | Probe::Refused if silent_for(SILENCE_IF_UNREACHABLE) => {
@@ -183,13 +195,14 @@ mod tests {
     }
 
     #[test]
-    fn isolation_takes_many_probes_and_not_only_time() {
+    fn a_node_whose_own_cut_has_just_healed_calls_nobody_isolated() {
         let mut suspicion = Suspicion::new(Probe::Unreachable, at(0));
-        for now in 61..64 {
-            assert_eq!(suspicion.verdict(at(now), LEASE), None);
-            suspicion.handle_probe(Probe::Unreachable, at(now));
+        for outnumbered in [true, true, false, false, true, true] {
+            suspicion.handle_count(outnumbered);
+            assert_eq!(suspicion.verdict(at(60), LEASE), None);
         }
-        assert_eq!(suspicion.verdict(at(64), LEASE), Some(Reason::Isolated));
+        suspicion.handle_count(true);
+        assert_eq!(suspicion.verdict(at(60), LEASE), Some(Reason::Isolated));
     }
 
     #[test]

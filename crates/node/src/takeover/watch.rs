@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::{join, join_all, select};
+use futures::future::{join_all, join3, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -120,6 +120,15 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
             term.tasks.sleep(PING_EVERY).await;
         }
     };
+    let keep_counting = async {
+        loop {
+            if is_our_turn(term, subject, began) && suspicion.lock().is_unreachable() {
+                let outnumbered = is_outnumbered(term, subject).await;
+                suspicion.lock().handle_count(outnumbered);
+            }
+            term.tasks.sleep(PING_EVERY).await;
+        }
+    };
     let keep_reading = async {
         loop {
             term.tasks.sleep_about(READ_EVERY).await;
@@ -131,7 +140,7 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
             if is_our_turn(term, subject, began) {
                 let verdict = suspicion.lock().verdict(term.tasks.now(), node.config.lease);
                 match verdict {
-                    Some(Reason::Isolated | Reason::Refusing) if !is_with_majority(term).await => {}
+                    Some(Reason::Refusing) if !is_outnumbered(term, subject).await => {}
                     Some(reason) => {
                         return Some((reason, Wait::Since(suspicion.lock().sighting())));
                     }
@@ -148,7 +157,7 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
         }
     };
     let (keep_probing, judge) = (std::pin::pin!(keep_probing), std::pin::pin!(judge));
-    let background = join(keep_reading, keep_listening);
+    let background = join3(keep_reading, keep_listening, keep_counting);
     unless(background, select(keep_probing, judge)).await?.factor_first().0
 }
 
@@ -160,7 +169,8 @@ async fn listen_to_log(term: &Term, subject: TermId, suspicion: &Mutex<Suspicion
     suspicion.lock().handle_listing(newest, asked, term.tasks.now(), term.log.healthy_since());
 }
 
-async fn is_with_majority(term: &Term) -> bool {
+/// Probes everyone, and says whether this node is on the larger side and `subject` on the other.
+async fn is_outnumbered(term: &Term, subject: TermId) -> bool {
     // Answers come through the threads that are behind, so their silence may be our own.
     if term.node.shedder.is_overloaded() {
         return false;
@@ -176,7 +186,7 @@ async fn is_with_majority(term: &Term) -> bool {
             _ => ours.push(peer.member.term),
         }
     }
-    suspicion::is_majority(&ours, &theirs)
+    theirs.contains(&subject) && suspicion::is_majority(&ours, &theirs)
 }
 
 /// Waits for someone else's seal to be finished, and finishes it if that takes too long.
