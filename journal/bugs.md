@@ -88,3 +88,11 @@ in `crates/sim/tests/scenarios`.
   checked once. Real connections come back one by one, so it found a majority and sealed the rest.
 - **Missed** because the simulator's network heals all at once, and in `partitions` the cut node is itself sealed first.
 - **Fix.** Three counts in a row must find the peer outnumbered. Test: `a_node_whose_own_cut_has_just_healed_calls_nobody_isolated`.
+
+## A node that rejoined a large fleet was buried
+
+- **Found** by the first full `peak-kill`. The failover was fine. When the node came back a minute later, 590 requests went unanswered and P5 broke.
+- **Cause.** Moves were paced by each sender, at 24 a second. With 79 senders all 2,750 entities left at once, for a node whose budget
+  lets it claim 130 a second. And as their home it had to read every one of their records just to say who had them.
+- **Missed** because `deploy` and the simulator have few nodes, where a node's budget is ten times as large and there are a tenth as many senders.
+- **Fix.** Moves to one home are paced by that home's budget, divided among the senders. A new home guesses that an entity is at its last home, which costs no read.

@@ -19,6 +19,8 @@ const ROUND: Duration = Duration::from_millis(500);
 const CHORES_AT_ONCE: usize = 64;
 /// A move delays the entity's requests by three round trips, so only a few go at a time.
 const MOVES_PER_ROUND: usize = 12;
+/// How much of its budget a node that is filling up spends on it.
+const MOVES_OF_SHARE: f64 = 0.35;
 /// Some stores refuse to write one key more often.
 const MIN_SWAP_GAP: Duration = Duration::from_secs(1);
 
@@ -71,6 +73,7 @@ fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
     let target = config.debt_target_bytes(residents.len());
     let (mut sleepers, mut movers, mut debtors) = (Vec::new(), Vec::new(), Vec::new());
     let (mut all_debt, mut unattended_debt, mut receipt_bytes) = (0, 0, 0);
+    let (moves_per_home, mut moving_to) = (moves_per_home(term, view.peers.len()), Vec::new());
     for resident in residents {
         resident.database.expire_streams();
         let standing = resident.standing(now);
@@ -80,7 +83,7 @@ fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
             continue;
         }
         unattended_debt += standing.debt;
-        let is_away = |home: &Arc<Peer>| home.member.term != term.id && home.is_reachable();
+        let is_away = |home: &&Arc<Peer>| home.member.term != term.id && home.is_reachable();
         // A release is put off while the entity is in use, and its checkpoints must not be with it.
         let may_leave = || !resident.database.has_open_transactions();
         if now - standing.last_swap < MIN_SWAP_GAP {
@@ -88,10 +91,12 @@ fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
         } else if now - standing.last_used >= config.sleep_after && may_leave() {
             sleepers.push(resident);
         } else if movers.len() < MOVES_PER_ROUND
-            && view.home(&resident.name).is_some_and(is_away)
+            && let Some(home) = view.home(&resident.name).filter(is_away)
+            && moving_to.iter().filter(|&&to| to == home.member.term).count() < moves_per_home
             && standing.debt <= config.entity_debt_bytes()
             && may_leave()
         {
+            moving_to.push(home.member.term);
             movers.push(resident);
         } else if standing.debt > 0 {
             debtors.push((standing.debt, resident));
@@ -114,6 +119,14 @@ fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
     let first_kind = term.tasks.random().is_multiple_of(2);
     turns.sort_by_key(|(turn, (_, then))| (*turn, (*then == Then::Keep) == first_kind));
     turns.into_iter().map(|(_, chore)| chore).collect()
+}
+
+/// Every other node is sending entities to a new home too, and it must claim them all within its
+/// own budget. In a large fleet that is less than one a round, so the fraction is drawn.
+fn moves_per_home(term: &Term, nodes: usize) -> usize {
+    let by_all = term.node.store.writes.share() * MOVES_OF_SHARE * ROUND.as_secs_f64();
+    let fraction = (term.tasks.random() % 1024) as f64 / 1024.0;
+    (by_all / (nodes.max(2) - 1) as f64 + fraction) as usize
 }
 
 /// Publishes what part of its entities this node would rather not be home to. They then move as any others do.

@@ -20,6 +20,8 @@ use crate::world::Lane;
 
 const MAX_SEATS: usize = 100_000;
 const MAX_HINTS: usize = 100_000;
+const FILLING_UP: Duration = Duration::from_secs(600);
+const JOINED_TOGETHER_MS: u64 = 10_000;
 /// A wake that failed is not tried again for this long, however many ask.
 const FAILURE_KEPT: Duration = Duration::from_secs(1);
 
@@ -62,6 +64,7 @@ impl Deref for InUse {
 #[derive(Clone, Debug)]
 pub(super) enum Absent {
     OwnedBy(TermId),
+    PerhapsAt(TermId),
     /// It is free, but this node was not asked as its home.
     Unclaimed,
     Failed(Failure),
@@ -173,6 +176,18 @@ impl Table {
     }
 }
 
+/// A node that has just joined is at once the home of thousands of entities that others still hold.
+/// Reading all their records would take it many seconds, and their last home is a good guess.
+fn former_home(term: &Term, name: &EntityName) -> Option<TermId> {
+    if term.tasks.now() - term.began > FILLING_UP {
+        return None;
+    }
+    let (view, us) = (term.node.roster.view(), term.node.roster.peer(term.id)?);
+    let former = &view.peers[view.heir(name, term.id)?].member;
+    let was_here_first = former.started_ms + JOINED_TOGETHER_MS < us.member.started_ms;
+    was_here_first.then_some(former.term)
+}
+
 impl Seats {
     fn begin_wake(
         &mut self,
@@ -185,6 +200,13 @@ impl Seats {
             && term.node.roster.peer(owner).is_some()
         {
             return Err(Absent::OwnedBy(owner));
+        }
+        match addressee {
+            Addressee::Guessed => return Err(Absent::Unclaimed),
+            Addressee::Home { not: None } if let Some(former) = former_home(term, name) => {
+                return Err(Absent::PerhapsAt(former));
+            }
+            _ => {}
         }
         if self.seats.len() >= MAX_SEATS {
             return Err(Failure::overloaded("The node holds as many databases as it can").into());

@@ -61,6 +61,8 @@ pub(crate) enum Addressee {
     Home { not: Option<TermId> },
     /// Its owner, on the home's word.
     Owner,
+    /// Perhaps its owner, on the home's guess. If not, it says so without looking in the bucket.
+    Guessed,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -70,6 +72,8 @@ pub(crate) enum Outcome {
     Failed(Failure),
     /// Not executed: ask this term.
     OwnedBy(TermId),
+    /// Not executed: this term may have it.
+    PerhapsAt(TermId),
     /// Not executed: ask the home.
     NotOwner,
     /// Not executed: the term that was called is over.

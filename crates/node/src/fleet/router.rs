@@ -82,6 +82,18 @@ impl Journey<'_> {
             let home = || self.node.roster.view().home(&self.call.name).cloned();
             if let Some(peer) = self.owner.take().or_else(home) {
                 match self.attempt(&peer).await {
+                    Outcome::PerhapsAt(term) => {
+                        self.owner = self.node.roster.peer(term).filter(|peer| peer.is_reachable());
+                        self.call.addressee = match self.owner {
+                            Some(_) => Addressee::Guessed,
+                            None => Addressee::Home { not: Some(term) },
+                        };
+                        continue;
+                    }
+                    Outcome::NotOwner if self.call.addressee == Addressee::Guessed => {
+                        self.call.addressee = Addressee::Home { not: Some(peer.member.term) };
+                        continue;
+                    }
                     Outcome::OwnedBy(term) if self.call.addressee != Addressee::Owner => {
                         self.owner = self.node.peer(term).await;
                         self.call.addressee = match self.owner {
@@ -107,7 +119,7 @@ impl Journey<'_> {
                     }
                     done @ (Outcome::Reply(_) | Outcome::Described(_)) => return Ok(done),
                 }
-                if self.call.addressee == Addressee::Owner {
+                if matches!(self.call.addressee, Addressee::Owner | Addressee::Guessed) {
                     self.call.addressee = Addressee::Home { not: Some(peer.member.term) };
                 }
             }

@@ -24,13 +24,14 @@ use crate::node::Shared;
 use crate::store::{Purpose, Written};
 use crate::takeover::{self, Wait};
 use crate::tasks::Tasks;
-use crate::world::{Condition, Lane};
+use crate::world::{Condition, Instant, Lane};
 
 /// How long a term that resigns waits for the requests that it has admitted.
 const DRAIN: Duration = Duration::from_millis(600);
 
 pub(crate) struct Term {
     pub id: TermId,
+    pub began: Instant,
     pub node: Arc<Shared>,
     pub tasks: Tasks,
     pub lease: Lease,
@@ -60,6 +61,7 @@ impl Term {
         let tasks = node.tasks.subgroup();
         let term = Arc::new(Self {
             id,
+            began: tasks.now(),
             node: node.clone(),
             lease: Lease::new(&record),
             log: Shipper::new(tasks.clone(), node.config.lease),
