@@ -39,7 +39,7 @@ impl Config {
     }
 
     pub(crate) fn page_cache_bytes(&self) -> u64 {
-        self.cache_bytes * 5 / 8
+        self.cache_bytes * 3 / 8
     }
 
     pub(crate) fn block_cache_bytes(&self) -> u64 {
