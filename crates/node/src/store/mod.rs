@@ -25,8 +25,8 @@ use crate::world::{Bucket, BucketError, Condition, Instant, Lane, Object, Put, V
 const SEGMENTS_IN_FLIGHT: u32 = 12;
 /// Copies of one request that may be in flight at once.
 const MAX_COPIES: usize = 3;
-/// Each request in flight is a connection, so there is a limit to those that clients can cause.
-const MAX_CLAIM_REQUESTS: usize = 192;
+/// Each request in flight is a connection, and on a narrow bucket takes as much as a segment does.
+const MAX_CLAIM_REQUESTS: usize = 64;
 /// When more than this are slow at once, the trouble is not one that more copies would get round.
 const MAX_HEDGES: usize = 48;
 const FIRST_PAUSE: Duration = Duration::from_millis(30);
@@ -210,14 +210,16 @@ impl Store {
     {
         let hurry = if why.lane() == Lane::Background { UNHURRIED } else { Duration::ZERO };
         let slow = self.latency.lock().slow() + hurry + cost.transfer_time();
-        let _room =
-            if why == Purpose::Claim { self.claim_requests.acquire().await.ok() } else { None };
+        let mut room = None;
         let mut copies = FuturesUnordered::new();
         let mut hedge = None;
         let mut pause = FIRST_PAUSE;
         loop {
             if copies.is_empty() {
                 cost.pacer.spend(why.priority(), cost.requests).await;
+                if why == Purpose::Claim && room.is_none() {
+                    room = self.claim_requests.acquire().await.ok();
+                }
                 copies.push(self.attempt(cost, request()));
             } else if copies.len() < MAX_COPIES {
                 hedge = hedge.or_else(|| self.hedges.try_acquire().ok());

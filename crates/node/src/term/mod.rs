@@ -94,7 +94,7 @@ impl Term {
 
     /// For when the bucket contradicts what this term knows. Its heirs start from the bucket alone.
     pub fn resign_in_background(self: &Arc<Self>, why: &str) {
-        tracing::error!(term = %self.id, why, "giving up this term");
+        tracing::warn!(term = %self.id, why, "giving up this term, which has probably been sealed");
         let term = self.clone();
         self.node.tasks.spawn(Lane::Log, async move { term.resign().await });
     }
