@@ -2,6 +2,7 @@
 
 mod client;
 
+use std::env;
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::process::Stdio;
@@ -76,11 +77,11 @@ impl Fleet {
         let name = format!("n{node}");
         let log = self.directory.path().join(format!("{name}.log"));
         let mut process = roost()
-            .args(["serve", "--bucket=s3://roost/test", "--endpoint", &self.bucket.endpoint()])
+            .arg("serve")
+            .envs(self.store_settings(&name))
             .args(["--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--name", &name])
             .args(["--threads=2", "--exit-with-stdin", "--data"])
             .arg(self.directory.path().join(&name))
-            .envs([("AWS_ACCESS_KEY_ID", &*name), ("AWS_SECRET_ACCESS_KEY", "unused")])
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(File::options().create(true).append(true).open(log).unwrap())
@@ -91,6 +92,24 @@ impl Fleet {
         let address = line.trim().strip_prefix("listening on ").expect("a node").parse().unwrap();
         self.nodes[node] = Some(Node { process, address });
         until("a node to be ready", async || self.get(node, "/ready").await.status == 200).await;
+    }
+
+    /// The test bucket, unless `ROOST_TEST_BUCKET` and `ROOST_TEST_ENDPOINT` name another store.
+    fn store_settings(&self, node_name: &str) -> Vec<(String, String)> {
+        let Ok(url) = env::var("ROOST_TEST_BUCKET") else {
+            let settings = [
+                ("ROOST_BUCKET", "s3://roost/test"),
+                ("ROOST_ENDPOINT", &self.bucket.endpoint()),
+                ("AWS_ACCESS_KEY_ID", node_name),
+                ("AWS_SECRET_ACCESS_KEY", "unused"),
+            ];
+            return settings.map(|(name, value)| (name.into(), value.into())).into();
+        };
+        let unique = self.directory.path().file_name().unwrap().display();
+        let bucket = ("ROOST_BUCKET".into(), format!("{url}/test-{unique}"));
+        let endpoint = env::var("ROOST_TEST_ENDPOINT").map(|url| ("ROOST_ENDPOINT".into(), url));
+        let is_credential = |name: &str| ["AWS_", "AZURE_", "GOOGLE_"].iter().any(|cloud| name.starts_with(cloud));
+        env::vars().filter(|(name, _)| is_credential(name)).chain([bucket]).chain(endpoint).collect()
     }
 
     /// SIGKILL, and the loss of the node's disk.
