@@ -13,7 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, mpsc};
 
-const HELLO: &[u8; 8] = b"roost\r\n\x01";
+const HELLO: &[u8; 8] = b"roost\r\n\x02";
 
 fn network() -> TcpNetwork {
     TcpNetwork::new(Ipv4Addr::LOCALHOST.into(), &Lanes::shared())
@@ -146,9 +146,9 @@ async fn a_slow_answer_outlives_a_silent_peer() {
 #[tokio::test]
 async fn garbage_costs_only_its_own_connection() {
     let address = echo();
-    let huge_frame = [&HELLO[..], &[1; 9], &[0xff; 4]].concat();
-    let unknown_kind = [&HELLO[..], &[0; 13]].concat();
-    for garbage in [&b"GET / HTTP/1.1\r\n\r\n"[..], b"roost\r\n\x02", &huge_frame, &unknown_kind] {
+    let huge_frame = [&HELLO[..], &[1; 9], &[0xff; 8]].concat();
+    let unknown_kind = [&HELLO[..], &[0; 17]].concat();
+    for garbage in [&b"GET / HTTP/1.1\r\n\r\n"[..], b"roost\r\n\x01", &huge_frame, &unknown_kind] {
         let mut stream = TcpStream::connect(&address).await.unwrap();
         stream.write_all(garbage).await.unwrap();
         // Ends, by a close or a reset, only when the peer hangs up.

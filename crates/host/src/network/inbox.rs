@@ -50,8 +50,10 @@ impl Inbox {
         }
     }
 
-    fn decode(&mut self, Header { kind, id, len }: Header) -> io::Result<Received> {
+    fn decode(&mut self, header: Header) -> io::Result<Received> {
+        let Header { kind, id, len, .. } = header;
         let payload = &self.buffer[HEADER_BYTES..][..len];
+        header.verify(payload)?;
         if matches!(kind, Kind::Part | Kind::LastPart) {
             if self.parts.len() + len > MAX_MESSAGE_BYTES {
                 return Err(garbage("a message is too large"));
