@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_engine::Engine;
 use roost_format::{
-    EntityName, FleetRecord, RequestKey, Slot, Stored, TermId, TermRecord, bundle, keys,
+    Damage, EntityName, FleetRecord, RequestKey, Slot, Stored, TermId, TermRecord, bundle, keys,
 };
 use serde::Serialize;
 
@@ -282,7 +282,15 @@ impl Shared {
 
     /// Reads a term's record into the roster.
     pub async fn read_term(&self, term: TermId) -> Option<(TermRecord, Version)> {
-        match self.store.read::<TermRecord>(Purpose::Lease, &keys::term(term)).await {
+        let key = keys::term(term);
+        let read = self.store.read::<TermRecord>(Purpose::Lease, &key).await;
+        let read = read.and_then(|found| match found {
+            Some((record, _)) if record.member.term != term => {
+                Err(Damaged::at(&key)(Damage::Misplaced))
+            }
+            found => Ok(found),
+        });
+        match read {
             Ok(found) => found.inspect(|(record, _)| self.roster.learn(record.clone())),
             Err(damaged) => {
                 tracing::error!(%damaged);
