@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Damage, EntityName, Epoch, LogRecord, PackId, Slot, Stored, TermId, TxId};
 
+/// No store takes an object this large in one write.
+const MAX_BYTES: u64 = 1 << 40;
+
 /// What a bundle is, and where it belongs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Label {
@@ -70,7 +73,10 @@ impl Index {
         let mut offset = end;
         let place = |run: Run| {
             let start = offset;
-            offset = offset.checked_add(run.bytes).ok_or(Damage::Malformed)?;
+            offset = offset
+                .checked_add(run.bytes)
+                .filter(|&end| end <= MAX_BYTES)
+                .ok_or(Damage::Malformed)?;
             Ok((run, start..offset))
         };
         Ok(Self { label, runs: runs.into_iter().map(place).collect::<Result<_, _>>()? })

@@ -20,6 +20,7 @@ use crate::store::Purpose;
 
 /// An heir's share of a pack is in one piece, so its entities share a few reads of this size.
 const BLOCK_BYTES: u64 = 512 << 10;
+const BLOCKS_AT_ONCE: u64 = 64;
 const INDEXES_KEPT: usize = 512;
 
 type PackIndex = FxHashMap<EntityName, Vec<(Run, Range<u64>)>>;
@@ -138,6 +139,14 @@ async fn read(
         let within = |offset: u64| (offset.saturating_sub(start) as usize).min(bytes.len());
         Ok::<_, Damaged>(bytes.slice(within(place.start)..within(place.end)))
     };
-    let blocks = place.start / BLOCK_BYTES..place.end.div_ceil(BLOCK_BYTES);
-    Ok(try_join_all(blocks.map(&part_of)).await?.concat().into())
+    let end = place.end.div_ceil(BLOCK_BYTES);
+    let mut parts = Vec::new();
+    for first in (place.start / BLOCK_BYTES..end).step_by(BLOCKS_AT_ONCE as usize) {
+        parts.extend(try_join_all((first..end.min(first + BLOCKS_AT_ONCE)).map(&part_of)).await?);
+        // The pack ends before its index says so.
+        if parts.last().is_some_and(Bytes::is_empty) {
+            break;
+        }
+    }
+    Ok(parts.concat().into())
 }
