@@ -22,6 +22,7 @@ pub struct EntityRecord {
     /// `None` once released.
     pub owner: Option<TermId>,
     /// Counts the swaps within the epoch, so that no two versions have the same bytes.
+    #[serde(deserialize_with = "crate::ids::count")]
     pub revision: u64,
     pub txid: TxId,
     pub age: Age,

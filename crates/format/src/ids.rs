@@ -2,14 +2,24 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// Counting never gets this far, and from here it cannot overflow.
+pub(crate) const MAX_COUNT: u64 = 1 << 62;
+
+/// Reads a number that is going to be counted on from.
+pub(crate) fn count<'de, D: Deserializer<'de>>(input: D) -> Result<u64, D::Error> {
+    let count = u64::deserialize(input)?;
+    if count <= MAX_COUNT { Ok(count) } else { Err(D::Error::custom("a count is too large")) }
+}
 
 macro_rules! counter {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(Serialize, Deserialize)]
-        pub struct $name(pub u64);
+        pub struct $name(#[serde(deserialize_with = "count")] pub u64);
 
         impl $name {
             #[must_use]

@@ -1,5 +1,6 @@
 //! Where each object lives, relative to the fleet's prefix.
 
+use crate::ids::MAX_COUNT;
 use crate::{EntityName, Epoch, LayerId, PackId, Slot, TermId};
 
 pub const FLEET: &str = "fleet";
@@ -28,7 +29,7 @@ pub fn slot(term: TermId, slot: Slot) -> String {
 }
 
 pub fn slot_of(key: &str) -> Option<Slot> {
-    key.rsplit('/').next()?.parse().ok().map(Slot)
+    key.rsplit('/').next()?.parse().ok().filter(|&slot| slot <= MAX_COUNT).map(Slot)
 }
 
 pub fn packs(term: TermId) -> String {

@@ -28,6 +28,7 @@ pub enum TermState {
 pub struct TermRecord {
     pub member: Member,
     /// Rises with every swap, so that no two versions have the same bytes.
+    #[serde(deserialize_with = "crate::ids::count")]
     pub revision: u64,
     pub state: TermState,
     /// How many 256ths of the entities at home here the node asks others to take.

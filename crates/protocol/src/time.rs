@@ -24,7 +24,7 @@ impl Add<Duration> for Instant {
     type Output = Self;
 
     fn add(self, later: Duration) -> Self {
-        Self(self.0 + later)
+        Self(self.0.saturating_add(later))
     }
 }
 

@@ -82,7 +82,7 @@ impl Tally {
         let added = connection.total - self.connection_total;
         let latest =
             if self.counted || added != 0 { connection.latest } else { self.stream.latest };
-        ChangeCounts { latest, total: self.stream.total + added }
+        ChangeCounts { latest, total: self.stream.total.saturating_add(added) }
     }
 }
 

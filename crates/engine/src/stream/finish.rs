@@ -142,7 +142,7 @@ fn finish(
     }
     let (Ok(settings), true) = (settings, can_publish) else { return Err(ExecuteError::Busy) };
 
-    baton.sequence += 1;
+    baton.sequence = baton.sequence.wrapping_add(1);
     baton.settings = settings;
     let destination = destination(&ticket, &connection, trace.status, baton.sequence)?;
     let shared = &ticket.shared;

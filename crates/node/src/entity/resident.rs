@@ -126,7 +126,7 @@ impl Resident {
     }
 
     pub fn age(&self, now: Instant) -> Age {
-        Age(self.age_at_wake.0 + (now - self.woke))
+        Age(self.age_at_wake.0.saturating_add(now - self.woke))
     }
 
     pub fn standing(&self, now: Instant) -> Standing {
