@@ -99,6 +99,10 @@ impl LayerRef {
         if xxhash_rust::xxh3::xxh3_64(stored) != self.index_hash {
             return Err(Damage::Misplaced);
         }
+        // A search would miss pages, and older versions from the layers beneath would show instead.
+        if !entries.is_sorted_by(|a, b| a.page < b.page) {
+            return Err(Damage::Malformed);
+        }
         Ok(LayerIndex::new(entries, self))
     }
 
