@@ -15,6 +15,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 
+use crate::page::MAX_PAGES;
 use crate::{PAGE_BYTES, Page, PageNo};
 
 const WORD_BYTES: usize = 8;
@@ -30,6 +31,8 @@ pub struct Changes(Bytes);
 pub enum BadChanges {
     #[error("a commit's changes end too early")]
     Truncated,
+    #[error("a commit makes the database longer than any can be")]
+    TooLong,
     #[error("a commit changes page {} out of order or past the database's end", .0.0)]
     Misplaced(PageNo),
     #[error("a commit changes bytes past the end of page {}", .0.0)]
@@ -85,6 +88,9 @@ impl Changes {
         let truncated = |_| BadChanges::Truncated;
         let mut rest = &self.0[..];
         let page_count = rest.try_get_u32_le().map_err(truncated)?;
+        if page_count > MAX_PAGES {
+            return Err(BadChanges::TooLong);
+        }
         let mut previous = PageNo(0);
         while !rest.is_empty() {
             let number = PageNo(rest.try_get_u32_le().map_err(truncated)?);

@@ -26,6 +26,7 @@ pub struct EntityRecord {
     pub revision: u64,
     pub txid: TxId,
     pub age: Age,
+    #[serde(deserialize_with = "crate::page::page_count")]
     pub page_count: u32,
     /// Newest first.
     pub layers: Vec<LayerRef>,

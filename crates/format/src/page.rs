@@ -3,13 +3,23 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Damage;
 use crate::compress::{compress, decompress_into};
 
 /// Every entity has pages of this size.
 pub const PAGE_BYTES: usize = 4096;
+
+/// 64 GiB, far more than the engine lets a database have.
+pub(crate) const MAX_PAGES: u32 = 1 << 24;
+
+/// Reads a database's length, which the engine will walk a page at a time.
+pub(crate) fn page_count<'de, D: Deserializer<'de>>(input: D) -> Result<u32, D::Error> {
+    let count = u32::deserialize(input)?;
+    if count <= MAX_PAGES { Ok(count) } else { Err(D::Error::custom("too many pages")) }
+}
 
 /// One version of one page. Shared, and never changed once shared.
 pub type Page = Arc<[u8; PAGE_BYTES]>;
