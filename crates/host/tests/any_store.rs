@@ -30,8 +30,13 @@ impl Store {
             return Self { url, endpoint: env::var("ROOST_TEST_ENDPOINT").ok(), _own: None };
         }
         let (any_port, data) = ("127.0.0.1:0".parse().unwrap(), tempfile::tempdir().unwrap());
-        let server = Server::start(any_port, data.path(), BucketConfig::inject_nothing()).await.unwrap();
-        Self { url: "s3://roost".into(), endpoint: Some(server.endpoint()), _own: Some((server, data)) }
+        let server =
+            Server::start(any_port, data.path(), BucketConfig::inject_nothing()).await.unwrap();
+        Self {
+            url: "s3://roost".into(),
+            endpoint: Some(server.endpoint()),
+            _own: Some((server, data)),
+        }
     }
 
     fn under(&self, prefix: &str) -> CloudBucket {

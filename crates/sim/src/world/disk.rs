@@ -32,7 +32,7 @@ struct Shared {
 }
 
 impl Disk {
-    pub(crate) fn new(sim: &Sim) -> Self {
+    pub fn new(sim: &Sim) -> Self {
         Self(Arc::new(Shared {
             sim: sim.clone(),
             file: Mutex::default(),

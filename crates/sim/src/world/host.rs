@@ -41,7 +41,7 @@ impl Clock {
 }
 
 impl Host {
-    pub(crate) fn new(sim: &Sim, process: Process) -> Self {
+    pub fn new(sim: &Sim, process: Process) -> Self {
         let set = (sim.dice().seconds(0.001..1e6), sim.now());
         let wall_offset = Duration::from_secs_f64(WALL_CLOCK_S);
         let clock = Clock { rate: 1.0, set, stops: 0, wall_offset };

@@ -108,8 +108,13 @@ impl Fleet {
         let unique = self.directory.path().file_name().unwrap().display();
         let bucket = ("ROOST_BUCKET".into(), format!("{url}/test-{unique}"));
         let endpoint = env::var("ROOST_TEST_ENDPOINT").map(|url| ("ROOST_ENDPOINT".into(), url));
-        let is_credential = |name: &str| ["AWS_", "AZURE_", "GOOGLE_"].iter().any(|cloud| name.starts_with(cloud));
-        env::vars().filter(|(name, _)| is_credential(name)).chain([bucket]).chain(endpoint).collect()
+        let is_credential =
+            |name: &str| ["AWS_", "AZURE_", "GOOGLE_"].iter().any(|cloud| name.starts_with(cloud));
+        env::vars()
+            .filter(|(name, _)| is_credential(name))
+            .chain([bucket])
+            .chain(endpoint)
+            .collect()
     }
 
     /// SIGKILL, and the loss of the node's disk.

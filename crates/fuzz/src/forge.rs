@@ -1,0 +1,123 @@
+//! Objects that are wrong inside, under checksums that fit.
+
+use bytes::Bytes;
+use rand::RngExt;
+use roost_format::bundle::{self, Index, Label, Run};
+use roost_format::{
+    EntityRecord, LayerRef, LogRecord, NewLayer, PAGE_BYTES, PackedPage, ReceiptBlock, Stored,
+};
+
+use crate::tree::mutate_fields;
+use crate::{Dice, bytes::mutate};
+
+const KIND_AND_VERSION_BYTES: usize = 5;
+const CHECKSUM_BYTES: usize = 4;
+
+/// Changes the body of any envelope, knowing nothing of its fields.
+pub fn envelope(dice: &mut Dice, stored: &[u8]) -> Bytes {
+    let (head, body) = stored[..stored.len() - CHECKSUM_BYTES].split_at(KIND_AND_VERSION_BYTES);
+    let mut forged = [head, &mutate(dice, body)].concat();
+    forged.extend(crc32fast::hash(&forged).to_le_bytes());
+    forged.into()
+}
+
+pub fn record<T: Stored>(dice: &mut Dice, stored: &[u8]) -> Bytes {
+    if dice.random_bool(0.3) {
+        return envelope(dice, stored);
+    }
+    mutate_fields(dice, &T::decode(stored).expect("the original is intact")).encode()
+}
+
+/// Also reaches what is compressed inside the record: its pages and its receipts.
+pub fn entity(dice: &mut Dice, stored: &[u8]) -> Bytes {
+    let mut entity = EntityRecord::decode(stored).expect("the original is intact");
+    let (pages, receipts) = (&mut entity.pages, entity.receipts.last_mut());
+    match (dice.random_range(0..5), receipts) {
+        (0 | 1, _) if !pages.is_empty() => {
+            let index = dice.random_range(0..pages.len().min(4));
+            pages[index].1 = page(dice, &pages[index].1);
+        }
+        (2, Some(block)) => {
+            let receipts = mutate_fields(dice, &block.unpack().expect("the original is intact"));
+            let fingerprints = std::mem::take(&mut block.fingerprints);
+            *block = ReceiptBlock::pack(&receipts, block.newest);
+            block.fingerprints = fingerprints;
+        }
+        _ => return record::<EntityRecord>(dice, stored),
+    }
+    entity.encode()
+}
+
+/// The fields of an index, which `roost_format` keeps to itself.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct BundleIndex(pub Label, pub Vec<Run>);
+
+impl Stored for BundleIndex {
+    const KIND: [u8; 4] = *b"bndl";
+}
+
+/// A segment or a pack, with a wrong index or a wrong commit.
+pub fn bundle(dice: &mut Dice, stored: &Bytes) -> Bytes {
+    let index = Index::decode(stored).expect("the original is intact");
+    if index.runs.is_empty() || dice.random() {
+        let end = bundle::head_bytes(stored).expect("the original is intact") as usize;
+        let forged = record::<BundleIndex>(dice, &stored[size_of::<u32>()..end]);
+        return with_index(stored, &forged);
+    }
+    let mut records = Vec::new();
+    for (run, place) in &index.runs {
+        let bytes = stored.slice(place.start as usize..place.end as usize);
+        records.extend(run.records(bytes).expect("the original is intact"));
+    }
+    let victim = dice.random_range(0..records.len());
+    records[victim] = log_record(dice, &records[victim]);
+    bundle::encode(index.label, records.iter())
+}
+
+pub fn with_index(stored: &[u8], index: &[u8]) -> Bytes {
+    let end = bundle::head_bytes(stored).expect("the original is intact") as usize;
+    [&(index.len() as u32).to_le_bytes()[..], index, &stored[end..]].concat().into()
+}
+
+/// A layer with a wrong index or a wrong page, and the reference that makes it pass.
+pub fn layer(dice: &mut Dice, reference: &LayerRef, stored: &Bytes) -> (LayerRef, Bytes) {
+    if dice.random() {
+        let (index, rest) = stored.split_at(reference.index_bytes as usize);
+        let forged = envelope(dice, index);
+        let mut fields = serde_json::to_value(reference).expect("it is plain data");
+        fields["index_bytes"] = forged.len().into();
+        fields["index_hash"] = xxhash_rust::xxh3::xxh3_64(&forged).into();
+        let reference = serde_json::from_value(fields).expect("the fields kept their types");
+        return (reference, [&forged, rest].concat().into());
+    }
+    let index = reference.index(stored).expect("the original is intact");
+    let read = |position: usize| {
+        let place = index.place(position..position + 1);
+        let packed = index.verify(position, stored.slice(place.start as usize..place.end as usize));
+        (index.page_at(position), packed.expect("the original is intact"))
+    };
+    let mut pages: Vec<_> = (0..index.page_count()).map(read).collect();
+    let victim = dice.random_range(0..pages.len());
+    pages[victim].1 = page(dice, &pages[victim].1);
+    let receipts = reference.receipts(stored).expect("the original is intact");
+    let forged = NewLayer::new(reference.id, pages, receipts);
+    (forged.reference, forged.bytes)
+}
+
+fn log_record(dice: &mut Dice, record: &LogRecord) -> LogRecord {
+    let mut commit = record.commit().expect("the original is intact");
+    let mut place = (record.name.clone(), record.epoch, record.txid);
+    match dice.random_range(0..4) {
+        0 => place = mutate_fields(dice, &place),
+        1 => commit = mutate_fields(dice, &commit),
+        _ => commit.changes = mutate(dice, &commit.changes).into(),
+    }
+    LogRecord::new(place.0, place.1, place.2, &commit)
+}
+
+fn page(dice: &mut Dice, packed: &PackedPage) -> PackedPage {
+    let original = packed.unpack().expect("the original is intact");
+    let mut bytes = mutate(dice, &original[..]);
+    bytes.resize(PAGE_BYTES, 0);
+    PackedPage::pack(bytes.first_chunk().expect("it is a page long"))
+}

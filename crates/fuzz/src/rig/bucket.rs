@@ -1,0 +1,88 @@
+//! A bucket that never fails, and takes whatever it is given to start with.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use roost_node::world::{self, BoxFuture, BucketError, Condition, Lane, Object, Put, Version};
+use roost_sim::Sim;
+
+const LATENCY: Duration = Duration::from_millis(50);
+
+pub type Objects = BTreeMap<String, Bytes>;
+
+#[derive(Clone)]
+pub struct Bucket {
+    sim: Sim,
+    objects: Arc<Mutex<Objects>>,
+}
+
+impl Bucket {
+    pub(super) fn new(sim: &Sim, objects: Objects) -> Self {
+        Self { sim: sim.clone(), objects: Arc::new(Mutex::new(objects)) }
+    }
+
+    pub fn objects(&self) -> Objects {
+        self.objects.lock().clone()
+    }
+
+    fn answer<T: Send + 'static>(
+        &self,
+        act: impl FnOnce(&mut Objects) -> T,
+    ) -> BoxFuture<'static, T> {
+        let answer = act(&mut self.objects.lock());
+        self.sim.sleep(LATENCY).map(|()| answer).boxed()
+    }
+}
+
+fn version(bytes: &[u8]) -> Version {
+    Version(xxhash_rust::xxh3::xxh3_64(bytes).to_string())
+}
+
+impl world::Bucket for Bucket {
+    fn get(
+        &self,
+        _: Lane,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
+        let read = |whole: &Bytes| {
+            let within = |offset: u64| offset.min(whole.len() as u64) as usize;
+            let Range { start, end } = range.unwrap_or(0..u64::MAX);
+            Object { bytes: whole.slice(within(start)..within(end)), version: version(whole) }
+        };
+        self.answer(|objects| Ok(objects.get(key).map(read)))
+    }
+
+    fn put(&self, _: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
+        self.answer(|objects| {
+            let now = objects.get(key).map(|old| Condition::Matches(version(old)));
+            if now.unwrap_or(Condition::Absent) != when {
+                return Put::Lost;
+            }
+            objects.insert(key.to_owned(), bytes.clone());
+            Put::Won(version(&bytes))
+        })
+    }
+
+    fn list(
+        &self,
+        _: Lane,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
+        let is_listed = |key: &&String| key.starts_with(prefix) && Some(key.as_str()) > after;
+        self.answer(|objects| Ok(objects.keys().filter(is_listed).cloned().collect()))
+    }
+
+    fn delete(&self, _: Lane, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {
+        self.answer(|objects| {
+            objects.retain(|key, _| !keys.contains(key));
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,106 @@
+//! The bytes of a connection between peers, damaged on their way over a real socket.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use rand::RngExt;
+use roost_fuzz::bytes::mutate;
+use roost_fuzz::{fuzz, within_memory};
+use roost_host::{Lanes, PeerServer, Port, TcpNetwork};
+use roost_node::world::Network;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Builder;
+
+const HELLO_BYTES: usize = 8;
+const MEMORY_BYTES: usize = 4 << 20;
+/// The last needs several frames.
+const MESSAGE_BYTES: [usize; 5] = [0, 3, 40, 300, 140_000];
+
+fn messages() -> Vec<Bytes> {
+    let message = |len: usize| (0..len).map(|at| ((at + len) % 251) as u8).collect();
+    MESSAGE_BYTES.map(message).into()
+}
+
+/// Passes bytes on, with `damage` done to one of its reads. It then hangs up, since a damaged
+/// length could leave the reader waiting for more.
+async fn relay(
+    from: impl AsyncReadExt + Unpin,
+    mut to: impl AsyncWriteExt + Unpin,
+    mut damage: impl FnMut(&[u8]) -> Option<Vec<u8>>,
+) -> std::io::Result<()> {
+    let (mut from, mut buffer) = (from, vec![0; 32 << 10]);
+    loop {
+        let len = from.read(&mut buffer).await?;
+        if len == 0 {
+            return to.shutdown().await;
+        }
+        match damage(&buffer[..len]) {
+            None => to.write_all(&buffer[..len]).await?,
+            Some(damaged) => {
+                to.write_all(&damaged).await?;
+                let rest = tokio::io::copy(&mut from, &mut to);
+                tokio::time::timeout(std::time::Duration::from_millis(1), rest).await.ok();
+                return to.shutdown().await;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_damaged_stream_delivers_no_message_or_reply_that_was_not_sent() {
+    let messages = messages();
+    fuzz(20, |dice| {
+        let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+        let received = Arc::new(Mutex::new(Vec::new()));
+        let exchange = async {
+            let port = Port::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0))).unwrap();
+            let (peer, received) = (port.address().unwrap(), received.clone());
+            let _server = PeerServer::start(PeerServer::listen(port).unwrap(), move |message| {
+                received.lock().push(message.clone());
+                std::future::ready(message)
+            });
+            let wire = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+            let address = wire.local_addr().unwrap().to_string();
+            let network = TcpNetwork::new(Ipv4Addr::LOCALHOST.into(), &Lanes::shared());
+
+            let (harms_replies, mut reads_left) = (dice.random(), dice.random_range(0..3));
+            let mut damage = |bytes: &[u8]| {
+                let is_due = bytes.len() != HELLO_BYTES && reads_left == 0;
+                reads_left -= i32::from(bytes.len() != HELLO_BYTES);
+                is_due.then(|| mutate(dice, bytes))
+            };
+            let carry = async {
+                let (mut near, _) = wire.accept().await.unwrap();
+                let mut far = TcpStream::connect(peer).await.unwrap();
+                for socket in [&near, &far] {
+                    socket.set_nodelay(true).unwrap();
+                    // A campaign would use up the ports with connections that are lingering.
+                    socket.set_zero_linger().unwrap();
+                }
+                let (mut harmed, mut spared) = (near.split(), far.split());
+                if harms_replies {
+                    std::mem::swap(&mut harmed, &mut spared);
+                }
+                let there = relay(harmed.0, spared.1, &mut damage);
+                let _ = tokio::join!(there, relay(spared.0, harmed.1, |_| None));
+                std::future::pending().await
+            };
+            tokio::select! {
+                replies = join_all(messages.iter().map(|sent| network.call(&address, sent.clone()))) => replies,
+                never = carry => never,
+            }
+        };
+        let replies = within_memory(MEMORY_BYTES, || runtime.block_on(exchange));
+        assert!(
+            received.lock().iter().all(|message| messages.contains(message)),
+            "a wrong message"
+        );
+        let is_right =
+            |(reply, sent): (&Result<Bytes, _>, _)| reply.as_ref().ok().is_none_or(|r| r == sent);
+        assert!(replies.iter().zip(&messages).all(is_right), "a wrong reply");
+    });
+}

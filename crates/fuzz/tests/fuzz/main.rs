@@ -1,0 +1,8 @@
+//! Every decoder, under damage and forgery. `ROOST_FUZZ_CASES` makes a run longer.
+
+mod formats;
+mod frames;
+mod hrana;
+mod objects;
+mod peers;
+mod specimen;

@@ -1,0 +1,34 @@
+//! Every message between nodes, and every answer, garbled after the frames' checksums.
+
+use futures::future::join_all;
+use rand::{RngExt, SeedableRng};
+use roost_fuzz::rig::{Objects, Rig, rows};
+use roost_fuzz::{Dice, fuzz};
+
+#[test]
+fn garbled_messages_harm_no_node_and_the_fleet_serves_again_once_they_stop() {
+    fuzz(400, |dice| {
+        let garbler = Dice::from_rng(dice);
+        Rig::run(dice.random(), Objects::new(), async move |rig| {
+            rig.network.go_wrong(garbler, "n0", "n1");
+            let mut nodes = Vec::new();
+            for name in ["n0", "n1", "n2"] {
+                nodes.push(rig.start(name).await.unwrap());
+            }
+            let use_all = async |sql: &str| {
+                let each = (0..9).map(async |client: usize| {
+                    let (node, name) = (&nodes[client % 3], format!("e{client}"));
+                    node.describe(&name.parse().unwrap()).await.ok();
+                    rows(node, &name, sql).await
+                });
+                join_all(each).await
+            };
+            for round in 0..10 {
+                use_all(&format!("CREATE TABLE t{round} (body)")).await;
+            }
+            rig.network.heal();
+            rig.sleep_s(20).await;
+            assert!(use_all("CREATE TABLE healed (body)").await.iter().all(Option::is_some));
+        });
+    });
+}

@@ -1,0 +1,75 @@
+//! Buckets as real nodes left them, with every kind of object, and what their databases hold.
+
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use rand::seq::IteratorRandom;
+use roost_format::{EntityRecord, LayerRef, Stored, keys};
+use roost_fuzz::Dice;
+use roost_fuzz::rig::{Objects, Rig, rows};
+use serde_json::Value;
+
+/// Small and large, asleep and with commits in the log.
+pub const NAMES: [&str; 4] = ["small", "large", "small-awake", "large-awake"];
+pub const READ: &str = "SELECT id, hex(substr(body, 1, 9)), hex(substr(body, -9)) FROM t";
+/// It has been run once, so a repeat must find its receipt.
+pub const FIRST_WRITE: &str = "INSERT INTO t (body) VALUES (randomblob(20)) RETURNING id";
+
+pub struct Specimen {
+    /// With a log that is still open, and then with that log sealed.
+    pub buckets: [Objects; 2],
+    /// What `READ` gives for each of `NAMES`.
+    pub contents: Vec<Value>,
+}
+
+pub static SPECIMEN: LazyLock<Specimen> = LazyLock::new(|| {
+    let (open, contents) = Rig::run(1, Objects::new(), fill);
+    let sealed = Rig::run(2, open.clone(), async |rig| {
+        rig.start("n0").await.unwrap();
+        rig.sleep_s(8).await;
+        rig.bucket.objects()
+    });
+    for kind in ["fleet", "terms/", "log/", "packs/", "entities/", "layers/"] {
+        assert!(open.keys().any(|key| key.starts_with(kind)), "no {kind}");
+    }
+    Specimen { buckets: [open, sealed], contents }
+});
+
+async fn fill(rig: Rig) -> (Objects, Vec<Value>) {
+    let node = rig.start("n0").await.unwrap();
+    let run = async |name, sql: &str| rows(&node, name, sql).await.unwrap();
+    for name in NAMES {
+        run(name, "CREATE TABLE t (id INTEGER PRIMARY KEY, body BLOB)").await;
+        run(name, FIRST_WRITE).await;
+        for row in (0..60).filter(|_| name.starts_with("large")) {
+            run(name, &format!("INSERT INTO t VALUES (100 + {row}, randomblob(3500))")).await;
+        }
+    }
+    rig.sleep_s(10).await;
+    for round in 0..17 {
+        rig.sleep_s(1).await;
+        for name in &NAMES[2..] {
+            run(name, &format!("INSERT INTO t VALUES (200 + {round}, randomblob(30))")).await;
+        }
+    }
+    let objects = rig.bucket.objects();
+    let mut contents = Vec::new();
+    for name in NAMES {
+        contents.push(run(name, READ).await);
+    }
+    (objects, contents)
+}
+
+/// One object whose key starts with `kind`.
+pub fn any<'a>(dice: &mut Dice, objects: &'a Objects, kind: &str) -> (&'a String, &'a Bytes) {
+    objects.iter().filter(|(key, _)| key.starts_with(kind)).choose(dice).unwrap()
+}
+
+/// A layer: the record that names it, its reference there, and its key.
+pub fn any_layer(dice: &mut Dice, objects: &Objects) -> (EntityRecord, LayerRef, String) {
+    let name = NAMES.iter().filter(|name| name.starts_with("large")).choose(dice).unwrap();
+    let record = EntityRecord::decode(&objects[&keys::entity(&name.parse().unwrap())]).unwrap();
+    let layer = record.layers[0];
+    let key = keys::layer(&record.name, layer.id);
+    (record, layer, key)
+}
