@@ -6,7 +6,7 @@ were reasoned and then tested for behaviour; no alternative was built and timed.
 
 ## Peer calls
 
-One TCP connection to each peer, with a 13-byte frame of our own. HTTP/2 was the obvious library,
+One TCP connection to each peer, with a 17-byte frame of our own. HTTP/2 was the obvious library,
 but it hands every message to a connection task, and cannot say which messages never left. Here a
 sender writes to the socket itself when it is free, and only a backlog wakes the connection's task.
 

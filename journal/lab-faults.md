@@ -21,3 +21,11 @@ group, and a shell that reads a pipe from the lab kills that group and removes t
 
 **Infinite waits in JSON.** `null` compares as 0 in JavaScript and a string as greater or lesser by the reader's whim, so
 either could pass a `max`. `1e999` is refused by some parsers. The largest finite number fails every `max` in every reader.
+
+**A full disk.** A small file system needs root or user namespaces. `prlimit` can set a running child's file-size limit to
+zero and back. Writes then fail with `EFBIG` and not `ENOSPC`, and raise a signal that a real full disk does not, so nodes are started
+with that signal ignored. The limit covers the node's log as well. That loses some evidence, and it found [a crash](bugs.md).
+
+**Random faults.** Independent draws would leave rare kinds out of a run of a hundred, so they are dealt from a deck. One fault
+every 2.5 s would keep restarting P5's 20 s on a fleet of five; with twelve, each node is struck about once a minute.
+A kill of a frozen node is left out, because the timeline would go on calling its next process frozen.
