@@ -96,3 +96,52 @@ in `crates/sim/tests/scenarios`.
   lets it claim 130 a second. And as their home it had to read every one of their records just to say who had them.
 - **Missed** because `deploy` and the simulator have few nodes, where a node's budget is ten times as large and there are a tenth as many senders.
 - **Fix.** Moves to one home are paced by that home's budget, divided among the senders. A new home guesses that an entity is at its last home, which costs no read.
+
+## A full disk under its log killed a node
+
+- **Found** by the lab's first run of random faults: three nodes aborted, each under a `full_disk`.
+- **Cause.** The logger reported its own failed write with `eprintln!`, to the same file, and that panics.
+- **Missed** because the simulator's full disk holds only the cache.
+- **Fix.** Lines that cannot be written are dropped.
+
+## A flipped bit between two nodes was delivered
+
+- **Found** by the fuzzer of frames: a caller got a reply that its peer had not sent.
+- **Cause.** Frames relied on TCP's checksum. A damaged request would have been committed, under good checksums from then on.
+- **Missed** because the simulator's network loses and delays messages but never alters one.
+- **Fix.** Each frame has a CRC-32 over its kind, call and payload. A wrong one ends the connection. What that costs was not measured.
+
+## Numbers that were read could overflow
+
+- **Found** by the fuzzers, under forged checksums: an epoch, a transaction number, a floor, a revision, an age and a page count in
+  the bucket; a peer's clock; a baton's sequence.
+- **Cause.** Each was added to without a bound. An age or a clock panicked in any build, and the age would have killed every node
+  that took the entity. The others panicked in tests and would wrap in a release build, which for an epoch means using one again.
+- **Missed** because earlier damage always stopped at a checksum.
+- **Fix.** A counter over 2^62, or a database over 64 GiB, does not decode. Times saturate.
+
+## A layer's index could be out of order
+
+- **Found** by the fuzzer of layers: a page that was in a forged index could not be found in it. An older version would show instead.
+- **Missed** because only the writer checked the order.
+- **Fix.** So does the reader.
+
+## A pack's word was taken for the length of a run
+
+- **Found** by reading, and confirmed by `a_run_that_claims_gigabytes_takes_no_memory`: 3.8 GB of futures for a run that claimed 128 GiB.
+- **Missed** by the fuzzer too, in over a thousand forged objects: it takes one field of one run, in a narrow range of values.
+- **Fix.** A run is read 32 MiB at a time, and only until the pack ends.
+
+## One term's record could pass for another's
+
+- **Found** by reading, and confirmed by `another_terms_record_is_called_damage_and_not_read_over_and_over`.
+- **Cause.** A term's record names its term, and nobody compared that with its key. A claim read it again and again, and the client was told to retry.
+- **Missed** by the fuzzer too, which takes any failure for a fair answer to damage.
+- **Fix.** It is called misplaced, as an entity's record or a pack already was.
+
+## A range at the very end of an object failed on Azurite
+
+- **Found** by the first run of `any_store.rs` on Azurite, which answers it with no bytes where the others say 416.
+- **Cause.** `object_store` rejects that answer, and we took the error for one that is worth trying again.
+- **Missed** because only our own bucket had been tried.
+- **Fix.** It counts as past the end. The error has no public type, so it is known by its text, and that test guards it.

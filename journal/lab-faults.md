@@ -29,3 +29,6 @@ with that signal ignored. The limit covers the node's log as well. That loses so
 **Random faults.** Independent draws would leave rare kinds out of a run of a hundred, so they are dealt from a deck. One fault
 every 2.5 s would keep restarting P5's 20 s on a fleet of five; with twelve, each node is struck about once a minute.
 A kill of a frozen node is left out, because the timeline would go on calling its next process frozen.
+
+The first whole run (seed 1, 100 faults, 553,345 requests, on 2.6 cores of a shared machine) broke no promise and took over no healthy
+node. Its longest wait was 19.97 s, in a stretch with several kills and a stall of the bucket.
