@@ -36,6 +36,8 @@ impl Cause {
             // One key of a batch, which has no reply of its own.
             (None, object_store::Error::NotFound { .. }) => Self::NoSuchKey,
             (None, _) if error.to_string().contains("(code: SlowDown)") => Self::SlowDown,
+            // Azurite answers a range that starts at the very end with no bytes, and not with a 416.
+            (None, _) if error.to_string().contains("Wanted range starting at") => Self::PastTheEnd,
             _ => Self::InDoubt,
         }
     }
