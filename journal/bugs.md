@@ -145,3 +145,10 @@ in `crates/sim/tests/scenarios`.
 - **Cause.** `object_store` rejects that answer, and we took the error for one that is worth trying again.
 - **Missed** because only our own bucket had been tried.
 - **Fix.** It counts as past the end. The error has no public type, so it is known by its text, and that test guards it.
+
+## A node that restarted while cut off took entities that nobody could reach
+
+- **Found** by the second 500 random faults, as one create that took 4 s, 21 s after its home had been cut off.
+- **Cause.** Only a node that had been sealed asked whether it could be reached. A new process joined at once, and was a home until it was sealed again.
+- **Missed** because it only costs a second failover, which no other check held against it.
+- **Fix.** Every join waits until most of the living fleet can reach the node.

@@ -216,7 +216,7 @@ impl Shared {
 
     async fn hold_terms(self: Arc<Self>) {
         let _let_go = LetGo(&self);
-        membership::refresh(&self).await;
+        membership::wait_until_reachable(&self, true).await;
         while !self.draining.load(Ordering::SeqCst) {
             let term = Term::begin(&self).await;
             let id = term.id;
@@ -249,7 +249,7 @@ impl Shared {
                 node.tasks.sleep(RELIST_AFTER).await;
                 mark_member(&node, id).await;
             });
-            membership::wait_until_reachable(&self).await;
+            membership::wait_until_reachable(&self, false).await;
         }
     }
 

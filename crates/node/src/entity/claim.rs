@@ -155,7 +155,10 @@ async fn inherit(
         let _ = node.estates.commits(node, why, &known, record).await;
         let moved_on = || node.roster.record(dead).is_none_or(|r| r.state == TermState::Sealed);
         until(&node.roster.changed, || moved_on().then_some(())).await;
-        node.roster.record(dead).ok_or(Unreadable::Stale)?
+        node.roster
+            .record(dead)
+            .filter(|r| r.state == TermState::Sealed)
+            .ok_or(Unreadable::Stale)?
     };
     let commits = node.estates.commits(node, why, &sealed, record).await?;
     let replayed = replay(node, record, &commits).await;

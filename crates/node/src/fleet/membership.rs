@@ -14,10 +14,12 @@ use super::probe::ping;
 use crate::node::Shared;
 use crate::store::Purpose;
 use crate::takeover::Sweeps;
-use crate::world::Lane;
+use crate::world::{CallError, Lane};
 
 /// Changes are announced. The listing is for when an announcement was missed.
 const LIST_EVERY: Duration = Duration::from_secs(5);
+/// A living node renews its record more often than this.
+const RENEWED_WITHIN: Duration = Duration::from_secs(6);
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 
 pub(crate) async fn follow(node: Arc<Shared>) {
@@ -58,9 +60,12 @@ pub(crate) fn announce(node: &Arc<Shared>, term: TermId) {
     });
 }
 
-/// Returns once most of the living nodes can reach this one. A node that was sealed for being cut
-/// off would otherwise come straight back, take entities, and be sealed again.
-pub(crate) async fn wait_until_reachable(node: &Shared) {
+/// Returns once most of the living nodes can reach this one. A node that is cut off would otherwise
+/// join, take entities, and be sealed, over and over.
+///
+/// A process that has just started gives the benefit of the doubt to addresses that refuse it. They
+/// are far likelier to be the dead of a fleet that is restarting than a firewall.
+pub(crate) async fn wait_until_reachable(node: &Shared, just_started: bool) {
     let mut last_changes = BTreeMap::new();
     loop {
         refresh(node).await;
@@ -73,16 +78,20 @@ pub(crate) async fn wait_until_reachable(node: &Shared) {
             if last.0 != record.revision {
                 *last = (record.revision, now);
             }
-            record.state == TermState::Open && now - last.1 < node.config.lease
+            record.state == TermState::Open && now - last.1 < RENEWED_WITHIN
         };
         let alive = peers.iter().map(|peer| peer.member.term).map(is_alive);
         // With this node, they make more than half.
         let needed = alive.filter(|&alive| alive).count().div_ceil(2);
 
-        let pings: FuturesUnordered<_> = (peers.iter())
-            .map(|peer| ping(node, &node.config.address, Some(&peer.member.address)))
-            .collect();
-        let confirmed = pings.filter(|pong| std::future::ready(pong.is_ok())).take(needed).count();
+        let confirms = async |address: &str| {
+            ping(node, &node.config.address, Some(address)).await.is_ok()
+                || just_started
+                    && matches!(ping(node, address, None).await, Err(CallError::Refused))
+        };
+        let answers: FuturesUnordered<_> =
+            peers.iter().map(|peer| confirms(&peer.member.address)).collect();
+        let confirmed = answers.filter(|&yes| std::future::ready(yes)).take(needed).count();
         if node.tasks.within(ANSWER_LIMIT, confirmed).await == Some(needed) {
             return;
         }
