@@ -9,6 +9,7 @@ use crate::history::{FailedAttempt, RequestNo, Time};
 use crate::timeline::{FaultKind, Hit, Timeline};
 
 pub const FAILOVER_LIMIT: Duration = Duration::from_secs(20);
+const WAKE: Duration = Duration::from_secs(1);
 
 pub fn check(
     subject: &Subject,
@@ -65,6 +66,7 @@ impl<'a> Failover<'a> {
                 && request.due <= self.deadline
                 && (self.deadline..self.until).contains(&attempt.ended)
                 && !self.met_a_fault(attempt)
+                && !self.had_no_bucket(attempt)
         };
         self.subject.history.failed_attempts.iter().find(is_late).map(|attempt| attempt.request)
     }
@@ -80,6 +82,13 @@ impl<'a> Failover<'a> {
                 && to > limit_from(from, self.timeline)
         });
         late.map(|(number, _)| number)
+    }
+
+    /// A stall of the whole bucket left it too little time for even a wake. Whether its request then
+    /// waits too long is still checked.
+    fn had_no_bucket(&self, attempt: &FailedAttempt) -> bool {
+        let stalled = self.timeline.stalled_between(attempt.sent.into(), attempt.ended.into());
+        !stalled.is_zero() && attempt.ended.since(attempt.sent) < stalled + WAKE
     }
 
     fn met_a_fault(&self, attempt: &FailedAttempt) -> bool {
