@@ -45,7 +45,21 @@ every slot of every log, takes minutes.
 
 ## Against the shared log
 
-GAIN
+The same workload at 6,000 commits a second, on a quiet 32-core machine. The baseline and the shared log (`aed56fe`) ran alternately,
+three times each. Medians, with ranges:
+
+| | baseline | shared log |
+|---|---|---|
+| commit p99, ms | 16,771 (15,252-18,926) | **180** (179-181) |
+| commit p50, ms | 613 (583-662) | **111** (110-112) |
+| commits/s | 5,555 (5,286-5,637) | 5,988 (5,987-5,993) |
+| bucket writes per commit | 0.63 (0.62-0.66) | **0.065** (0.065-0.066) |
+| dollars per million commits | 3.15 (3.10-3.35) | 0.17 (0.17-0.17) |
+| node CPU per request, µs | 685 (627-955) | 292 (277-349) |
+
+This load is past what the baseline can carry, so the ratio of the p99s says only that. At 3,500 commits a second, which both can carry,
+the p99s were 583 and 173 ms, on different machines and fleets. No run had a violation. The lab flagged one trouble in each of the baseline's,
+which we did not keep; in its other runs that was the test bucket failing requests during the read-back.
 
 ## `storm`
 
@@ -80,4 +94,9 @@ The first shared log failed `storm` too, for another reason: see [carried-log.md
 
 ## `peak`
 
-Not measured yet.
+One run at full scale on a quiet 32-core machine. It collapses during the warm-up and misses ten of its twelve marks. In the timed part it
+made 5 commits a second; 5.8 million requests went unanswered, and 81 terms were lost with no fault at all. There were no violations.
+
+What gave out was the machine and not the bucket's limit: the nodes used 30 cores, and the bucket throttled nothing. We did not profile it. The likely
+cause is that the baseline bounds neither its retries nor its connections, so once writes are refused it spends everything on sending them again, and
+then misses its leases. With more machines it would still be held to a twelfth of the load.

@@ -18,7 +18,7 @@ The first collapse showed four faults around it, all fixed in `38db0d4`:
 - Slow peers were taken for isolated ones. Any answer, however late, now clears that suspicion.
 - Clients retried a 429 after 10 ms. The refusal is now held for 400 ms, which costs no CPU and bounds such a loop.
 
-That was not enough. The test: 3 nodes of 2 threads on an 8-core virtual machine, half of all requests scans of 1 MB databases. They keep up with
+That was not enough. The test, `tests/faults/spike.toml`: 3 nodes of 2 threads on an 8-core virtual machine, half of all requests scans of 1 MB databases. They keep up with
 12,000 requests a second, and were offered 19,200 for 15 s, with 2,400 before and after. One run each:
 
 | | unanswered | healthy takeovers | largest node | longest wait |
