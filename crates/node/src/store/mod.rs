@@ -26,7 +26,7 @@ const SEGMENTS_IN_FLIGHT: u32 = 12;
 /// Copies of one request that may be in flight at once.
 const MAX_COPIES: usize = 3;
 /// Each request in flight is a connection, and on a narrow bucket takes as much as a segment does.
-const MAX_CLAIM_REQUESTS: usize = 64;
+const MAX_CLAIM_REQUESTS: usize = 96;
 /// When more than this are slow at once, the trouble is not one that more copies would get round.
 const MAX_HEDGES: usize = 48;
 const FIRST_PAUSE: Duration = Duration::from_millis(30);
