@@ -152,3 +152,11 @@ in `crates/sim/tests/scenarios`.
 - **Cause.** Only a node that had been sealed asked whether it could be reached. A new process joined at once, and was a home until it was sealed again.
 - **Missed** because it only costs a second failover, which no other check held against it.
 - **Fix.** Every join waits until most of the living fleet can reach the node.
+
+## A home that had missed a seal kept sending callers to the dead
+
+- **Found** by seed 1802545, one in 30,000: two entities were not served within 20 s of the healing.
+- **Cause.** The home joined while the seal was being announced, and was not among the dead term's watchers. Its callers knew of the seal, so
+  nobody called the dead term, and nothing gave the home a reason to read its record again but a random refresh.
+- **Missed** because it takes a missed announcement, and callers that come only through other nodes.
+- **Fix.** A home that is told that the owner it named does not have the entity looks into that owner.

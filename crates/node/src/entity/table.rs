@@ -196,10 +196,13 @@ impl Seats {
         addressee: Addressee,
     ) -> Result<Change, Absent> {
         if let (Some(&owner), Addressee::Home { not }) = (self.elsewhere.get(name), addressee)
-            && not != Some(owner)
-            && term.node.roster.peer(owner).is_some()
+            && let Some(peer) = term.node.roster.peer(owner)
         {
-            return Err(Absent::OwnedBy(owner));
+            if not != Some(owner) {
+                return Err(Absent::OwnedBy(owner));
+            }
+            // The caller may know of a seal that we missed, and nobody else will make us look.
+            term.node.roster.suspect(&peer);
         }
         match addressee {
             Addressee::Guessed => return Err(Absent::Unclaimed),
