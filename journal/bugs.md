@@ -129,7 +129,7 @@ in `crates/sim/tests/scenarios`.
 ## A pack's word was taken for the length of a run
 
 - **Found** by reading, and confirmed by `a_run_that_claims_gigabytes_takes_no_memory`: 3.8 GB of futures for a run that claimed 128 GiB.
-- **Missed** by the fuzzer too, in over a thousand forged objects: it takes one field of one run, in a narrow range of values.
+- **Missed** by the fuzzer too: it takes one field of one run, in a narrow range of values.
 - **Fix.** A run is read 32 MiB at a time, and only until the pack ends.
 
 ## One term's record could pass for another's

@@ -9,16 +9,19 @@ use serde_json::{Value, json};
 use crate::Dice;
 use crate::bytes::{self, awkward_number};
 
-/// A value of the same type that differs in some field.
+const ATTEMPTS_MAX: usize = 200;
+
+/// A value of the same type that differs in some field, unless it has none to change, as a seal has not.
 pub fn mutate_fields<T: Serialize + DeserializeOwned>(dice: &mut Dice, value: &T) -> T {
     let original = serde_json::to_value(value).expect("it is plain data");
-    loop {
+    for _ in 0..ATTEMPTS_MAX {
         let mut tree = original.clone();
         mutate(dice, &mut tree);
         if let Some(changed) = T::deserialize(&tree).ok().filter(|_| tree != original) {
             return changed;
         }
     }
+    T::deserialize(&original).expect("it was made from one")
 }
 
 /// Goes down a level at a time, so that a short field is as likely to be chosen as a long list.
