@@ -24,10 +24,10 @@ how bytes are grouped. `ROOST_FUZZ_CASES` is 20,000 unless it is set, and slow t
 |---|---|
 | Hrana bodies, parsed | 1,000,000 |
 | the same through a node; batons, each damaged twice and forged once | 50,000 each |
-| fleet and term records, compressed commits, changes, keys | 100,000 each |
-| entity records, bundles, layers, compressed receipts and pages | 25,000 each |
+| fleet and term records, compressed commits, changes, keys | 1,000,000 each |
+| entity records, bundles, layers, compressed receipts and pages | 250,000 each |
 | connections with a damaged frame | 5,000 |
-| a node on a bucket with a damaged object; with a forged one | 10,000; 2,000 |
+| a node on a bucket with a damaged object; with a forged one | 10,000; 10,500 |
 | three nodes with 30% of their messages and answers garbled | 2,500 |
 
 **Not covered.** A forged zstd frame that really does expand is stopped only at 1 GiB. A stray key under `log/` with a huge slot
