@@ -52,9 +52,14 @@ impl Config {
         (entities as u64 * (64 << 10)).clamp(self.cache_bytes * 3 / 8, self.cache_bytes * 3 / 4)
     }
 
-    /// Beyond this much that is not checkpointed, or as much in receipts, requests are refused.
+    /// Beyond this much that is not checkpointed, requests are refused.
     pub(crate) fn debt_limit_bytes(&self) -> u64 {
         self.cache_bytes * 2
+    }
+
+    /// The same for receipts, which no checkpoint can shrink: only ten minutes can.
+    pub(crate) fn receipt_limit_bytes(&self) -> u64 {
+        self.debt_limit_bytes().max(256 << 20)
     }
 
     /// One entity is checkpointed when it alone has this much.

@@ -7,8 +7,9 @@ use roost_sim::{Logs, Report, campaign, run_seed};
 
 /// Each has failed before; `journal/bugs.md` says how.
 const SEEDS_THAT_HAVE_FAILED: &[u64] = &[
-    1_802_545, 4, 51, 56, 65, 119, 597, 817, 1004, 2260, 2939, 3070, 3177, 3334, 3434, 3565, 3585,
-    3678, 4670, 4965, 5003, 5266, 5578, 5652, 5896, 6723, 7242, 15848,
+    1_802_545, 2_032_270, 2_047_535, 2_090_279, 4, 51, 56, 65, 119, 597, 817, 1004, 2260, 2939,
+    3070, 3177, 3334, 3434, 3565, 3585, 3678, 4670, 4965, 5003, 5266, 5578, 5652, 5896, 6723, 7242,
+    15848,
 ];
 
 /// The mix of faults must be such that a test run reaches each of these.

@@ -102,7 +102,9 @@ fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
             debtors.push((standing.debt, resident));
         }
     }
-    term.entities.set_backlogged(all_debt.max(receipt_bytes) > config.debt_limit_bytes());
+    term.entities.set_backlogged(
+        all_debt > config.debt_limit_bytes() || receipt_bytes > config.receipt_limit_bytes(),
+    );
 
     // The largest first, because they free the most for one write.
     debtors.sort_by_key(|(debt, _)| Reverse(*debt));

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use roost_format::{
     Age, Damage, EntityName, LayerIndex, LayerRef, NewLayer, PackedPage, ReceiptBlock, keys,
 };
+use roost_protocol::misses::ReadAhead;
 use roost_protocol::receipts::has_expired;
 
 use crate::cache::{BlockKey, DiskPlace, SourceId};
@@ -31,6 +32,7 @@ pub(crate) struct Layer {
     key: String,
     on_disk: Mutex<Vec<Option<DiskPlace>>>,
     last_from_disk: AtomicUsize,
+    read_ahead: Mutex<ReadAhead>,
     /// If this node wrote it.
     written_at: Option<Instant>,
     retired: AtomicBool,
@@ -78,6 +80,7 @@ impl Layer {
             node: node.clone(),
             key,
             last_from_disk: AtomicUsize::new(usize::MAX),
+            read_ahead: Mutex::default(),
             written_at,
             retired: AtomicBool::new(false),
         })
@@ -168,13 +171,25 @@ impl Layer {
     }
 
     async fn fetch_on_miss(self: &Arc<Self>, chunk: usize) -> Result<Bytes, Damaged> {
-        let place = self.place(chunk..chunk + 1);
+        let span = self.read_ahead.lock().handle_miss(chunk, self.chunk_count());
+        let place = self.place(span.clone());
         let bytes = self.node.store.range(Purpose::Claim, &self.key, place.clone()).await?;
-        let (layer, copy) = (self.clone(), bytes.clone());
+        // Copies, so that no cached chunk keeps the whole span alive.
+        let part = |chunk: usize| {
+            slice(&bytes, place.start, self.place(chunk..chunk + 1))
+                .map(|b| Bytes::copy_from_slice(&b))
+        };
+        for other in span.clone().filter(|&other| other != chunk) {
+            if let Some(part) = part(other) {
+                self.node.caches.keep_block(BlockKey::Chunk(self.source, other), part);
+            }
+        }
+        let wanted = part(chunk).ok_or_else(|| Damaged::at(&self.key)(Damage::Malformed));
+        let layer = self.clone();
         self.node.tasks.spawn(Lane::Background, async move {
-            layer.keep_on_disk(chunk..chunk + 1, &copy, place.start).await;
+            layer.keep_on_disk(span, &bytes, place.start).await;
         });
-        Ok(bytes)
+        wanted
     }
 
     /// A second read near the first is taken for a scan, and brings its whole chunk to memory.

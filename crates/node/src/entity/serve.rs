@@ -66,7 +66,7 @@ async fn admit(
             return Err(Failure::retry("The database's owner is shutting down"));
         }
         if term.entities.is_backlogged() {
-            return Err(Failure::overloaded("The node's checkpoints have fallen behind"));
+            return Err(Failure::overloaded("The node holds as many recent commits as it can"));
         }
     }
     // Refused in good time, while it can still be said not to have run.
