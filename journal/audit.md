@@ -77,3 +77,41 @@ built, and each given one short run:
   Rows and schema are still compared, and the tests of 4xx still require an unchanged `txid`.
 - **`BEGIN TRANSACTION READONLY` forbids nothing: none of P1 to P5 needs it**, and `docs/api.md` says so. But a write in such a
   transaction does commit, which a JavaScript user who asks for `"read"` will not expect, and no test pins either behaviour.
+
+## The second audit, after the last fixes
+
+By someone who wrote none of the code or of the audit. Node 2a6d7c9; both runs side by side, once each, on the busy machine.
+
+| run | calls | writes acknowledged | gap | violations |
+|---|---|---|---|---|
+| seed 1 | 93,202 | 36,404 | 14.2 s | none; 31 of 31 forgeries caught |
+| seed 3 | 98,726 | 38,502 | **22.5 s** | **P5 once, and one database of 51 was not read back**; 30 of 31 |
+
+- **A8. P5 was broken. Open.** `bulky-1` had grown to 60.6 MB, on nodes with 32 MB of disk cache. It took no write from 160.7 to
+  197.0 s, across a kill of the fleet (166.5 s) and the loss of its owner (174.5 s). The heir had it by about 180 s, but writers
+  then waited for their turn until 197 s, or got 429. A `DELETE` of all its blobs was being sent again and again, and never
+  committed. This looks like A7; it was not traced inside the node.
+- **A9. The same database could not be read back. Open.** All 40 attempts at its log and `integrity_check` met the client's
+  timeout, which is at most 8 s. All 401 "lost" writes and 628 "vanished" states are this one missing reading, so **P1 is
+  unverified for it, and not shown false**: no two replies disagreed on any of 400 positions, and all 17 old keys that were
+  repeated after the last wipe got their first reply. The bucket goes with the run, so it could not be read again.
+- **The forgery that was missed is at fault itself.** It starts its 21 s at the first fault, here an 11 s stall, which is excused.
+- **A10. A query plan can pass the gate. Open.** With the bucket stalled, `EXPLAIN QUERY PLAN` showed the plan of a second
+  `ANALYZE` that was not durable: a pooled connection counts as having seen only the last change of schema. So the design's rule 3 is
+  false in this case. Rows, `page_count`, "no such column", `EXPLAIN` and `describe` were all held when they depended on such a commit.
+- **A11. `PRAGMA data_version` moves when another entity uses the shared connection. Open.** No row, TEMP table, setting, count or rowid crossed.
+
+The README's "a delay and not an error" is too strong: an open transaction is lost, and 25 of about 20,600 probes through unharmed
+nodes got 504 and 39 got 429. No audit client changes a schema under faults, and the audit does not tell P3's "after a lease says nothing" from its 2 s.
+
+### Five more tests that their authors had changed
+
+- **An attempt that a stall left under a second is excused: strict enough.** An entity that stays away fails the next attempt,
+  and every request's 20 s are still counted. It can hide about a second more, once for each stall, for an entity that nobody had
+  asked for. It also excuses quick refusals, not only timeouts, and no doctored history pins it.
+- **Drawing seeds until each rare path is reached: as strict on promises.** Seeds 0 to 299 always run and any violation fails at
+  once. Only coverage is looser: a path can grow ten times rarer unnoticed.
+- **A parse error's `saw` is the schema's transaction: right for parse errors**, but the change beneath it brought A10 and A11.
+- **More threads for the generator: as strict, but not the same run.** Rates, timeouts and checks are unchanged. Arrivals are
+  seeded by thread, so the change draws every smaller workload's schedule anew, and a pass after it does not clear a failure before it.
+- **The thaw test reads before SIGCONT: stricter.** If 200 ms is too short it is only the old test again, and cannot fail wrongly.
