@@ -95,6 +95,8 @@ By someone who wrote none of the code or of the audit. Node 2a6d7c9; both runs s
   timeout, which is at most 8 s. All 401 "lost" writes and 628 "vanished" states are this one missing reading, so **P1 is
   unverified for it, and not shown false**: no two replies disagreed on any of 400 positions, and all 17 old keys that were
   repeated after the last wipe got their first reply. The bucket goes with the run, so it could not be read again.
+  It needs no fault: on one idle node with the same caches, restarted on an empty disk, `integrity_check` of 60 MB got a 504
+  after 20 s. After a kill soon after the writes, when the pages presumably came with the replay, it took 0.1 s. Default caches were not tried.
 - **The forgery that was missed is at fault itself.** It starts its 21 s at the first fault, here an 11 s stall, which is excused.
 - **A10. A query plan can pass the gate. Open.** With the bucket stalled, `EXPLAIN QUERY PLAN` showed the plan of a second
   `ANALYZE` that was not durable: a pooled connection counts as having seen only the last change of schema. So the design's rule 3 is
