@@ -26,10 +26,9 @@ const SEGMENTS_IN_FLIGHT: u32 = 12;
 /// Copies of one request that may be in flight at once.
 const MAX_COPIES: usize = 3;
 /// Each request in flight is a connection, and on a narrow bucket takes as much as a segment does.
-/// So a large one counts as several.
-const MAX_CLAIM_REQUESTS: usize = 112;
-const BYTES_PER_WEIGHT: u64 = 32 << 10;
-const MAX_WEIGHT: u64 = 8;
+const MAX_CLAIM_REQUESTS: usize = 128;
+/// On a bucket this slow, each of them counts as two.
+const SLOW_BUCKET: Duration = Duration::from_millis(450);
 /// When more than this are slow at once, the trouble is not one that more copies would get round.
 const MAX_HEDGES: usize = 48;
 const FIRST_PAUSE: Duration = Duration::from_millis(30);
@@ -221,7 +220,8 @@ impl Store {
             if copies.is_empty() {
                 cost.pacer.spend(why.priority(), cost.requests).await;
                 if why == Purpose::Claim && room.is_none() {
-                    room = self.claim_requests.acquire_many(cost.weight()).await.ok();
+                    let weight = if self.latency.lock().slow() > SLOW_BUCKET { 2 } else { 1 };
+                    room = self.claim_requests.acquire_many(weight).await.ok();
                 }
                 copies.push(self.attempt(cost, request()));
             } else if copies.len() < MAX_COPIES {
@@ -278,10 +278,6 @@ impl Drop for Timing<'_> {
 }
 
 impl Cost<'_> {
-    fn weight(&self) -> u32 {
-        (1 + self.bytes / BYTES_PER_WEIGHT).min(MAX_WEIGHT) as u32
-    }
-
     fn transfer_time(&self) -> Duration {
         Duration::from_secs_f64(self.bytes as f64 / BYTES_PER_S)
     }
