@@ -38,10 +38,11 @@ fn take_pooled(shared: &Arc<Shared>) -> Option<Connection> {
     let State { history, pool, .. } = &mut *state;
     let outdated = pool.take_if(|pool| !history.has_schema(pool.schema.cookie));
     let connection = pool.as_ref().and_then(|pool| pool.take());
-    let schema_txid = history.schema_txid();
+    let knows_data = pool.as_ref().is_some_and(|pool| pool.schema.is_exception);
+    let seen = if knows_data { history.head().txid } else { history.schema_txid() };
     drop(state);
     drop(outdated);
-    connection.inspect(|taken| taken.context().view = View::new(shared.clone(), schema_txid))
+    connection.inspect(|taken| taken.context().view = View::new(shared.clone(), seen))
 }
 
 fn open(shared: &Arc<Shared>) -> Result<Connection, ExecuteError> {

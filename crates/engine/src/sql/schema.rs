@@ -29,6 +29,8 @@ const ROWS: &str = "SELECT 0, '' UNION ALL \
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Schema {
     pub cookie: SchemaCookie,
+    /// Its connections remember some of the data too, which any commit may have changed.
+    pub is_exception: bool,
     digest: [u8; 32],
 }
 
@@ -58,7 +60,11 @@ impl Schema {
                 digest.update(&u64::MAX.to_le_bytes()).update(&shared.epoch.0.to_le_bytes());
                 digest.update(shared.name.as_str().as_bytes());
             }
-            Ok(Self { cookie: SchemaCookie::of(&header), digest: digest.finalize().into() })
+            Ok(Self {
+                cookie: SchemaCookie::of(&header),
+                is_exception,
+                digest: digest.finalize().into(),
+            })
         })
     }
 }
