@@ -98,7 +98,7 @@ By someone who wrote none of the code or of the audit. Node 2a6d7c9; both runs s
   It needs no fault: on one idle node with the same caches, restarted on an empty disk, `integrity_check` of 60 MB got a 504
   after 20 s. After a kill soon after the writes, when the pages presumably came with the replay, it took 0.1 s. Default caches were not tried.
 - **The forgery that was missed is at fault itself.** It starts its 21 s at the first fault, here an 11 s stall, which is excused.
-- **A10. A query plan can pass the gate. Open.** With the bucket stalled, `EXPLAIN QUERY PLAN` showed the plan of a second
+- **A10. A query plan could pass the gate. Fixed in `906037e`.** With the bucket stalled, `EXPLAIN QUERY PLAN` showed the plan of a second
   `ANALYZE` that was not durable: a pooled connection counts as having seen only the last change of schema. So the design's rule 3 is
   false in this case. Rows, `page_count`, "no such column", `EXPLAIN` and `describe` were all held when they depended on such a commit.
 - **A11. `PRAGMA data_version` moves when another entity uses the shared connection. Open.** No row, TEMP table, setting, count or rowid crossed.

@@ -160,3 +160,16 @@ in `crates/sim/tests/scenarios`.
   nobody called the dead term, and nothing gave the home a reason to read its record again but a random refresh.
 - **Missed** because it takes a missed announcement, and callers that come only through other nodes.
 - **Fix.** A home that is told that the owner it named does not have the entity looks into that owner.
+
+## A scan of a database larger than the disk ran out of time
+
+- **Found** by seeds 2032270 and 2090279, in a campaign of 100,800, and by the audit with a database of 60 MB.
+- **Cause.** With no room on the disk there is no prefetch, so a scan paid a round trip for each chunk. Chunks had just been made a quarter of the size.
+- **Missed** because it takes a database many times the size of both caches.
+- **Fix.** The third miss in a row, in either direction, fetches eight chunks. Both seeds pass. A large enough scan will still run out of time.
+
+## Receipts filled a tiny cache's allowance, and the node refused everything
+
+- **Found** by seed 2047535, in the same campaign.
+- **Cause.** Receipts shared a limit of twice the cache with commits that are not checkpointed, but only ten minutes can shrink them.
+- **Fix.** They have a limit of their own, of at least 256 MB.

@@ -65,6 +65,20 @@ unanswered request and no healthy takeover, and a longest wait of 10 to 11 s.
 - A stale proof is renewed by an *empty* segment, which stays quick on a bucket that shares its bandwidth by request.
 - Sealers step in after 2, 6, 12... s and not every 2 s.
 
+That left the bystanders' p99 at its mark of 1,200 ms: during the failover their segments share the bandwidth evenly with every claim in flight.
+Full `storm`, on 8-core virtual machines, one figure for each run:
+
+| requests for claims and misses that a node may have in flight | bystanders' p99, ms | longest wait, s | `zone`'s longest wait, s |
+|---|---|---|---|
+| 192 | 1,213; 1,248; one under 1,200 | 11.0; 10.8; 10.0 | 11.7 |
+| 96 | 1,201 | 10.6 | not run |
+| 64 | 1,112; 1,074; 1,074 | 11.1; 12.5; 10.9 | 22.6, which breaks P5 |
+| 112, each counting once for every 32 KB (`5ceb3da`) | 1,301; 1,203; 1,184 | 44; 42; 43, and some unanswered | 16.3 |
+| **128, or 64 while the bucket is slow** | 1,165; 1,049; 1,006 | 12.3; 11.4; 11.6 | 9.7 |
+
+`zone` nearly fills 8 cores, so its figures are noisy. Weighing by size looked like the principled choice and was the worst. The long waits began
+*before* the kill, probably because a node with 2,000 large entities could then have only about 30 misses in flight, and had 100 a second.
+
 ## What is left
 
 The wait is half a gap between segments plus the fastest write, so at peak it is set by the budget. Half of the

@@ -172,6 +172,17 @@ async fn closing_a_stream_rolls_back_and_passes_the_turn_on() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_query_plan_has_seen_the_statistics_that_it_rests_on() {
+    let entity = Entity::with_table().await;
+    let mut client = entity.client();
+    for sql in ["ANALYZE", "INSERT INTO t VALUES (2)", "ANALYZE"] {
+        client.all_ok(&[sql]).await;
+    }
+    let plan = client.attempt(&["EXPLAIN QUERY PLAN SELECT * FROM t"], entity.new_key()).await;
+    assert_eq!(plan.unwrap().saw, Some(entity.db.txid()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_closed_database_executes_and_publishes_nothing_but_can_be_cut() {
     let entity = Entity::with_table().await;
     let client = entity.client();
