@@ -117,3 +117,8 @@ nodes got 504 and 39 got 429. No audit client changes a schema under faults, and
 - **More threads for the generator: as strict, but not the same run.** Rates, timeouts and checks are unchanged. Arrivals are
   seeded by thread, so the change draws every smaller workload's schedule anew, and a pass after it does not clear a failure before it.
 - **The thaw test reads before SIGCONT: stricter.** If 200 ms is too short it is only the old test again, and cannot fail wrongly.
+
+## After the last fixes
+
+On `906037e`, seeds 1 and 3, once each on 8-core virtual machines: all 18 checks pass, with 36,054 and 38,462 writes acknowledged and longest
+failovers of 9.9 and 9.5 s. Seed 3 still fails on its faulty forgery. No database grew past 30 MB in these runs, so they do not show that A8 and A9 are gone.

@@ -82,3 +82,9 @@ find the cause. This VM hands freed pages back to its host, so memory that grows
 Nothing over 3% that is ours. A forwarded request wakes a thread four times, and a thread that has slept is cold, so the
 cost falls as a node gets busier. A client that sent each request to its owner would save the forwarding, about a fifth
 by the profile. Profile-guided optimisation was not tried, and the generator was left as it is.
+
+## On a quiet machine
+
+`07f32eb`, before these changes, and `2a6d7c9`, after them, ran alternately three times each on a quiet 32-core machine: `dense` at 40% of its load
+on 8 nodes, for 20 s. A request cost 358 µs (357-360) before and 347 (345-349) after, and the largest node 1,099 MB and 878 MB. So the gain in CPU is
+**3%**, and not the 10% or more that runs on the busy machine suggested. The later commit also has a checksum on peer frames and a smaller page cache.

@@ -32,3 +32,15 @@ A kill of a frozen node is left out, because the timeline would go on calling it
 
 The first whole run (seed 1, 100 faults, 553,345 requests, on 2.6 cores of a shared machine) broke no promise and took over no healthy
 node. Its longest wait was 19.97 s, in a stretch with several kills and a stall of the bucket.
+
+Then five campaigns of 500 faults, with seeds 10 to 13 and 15, each run alone on an 8-core virtual machine. P1 to P4 held in all, and no request went unanswered.
+
+| | P5 violations | healthy takeovers | cause |
+|---|---|---|---|
+| `3a3b63e` | 2 | 16 | a node whose cut had just healed ([bugs.md](bugs.md)) |
+| after that fix | 2 | 0 | a node that restarted while cut off; and an attempt that a stalled bucket made time out, which the check no longer counts |
+| `2a6d7c9`, `5ceb3da` and `906037e` | 1 each | 0 | **open** |
+
+The open one is always the same request, in seed 11: a sleeper's wake, due 19 s after its former home was frozen, that takes 3.2 s. It ends just as a third
+node, cut off 0.3 s before it was due, begins to be sealed. So that node was probably its home, and the check, which infers homes, blames the wrong
+fault. We have not confirmed that, and have left the check as it is.

@@ -67,6 +67,9 @@ On 8 threads of a busy 32-core machine, with the `sim` profile.
 | 2,000 to 7,999 | 161 h | 218 s | 18, none served within 20 s (abandoned retries) |
 | 10,000 to 15,999 | 200 h | 183 s | 1 (the open transaction) |
 | 20,000 to 25,999 | 200 h | 231 s | none |
+| 30,000 more, on six other machines | 988 h | 170 s | 1 (the missed seal) |
+| 2,000,000 to 2,100,799 on `2a6d7c9`, on 14 machines | 3,300 h | 186 s | 3 (two scans; receipts) |
+| **the same 100,800 on `906037e`**, on 9 machines | 3,300 h | about 6 min | **none** |
 
 The crate's tests took 66 s on 8 of those cores, and 186 s of CPU, in the `dev` profile.
 

@@ -31,5 +31,9 @@ From the nodes' logs, one run each on 8-core virtual machines:
 | `zone`: 8 of 24 killed | about 1 s | 1.6 to 2.9 s | 11.7 s, in a later run |
 | `storm`: killed, slow and narrow bucket | 1 to 2 s | 5.3 s | 11.0 s |
 
+On 32 cores `zone`'s longest wait was 4.9 s. `peak-kill`'s was 6.9 s and, on a slower machine, 7.8 s; the seal took 1.7 s in an earlier run. For about five seconds
+after that kill *everyone's* median wait rises from 150 to 400-600 ms, which is what brings the bystanders' p99 to its mark. The heirs' burst of claims takes
+budget from the logs and may draw 503s, and the one machine that runs all 80 nodes is nearly full just then. We have not separated the two.
+
 After a kill the seal cannot take less than 2 s, the wait for the last proof. The longest waits in `deploy` and `freeze` were those of the entity with 800
 commits a second, which comes back to thousands of queued requests and a cold database. A client's own 3 s timeout, spent on the frozen node, adds to it.
