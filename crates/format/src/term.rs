@@ -20,7 +20,10 @@ pub enum TermState {
     Open,
     /// The packs and the floor are frozen, and the holder's next renewal fails.
     Sealing,
-    /// The log's content is fixed and is all in the packs. The term's entities may be claimed.
+    /// The log's content is fixed and is all in the packs, but its holder may still trust a proof.
+    /// Heirs can make ready.
+    Fenced,
+    /// The term's entities may be claimed.
     Sealed,
 }
 
@@ -36,10 +39,17 @@ pub struct TermRecord {
     pub packs: Vec<PackRef>,
     /// The first slot that may hold something that no pack does.
     pub floor: Slot,
-    /// Once sealed: the slots that hold seals, which are never deleted.
+    /// Once fenced: the slots that hold seals, which are never deleted.
     pub seals: Vec<Slot>,
-    /// Once sealed: what the sealer could not read.
+    /// Once fenced: what the sealer could not read.
     pub losses: Vec<Loss>,
+}
+
+impl TermState {
+    /// Whether a seal has been begun and not finished.
+    pub fn is_being_sealed(self) -> bool {
+        matches!(self, Self::Sealing | Self::Fenced)
+    }
 }
 
 impl TermRecord {

@@ -145,7 +145,7 @@ impl Roster {
 
     pub fn sealing_terms(&self) -> Vec<TermId> {
         let known = self.known.lock();
-        let sealing = known.records.values().filter(|record| record.state == TermState::Sealing);
+        let sealing = known.records.values().filter(|record| record.state.is_being_sealed());
         sealing.map(|record| record.member.term).collect()
     }
 

@@ -3,6 +3,7 @@
 //! Any node may do this to any term at any time, and any number may at once. They all find the same log.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream;
@@ -18,6 +19,8 @@ use crate::term::write_pack;
 use crate::world::{Condition, Instant, Version};
 
 const SLOTS_AT_ONCE: usize = 256;
+/// With less of the wait left than this, telling heirs early would only delay the last swap.
+const HEAD_START: Duration = Duration::from_millis(300);
 
 /// How the sealer knows that the holder's last proof has run out, so that it answers no more reads.
 #[derive(Clone, Copy)]
@@ -30,34 +33,49 @@ pub(crate) enum Wait {
 
 pub(crate) async fn seal(node: &Arc<Shared>, term: TermId, reason: Reason, wait: Wait) {
     let began = node.tasks.now();
-    let Some((sealing, version)) = swap_to_sealing(node, term, reason).await else { return };
-    let (tail, newest_seen) = take_every_slot(node, &sealing).await;
-
-    let mut sealed = TermRecord {
-        state: TermState::Sealed,
-        seals: tail.seals(),
-        losses: tail.losses(),
-        ..sealing.revised()
-    };
-    // A name that nobody else, and no other attempt of ours, will use.
-    let id = PackId { term, writer: TermId(node.tasks.random()), number: 0 };
-    if tail.records().next().is_some() {
-        let written = write_pack(node, Purpose::Lease, id, tail.records().collect()).await;
-        let Some(pack) = written else { return };
-        sealed.packs.insert(0, pack);
-    }
-    if let Wait::Since(earlier) = wait {
+    let Some((mut record, mut version)) = swap_to_sealing(node, term, reason).await else { return };
+    let mut newest_seen = node.tasks.now();
+    let is_fenced = record.state == TermState::Fenced;
+    if !is_fenced {
+        let (tail, seen) = take_every_slot(node, &record).await;
+        let earlier = match wait {
+            Wait::Since(earlier) => earlier,
+            Wait::Renounced => None,
+        };
         let earlier = earlier.filter(|s| s.newest.is_some() && s.newest == tail.newest_segment());
-        let seen = earlier.map_or(newest_seen, |sighting| sighting.at);
-        while node.tasks.now() < seen + PROOF_OUTLASTED {
-            node.tasks.sleep((seen + PROOF_OUTLASTED) - node.tasks.now()).await;
-        }
+        newest_seen = earlier.map_or(seen, |sighting| sighting.at);
+        let Some(whole) = with_tail(node, record, &tail).await else { return };
+        record = whole;
     }
-    // If this loses to another sealer, the sweep deletes our pack with the others.
-    match swap(node, sealed, version).await {
-        Some(_) => tracing::info!(%term, took = ?(node.tasks.now() - began), "sealed"),
-        None => drop(node.read_term(term).await),
+    let time_left = || match wait {
+        Wait::Since(_) => (newest_seen + PROOF_OUTLASTED) - node.tasks.now(),
+        Wait::Renounced => Duration::ZERO,
+    };
+    // If a swap loses to another sealer, the sweep deletes our pack with the others.
+    if !is_fenced && time_left() > HEAD_START {
+        record = TermRecord { state: TermState::Fenced, ..record.revised() };
+        let Some(won) = swap(node, record.clone(), version).await else { return };
+        version = won;
     }
+    while !time_left().is_zero() {
+        node.tasks.sleep(time_left()).await;
+    }
+    let sealed = TermRecord { state: TermState::Sealed, ..record.revised() };
+    if swap(node, sealed, version).await.is_some() {
+        tracing::info!(%term, took = ?(node.tasks.now() - began), "sealed");
+    }
+}
+
+/// Packs what the seal has found, and returns the record that names all of the log.
+async fn with_tail(node: &Shared, sealing: TermRecord, tail: &Tail) -> Option<TermRecord> {
+    let mut record = TermRecord { seals: tail.seals(), losses: tail.losses(), ..sealing };
+    // A name that nobody else, and no other attempt of ours, will use.
+    let id = PackId { term: record.member.term, writer: TermId(node.tasks.random()), number: 0 };
+    if tail.records().next().is_some() {
+        let pack = write_pack(node, Purpose::Lease, id, tail.records().collect()).await?;
+        record.packs.insert(0, pack);
+    }
+    Some(record)
 }
 
 /// `None` if there is nothing left to do.
@@ -72,7 +90,7 @@ async fn swap_to_sealing(
             return None;
         }
         tracing::warn!(%term, node = record.member.name, %reason, "sealing");
-        if record.state == TermState::Sealing {
+        if record.state.is_being_sealed() {
             return Some((record, version));
         }
         let sealing = TermRecord { state: TermState::Sealing, ..record.revised() };
@@ -90,7 +108,10 @@ async fn swap(node: &Arc<Shared>, record: TermRecord, version: Version) -> Optio
             announce(node, term);
             Some(version)
         }
-        Written::Lost(_) => None,
+        Written::Lost(_) => {
+            node.read_term(term).await;
+            None
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use futures::future::{join_all, join3, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use roost_format::{TermId, TermState};
+use roost_format::TermId;
 use roost_protocol::suspicion::{self, Probe, RANK_STEP, Reason, Suspicion, WATCHERS};
 
 use super::seal::{Wait, list_slots, seal};
@@ -192,7 +192,7 @@ async fn is_outnumbered(term: &Term, subject: TermId) -> bool {
 /// Waits for someone else's seal to be finished, and finishes it if that takes too long.
 async fn see_seal_through(term: &Term, subject: TermId) {
     let (node, began) = (&term.node, term.tasks.now());
-    let is_sealing = || node.roster.record(subject).is_some_and(|r| r.state == TermState::Sealing);
+    let is_sealing = || node.roster.record(subject).is_some_and(|r| r.state.is_being_sealed());
     while is_sealing() {
         if is_our_turn(term, subject, began + SEAL_TIME) {
             seal(node, subject, Reason::Unfinished, Wait::Since(None)).await;

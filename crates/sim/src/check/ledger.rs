@@ -109,6 +109,10 @@ impl Ledger {
         self.sealed_at.contains_key(&term)
     }
 
+    pub fn is_fenced(&self, term: TermId) -> bool {
+        self.terms.get(&term).is_some_and(|record| record.state >= TermState::Fenced)
+    }
+
     pub fn segments_from(
         &self,
         term: TermId,
@@ -126,7 +130,7 @@ impl Ledger {
         };
         let packs = term.packs.iter().filter_map(|pack| self.packs.get(&keys::pack(pack.id)));
         let tail = self.segments_from(term.member.term, term.floor).map(|(_, segment)| segment);
-        let tail = tail.take_while(|_| term.state != TermState::Sealed);
+        let tail = tail.take_while(|_| term.state < TermState::Fenced);
         let runs = packs.chain(tail).flat_map(|bundle| &bundle.runs);
         let runs = runs.filter(|run| run.epoch == entity.epoch && run.name == *name);
         let spans: BTreeSet<_> = runs.map(|run| (run.first, run.last)).collect();
@@ -146,7 +150,7 @@ impl Ledger {
             Some("packs") => term.is_some_and(|t| t.packs.iter().any(|p| keys::pack(p.id) == key)),
             Some("log") => {
                 term.zip(keys::slot_of(key)).is_some_and(|(term, slot)| match term.state {
-                    TermState::Sealed => term.seals.contains(&slot),
+                    TermState::Fenced | TermState::Sealed => term.seals.contains(&slot),
                     TermState::Open | TermState::Sealing => slot >= term.floor,
                 })
             }

@@ -14,6 +14,8 @@ pub enum Moment {
     /// Between the swap to *sealing* and the end of the seal.
     SegmentRacedSeal,
     SegmentAfterSeal,
+    /// The log is whole in its packs, and only the wait for proofs is left.
+    Fenced,
     SealFinished,
     Swept,
     PackWritten,
@@ -46,12 +48,13 @@ pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
             (Some(old), TermState::Open) if old.shed != new.shed => Moment::Shed,
             (_, TermState::Open) => Moment::Renewed,
             (_, TermState::Sealing) => Moment::SealBegun,
+            (_, TermState::Fenced) => Moment::Fenced,
             (Some(old), TermState::Sealed) if old.state == TermState::Sealed => Moment::Swept,
             (_, TermState::Sealed) => Moment::SealFinished,
         },
         Change::Segment(term, ..) => match ledger.terms.get(term).map(|record| record.state) {
             Some(TermState::Sealing) => Moment::SegmentRacedSeal,
-            Some(TermState::Sealed) => Moment::SegmentAfterSeal,
+            Some(TermState::Fenced | TermState::Sealed) => Moment::SegmentAfterSeal,
             _ => return Vec::new(),
         },
         Change::Seal(..) => Moment::SealPlaced,

@@ -80,7 +80,7 @@ fn deletions(ledger: &Ledger, change: &Change<'_>) -> Finding {
 fn complete_seals(ledger: &Ledger, change: &Change<'_>) -> Finding {
     let Change::Term(new) = change else { return Ok(()) };
     let term = new.member.term;
-    if new.state != TermState::Sealed || ledger.is_sealed(term) {
+    if new.state < TermState::Fenced || ledger.is_fenced(term) {
         return Ok(());
     }
     let used_to = ledger.segments_from(term, new.floor).last().map_or(new.floor, |(n, _)| n.next());
@@ -98,8 +98,11 @@ fn fixed_content(ledger: &Ledger, change: &Change<'_>) -> Finding {
             let is_allowed = match (old.state, new.state) {
                 (TermState::Open, TermState::Open) => new.floor >= old.floor,
                 (TermState::Open, TermState::Sealing) => same_floor && new.packs == old.packs,
-                (TermState::Sealing, TermState::Sealed) => {
+                (TermState::Sealing, TermState::Fenced | TermState::Sealed) => {
                     same_floor && new.packs.ends_with(&old.packs)
+                }
+                (TermState::Fenced, TermState::Sealed) => {
+                    same_floor && new.seals == old.seals && new.packs == old.packs
                 }
                 (TermState::Sealed, TermState::Sealed) => {
                     same_floor && new.seals == old.seals && new.packs.is_empty()
@@ -109,7 +112,7 @@ fn fixed_content(ledger: &Ledger, change: &Change<'_>) -> Finding {
             require(is_allowed, || format!("{old:?} became {new:?}"))
         }
         // A late copy may bring back a segment that was swept, but none may lie beyond the seals.
-        Change::Segment(term, slot, _) if ledger.is_sealed(*term) => {
+        Change::Segment(term, slot, _) if ledger.is_fenced(*term) => {
             require(ledger.terms[term].seals.last() > Some(slot), || keys::slot(*term, *slot))
         }
         _ => Ok(()),
