@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_format::EntityName;
+use roost_format::{EntityName, TermId};
 
 use super::messages::{Addressee, Call, Message, Outcome, Work, decode, encode};
 use super::probe;
@@ -26,12 +26,35 @@ const LAST_ATTEMPT: Duration = Duration::from_millis(1500);
 /// Calls are void this long before their client is told that the outcome is unknown.
 const VOID_EARLY: Duration = Duration::from_millis(250);
 
+/// Where a request goes next: an [`Addressee`], with the peer if the home has named one.
+enum Hop {
+    Home { not: Option<TermId> },
+    Owner(Arc<Peer>),
+    Guessed(Arc<Peer>),
+}
+
+impl Hop {
+    /// Back to the home, with the news that `term` was of no help.
+    fn home_without(term: TermId) -> Self {
+        Self::Home { not: Some(term) }
+    }
+
+    fn addressee(&self) -> Addressee {
+        match *self {
+            Self::Home { not } => Addressee::Home { not },
+            Self::Owner(_) => Addressee::Owner,
+            Self::Guessed(_) => Addressee::Guessed,
+        }
+    }
+}
+
 /// One request's way through the fleet.
 struct Journey<'a> {
     node: &'a Arc<Shared>,
-    call: Call,
-    /// Where the home sent us, if it did.
-    owner: Option<Arc<Peer>>,
+    name: EntityName,
+    work: Work,
+    void_at: Instant,
+    next: Hop,
     /// Once an attempt has ended in doubt, no refusal may be passed on as "not executed".
     in_doubt: bool,
     attempt_under_way: bool,
@@ -46,11 +69,12 @@ pub(crate) async fn route(
 ) -> Result<Outcome, Failure> {
     node.shedder.admit(&node.tasks)?;
     let (now, patience) = (node.tasks.now(), node.config.patience);
-    let void_at = now + patience.saturating_sub(VOID_EARLY);
     let mut journey = Journey {
         node,
-        call: Call { name, work, addressee: Addressee::Home { not: None }, deadline: void_at },
-        owner: None,
+        name,
+        work,
+        void_at: now + patience.saturating_sub(VOID_EARLY),
+        next: Hop::Home { not: None },
         in_doubt: false,
         attempt_under_way: false,
         last_attempt_at: now + patience.saturating_sub(LAST_ATTEMPT),
@@ -79,35 +103,29 @@ impl Journey<'_> {
         let (mut pause, mut refusal, mut was_late) = (FIRST_PAUSE, None, false);
         loop {
             let roster_changed = self.node.roster.changed.notified();
-            let home = || self.node.roster.view().home(&self.call.name).cloned();
-            if let Some(peer) = self.owner.take().or_else(home) {
-                match self.attempt(&peer).await {
+            if let Some(peer) = self.next_peer() {
+                let outcome = self.attempt(&peer).await;
+                // Its answer told us the time on its clock, so the same hop will do better.
+                if matches!(outcome, Outcome::Late) && !std::mem::replace(&mut was_late, true) {
+                    continue;
+                }
+                let asked = self.next.addressee();
+                if let Hop::Owner(_) | Hop::Guessed(_) = self.next {
+                    self.next = Hop::home_without(peer.member.term);
+                }
+                match outcome {
                     Outcome::PerhapsAt(term) => {
-                        self.owner = self.node.roster.peer(term).filter(|peer| peer.is_reachable());
-                        self.call.addressee = match self.owner {
-                            Some(_) => Addressee::Guessed,
-                            None => Addressee::Home { not: Some(term) },
-                        };
+                        let guess = self.node.roster.peer(term).filter(|peer| peer.is_reachable());
+                        self.next = guess.map_or(Hop::home_without(term), Hop::Guessed);
                         continue;
                     }
-                    Outcome::NotOwner if self.call.addressee == Addressee::Guessed => {
-                        self.call.addressee = Addressee::Home { not: Some(peer.member.term) };
-                        continue;
-                    }
-                    Outcome::OwnedBy(term) if self.call.addressee != Addressee::Owner => {
-                        self.owner = self.node.peer(term).await;
-                        self.call.addressee = match self.owner {
-                            Some(_) => Addressee::Owner,
-                            None => Addressee::Home { not: Some(term) },
-                        };
-                        if self.owner.is_some() {
+                    Outcome::NotOwner if asked == Addressee::Guessed => continue,
+                    Outcome::OwnedBy(term) if asked != Addressee::Owner => {
+                        let owner = self.node.peer(term).await;
+                        self.next = owner.map_or(Hop::home_without(term), Hop::Owner);
+                        if let Hop::Owner(_) = self.next {
                             continue;
                         }
-                    }
-                    // Its answer told us the time on its clock, so the next attempt will do better.
-                    Outcome::Late if !std::mem::replace(&mut was_late, true) => {
-                        self.owner = Some(peer);
-                        continue;
                     }
                     Outcome::Failed(Failure::OutcomeUnknown(_)) => self.in_doubt = true,
                     Outcome::Failed(retry @ Failure::Retry(_)) => refusal = Some(retry),
@@ -119,9 +137,6 @@ impl Journey<'_> {
                     }
                     done @ (Outcome::Reply(_) | Outcome::Described(_)) => return Ok(done),
                 }
-                if matches!(self.call.addressee, Addressee::Owner | Addressee::Guessed) {
-                    self.call.addressee = Addressee::Home { not: Some(peer.member.term) };
-                }
             }
             if self.node.tasks.now() > self.last_attempt_at {
                 return Err(refusal.unwrap_or_else(unreachable_owner));
@@ -131,8 +146,21 @@ impl Journey<'_> {
         }
     }
 
+    fn next_peer(&self) -> Option<Arc<Peer>> {
+        match &self.next {
+            Hop::Home { .. } => self.node.roster.view().home(&self.name).cloned(),
+            Hop::Owner(peer) | Hop::Guessed(peer) => Some(peer.clone()),
+        }
+    }
+
     async fn attempt(&mut self, peer: &Peer) -> Outcome {
-        let (to, call) = (peer.member.term, self.call.clone());
+        let to = peer.member.term;
+        let call = Call {
+            name: self.name.clone(),
+            work: self.work.clone(),
+            addressee: self.next.addressee(),
+            deadline: self.void_at,
+        };
         self.attempt_under_way = true;
         let outcome = if peer.member.address == self.node.config.address {
             self.node.serve(to, call).await
