@@ -162,8 +162,8 @@ fn time(bench: &mut Bench, entities: usize) {
         bench.run(db, &recent);
     }
     let first_us = began.elapsed().as_secs_f64() * 1e6 / entities as f64;
-    let page_kib = dbs[0].changed_pages() * PAGE_BYTES / 1024;
     let each_kib = (resident_kib() - before_kib) / entities as f64;
+    let page_kib = dbs[0].cut().pages.len() * PAGE_BYTES / 1024;
     println!(
         "first write and read: {first_us:.0} us, {each_kib:.0} KiB ({page_kib} of it changed pages)"
     );

@@ -89,11 +89,6 @@ impl Database {
         self.0.state.lock().history.head().page_count
     }
 
-    /// How many pages have changed since the base.
-    pub fn changed_pages(&self) -> usize {
-        self.0.state.lock().history.changed_pages()
-    }
-
     /// Whether closing the database now would lose an interactive transaction.
     pub fn has_open_transactions(&self) -> bool {
         self.0.state.lock().streams.has_open_transactions()

@@ -69,10 +69,6 @@ impl History {
         &self.head
     }
 
-    pub fn changed_pages(&self) -> usize {
-        self.head.changed.len()
-    }
-
     pub fn schema_txid(&self) -> TxId {
         self.schema_txid
     }
