@@ -74,6 +74,15 @@ pub struct Object {
     pub version: Version,
 }
 
+impl Object {
+    /// What [`Bucket::get`] gives for this object and `range`.
+    pub fn cut(&self, range: Option<Range<u64>>) -> Self {
+        let Range { start, end } = range.unwrap_or(0..u64::MAX);
+        let [start, end] = [start, end].map(|offset| offset.min(self.bytes.len() as u64) as usize);
+        Self { bytes: self.bytes.slice(start..end), version: self.version.clone() }
+    }
+}
+
 /// Whatever the store wants back in a compare-and-swap: an ETag or a generation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version(pub String);
@@ -82,6 +91,15 @@ pub struct Version(pub String);
 pub enum Condition {
     Absent,
     Matches(Version),
+}
+
+impl Condition {
+    pub fn holds_for(&self, found: Option<&Object>) -> bool {
+        match self {
+            Self::Absent => found.is_none(),
+            Self::Matches(version) => found.is_some_and(|found| found.version == *version),
+        }
+    }
 }
 
 /// The four outcomes of a conditional write.

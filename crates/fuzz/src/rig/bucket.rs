@@ -39,8 +39,8 @@ impl Bucket {
     }
 }
 
-fn version(bytes: &[u8]) -> Version {
-    Version(xxhash_rust::xxh3::xxh3_64(bytes).to_string())
+fn object(bytes: &Bytes) -> Object {
+    Object { bytes: bytes.clone(), version: Version(xxhash_rust::xxh3::xxh3_64(bytes).to_string()) }
 }
 
 impl world::Bucket for Bucket {
@@ -50,22 +50,16 @@ impl world::Bucket for Bucket {
         key: &str,
         range: Option<Range<u64>>,
     ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
-        let read = |whole: &Bytes| {
-            let within = |offset: u64| offset.min(whole.len() as u64) as usize;
-            let Range { start, end } = range.unwrap_or(0..u64::MAX);
-            Object { bytes: whole.slice(within(start)..within(end)), version: version(whole) }
-        };
-        self.answer(|objects| Ok(objects.get(key).map(read)))
+        self.answer(|objects| Ok(objects.get(key).map(|whole| object(whole).cut(range))))
     }
 
     fn put(&self, _: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
         self.answer(|objects| {
-            let now = objects.get(key).map(|old| Condition::Matches(version(old)));
-            if now.unwrap_or(Condition::Absent) != when {
+            if !when.holds_for(objects.get(key).map(object).as_ref()) {
                 return Put::Lost;
             }
             objects.insert(key.to_owned(), bytes.clone());
-            Put::Won(version(&bytes))
+            Put::Won(object(&bytes).version)
         })
     }
 

@@ -282,12 +282,3 @@ impl Cost<'_> {
         Duration::from_secs_f64(self.bytes as f64 / BYTES_PER_S)
     }
 }
-
-impl Condition {
-    fn holds_for(&self, found: Option<&Object>) -> bool {
-        match self {
-            Self::Absent => found.is_none(),
-            Self::Matches(version) => found.is_some_and(|found| found.version == *version),
-        }
-    }
-}

@@ -160,13 +160,10 @@ impl Shared {
 
     fn put(&self, from: Machine, key: String, bytes: Bytes, when: &Condition) -> Put {
         let (new, mut objects) = (object(bytes), self.objects.lock());
-        let found = objects.get(&key).map(|found| &found.version);
-        let holds = match when {
-            Condition::Absent => found.is_none(),
-            Condition::Matches(version) => found == Some(version),
-        };
-        if !holds {
-            let rival = if found == Some(&new.version) { "its own copy" } else { "another" };
+        let found = objects.get(&key);
+        if !when.holds_for(found) {
+            let is_own = found.is_some_and(|found| found.version == new.version);
+            let rival = if is_own { "its own copy" } else { "another" };
             self.sim.reach(&format!("bucket: a write to {} lost to {rival}", kind(&key)));
             return Put::Lost;
         }
@@ -284,11 +281,7 @@ impl world::Bucket for Port {
         key: &str,
         range: Option<Range<u64>>,
     ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
-        let cut = move |Object { bytes, version }: &Object| {
-            let Range { start, end } = range.clone().unwrap_or(0..u64::MAX);
-            let [start, end] = [start, end].map(|offset| offset.min(bytes.len() as u64) as usize);
-            Object { bytes: bytes.slice(start..end), version: version.clone() }
-        };
+        let cut = move |whole: &Object| whole.cut(range.clone());
         let expected =
             self.bucket.objects.lock().get(key).map_or(0, |found| cut(found).bytes.len());
         let wanted = key.to_owned();
