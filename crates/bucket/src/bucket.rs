@@ -7,9 +7,10 @@ use anyhow::Context;
 use tokio::sync::Semaphore;
 
 use crate::inject::Injector;
+use crate::spread::Spread;
 use crate::store::Store;
 use crate::tally::Tally;
-use crate::{BucketConfig, Stats};
+use crate::{BucketConfig, Members, Stats};
 
 /// A request outlives its connection, so a long stall piles up as many as callers care to send.
 const REQUESTS_MAX: usize = 250_000;
@@ -20,22 +21,24 @@ pub(crate) struct Bucket {
     pub store: Store,
     pub injector: Injector,
     pub tally: Tally,
+    pub spread: Spread,
     pub room_for_requests: Arc<Semaphore>,
     pub room_for_body_kib: Arc<Semaphore>,
 }
 
 impl Bucket {
-    pub fn open(data: &Path, config: BucketConfig) -> anyhow::Result<Self> {
+    pub fn open(data: &Path, config: BucketConfig, members: Members) -> anyhow::Result<Self> {
         Ok(Self {
-            injector: Injector::new(config)?,
+            injector: Injector::new(config, members.count())?,
             store: Store::open(data).with_context(|| format!("opening {}", data.display()))?,
             tally: Tally::default(),
+            spread: Spread::new(members),
             room_for_requests: Arc::new(Semaphore::new(REQUESTS_MAX)),
             room_for_body_kib: Arc::new(Semaphore::new(BODY_KIB_MAX)),
         })
     }
 
-    pub fn stats(&self) -> Stats {
+    pub fn own_stats(&self) -> Stats {
         Stats {
             stored: self.store.stored(),
             in_flight: (REQUESTS_MAX - self.room_for_requests.available_permits()) as u64,

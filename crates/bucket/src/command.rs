@@ -1,12 +1,13 @@
 //! The bucket as a process.
 
 use std::io::{self, Write};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
+use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::{BucketConfig, Latency, Server};
+use crate::{BucketConfig, Latency, Members, Server};
 
 /// Serve a test bucket that speaks S3. It injects nothing unless asked.
 #[derive(Clone, Debug, clap::Args)]
@@ -17,6 +18,12 @@ pub struct Args {
     /// The directory that holds the objects
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
+    /// Spread one bucket over these machines. Give them all the same list and the same settings
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = resolve, requires = "member")]
+    pub members: Vec<SocketAddr>,
+    /// This machine's place in --members, from 0
+    #[arg(long, value_name = "I", requires = "members")]
+    pub member: Option<usize>,
     /// How long a request takes
     #[arg(long, value_enum, default_value_t = Latency::None)]
     pub latency: Latency,
@@ -66,6 +73,11 @@ impl Args {
     }
 }
 
+/// The first address of `HOST:PORT`.
+pub fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
+    address.to_socket_addrs()?.next().context("the host has no address")
+}
+
 fn parse_pair(text: &str) -> anyhow::Result<[f64; 2]> {
     let (min, max) = text.split_once(',').ok_or_else(|| anyhow::anyhow!("expected MIN,MAX"))?;
     Ok([min.trim().parse()?, max.trim().parse()?])
@@ -78,7 +90,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // the server lives within it.
     let maximum = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let server = Server::start_blocking(args.listen, &args.data, args.config())?;
+    let members = match args.member {
+        Some(own) => Members::new(args.members.clone(), own)?,
+        None => Members::alone(args.listen),
+    };
+    let server = Server::start_blocking(args.listen, &args.data, args.config(), members)?;
     writeln!(io::stdout(), "listening on {}", server.address())?;
     loop {
         std::thread::park();

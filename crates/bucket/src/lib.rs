@@ -6,7 +6,8 @@
 //! [`Stats`]. [`run`] makes it a process, and [`Server`] puts it inside a test.
 //!
 //! A request goes from `server` to `s3`, which asks `inject` what is to befall it, applies it to
-//! `store` at the moment drawn for it, and counts it in `tally`. The bucket knows nothing of Roost.
+//! `store` at the moment drawn for it, and counts it in `tally`. With [`Members`] it is
+//! `spread` over several machines. The bucket knows nothing of Roost.
 
 mod bucket;
 mod command;
@@ -16,13 +17,15 @@ mod fault;
 mod inject;
 mod s3;
 mod server;
+mod spread;
 mod stats;
 mod store;
 mod tally;
 
-pub use command::{Args, run};
+pub use command::{Args, resolve, run};
 pub use config::{BucketConfig, Latency};
 pub use control::Control;
 pub use fault::{Callers, Fault, FaultId};
 pub use server::Server;
+pub use spread::Members;
 pub use stats::{Stats, Stored, Traffic};

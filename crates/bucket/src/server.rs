@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use crate::bucket::Bucket;
 use crate::s3::Front;
-use crate::{BucketConfig, Control, control};
+use crate::{BucketConfig, Control, Members, control, spread};
 
 const REQUEST_THREADS_MAX: usize = 4;
 const DISK_THREADS_MAX: usize = 64;
@@ -47,16 +47,27 @@ impl Server {
         data: &Path,
         config: BucketConfig,
     ) -> anyhow::Result<Self> {
+        Self::start_member(listen, data, config, Members::alone(listen)).await
+    }
+
+    /// Serves its share of a bucket that is spread over `members`.
+    pub async fn start_member(
+        listen: SocketAddr,
+        data: &Path,
+        config: BucketConfig,
+        members: Members,
+    ) -> anyhow::Result<Self> {
         let data = data.to_owned();
-        spawn_blocking(move || Self::start_blocking(listen, &data, config)).await?
+        spawn_blocking(move || Self::start_blocking(listen, &data, config, members)).await?
     }
 
     pub(crate) fn start_blocking(
         listen: SocketAddr,
         data: &Path,
         config: BucketConfig,
+        members: Members,
     ) -> anyhow::Result<Self> {
-        let bucket = Arc::new(Bucket::open(data, config)?);
+        let bucket = Arc::new(Bucket::open(data, config, members)?);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(cores.min(REQUEST_THREADS_MAX))
@@ -133,7 +144,11 @@ async fn accept(listener: TcpListener, bucket: Arc<Bucket>) {
 async fn serve(stream: TcpStream, front: Front, bucket: Arc<Bucket>, _place: OwnedSemaphorePermit) {
     let route = service_fn(|request| match request.uri().path() {
         control::PATH => control::serve(bucket.clone(), request.into_body()).map(Ok).boxed(),
-        _ => front.serve(request),
+        spread::PATH => spread::serve(bucket.clone(), request.into_body()).map(Ok).boxed(),
+        _ => match bucket.spread.other_holder(request.uri()) {
+            Some(holder) => bucket.clone().relay(holder, request),
+            None => front.serve(request),
+        },
     });
     // Whatever goes wrong here is the caller's affair: it hung up, or does not speak HTTP.
     _ = stream.set_nodelay(true);

@@ -30,6 +30,29 @@ impl Stats {
     pub fn stored_total(&self) -> Stored {
         self.stored.values().fold(Stored::default(), |sum, &stored| sum + stored)
     }
+
+    /// Adds another member's counts.
+    pub(crate) fn plus(self, other: Self) -> Self {
+        Self {
+            total: self.total + other.total,
+            by_segment: add_rows(self.by_segment, other.by_segment),
+            by_caller: add_rows(self.by_caller, other.by_caller),
+            stored: add_rows(self.stored, other.stored),
+            in_flight: self.in_flight + other.in_flight,
+            own_failures: self.own_failures + other.own_failures,
+        }
+    }
+}
+
+fn add_rows<T: Add<Output = T> + Copy + Default>(
+    mut rows: BTreeMap<String, T>,
+    others: BTreeMap<String, T>,
+) -> BTreeMap<String, T> {
+    for (name, other) in others {
+        let row = rows.entry(name).or_default();
+        *row = *row + other;
+    }
+    rows
 }
 
 /// A request counts when it arrives: as throttled, or else under its kind, whatever its outcome.

@@ -3,32 +3,21 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper_util::client::legacy::{Client, connect::HttpConnector};
-use hyper_util::rt::TokioExecutor;
+use anyhow::Result;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use super::{Command, PATH};
+use super::{Command, Line, PATH};
 use crate::{BucketConfig, Callers, Fault, FaultId, Stats};
-
-const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Steers a running bucket. Cheap to clone. It keeps its connection, so it still gets through when
 /// the bucket has run out of file descriptors.
 #[derive(Clone, Debug)]
-pub struct Control {
-    address: SocketAddr,
-    http: Client<HttpConnector, Full<Bytes>>,
-}
+pub struct Control(Line);
 
 impl Control {
     pub fn new(address: SocketAddr) -> Self {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        Self { address, http: Client::builder(TokioExecutor::new()).build(connector) }
+        Self(Line::new(address, PATH))
     }
 
     /// Waits for a bucket that was just started to answer.
@@ -84,15 +73,6 @@ impl Control {
     }
 
     async fn send<T: DeserializeOwned>(&self, command: Command) -> Result<T> {
-        let request = http::Request::post(format!("http://{}{PATH}", self.address))
-            .body(Full::from(serde_json::to_vec(&command)?))?;
-        let exchange = async {
-            let (head, body) = self.http.request(request).await?.into_parts();
-            let body = body.collect().await?.to_bytes();
-            ensure!(head.status.is_success(), "{}", String::from_utf8_lossy(&body));
-            Ok(serde_json::from_slice(&body)?)
-        };
-        let reply = timeout(REPLY_TIMEOUT, exchange).await.unwrap_or_else(|late| Err(late.into()));
-        reply.with_context(|| format!("sending {command:?} to the bucket at {}", self.address))
+        self.0.send(&command).await
     }
 }

@@ -1,6 +1,6 @@
 //! Steering a running bucket: a JSON command, POSTed to a path that no bucket name can have.
 //!
-//! Commands are never delayed, limited or counted.
+//! Commands are never delayed, limited or counted. Whichever member gets one, it concerns them all.
 //!
 //! ```text
 //! curl localhost:9000/_control -d '"stats"'
@@ -9,9 +9,11 @@
 //! ```
 
 mod client;
+mod line;
 mod serve;
 
 pub use client::Control;
+pub(crate) use line::{Line, receive, respond};
 use serde::{Deserialize, Serialize};
 pub(crate) use serve::serve;
 

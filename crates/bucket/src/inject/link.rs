@@ -23,9 +23,9 @@ const LOOK_AGAIN_MAX: Duration = Duration::from_millis(100);
 pub(crate) struct Link(Arc<Mutex<Odometer>>);
 
 impl Link {
-    pub fn new(config: &BucketConfig) -> Self {
+    pub fn new(config: &BucketConfig, members: usize) -> Self {
         let (speeds, read_at) = (Speeds::of(config), Instant::now());
-        let odometer = Odometer { speeds, reading: 0.0, read_at, ends: BTreeSet::new(), begun: 0 };
+        let odometer = Odometer { speeds, members, reading: 0.0, read_at, ends: BTreeSet::new(), begun: 0 };
         Self(Arc::new(Mutex::new(odometer)))
     }
 
@@ -101,6 +101,8 @@ impl Speeds {
 
 struct Odometer {
     speeds: Speeds,
+    /// Each machine of the bucket has an equal part of the total speed.
+    members: usize,
     reading: f64,
     read_at: Instant,
     /// Of the transfers in flight.
@@ -110,7 +112,7 @@ struct Odometer {
 
 impl Odometer {
     fn speed(&self) -> f64 {
-        self.speeds.stream.min(self.speeds.total / self.ends.len().max(1) as f64)
+        self.speeds.stream.min(self.speeds.total / (self.members * self.ends.len().max(1)) as f64)
     }
 
     /// Catches up with the clock, one ending transfer at a time, since each end changes the speed.
@@ -146,7 +148,7 @@ mod tests {
     use super::*;
 
     fn link(stream_mb_s: Option<f64>, total_mb_s: Option<f64>) -> Link {
-        Link::new(&BucketConfig { stream_mb_s, total_mb_s, ..BucketConfig::inject_nothing() })
+        Link::new(&BucketConfig { stream_mb_s, total_mb_s, ..BucketConfig::inject_nothing() }, 1)
     }
 
     async fn assert_done_at(link: &Link, bytes_and_ms: &[(u64, u128)]) {

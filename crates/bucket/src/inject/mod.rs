@@ -12,6 +12,7 @@ pub(crate) use fate::{Access, Fate, Mishap};
 use link::Link;
 pub(crate) use link::Transfer;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use throttle::Throttle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -23,7 +24,7 @@ const FAULTS_MAX: usize = 4_096;
 const RESEND_PAUSE_MAX: Duration = Duration::from_secs(10);
 
 /// The two request limits.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Limit {
     Writes,
     Reads,
@@ -36,37 +37,58 @@ pub(crate) struct Injector {
 }
 
 impl Injector {
-    pub fn new(config: BucketConfig) -> anyhow::Result<Self> {
+    /// `members` share `total_mb_s`, in equal parts.
+    pub fn new(config: BucketConfig, members: usize) -> anyhow::Result<Self> {
         config.validate()?;
-        let rules = Rules { config, faults: Vec::new(), injected: 0, throttles: HashMap::new() };
-        Ok(Self { rules: Mutex::new(rules), lifted: Notify::new(), link: Link::new(&config) })
+        let rules = Rules { orders: Orders { version: 0, config, faults: Vec::new() }, throttles: HashMap::new() };
+        Ok(Self { rules: Mutex::new(rules), lifted: Notify::new(), link: Link::new(&config, members) })
     }
 
     pub fn set_config(&self, config: BucketConfig) -> anyhow::Result<()> {
         config.validate()?;
         let mut rules = self.rules.lock();
-        rules.config = config;
+        rules.orders.version += 1;
+        rules.orders.config = config;
         self.link.configure(&config);
         Ok(())
     }
 
     pub fn inject(&self, callers: Callers, fault: Fault) -> anyhow::Result<FaultId> {
         fault.validate()?;
-        let mut rules = self.rules.lock();
-        ensure!(rules.faults.len() < FAULTS_MAX, "too many faults are in force");
-        rules.injected += 1;
-        let id = FaultId(rules.injected);
-        rules.faults.push(Injected { id, callers, fault });
+        let orders = &mut self.rules.lock().orders;
+        ensure!(orders.faults.len() < FAULTS_MAX, "too many faults are in force");
+        orders.version += 1;
+        let id = FaultId(orders.version);
+        orders.faults.push(Injected { id, callers, fault });
         Ok(id)
     }
 
     pub fn lift(&self, chosen: impl Fn(FaultId) -> bool) {
-        let Rules { faults, throttles, .. } = &mut *self.rules.lock();
+        let Rules { orders: Orders { version, faults, .. }, throttles } = &mut *self.rules.lock();
+        *version += 1;
         faults.retain(|injected| !chosen(injected.id));
         throttles.retain(|(callers, _), _| {
             *callers == Callers::All || faults.iter().any(|injected| injected.callers == *callers)
         });
         self.lifted.notify_waiters();
+    }
+
+    pub fn orders(&self) -> Orders {
+        self.rules.lock().orders.clone()
+    }
+
+    /// Takes another injector's orders for its own, unless later ones have overtaken them.
+    pub fn adopt(&self, orders: Orders) {
+        let mut rules = self.rules.lock();
+        if orders.version > rules.orders.version {
+            self.link.configure(&orders.config);
+            rules.orders = orders;
+            self.lifted.notify_waiters();
+        }
+    }
+
+    pub fn has(&self, limit: Limit) -> bool {
+        self.rules.lock().per_s(limit).is_some()
     }
 
     /// Returns once the caller is neither stalled nor cut off.
@@ -104,23 +126,31 @@ impl Injector {
     }
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Injected {
     id: FaultId,
     callers: Callers,
     fault: Fault,
 }
 
-struct Rules {
+/// All that the injector has been told.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Orders {
+    /// Rises with every change.
+    version: u64,
     config: BucketConfig,
     /// Oldest first.
     faults: Vec<Injected>,
-    injected: u64,
+}
+
+struct Rules {
+    orders: Orders,
     throttles: HashMap<(Callers, Limit), Throttle>,
 }
 
 impl Rules {
     fn hitting(&self, caller: &str) -> impl Iterator<Item = &Injected> {
-        self.faults.iter().filter(move |injected| match &injected.callers {
+        self.orders.faults.iter().filter(move |injected| match &injected.callers {
             Callers::All => true,
             Callers::One(name) => name == caller,
         })
@@ -133,7 +163,7 @@ impl Rules {
     }
 
     fn config_for(&self, caller: &str) -> BucketConfig {
-        let mut config = self.config;
+        let mut config = self.orders.config;
         for injected in self.hitting(caller) {
             match injected.fault {
                 Fault::Latency(latency) => config.latency = latency,
@@ -147,12 +177,15 @@ impl Rules {
         config
     }
 
+    fn per_s(&self, limit: Limit) -> Option<f64> {
+        match limit {
+            Limit::Writes => self.orders.config.writes_per_s,
+            Limit::Reads => self.orders.config.reads_per_s,
+        }
+    }
+
     fn admit(&mut self, caller: &str, limit: Limit, wanted: usize, now: Instant) -> usize {
-        let per_s = match limit {
-            Limit::Writes => self.config.writes_per_s,
-            Limit::Reads => self.config.reads_per_s,
-        };
-        let Some(mut whole_per_s) = per_s else { return wanted };
+        let Some(mut whole_per_s) = self.per_s(limit) else { return wanted };
         let mut own_factor = None;
         for injected in self.hitting(caller) {
             match (injected.fault, &injected.callers) {
@@ -188,7 +221,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn each_limit_refills_at_its_rate_and_saves_up_one_second() {
-        let injector = Injector::new(BucketConfig::default()).unwrap();
+        let injector = Injector::new(BucketConfig::default(), 1).unwrap();
         assert_eq!(injector.admit("a", Limit::Writes, 3_000), 3_000);
         assert_eq!(injector.admit("b", Limit::Writes, 3_000), 500);
         assert_eq!(injector.admit("a", Limit::Reads, 9_999), 5_500);
@@ -200,7 +233,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_throttled_caller_gets_its_part_and_draws_on_the_whole() {
-        let injector = Injector::new(BucketConfig::default()).unwrap();
+        let injector = Injector::new(BucketConfig::default(), 1).unwrap();
         injector.inject(Callers::All, Fault::Throttle { factor: 0.5 }).unwrap();
         injector.inject(Callers::one("a"), Fault::Throttle { factor: 0.5 }).unwrap();
         assert_eq!(injector.admit("a", Limit::Writes, 9_999), 875);

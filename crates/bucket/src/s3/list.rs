@@ -5,27 +5,30 @@ use s3s::{S3Request, S3Result};
 
 use super::conditions::quoted;
 use super::passage::{Charge, Passage};
-use crate::store::{Entry, Query, Store};
+use crate::inject::Access;
+use crate::store::{Entry, Query};
 
 const PAGE_KEYS_MAX: i32 = 1_000;
 
 pub(super) async fn list(request: S3Request<ListObjectsV2Input>) -> S3Result<ListObjectsV2Output> {
     let (passage, input) = Passage::of(request);
     passage.admit(Charge::List, input.prefix.as_deref().unwrap_or_default()).await?;
-    passage.read(move |store| page(store, input)).await
+    let max_keys = input.max_keys.unwrap_or(PAGE_KEYS_MAX).clamp(0, PAGE_KEYS_MAX);
+    let query = Query {
+        bucket: input.bucket.clone(),
+        prefix: input.prefix.clone().unwrap_or_default(),
+        after: input.continuation_token.clone().or(input.start_after.clone()),
+        delimiter: input.delimiter.clone().filter(|delimiter| !delimiter.is_empty()),
+        limit: max_keys as usize + 1,
+    };
+    let bucket = passage.bucket.clone();
+    let entries = passage.on_all_members(Access::Read, async move { bucket.list(query).await });
+    Ok(page(entries.await?, max_keys, input))
 }
 
 /// A continuation token is simply the last key or common prefix of its page.
-fn page(store: &Store, input: ListObjectsV2Input) -> ListObjectsV2Output {
-    let max_keys = input.max_keys.unwrap_or(PAGE_KEYS_MAX).clamp(0, PAGE_KEYS_MAX);
+fn page(mut entries: Vec<Entry>, max_keys: i32, input: ListObjectsV2Input) -> ListObjectsV2Output {
     let limit = max_keys as usize;
-    let mut entries = store.list(Query {
-        bucket: &input.bucket,
-        prefix: input.prefix.as_deref().unwrap_or_default(),
-        after: input.continuation_token.as_deref().or(input.start_after.as_deref()),
-        delimiter: input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty()),
-        limit: limit + 1,
-    });
     let more = entries.len() > limit;
     entries.truncate(limit);
     let next_token = entries.last().filter(|_| more).map(|entry| entry.key.clone());
@@ -39,7 +42,7 @@ fn page(store: &Store, input: ListObjectsV2Input) -> ListObjectsV2Output {
                 key: Some(key),
                 size: Some(object.size as i64),
                 e_tag: quoted(object.etag),
-                last_modified: Some(object.modified().into()),
+                last_modified: Some(object.modified.into()),
                 ..Default::default()
             }),
         }

@@ -13,7 +13,7 @@ use super::body::Body;
 use super::conditions::{self, quoted};
 use super::passage::{Charge, Passage, slow_down};
 use crate::inject::Access;
-use crate::store::{Condition, Object, path};
+use crate::store::{Object, path};
 
 const BATCH_KEYS_MAX: usize = 1_000;
 
@@ -99,10 +99,7 @@ pub(super) async fn delete_batch(
     let keys: Vec<_> = delete.objects.iter().map(|object| &*object.key).collect();
     let (admitted, refused) = keys.split_at(passage.admit_some(Charge::Delete, &keys).await?);
     let paths: Vec<_> = admitted.iter().map(|key| path(&bucket, key)).collect();
-    let deleted = passage.write(Access::Write, move |store| {
-        Ok(paths.iter().try_for_each(|path| store.delete(path, &Condition::Always))?)
-    });
-    deleted.await?;
+    passage.on_all_members(Access::Write, passage.bucket.clone().delete_all(paths)).await?;
 
     let throttled = slow_down();
     let success = |&key: &&str| DeletedObject { key: Some(key.into()), ..Default::default() };

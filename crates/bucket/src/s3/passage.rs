@@ -57,7 +57,8 @@ impl Passage {
             Charge::Delete => (Limit::Writes, Traffic { deleted_keys: 1, ..none }),
             Charge::Get => (Limit::Reads, Traffic { gets: 1, ..none }),
         };
-        let admitted = self.bucket.injector.admit(&self.caller, limit, keys.len());
+        let admitted = self.bucket.admit(&self.caller, limit, keys.len()).await;
+        let admitted = admitted.map_err(|error| self.own_failure(&error))?;
         for (position, key) in keys.iter().enumerate() {
             self.count(
                 key,
@@ -99,6 +100,17 @@ impl Passage {
             let outcome = spawn_blocking(move || change(&bucket.store)).await;
             outcome.map_err(S3Error::internal_error)?.map_err(|refusal| passage.explain(refusal))
         };
+        self.delay(access, effect).await
+    }
+
+    /// For an effect that is about more than one object.
+    pub async fn on_all_members<T: Send + 'static>(
+        &self,
+        access: Access,
+        effect: impl Future<Output = anyhow::Result<T>> + Send + 'static,
+    ) -> S3Result<T> {
+        let passage = self.clone();
+        let effect = async move { effect.await.map_err(|error| passage.own_failure(&error)) };
         self.delay(access, effect).await
     }
 
@@ -152,6 +164,11 @@ impl Passage {
         self.bucket.tally.count(&self.caller, key, traffic);
     }
 
+    fn own_failure(&self, error: &anyhow::Error) -> S3Error {
+        self.bucket.tally.own_failure(format_args!("{error:#}"));
+        s3_error!(InternalError, "The bucket failed: {error:#}")
+    }
+
     fn explain(&self, refusal: Refusal) -> S3Error {
         match refusal {
             Refusal::Request(error) => error,
@@ -159,8 +176,7 @@ impl Passage {
             Refusal::Store(store::Error::NoSuchUpload) => s3_error!(NoSuchUpload),
             Refusal::Store(store::Error::PreconditionFailed) => s3_error!(PreconditionFailed),
             Refusal::Store(store::Error::Disk(error)) => {
-                self.bucket.tally.own_failure(format_args!("writing to disk: {error}"));
-                s3_error!(InternalError, "The bucket's disk failed: {error}")
+                self.own_failure(&anyhow::Error::from(error).context("writing to disk"))
             }
         }
     }

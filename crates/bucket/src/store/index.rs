@@ -3,8 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
+use std::time::SystemTime;
 
-use super::Object;
+use serde::{Deserialize, Serialize};
+
+use super::{ETag, Object};
 use crate::Stored;
 use crate::tally::{bounded_entry, segment_of};
 
@@ -16,20 +19,28 @@ fn key_of(path: &str) -> &str {
     path.split_once('/').map_or(path, |(_, key)| key)
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct Query<'a> {
-    pub bucket: &'a str,
-    pub prefix: &'a str,
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Query {
+    pub bucket: String,
+    pub prefix: String,
     /// Only keys and common prefixes that sort after this are listed.
-    pub after: Option<&'a str>,
-    pub delimiter: Option<&'a str>,
+    pub after: Option<String>,
+    pub delimiter: Option<String>,
     pub limit: usize,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub key: String,
     /// `None` for a common prefix.
-    pub object: Option<Arc<Object>>,
+    pub object: Option<Listed>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Listed {
+    pub size: u64,
+    pub etag: ETag,
+    pub modified: SystemTime,
 }
 
 #[derive(Default)]
@@ -59,9 +70,10 @@ impl Index {
         stored.objects -= 1;
     }
 
-    pub fn list(&self, query: Query<'_>) -> Vec<Entry> {
-        let prefix = path(query.bucket, query.prefix);
-        let start = path(query.bucket, query.prefix.max(query.after.unwrap_or_default()));
+    pub fn list(&self, query: &Query) -> Vec<Entry> {
+        let (after, delimiter) = (query.after.as_deref(), query.delimiter.as_deref());
+        let prefix = path(&query.bucket, &query.prefix);
+        let start = path(&query.bucket, after.unwrap_or_default().max(&query.prefix));
         let mut objects = self.objects.range::<str, _>((Included(&*start), Unbounded));
         let mut entries: Vec<Entry> = Vec::new();
         while entries.len() < query.limit
@@ -69,18 +81,19 @@ impl Index {
             && let Some(rest) = full_path.strip_prefix(&prefix)
         {
             let mut key = key_of(full_path);
-            let group = query.delimiter.and_then(|d| Some(rest.find(d)? + d.len()));
+            let group = delimiter.and_then(|d| Some(rest.find(d)? + d.len()));
             if let Some(group_bytes) = group {
                 key = &key[..query.prefix.len() + group_bytes];
                 // A common prefix may stand for millions of keys: leap over them.
-                let past = format!("{}{}", path(query.bucket, key), char::MAX);
+                let past = format!("{}{}", path(&query.bucket, key), char::MAX);
                 objects = self
                     .objects
                     .range::<str, _>((Excluded(past.as_str().max(full_path)), Unbounded));
             }
-            let newest = entries.last().map(|entry| &*entry.key).or(query.after);
+            let newest = entries.last().map(|entry| &*entry.key).or(after);
             if Some(key) > newest {
-                let object = group.is_none().then(|| object.clone());
+                let Object { size, etag, .. } = **object;
+                let object = group.is_none().then(|| Listed { size, etag, modified: object.modified() });
                 entries.push(Entry { key: key.into(), object });
             }
         }

@@ -107,7 +107,7 @@ impl Store {
         self.index.read().get(path)
     }
 
-    pub fn list(&self, query: Query<'_>) -> Vec<Entry> {
+    pub fn list(&self, query: &Query) -> Vec<Entry> {
         self.index.read().list(query)
     }
 
@@ -155,18 +155,28 @@ impl Store {
 
     pub fn delete(&self, path: &str, condition: &Condition) -> Result<(), Error> {
         let _exclusive = self.lock(path);
-        let old = self.get(path);
-        condition.check(old.as_deref())?;
-        if let Some(old) = old {
-            old.retract()?;
-            self.index.write().remove(path);
-        }
-        Ok(())
+        condition.check(self.get(path).as_deref())?;
+        Ok(self.remove(path)?)
+    }
+
+    pub fn delete_all(&self, paths: &[String]) -> io::Result<()> {
+        paths.iter().try_for_each(|path| {
+            let _exclusive = self.lock(path);
+            self.remove(path)
+        })
     }
 
     /// Gives the file system back the space that has been free for `idle`.
     pub fn reclaim(&self, idle: Duration) {
         self.slabs.reclaim(idle);
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        if let Some(old) = self.get(path) {
+            old.retract()?;
+            self.index.write().remove(path);
+        }
+        Ok(())
     }
 
     fn lock(&self, path: &str) -> MutexGuard<'_, ()> {

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
 use super::slab::{Slabs, Slot};
@@ -19,7 +20,7 @@ const CHECKED_BYTES: usize = HEADER_BYTES - 4;
 const FORMAT_VERSION: u64 = 1;
 
 /// A hash of the body and nothing else: as on S3, writing old bytes again brings an old ETag back.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ETag([u8; 16]);
 
 impl fmt::Display for ETag {

@@ -7,3 +7,4 @@ mod limits;
 mod objects;
 mod restart;
 mod rig;
+mod spread;
