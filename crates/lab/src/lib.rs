@@ -7,6 +7,7 @@ mod faults;
 mod fleet;
 pub mod history;
 mod http;
+mod inflicted;
 pub mod load;
 pub mod read_back;
 mod report;

@@ -1,17 +1,17 @@
 //! Seeding: every stored entity is built in memory and written straight to the bucket.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use object_store::aws::AmazonS3Builder;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::data::{Names, Recipe, database_file};
 use crate::history::EntityId;
+use crate::load::Part;
 use crate::threads;
 use crate::workload::Workload;
 
@@ -37,15 +37,17 @@ pub struct Seeded {
 pub fn seed(
     workload: &Workload,
     nodes: &[String],
+    part: Part,
     destination: &Destination,
     bar: &ProgressBar,
 ) -> Result<Seeded> {
     let names = Names::new(workload, nodes)?;
-    bar.set_length(workload.groups.iter().map(|group| u64::from(group.stored)).sum());
-    let taken = AtomicU64::new(0);
+    let stored = workload.groups.iter().map(|group| u64::from(group.stored)).sum();
+    bar.set_length(part.of(stored).count() as u64);
+    let places = Mutex::new(part.of(stored));
     let shares = threads::on_each(threads::cores(), async |_| {
         let store = destination.open()?;
-        let ids = std::iter::from_fn(|| nth_entity(workload, taken.fetch_add(1, Relaxed)));
+        let ids = std::iter::from_fn(|| nth_entity(workload, places.lock().next()?));
         stream::iter(ids)
             .map(|id| seed_one(workload, &names, &store, id))
             .buffer_unordered(UPLOADS_PER_THREAD)

@@ -27,7 +27,8 @@ async fn obey(bucket: Arc<Bucket>, body: Incoming) -> Result<Vec<u8>> {
     let reply = match command {
         Command::Stats => return Ok(json(&bucket.stats().await?)?),
         Command::Sizes { bucket: name, prefix, after } => {
-            let query = Query { bucket: name, prefix, after, delimiter: None, limit: SIZES_PER_REPLY };
+            let query =
+                Query { bucket: name, prefix, after, delimiter: None, limit: SIZES_PER_REPLY };
             let entries = bucket.list(query).await?.into_iter();
             let sizes = entries.filter_map(|entry| Some((entry.key, entry.object?.size)));
             return Ok(json(&sizes.collect::<Vec<_>>())?);

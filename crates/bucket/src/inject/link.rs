@@ -25,7 +25,8 @@ pub(crate) struct Link(Arc<Mutex<Odometer>>);
 impl Link {
     pub fn new(config: &BucketConfig, members: usize) -> Self {
         let (speeds, read_at) = (Speeds::of(config), Instant::now());
-        let odometer = Odometer { speeds, members, reading: 0.0, read_at, ends: BTreeSet::new(), begun: 0 };
+        let odometer =
+            Odometer { speeds, members, reading: 0.0, read_at, ends: BTreeSet::new(), begun: 0 };
         Self(Arc::new(Mutex::new(odometer)))
     }
 

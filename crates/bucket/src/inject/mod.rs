@@ -40,8 +40,15 @@ impl Injector {
     /// `members` share `total_mb_s`, in equal parts.
     pub fn new(config: BucketConfig, members: usize) -> anyhow::Result<Self> {
         config.validate()?;
-        let rules = Rules { orders: Orders { version: 0, config, faults: Vec::new() }, throttles: HashMap::new() };
-        Ok(Self { rules: Mutex::new(rules), lifted: Notify::new(), link: Link::new(&config, members) })
+        let rules = Rules {
+            orders: Orders { version: 0, config, faults: Vec::new() },
+            throttles: HashMap::new(),
+        };
+        Ok(Self {
+            rules: Mutex::new(rules),
+            lifted: Notify::new(),
+            link: Link::new(&config, members),
+        })
     }
 
     pub fn set_config(&self, config: BucketConfig) -> anyhow::Result<()> {

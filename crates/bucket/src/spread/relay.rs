@@ -28,7 +28,11 @@ impl Relay {
         Self(builder.pool_max_idle_per_host(IDLE_CONNECTIONS_PER_MEMBER_MAX).build(connector))
     }
 
-    async fn send(&self, to: SocketAddr, mut request: Request<Incoming>) -> Result<Response<Incoming>> {
+    async fn send(
+        &self,
+        to: SocketAddr,
+        mut request: Request<Incoming>,
+    ) -> Result<Response<Incoming>> {
         let again = request.headers_mut().insert(RELAYED, HeaderValue::from_static("1")).is_some();
         ensure!(!again, "the members were given different lists");
         let target = request.uri().path_and_query().map_or("/", |target| target.as_str());

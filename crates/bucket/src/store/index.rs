@@ -93,7 +93,8 @@ impl Index {
             let newest = entries.last().map(|entry| &*entry.key).or(after);
             if Some(key) > newest {
                 let Object { size, etag, .. } = **object;
-                let object = group.is_none().then(|| Listed { size, etag, modified: object.modified() });
+                let object =
+                    group.is_none().then(|| Listed { size, etag, modified: object.modified() });
                 entries.push(Entry { key: key.into(), object });
             }
         }

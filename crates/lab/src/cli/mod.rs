@@ -1,5 +1,6 @@
 //! The `roost-lab` command.
 
+mod apart;
 mod options;
 mod progress;
 mod run;
@@ -17,9 +18,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub enum Command {
     Run(run::Args),
     Bucket(roost_bucket::Args),
-    Seed(steps::Seed),
-    Load(steps::Load),
-    Check(steps::Check),
+    Seed(apart::Seed),
+    Load(apart::Load),
+    Watch(apart::Watch),
+    Check(apart::Check),
 }
 
 impl Command {
@@ -44,6 +46,7 @@ impl Command {
             Self::Bucket(args) => roost_bucket::run(args).map(|()| true),
             Self::Seed(args) => args.run().map(|()| true),
             Self::Load(args) => args.run().map(|()| true),
+            Self::Watch(args) => args.run().map(|()| true),
             Self::Check(args) => args.run(),
         }
     }

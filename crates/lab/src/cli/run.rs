@@ -126,7 +126,7 @@ impl Run<'_> {
             url: format!("s3://{BUCKET_NAME}"),
             endpoint: Some(format!("http://{}", self.fleet.bucket_address())),
         };
-        steps::seed_bucket(self.workload, &self.fleet.names(), &destination)?;
+        steps::seed_bucket(self.workload, &self.fleet.names(), load::Part::WHOLE, &destination)?;
         let step = Step::uncounted("Start");
         self.runtime.block_on(self.fleet.start())?;
         step.done(format_args!("{} nodes", self.workload.fleet.nodes));
@@ -176,8 +176,7 @@ impl Run<'_> {
         for node in &fleet.nodes {
             troubles.note(node.ensure_no_crash());
         }
-        let failures = runtime.block_on(fleet.bucket.stats())?.own_failures;
-        ensure!(failures == 0, "the bucket failed {failures} requests unasked; see its log");
+        runtime.block_on(sample::ensure_bucket_never_failed(&fleet.bucket))?;
         read
     }
 }

@@ -57,6 +57,12 @@ pub struct View {
     pub terms_lost: u64,
 }
 
+impl View {
+    pub async fn of(http: &Http, node: SocketAddr) -> Result<Self> {
+        Ok(serde_json::from_slice(&http.get(node, "/fleet").await?)?)
+    }
+}
+
 #[derive(Deserialize)]
 struct Member {
     name: String,
@@ -192,7 +198,7 @@ impl Fleet {
     }
 
     pub async fn view(&self, node: &Node) -> Result<View> {
-        Ok(serde_json::from_slice(&self.http.get(node.addresses.client, "/fleet").await?)?)
+        View::of(&self.http, node.addresses.client).await
     }
 
     pub fn bucket_cpu(&self) -> Duration {

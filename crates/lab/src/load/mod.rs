@@ -52,7 +52,7 @@ pub struct Node {
     pub address: SocketAddr,
 }
 
-/// One machine's share of the load, written `1/3`, `2/3`, `3/3`. Parts have no entity in common.
+/// One machine's share of the work, written `1/3`, `2/3`, `3/3`. Parts have no entity in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Part {
     index: usize,
@@ -61,6 +61,11 @@ pub struct Part {
 
 impl Part {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// Deals places out in turn.
+    pub fn of(self, places: u64) -> impl Iterator<Item = u64> {
+        (self.index as u64..places).step_by(self.count)
+    }
 }
 
 impl FromStr for Part {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::clients::add_percentiles;
 use super::figures::Figures;
 use super::waits::Waits;
-use crate::sample::Observations;
+use crate::sample::{Observations, Usage};
 use crate::workload::Workload;
 
 /// The first parts of the fleet's keys.
@@ -28,8 +28,11 @@ pub fn add_figures(
     let [first, middle, last] = [start, (start + end) / 2, end].map(|at| seen.nearest(at));
     let seconds = (last.at - first.at).as_secs_f64();
     let per_s = |count: u64| ratio(count as f64, seconds);
-    let cores =
-        |from: Duration, to: Duration| ratio(to.saturating_sub(from).as_secs_f64(), seconds);
+    let cores = |cpu: fn(Usage) -> Duration| {
+        let [from, to] =
+            [&first, &last].map(|sample| sample.used(|usage| cpu(usage).as_secs_f64()));
+        ratio(to - from, seconds)
+    };
     let commits_per_s = figures.get("commits_per_s").0;
     let requests_per_s = commits_per_s + figures.get("reads_per_s").0;
 
@@ -58,14 +61,15 @@ pub fn add_figures(
     let stored_bytes = seen.stored_bytes.map_or(f64::NAN, |bytes| bytes as f64);
     figures.add("bucket_bytes_per_live_byte", ratio(stored_bytes, live_bytes as f64));
 
-    let node_cores = cores(first.nodes_cpu, last.nodes_cpu);
+    let node_cores = cores(|usage| usage.nodes_cpu);
     let mib = |bytes: Option<u64>| bytes.map_or(f64::NAN, |bytes| bytes as f64 / MIB);
     figures.add("node_cpu_us_per_request", ratio(node_cores * 1e6, requests_per_s));
-    figures.add("node_rss_mb_max", mib(seen.samples.iter().map(|s| s.rss_bytes_peak).max()));
+    let peaks = seen.samples.iter().filter_map(|sample| Some(sample.usage?.rss_bytes_peak));
+    figures.add("node_rss_mb_max", mib(peaks.max()));
     figures.add("node_disk_mb_max", mib(seen.disks.iter().map(|disk| disk.bytes_max).max()));
     figures.add("node_cpu_cores", node_cores);
-    figures.add("bucket_cpu_cores", cores(first.bucket_cpu, last.bucket_cpu));
-    figures.add("generator_cpu_cores", cores(first.generator_cpu, last.generator_cpu));
+    figures.add("bucket_cpu_cores", cores(|usage| usage.bucket_cpu));
+    figures.add("generator_cpu_cores", cores(|usage| usage.generator_cpu));
 }
 
 /// A share of nothing is no figure at all.
@@ -93,7 +97,10 @@ mod tests {
                     Traffic { puts, gets, deleted_keys, ..Traffic::default() },
                 )]
                 .into(),
-                nodes_cpu: Duration::from_millis(500 * busy_s),
+                usage: Some(Usage {
+                    nodes_cpu: Duration::from_millis(500 * busy_s),
+                    ..Usage::default()
+                }),
                 ..Sample::default()
             }
         };

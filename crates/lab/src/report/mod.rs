@@ -36,7 +36,7 @@ pub struct Evidence<'a> {
     pub history: &'a History,
     pub verdict: &'a Verdict,
     pub timeline: &'a Timeline,
-    /// `None` if the lab did not watch the fleet, because it was started elsewhere.
+    /// `None` if the lab did not watch the fleet.
     pub observations: Option<&'a Observations>,
     /// Each of these fails the run.
     pub troubles: &'a [String],
@@ -124,7 +124,9 @@ impl<'a> Report<'a> {
     fn outcome(&self, judgement: &Judgement) -> Outcome {
         if judgement.is_met() {
             Outcome::Met
-        } else if !judgement.figure.is_measured() && self.evidence.observations.is_none() {
+        } else if !judgement.figure.is_measured()
+            && !self.evidence.observations.is_some_and(Observations::saw_processes)
+        {
             Outcome::NotJudged
         } else {
             Outcome::Missed
@@ -158,7 +160,7 @@ impl<'a> Report<'a> {
 enum Outcome {
     Met,
     Missed,
-    /// Only a run that watches its fleet can measure it.
+    /// Only a run that starts its own fleet is sure to measure it.
     NotJudged,
 }
 

@@ -7,6 +7,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use http::Request;
 use http_body_util::Full;
+use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -22,7 +23,7 @@ const LIMIT: Duration = Duration::from_secs(60);
 const BODY: &[u8] = &[0; 1024];
 
 /// One that succeeded.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct BarePut {
     pub sent: Duration,
     pub took: Duration,

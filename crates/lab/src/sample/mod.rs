@@ -1,5 +1,6 @@
 //! Watches a fleet while it is under load.
 
+mod afar;
 mod bare_put;
 mod stored;
 mod terms;
@@ -8,12 +9,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use futures::future::join_all;
-use roost_bucket::{Stats, Traffic};
+use anyhow::{Result, ensure};
+use roost_bucket::{Control, Traffic};
+use serde::{Deserialize, Serialize};
 use tokio::time::MissedTickBehavior;
 use tokio_util::sync::CancellationToken;
 
+pub use self::afar::Watched;
 use self::bare_put::BarePut;
 pub use self::stored::stored_bytes;
 use crate::fleet::{Fleet, Node, usage};
@@ -25,13 +27,20 @@ const PERIOD: Duration = Duration::from_secs(1);
 const DISK_REST: u32 = 9;
 
 /// Counts since the fleet started, and levels, at one moment.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sample {
     pub at: Duration,
     /// By kind of key, the probe's left out.
     pub traffic: BTreeMap<String, Traffic>,
     /// Log and pack objects.
     pub log_objects: u64,
+    /// `None` if the processes are on other machines.
+    pub usage: Option<Usage>,
+}
+
+/// By the operating system's count.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
     pub nodes_cpu: Duration,
     pub bucket_cpu: Duration,
     /// The lab's own process: the generator, and any proxies.
@@ -43,13 +52,13 @@ pub struct Sample {
 }
 
 /// What the fullest disk held.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DiskSample {
     pub at: Duration,
     pub bytes_max: u64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Observations {
     pub samples: Vec<Sample>,
     pub disks: Vec<DiskSample>,
@@ -58,27 +67,37 @@ pub struct Observations {
     pub stored_bytes: Option<u64>,
 }
 
-impl Sample {
-    async fn take(fleet: &Fleet, origin: Instant) -> Result<Self> {
-        let stats: Stats = fleet.bucket.stats().await?;
+impl Usage {
+    fn of(fleet: &Fleet) -> Self {
         let running = fleet.nodes.iter().filter(|node| node.life().is_some());
         let memory: Vec<_> = running.map(Node::memory).collect();
         let resident = || memory.iter().map(|memory| memory.resident_bytes);
-        Ok(Self {
-            at: origin.elapsed(),
-            log_objects: stats.stored_in("log").objects + stats.stored_in("packs").objects,
-            traffic: stats
-                .by_segment
-                .into_iter()
-                .filter(|(kind, _)| kind != bare_put::SEGMENT)
-                .collect(),
+        Self {
             nodes_cpu: fleet.nodes.iter().map(Node::cpu).sum(),
             bucket_cpu: fleet.bucket_cpu(),
             generator_cpu: usage::cpu(std::process::id()).unwrap_or_default(),
             rss_bytes_mean: resident().sum::<u64>() / memory.len().max(1) as u64,
             rss_bytes_max: resident().max().unwrap_or(0),
             rss_bytes_peak: memory.iter().map(|memory| memory.peak_bytes).max().unwrap_or(0),
+        }
+    }
+}
+
+impl Sample {
+    async fn take(bucket: &Control, origin: Instant) -> Result<Self> {
+        let mut stats = bucket.stats().await?;
+        stats.by_segment.remove(bare_put::SEGMENT);
+        Ok(Self {
+            at: origin.elapsed(),
+            log_objects: stats.stored_in("log").objects + stats.stored_in("packs").objects,
+            traffic: stats.by_segment,
+            usage: None,
         })
+    }
+
+    /// NaN if the processes were out of sight.
+    pub fn used(&self, figure: impl Fn(Usage) -> f64) -> f64 {
+        self.usage.map_or(f64::NAN, figure)
     }
 
     pub fn traffic_of(&self, kind: &str) -> Traffic {
@@ -91,6 +110,10 @@ impl Sample {
 }
 
 impl Observations {
+    pub fn saw_processes(&self) -> bool {
+        self.samples.iter().any(|sample| sample.usage.is_some())
+    }
+
     pub fn nearest(&self, at: Duration) -> Sample {
         self.samples.iter().min_by_key(|sample| sample.at.abs_diff(at)).cloned().unwrap_or_default()
     }
@@ -103,23 +126,38 @@ pub async fn watch(
     troubles: &Troubles,
     stop: &CancellationToken,
 ) -> Result<(Observations, Vec<TermLoss>)> {
-    let terms = (0..fleet.nodes.len()).map(|node| terms::watch(fleet, node, origin, stop));
+    let sample = async || {
+        fleet.ensure_bucket_runs()?;
+        for node in &fleet.nodes {
+            troubles.note(node.ensure_no_crash());
+        }
+        let counts = Sample::take(&fleet.bucket, origin).await?;
+        Ok(Sample { usage: Some(Usage::of(fleet)), ..counts })
+    };
+    let look = async |node: usize| {
+        let node = &fleet.nodes[node];
+        let (life, view) = (node.life()?, fleet.view(node).await.ok()?);
+        (node.life() == Some(life)).then_some((life, view))
+    };
     let (samples, disks, bare_puts, losses) = tokio::try_join!(
-        watch_counts(fleet, origin, troubles, stop),
+        each_period(origin, stop, sample),
         watch_disks(fleet, origin, stop),
         bare_put::probe(fleet.bucket_address(), origin, stop),
-        async { Ok(join_all(terms).await) },
+        async { Ok(terms::watch(fleet.nodes.len(), look, origin, stop).await) },
     )?;
-    let mut losses = losses.concat();
-    losses.sort_by_key(|loss| loss.at);
     Ok((Observations { samples, disks, bare_puts, stored_bytes: None }, losses))
 }
 
-async fn watch_counts(
-    fleet: &Fleet,
+pub async fn ensure_bucket_never_failed(bucket: &Control) -> Result<()> {
+    let failures = bucket.stats().await?.own_failures;
+    ensure!(failures == 0, "the bucket failed {failures} requests unasked; see its log");
+    Ok(())
+}
+
+async fn each_period(
     origin: Instant,
-    troubles: &Troubles,
     stop: &CancellationToken,
+    sample: impl AsyncFn() -> Result<Sample>,
 ) -> Result<Vec<Sample>> {
     let mut samples = Vec::new();
     let mut ticks = tokio::time::interval_at(origin.into(), PERIOD);
@@ -127,11 +165,7 @@ async fn watch_counts(
     // One more after the stop, so that the end of the load has a sample near it.
     while !stop.is_cancelled() {
         ticks.tick().await;
-        fleet.ensure_bucket_runs()?;
-        for node in &fleet.nodes {
-            troubles.note(node.ensure_no_crash());
-        }
-        samples.push(Sample::take(fleet, origin).await?);
+        samples.push(sample().await?);
     }
     Ok(samples)
 }

@@ -49,7 +49,9 @@ impl<'a> Plots<'a> {
         ));
         if let Some(seen) = self.report.evidence.observations {
             charts.extend(self.bucket(seen));
-            charts.extend(self.machine(seen));
+            if seen.saw_processes() {
+                charts.extend(self.machine(seen));
+            }
         }
         charts
     }
@@ -102,9 +104,9 @@ impl<'a> Plots<'a> {
                 "cores",
                 Shape::Stacked,
                 vec![
-                    self.rate(seen, "nodes", |s| s.nodes_cpu.as_secs_f64()),
-                    self.rate(seen, "bucket", |s| s.bucket_cpu.as_secs_f64()),
-                    self.rate(seen, "generator", |s| s.generator_cpu.as_secs_f64()),
+                    self.rate(seen, "nodes", |s| s.used(|u| u.nodes_cpu.as_secs_f64())),
+                    self.rate(seen, "bucket", |s| s.used(|u| u.bucket_cpu.as_secs_f64())),
+                    self.rate(seen, "generator", |s| s.used(|u| u.generator_cpu.as_secs_f64())),
                 ],
             ),
             self.chart(
@@ -112,8 +114,8 @@ impl<'a> Plots<'a> {
                 "MiB",
                 Shape::Lines,
                 vec![
-                    self.level(seen, "largest RSS", |s| s.rss_bytes_max as f64 / MIB),
-                    self.level(seen, "mean RSS", |s| s.rss_bytes_mean as f64 / MIB),
+                    self.level(seen, "largest RSS", |s| s.used(|u| u.rss_bytes_max as f64 / MIB)),
+                    self.level(seen, "mean RSS", |s| s.used(|u| u.rss_bytes_mean as f64 / MIB)),
                     self.series("fullest disk", disks),
                 ],
             ),
