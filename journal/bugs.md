@@ -173,3 +173,12 @@ in `crates/sim/tests/scenarios`.
 - **Found** by seed 2047535, in the same campaign.
 - **Cause.** Receipts shared a limit of twice the cache with commits that are not checkpointed, but only ten minutes can shrink them.
 - **Fix.** They have a limit of their own, of at least 256 MB.
+
+## An entity whose record had been removed was served empty
+
+- **Found** by reading the promise about damage against the code; it stood among the known gaps.
+- **Cause.** No record meant a name that was never used. Every other object has a parent that names it, and a record had none.
+- **Missed** because the scenario for records flipped bits and cut them short, but did not remove one.
+- **Fix.** A birth mark for each entity ([garbage.md](garbage.md#a-witness-for-each-record)). Looking at the other parentless objects
+  showed three more faults: nodes that remembered a term went on calling it after its record was lost, so that its entities timed out
+  with no error; an older copy of a sealed term's record made the sweep panic; and a lost `fleet` was quietly made anew with another secret.

@@ -24,6 +24,8 @@ pub struct EntityRecord {
     /// Counts the swaps within the epoch, so that no two versions have the same bytes.
     #[serde(deserialize_with = "crate::ids::count")]
     pub revision: u64,
+    /// The entity's birth mark is known to be in the bucket.
+    pub has_birth_mark: bool,
     pub txid: TxId,
     pub age: Age,
     #[serde(deserialize_with = "crate::page::page_count")]
@@ -44,6 +46,7 @@ impl EntityRecord {
             epoch: Epoch(0),
             owner: None,
             revision: 0,
+            has_birth_mark: false,
             txid: TxId(0),
             age: Age::default(),
             page_count: 0,

@@ -23,6 +23,8 @@ pub enum Damage {
     Malformed,
     #[error("it is missing")]
     Missing,
+    #[error("it has been replaced by an older copy")]
+    Older,
 }
 
 /// A structure that is stored in an envelope.

@@ -44,6 +44,11 @@ pub fn entity(name: &EntityName) -> String {
     format!("entities/{:04x}/{name}", name.spread() >> 48)
 }
 
+/// An empty marker, which says that the entity has had a record.
+pub fn birth(name: &EntityName) -> String {
+    format!("births/{:04x}/{name}", name.spread() >> 48)
+}
+
 pub fn layers(name: &EntityName) -> String {
     format!("layers/{:04x}/{name}/", name.spread() >> 48)
 }

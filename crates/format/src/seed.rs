@@ -16,6 +16,7 @@ pub fn objects(name: &EntityName, sqlite_file: &[u8]) -> Vec<(String, Bytes)> {
     let pack = |number: PageNo| (number, PackedPage::pack(&pages[number.0 as usize - 1]));
     let mut record = EntityRecord {
         epoch: Epoch(1),
+        has_birth_mark: true,
         txid: TxId(1),
         page_count: pages.len() as u32,
         pages: hottest_first(pages).into_iter().map(pack).collect(),
@@ -29,5 +30,6 @@ pub fn objects(name: &EntityName, sqlite_file: &[u8]) -> Vec<(String, Bytes)> {
         objects.push((keys::layer(name, id), layer.bytes));
     }
     objects.push((keys::entity(name), record.encode()));
+    objects.push((keys::birth(name), Bytes::new()));
     objects
 }

@@ -283,20 +283,19 @@ impl Shared {
     /// Reads a term's record into the roster.
     pub async fn read_term(&self, term: TermId) -> Option<(TermRecord, Version)> {
         let key = keys::term(term);
-        let read = self.store.read::<TermRecord>(Purpose::Lease, &key).await;
-        let read = read.and_then(|found| match found {
-            Some((record, _)) if record.member.term != term => {
-                Err(Damaged::at(&key)(Damage::Misplaced))
+        let damaged = match self.store.read::<TermRecord>(Purpose::Lease, &key).await {
+            Ok(Some((record, version))) if record.member.term == term => {
+                self.roster.learn(record.clone());
+                return Some((record, version));
             }
-            found => Ok(found),
-        });
-        match read {
-            Ok(found) => found.inspect(|(record, _)| self.roster.learn(record.clone())),
-            Err(damaged) => {
-                tracing::error!(%damaged);
-                None
-            }
-        }
+            Ok(Some(_)) => Damaged::at(&key)(Damage::Misplaced),
+            // A term's record is written before anything names the term, and is never deleted.
+            Ok(None) => Damaged::at(&key)(Damage::Missing),
+            Err(damaged) => damaged,
+        };
+        tracing::error!(%damaged);
+        self.roster.forget(term);
+        None
     }
 
     /// The holder of a term, if it is open as far as we know.
@@ -318,9 +317,18 @@ impl Drop for LetGo<'_> {
 }
 
 async fn fleet_record(store: &Store, tasks: &Tasks) -> Result<FleetRecord, Damaged> {
+    let mut must_exist = false;
     loop {
         if let Some((fleet, _)) = store.read(Purpose::Lease, keys::FLEET).await? {
             return Ok(fleet);
+        }
+        if must_exist {
+            return Err(Damaged::at(keys::FLEET)(Damage::Missing));
+        }
+        // With a second secret, the members and this node would refuse each other's batons.
+        must_exist = !store.list(Purpose::Lease, keys::MEMBERS, None).await.is_empty();
+        if must_exist {
+            continue;
         }
         let fleet = FleetRecord { secret: tasks.random_bytes() };
         store.write(Purpose::Lease, keys::FLEET, fleet.encode(), Condition::Absent).await;

@@ -16,7 +16,8 @@ use crate::{Fleet, Sim};
 /// A proof is trusted for 1.8 s and outlasted for 2 s, which holds while rates are this close to true.
 const MAX_DRIFT: f64 = 0.04;
 const MAX_MACHINES: usize = 9;
-const PREFIXES: [&str; 6] = ["entities/", "layers/", "log/", "members/", "packs/", "terms/"];
+const PREFIXES: [&str; 7] =
+    ["births/", "entities/", "layers/", "log/", "members/", "packs/", "terms/"];
 
 #[derive(Clone, Copy, Debug)]
 enum Kind {

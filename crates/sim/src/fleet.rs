@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use roost_node::world::{Lane, World};
-use roost_node::{Config, Failure, Node, Request};
+use roost_node::{Config, Failure, Node, Request, StartError};
 
 use crate::Sim;
 use crate::check::Audit;
@@ -87,19 +87,32 @@ impl Fleet {
         let host = Host::new(&self.sim, process);
         self.running.lock().insert(machine, host.clone());
         let config = Config { address: name.clone(), name, ..self.config.clone() };
-        let world = World {
-            host: Arc::new(host.clone()),
-            bucket: self.bucket.port(machine),
-            network: self.network.port(machine),
-            disk: Arc::new(self.disk(machine)),
-        };
-        let network = self.network.clone();
+        let (world, network) = (self.world(machine, &host), self.network.clone());
         let main = async move {
             let node = Node::start(config, world).await.expect("the fleet's record is intact");
             network.listen(machine, process, node);
         };
         self.sim.spawn(process, Some(Lane::Requests), main.boxed());
         host
+    }
+
+    /// Why a node on a new machine would refuse to start, if it would.
+    pub async fn refusal_to_start(&self) -> Option<StartError> {
+        let (machine, process) = (Machine(self.machines().len()), self.sim.new_process("trial"));
+        let world = self.world(machine, &Host::new(&self.sim, process));
+        let start = Node::start(self.config.clone(), world).map(Result::err);
+        let refusal = self.sim.call(process, Some(Lane::Requests), start).await;
+        self.sim.kill(process);
+        refusal.flatten()
+    }
+
+    fn world(&self, machine: Machine, host: &Host) -> World {
+        World {
+            host: Arc::new(host.clone()),
+            bucket: self.bucket.port(machine),
+            network: self.network.port(machine),
+            disk: Arc::new(self.disk(machine)),
+        }
     }
 
     /// Starts nodes on `count` new machines, and waits for the fleet to settle.

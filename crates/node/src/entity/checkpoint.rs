@@ -4,11 +4,13 @@
 use std::sync::Arc;
 
 use roost_format::{
-    Age, EntityRecord, LayerId, NewLayer, PackedPage, Page, PageNo, ReceiptBlock, Stored, keys,
+    Age, Damage, EntityRecord, LayerId, NewLayer, PackedPage, Page, PageNo, ReceiptBlock, Stored,
+    keys,
 };
 use roost_protocol::merge;
 use rustc_hash::FxHashSet;
 
+use super::birth;
 use super::image::Image;
 use super::layer::{Layer, has_live_receipts};
 use super::resident::{Base, Chore};
@@ -16,7 +18,7 @@ use crate::request::Damaged;
 use crate::store::{Purpose, Written};
 use crate::tasks::Tasks;
 use crate::term::Term;
-use crate::world::Condition;
+use crate::world::{Condition, Version};
 
 /// Compressing this many pages takes about a millisecond.
 const PAGES_PER_TURN: usize = 64;
@@ -44,6 +46,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
         epoch: resident.epoch,
         owner: (then == Then::Keep).then_some(term.id),
         revision: old.record.revision + 1,
+        has_birth_mark: old.record.has_birth_mark,
         txid: cut.txid,
         age: resident.age(term.tasks.now()),
         page_count: cut.page_count,
@@ -51,6 +54,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
         pages: hottest_first(&old, pack_pages(&term.tasks, changed).await, cut.page_count),
         receipts: resident.receipt_blocks(base.first_inline_block..end_block),
     };
+    birth::make_sure(node, &mut record).await;
 
     let mut layers = take_stock(&base, &record);
     if let Some(mut pages) = record.spill() {
@@ -80,8 +84,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
     }
     record.layers = layers.iter().map(|stock| stock.layer.reference).collect();
 
-    let (key, when) = (keys::entity(&record.name), Condition::Matches(base.version));
-    match node.store.write(why, &key, record.encode(), when).await {
+    match swap(term, why, &record, base.version).await {
         Written::Won(version) => base.version = version,
         Written::Lost(found) => {
             let found = found.and_then(|object| EntityRecord::decode(&object.bytes).ok());
@@ -104,6 +107,29 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
         resident.rebase(base, debt, term.tasks.now());
     }
     true
+}
+
+/// An owner knows better than a record that someone has removed or set back, and writes over it.
+async fn swap(term: &Term, why: Purpose, record: &EntityRecord, from: Version) -> Written {
+    let (key, bytes) = (keys::entity(&record.name), record.encode());
+    let is_older = |bytes: &[u8]| {
+        EntityRecord::decode(bytes)
+            .is_ok_and(|found| (found.epoch, found.revision) < (record.epoch, record.revision))
+    };
+    let mut when = Condition::Matches(from);
+    loop {
+        let damage;
+        (damage, when) = match term.node.store.write(why, &key, bytes.clone(), when).await {
+            Written::Lost(None) => (Damage::Missing, Condition::Absent),
+            Written::Lost(Some(found)) if is_older(&found.bytes) => {
+                (Damage::Older, Condition::Matches(found.version))
+            }
+            written => return written,
+        };
+        // An heir would know better still, but there is none while this term is unsealed.
+        term.log.proven(term.log.need_proof(true)).await;
+        tracing::error!(damaged = %Damaged::at(&key)(damage), "its owner is writing it again");
+    }
 }
 
 pub(super) async fn pack_pages(

@@ -14,6 +14,7 @@ use roost_protocol::budget::Priority;
 use roost_protocol::misses::{self, Urgency};
 use roost_protocol::receipts::Receipts;
 
+use super::birth;
 use super::checkpoint::{is_new_to, pack_pages};
 use super::layer::Layer;
 use super::resident::Resident;
@@ -64,6 +65,7 @@ pub(super) async fn wake(
         match join(claim, try_join_all(heads)).await {
             (None, _) => {}
             (Some(version), Ok(layers)) => {
+                birth::mark_soon(term, &record);
                 let resident = Resident::new(term, record, version, layers);
                 if misses::is_busy(commits, age.0.saturating_sub(age_at_checkpoint.0)) {
                     resident.image().prefetch(Urgency::Now);
@@ -94,6 +96,7 @@ pub(crate) async fn settle(node: &Shared, name: &EntityName, dead: TermId) -> Re
             Err(Unreadable::Damaged(damaged)) => return Err(damaged),
         }
         record.owner = None;
+        birth::make_sure(node, &mut record).await;
         node.store.writes.spend(Priority::Checkpoint, 0).await;
         if swap(node, Purpose::Upkeep, &mut record, when, true).await.is_some() {
             return Ok(());
@@ -107,7 +110,13 @@ pub(super) async fn read_record(
     name: &EntityName,
 ) -> Result<(EntityRecord, Condition), Damaged> {
     let key = keys::entity(name);
-    match node.store.read::<EntityRecord>(why, &key).await? {
+    let mut found = node.store.read::<EntityRecord>(why, &key).await?;
+    if found.is_none() && birth::is_marked(node, why, name).await {
+        // Someone may have created both since the first read. A record is older than its mark.
+        let again = node.store.read(why, &key).await?;
+        found = Some(again.ok_or_else(|| Damaged::at(&key)(Damage::Missing))?);
+    }
+    match found {
         Some((record, _)) if record.name != *name => {
             Err(Damaged { key, damage: Damage::Misplaced })
         }

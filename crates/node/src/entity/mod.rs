@@ -1,6 +1,7 @@
 //! The entities that a term owns: claiming them, running their requests, checkpointing them, and
 //! putting them to sleep.
 
+mod birth;
 mod checkpoint;
 mod claim;
 mod house;

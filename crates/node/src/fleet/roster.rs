@@ -155,6 +155,21 @@ impl Roster {
         }
     }
 
+    /// For a term whose record cannot be read. Nobody can seal it, so nobody should wait for that.
+    pub fn forget(&self, term: TermId) {
+        let mut known = self.known.lock();
+        if known.records.get(&term).is_none_or(|record| record.state == TermState::Sealed) {
+            return;
+        }
+        known.records.remove(&term);
+        if let Some(peer) = known.open.remove(&term) {
+            peer.over.cancel();
+            known.view = None;
+        }
+        drop(known);
+        self.changed.notify_waiters();
+    }
+
     /// Takes note of a record, unless a later one is known.
     pub fn learn(&self, record: TermRecord) {
         let term = record.member.term;

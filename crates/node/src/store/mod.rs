@@ -4,6 +4,7 @@ mod pacer;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -172,8 +173,25 @@ impl Store {
     /// A write whose outcome is unknown may land much later, so it is never given up and never
     /// changed: the same bytes are sent until one copy wins or the condition is gone for good.
     pub async fn write(&self, why: Purpose, key: &str, bytes: Bytes, when: Condition) -> Written {
+        self.write_noting_copies(why, key, bytes, when).await.0
+    }
+
+    /// The same, and also whether it was sent more than once. If so, a copy of a create may yet
+    /// bring the object back after its deletion.
+    pub async fn write_noting_copies(
+        &self,
+        why: Purpose,
+        key: &str,
+        bytes: Bytes,
+        when: Condition,
+    ) -> (Written, bool) {
         let cost = Cost { pacer: &self.writes, requests: 1, bytes: bytes.len() as u64 };
-        self.persist(why, cost, || self.write_once(why.lane(), key, &bytes, &when)).await
+        let copies = AtomicUsize::new(0);
+        let send = || {
+            copies.fetch_add(1, Ordering::Relaxed);
+            self.write_once(why.lane(), key, &bytes, &when)
+        };
+        (self.persist(why, cost, send).await, copies.into_inner() > 1)
     }
 
     /// One attempt at a slot of our own log, where later segments make up for a failure.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use roost_format::{Stored, TermId, TermRecord, TermState, keys};
+use roost_format::{Damage, Stored, TermId, TermRecord, TermState, keys};
 
 use super::watch::rank;
 use crate::entity;
@@ -60,7 +60,9 @@ impl Sweeps {
 
 async fn sweep(node: &Arc<Shared>, dead: TermId) -> Result<(), Damaged> {
     let Some((record, version)) = node.read_term(dead).await else { return Ok(()) };
-    assert_eq!(record.state, TermState::Sealed, "a seal is never undone");
+    if record.state != TermState::Sealed {
+        return Err(Damaged::at(&keys::term(dead))(Damage::Older));
+    }
     let mut names = BTreeSet::new();
     for pack in &record.packs {
         names.extend(node.estates.index(node, Purpose::Cleanup, pack).await?.keys().cloned());
@@ -71,7 +73,7 @@ async fn sweep(node: &Arc<Shared>, dead: TermId) -> Result<(), Damaged> {
     settled.into_iter().collect::<Result<(), _>>()?;
     if let Some(loss) = record.losses.first() {
         // What is left of the segment stays where it is, for whoever comes to repair it.
-        return Err(Damaged::at(&keys::slot(dead, loss.slot))(roost_format::Damage::Checksum));
+        return Err(Damaged::at(&keys::slot(dead, loss.slot))(Damage::Checksum));
     }
 
     let swept = TermRecord { packs: Vec::new(), ..record.revised() };

@@ -12,6 +12,7 @@ use roost_format::{
 #[derive(Debug)]
 pub enum Change<'a> {
     Entity(EntityRecord),
+    Birth(EntityName),
     Term(TermRecord),
     Segment(TermId, Slot, Index),
     Seal(TermId, Slot),
@@ -27,6 +28,10 @@ impl<'a> Change<'a> {
         let term = || term_of(key).ok_or(Damage::Misplaced);
         Ok(match key.split('/').next() {
             Some("entities") => Self::Entity(Stored::decode(bytes)?),
+            Some("births") => {
+                let name = key.rsplit('/').next().and_then(|name| name.parse().ok());
+                Self::Birth(name.ok_or(Damage::Misplaced)?)
+            }
             Some("terms") => Self::Term(Stored::decode(bytes)?),
             Some("log") => {
                 let (term, slot) = slot_of(key).ok_or(Damage::Misplaced)?;
@@ -60,6 +65,7 @@ pub struct Bundle {
 #[derive(Default)]
 pub struct Ledger {
     pub entities: BTreeMap<EntityName, EntityRecord>,
+    pub births: BTreeSet<EntityName>,
     pub terms: BTreeMap<TermId, TermRecord>,
     pub sealed_at: BTreeMap<TermId, Duration>,
     pub members: BTreeSet<TermId>,
@@ -77,6 +83,7 @@ impl Ledger {
         };
         match change {
             Change::Entity(record) => drop(self.entities.insert(record.name.clone(), record)),
+            Change::Birth(name) => drop(self.births.insert(name)),
             Change::Term(record) => {
                 if record.state == TermState::Sealed {
                     self.sealed_at.entry(record.member.term).or_insert(now);

@@ -61,7 +61,9 @@ pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
         Change::Pack(..) => Moment::PackWritten,
         Change::Layer(_) => Moment::LayerWritten,
         Change::Deletion(key) if key.starts_with("layers/") => Moment::LayerDeleted,
-        Change::Deletion(_) | Change::Member(_) | Change::Fleet => return Vec::new(),
+        Change::Deletion(_) | Change::Birth(_) | Change::Member(_) | Change::Fleet => {
+            return Vec::new();
+        }
     };
     vec![moment]
 }

@@ -8,11 +8,12 @@ use super::{Finding, require};
 
 type Checker = fn(&Ledger, &Change<'_>) -> Finding;
 
-pub const RULES: [(&str, Checker); 7] = [
+pub const RULES: [(&str, Checker); 8] = [
     ("an epoch is taken only from a released, sealed or own term", claims),
     ("a record holds only what is durable, and a claim all of it", checkpoints),
     ("no two versions of a record have the same bytes", revisions),
     ("a record names only what is there", references),
+    ("a birth mark comes after its record, and before its entity sleeps", births),
     ("nothing that a record names is deleted, nor a seal", deletions),
     ("a seal takes every slot that its owner may use", complete_seals),
     ("a sealed term's content is fixed", fixed_content),
@@ -70,6 +71,16 @@ fn references(ledger: &Ledger, change: &Change<'_>) -> Finding {
         _ => None,
     };
     missing.map_or(Ok(()), Err)
+}
+
+fn births(ledger: &Ledger, change: &Change<'_>) -> Finding {
+    match change {
+        Change::Birth(name) => require(ledger.entities.contains_key(name), || keys::birth(name)),
+        Change::Entity(new) if new.has_birth_mark || new.owner.is_none() => {
+            require(ledger.births.contains(&new.name), || brief(new))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn deletions(ledger: &Ledger, change: &Change<'_>) -> Finding {

@@ -132,6 +132,10 @@ impl Bucket {
         self.0.list(prefix, None)
     }
 
+    pub fn bytes(&self, key: &str) -> Vec<u8> {
+        self.0.objects.lock()[key].bytes.to_vec()
+    }
+
     /// Changes an object behind everyone's back, or with `None` removes it. It ends the audit.
     pub fn tamper(&self, key: &str, change: impl FnOnce(Vec<u8>) -> Option<Vec<u8>>) {
         self.0.audit.stop();

@@ -52,6 +52,20 @@ fn a_small_entity_wakes_and_sleeps_with_one_read_and_two_writes() {
         assert_eq!(count(&requests, Verb::Get, "entities/"), 1);
         assert_eq!(count(&requests, Verb::Put, "entities/"), 2);
         assert!(requests.iter().all(|request| !request.key.starts_with("layers/")));
+        assert!(requests.iter().all(|request| !request.key.starts_with("births/")));
+    });
+}
+
+#[test]
+fn a_creation_costs_one_write_more_than_a_wake() {
+    play(3, sleepy(), async |stage| {
+        let create_and_sleep = async {
+            stage.write(0, ROW).await;
+            stage.until_asleep(0).await;
+        };
+        let requests = stage.bucket.requests_during(create_and_sleep).await;
+        assert_eq!(count(&requests, Verb::Put, "entities/"), 2);
+        assert_eq!(count(&requests, Verb::Put, "births/"), 1);
     });
 }
 

@@ -1,5 +1,6 @@
 //! Objects that are damaged or missing. Each stops only what depends on it, and the error names it.
 
+use futures::future::join;
 use roost_format::bundle::Index;
 use roost_format::{EntityName, keys};
 use roost_hrana::Endpoint;
@@ -7,6 +8,7 @@ use roost_node::{Config, Failure, Request};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
+use roost_sim::world::BucketFault;
 
 use crate::stage::{ROW, Stage, config, name, play, seconds};
 
@@ -63,8 +65,8 @@ async fn replace_the_node(stage: &Stage, meanwhile: impl FnOnce()) {
 }
 
 #[test]
-fn a_damaged_record_stops_only_its_entity() {
-    for harm in [FLIP_FIRST, FLIP_MIDDLE, TRUNCATE] {
+fn a_damaged_or_missing_record_stops_only_its_entity() {
+    for harm in [FLIP_FIRST, FLIP_MIDDLE, TRUNCATE, REMOVE] {
         play(2, sleepy(), move |stage| async move {
             stage.write_all(2, Manner::DOGGED).await;
             stage.until_asleep(0).await;
@@ -72,6 +74,69 @@ fn a_damaged_record_stops_only_its_entity() {
             expect_only_the_first_to_stop(&stage, &keys::entity(&name(0))).await;
         });
     }
+}
+
+#[test]
+fn a_record_is_missed_though_its_creator_died_before_any_checkpoint() {
+    play(1, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let record = keys::entity(&name(0));
+        replace_the_node(&stage, || stage.bucket.tamper(&record, REMOVE)).await;
+        expect_only_the_first_to_stop(&stage, &record).await;
+    });
+}
+
+#[test]
+fn a_birth_mark_that_its_creator_never_wrote_is_written_by_the_heir_or_the_sweep() {
+    for has_heir in [true, false] {
+        play(1, config(), move |stage| async move {
+            let creator = stage.running()[0];
+            let hold_the_mark = async {
+                stage.audit.next(Moment::Claimed).await;
+                stage.bucket.inject(Some(creator), BucketFault::StallUnder("births/"))
+            };
+            let (_held, ()) = join(hold_the_mark, stage.write(0, ROW)).await;
+            replace_the_node(&stage, || assert!(stage.bucket.keys("births/").is_empty())).await;
+            if has_heir {
+                stage.write(0, ROW).await;
+            }
+            stage.until_asleep(0).await;
+            stage.bucket.tamper(&keys::entity(&name(0)), REMOVE);
+            expect_damage(&stage, &keys::entity(&name(0))).await;
+        });
+    }
+}
+
+#[test]
+fn an_owner_writes_again_a_record_that_was_removed_or_set_back() {
+    for is_removed in [true, false] {
+        play(1, Config { sleep_after: seconds(5), ..config() }, move |stage| async move {
+            let record = keys::entity(&name(0));
+            stage.write(0, ROW).await;
+            stage.until_asleep(0).await;
+            let older = stage.bucket.bytes(&record);
+            stage.write(0, ROW).await;
+            stage.bucket.tamper(&record, |_| (!is_removed).then_some(older));
+            stage.until_asleep(0).await;
+            stage.read_back(1).await;
+            assert_eq!(stage.times(Moment::SealBegun), 0);
+        });
+    }
+}
+
+#[test]
+fn an_older_record_whose_layer_has_been_merged_away_stops_only_its_entity() {
+    play(1, sleepy(), async |stage| {
+        let record = keys::entity(&name(0));
+        stage.write(0, Effect::Blob { bytes: 500_000 }).await;
+        stage.until_asleep(0).await;
+        let (older, layer) = (stage.bucket.bytes(&record), stage.bucket.keys("layers/").remove(0));
+        stage.write(0, Effect::Blob { bytes: 2_000_000 }).await;
+        stage.until(|| !stage.bucket.keys("layers/").contains(&layer)).await;
+        stage.until_asleep(0).await;
+        stage.bucket.tamper(&record, |_| Some(older));
+        expect_only_the_first_to_stop(&stage, &layer).await;
+    });
 }
 
 #[test]
@@ -150,6 +215,46 @@ fn a_damaged_or_missing_term_record_stops_only_its_entities() {
             let term = stage.bucket.keys("terms/").remove(0);
             replace_the_node(&stage, || stage.bucket.tamper(&term, harm)).await;
             expect_only_the_first_to_stop(&stage, &term).await;
+        });
+    }
+}
+
+#[test]
+fn a_term_record_that_is_lost_while_its_node_lives_stops_only_its_entities() {
+    for harm in [FLIP_MIDDLE, REMOVE] {
+        play(3, config(), move |stage| async move {
+            stage.write(0, ROW).await;
+            let term = keys::term(stage.audit.record(&name(0)).unwrap().owner.unwrap());
+            stage.bucket.tamper(&term, harm);
+            stage.sim.sleep(seconds(5)).await;
+            expect_only_the_first_to_stop(&stage, &term).await;
+        });
+    }
+}
+
+#[test]
+fn an_older_term_record_whose_pack_has_been_merged_away_stops_only_its_entities() {
+    play(1, config(), async |stage| {
+        stage.write(0, ROW).await;
+        stage.sim.sleep(seconds(15)).await;
+        let [term, pack] = ["terms/", "packs/"].map(|kind| stage.bucket.keys(kind).remove(0));
+        let older = stage.bucket.bytes(&term);
+        while stage.bucket.keys("packs/").contains(&pack) {
+            stage.write(0, ROW).await;
+        }
+        replace_the_node(&stage, || stage.bucket.tamper(&term, |_| Some(older))).await;
+        expect_only_the_first_to_stop(&stage, &pack).await;
+    });
+}
+
+#[test]
+fn a_node_does_not_start_without_its_fleets_secret() {
+    for harm in [FLIP_MIDDLE, REMOVE] {
+        play(1, config(), move |stage| async move {
+            stage.bucket.tamper(keys::FLEET, harm);
+            let refusal = stage.refusal_to_start().await.unwrap().to_string();
+            assert!(refusal.contains("object fleet"), "{refusal}");
+            stage.write(0, ROW).await;
         });
     }
 }

@@ -1,0 +1,40 @@
+//! Telling an entity that was never used from one whose record has been removed.
+//!
+//! Every other object is vouched for by a record that names it. A record has only its birth mark,
+//! which is written after it, so that no crash can leave a mark alone.
+
+use bytes::Bytes;
+use roost_format::{EntityName, EntityRecord, keys};
+
+use crate::node::Shared;
+use crate::store::Purpose;
+use crate::term::Term;
+use crate::world::{Condition, Lane};
+
+pub(super) async fn is_marked(node: &Shared, why: Purpose, name: &EntityName) -> bool {
+    node.store.get(why, &keys::birth(name), None).await.is_some()
+}
+
+/// For a claim that has won. No commit waits for this.
+pub(super) fn mark_soon(term: &Term, claimed: &EntityRecord) {
+    if !claimed.has_birth_mark {
+        let (node, name) = (term.node.clone(), claimed.name.clone());
+        term.tasks.spawn(Lane::Background, async move { mark(&node, &name).await });
+    }
+}
+
+/// For the swaps that take commits out of a log. Whoever died before them, the mark is written then.
+pub(super) async fn make_sure(node: &Shared, record: &mut EntityRecord) {
+    if !record.has_birth_mark {
+        mark(node, &record.name).await;
+        record.has_birth_mark = true;
+    }
+}
+
+/// It looks first, because reads are cheaper than writes.
+async fn mark(node: &Shared, name: &EntityName) {
+    if !is_marked(node, Purpose::Upkeep, name).await {
+        let key = keys::birth(name);
+        node.store.write(Purpose::Upkeep, &key, Bytes::new(), Condition::Absent).await;
+    }
+}
