@@ -182,3 +182,19 @@ in `crates/sim/tests/scenarios`.
 - **Fix.** A birth mark for each entity ([garbage.md](garbage.md#a-witness-for-each-record)). Looking at the other parentless objects
   showed three more faults: nodes that remembered a term went on calling it after its record was lost, so that its entities timed out
   with no error; an older copy of a sealed term's record made the sweep panic; and a lost `fleet` was quietly made anew with another secret.
+
+## A statement compiled without its constraints ran for another database
+
+- **Found** by listing what a connection keeps, and confirmed by `a_statement_that_was_compiled_without_its_checks_is_not_run_for_another_entity`.
+- **Cause.** A pragma such as `foreign_keys` or `ignore_check_constraints` takes effect when it is compiled, and retires compiled statements only when it
+  runs. A stream that *described* it off, wrote, and described it on again left an unchecked write in the cache of a pooled connection.
+- **Missed** because the tests asked the next stream what its flags were, and those were right.
+- **Fix.** Compiling such a pragma empties the cache.
+
+## `data_version`, the TEMP header, and `READONLY`
+
+- **Found** by the audit's reading, and by the same list.
+- **Cause.** SQLite's `data_version` counts a connection's cache resets, whichever database caused them. `PRAGMA temp.user_version = N` was not seen
+  as a use of TEMP, so its stream lost it. And to SQLite, the `READONLY` in `BEGIN TRANSACTION READONLY` is just the transaction's name.
+- **Missed** because the differential test had one stream and one database, and asked for none of these.
+- **Fix.** `data_version` is the header's change counter less the stream's own commits, which its baton carries. A read-only transaction is refused the write lock.

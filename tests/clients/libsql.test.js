@@ -63,6 +63,7 @@ test("scripts, migrations and read transactions work", async () => {
   await db.migrate(["ALTER TABLE more ADD COLUMN y"]);
   const [{ rows }] = await db.batch(["SELECT count(*) AS n FROM notes"], "read");
   assert.equal(rows[0].n, 1);
+  await assert.rejects(db.batch([insert("b")], "read"), { code: /^SQLITE_READONLY/ });
 });
 
 test("the pragmas that libraries set by habit are accepted", async () => {

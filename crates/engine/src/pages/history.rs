@@ -4,19 +4,10 @@ use std::sync::Arc;
 
 use roost_format::{Changes, ChangesBuilder, Page, PageNo, TxId};
 
+use super::header::SchemaCookie;
 use super::map::{Changed, PageMap};
 use super::overlay::Overlay;
 use crate::PageSource;
-
-/// SQLite's count of the changes to a schema. In one database's history it never comes back.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SchemaCookie([u8; 4]);
-
-impl SchemaCookie {
-    pub fn of(header: &[u8]) -> Self {
-        Self(*header[40..].first_chunk().expect("a header has 100 bytes"))
-    }
-}
 
 /// The database at one transaction. A clone is a snapshot, and is cheap.
 #[derive(Clone)]

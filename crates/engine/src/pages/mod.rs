@@ -1,12 +1,14 @@
 //! Many versions of one database: readers keep the one they began with, and one writer at a time
 //! makes the next. SQLite believes that it has a plain file with a rollback journal.
 
+mod header;
 mod history;
 mod map;
 mod overlay;
 mod turn;
 mod view;
 
-pub use history::{Cut, History, SchemaCookie};
+pub use header::{ChangeCounter, SchemaCookie};
+pub use history::{Cut, History};
 pub use turn::Turn;
 pub use view::{Refusal, View};

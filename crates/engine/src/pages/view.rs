@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use roost_format::{Changes, PAGE_BYTES, PageNo, TxId};
 
+use super::header::ChangeCounter;
 use super::history::{History, Version};
 use super::overlay::Overlay;
 use super::turn::Turn;
@@ -20,6 +21,7 @@ pub enum Refusal {
     /// Another writer has committed since the snapshot was taken.
     StaleSnapshot,
     TransactionTooLarge,
+    ReadOnly,
 }
 
 /// Three layers: what SQLite's open transaction has written, over what this request has committed,
@@ -33,6 +35,9 @@ pub struct View {
     /// Taken with SQLite's reserved lock, and kept until the request's commits are published.
     turn: Option<Turn>,
     in_write_transaction: bool,
+    /// The open transaction was begun as one that only reads.
+    pub read_only: bool,
+    own_changes: ChangeCounter,
     seen: TxId,
     waited: Duration,
     failure: Option<ExecuteError>,
@@ -48,6 +53,8 @@ impl View {
             snapshot: None,
             turn: None,
             in_write_transaction: false,
+            read_only: false,
+            own_changes: ChangeCounter::default(),
             seen,
             waited: Duration::ZERO,
             failure: None,
@@ -61,6 +68,11 @@ impl View {
     /// The newest transaction that anything in the connection, its schema included, came from.
     pub fn seen(&self) -> TxId {
         self.seen
+    }
+
+    /// How far the commits through this view have moved the header's counter.
+    pub fn own_changes(&self) -> ChangeCounter {
+        self.own_changes
     }
 
     /// All the time spent waiting, for pages and for turns.
@@ -120,6 +132,9 @@ impl View {
         if self.in_write_transaction {
             return Ok(());
         }
+        if self.read_only {
+            return Err(Refusal::ReadOnly);
+        }
         self.take_turn()?;
         let snapshot = self.snapshot.as_ref().expect("SQLite writes under its shared lock");
         if snapshot.content_txid != self.shared.state.lock().history.head().content_txid {
@@ -147,10 +162,16 @@ impl View {
     }
 
     pub fn commit(&mut self) {
-        match (&mut self.committed, self.uncommitted.take()) {
-            (Some(committed), Some(later)) => committed.absorb(later),
-            (Some(_), None) => {}
-            (None, first) => self.committed = first,
+        let Some(later) = self.uncommitted.take() else { return };
+        self.own_changes += match later.pages.get(&PageNo(1)) {
+            // With no header to read, SQLite counts on from the last that the connection did read.
+            Some(header) if self.page_count() == 0 => ChangeCounter::of(&header[..]),
+            Some(_) => ChangeCounter::ONE,
+            None => ChangeCounter::default(),
+        };
+        match &mut self.committed {
+            Some(committed) => committed.absorb(later),
+            None => self.committed = Some(later),
         }
     }
 

@@ -47,6 +47,7 @@ pub enum Action<'a> {
         file: Option<&'a str>,
     },
     Pragma {
+        schema: Option<&'a str>,
         name: &'a str,
         value: Option<&'a str>,
     },
@@ -64,6 +65,13 @@ pub enum Verdict {
     Deny,
 }
 
+/// What is run in place of a pragma whose own answer would be about the connection.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum StandIn {
+    Query(&'static str),
+    DataVersion,
+}
+
 #[derive(Default)]
 pub struct Sandbox {
     /// The engine's own SQL is running.
@@ -72,8 +80,10 @@ pub struct Sandbox {
     pub(super) vacuuming: bool,
     /// Why the latest action was denied.
     pub(super) denial: Option<String>,
-    /// What to run in place of the statement that was just ignored.
-    pub(super) stand_in: Option<&'static str>,
+    /// The next pragma is the client's whole statement, and not one that a virtual table runs.
+    pub(super) expects_pragma: bool,
+    /// For the statement that was just ignored.
+    pub(super) stand_in: Option<StandIn>,
     /// A pragma may have changed the stream's settings.
     pub(super) flags_touched: bool,
     used_temp: bool,
@@ -92,7 +102,9 @@ impl Sandbox {
             Action::Attach { .. } => self.deny(
                 "ATTACH and VACUUM INTO are not allowed: a database reaches nothing outside itself",
             ),
-            Action::Pragma { name, value } => self.judge_pragma(&name.to_ascii_lowercase(), value),
+            Action::Pragma { schema, name, value } => {
+                self.judge_pragma(schema, &name.to_ascii_lowercase(), value)
+            }
             // Given a bound argument, it reveals or installs a pointer to code.
             Action::Call { function: "fts3_tokenizer" } => {
                 self.deny("fts3_tokenizer() is not allowed")
@@ -105,18 +117,31 @@ impl Sandbox {
         }
     }
 
-    fn judge_pragma(&mut self, name: &str, value: Option<&str>) -> Verdict {
-        match (name, value) {
+    fn judge_pragma(&mut self, schema: Option<&str>, name: &str, value: Option<&str>) -> Verdict {
+        let is_statement = std::mem::take(&mut self.expects_pragma);
+        let stand_in = match name {
             // Readers and a writer do not block each other, which is what the asker wants to know.
-            ("journal_mode", _) => {
-                self.stand_in = Some("SELECT 'wal' AS journal_mode");
+            "journal_mode" => Some(StandIn::Query("SELECT 'wal' AS journal_mode")),
+            "wal_checkpoint" => {
+                Some(StandIn::Query("SELECT 0 AS busy, 0 AS log, 0 AS checkpointed"))
+            }
+            // FTS5 asks so, to learn whether what it keeps in the connection is out of date.
+            "data_version" if !is_statement && schema.is_some() => return Verdict::Allow,
+            "data_version" => Some(StandIn::DataVersion),
+            _ => None,
+        };
+        match (name, value) {
+            _ if stand_in.is_some() && is_statement => {
+                self.stand_in = stand_in;
                 Verdict::Ignore
             }
-            ("wal_checkpoint", _) => {
-                self.stand_in = Some("SELECT 0 AS busy, 0 AS log, 0 AS checkpointed");
-                Verdict::Ignore
+            _ if stand_in.is_some() => {
+                self.deny(&format!("PRAGMA {name} must be a statement of its own"))
             }
             (_, None) => Verdict::Allow,
+            ("application_id" | "user_version", _) if schema == Some("temp") => {
+                self.judge(Action::UseTemp)
+            }
             _ if HARMLESS_PRAGMAS.contains(&name) => Verdict::Allow,
             _ if HABIT_PRAGMAS.contains(&name) => Verdict::Ignore,
             _ if settings::is_flag(name) => {

@@ -70,7 +70,7 @@ impl Schema {
 }
 
 /// A database with no pages has a header of zeros.
-fn read_header(view: &mut View) -> Result<[u8; HEADER_BYTES], SqliteError> {
+pub(super) fn read_header(view: &mut View) -> Result<[u8; HEADER_BYTES], SqliteError> {
     let mut header = [0; HEADER_BYTES];
     if view.page_count() > 0 {
         let copy = |page: &[u8]| header.copy_from_slice(&page[..HEADER_BYTES]);

@@ -3,6 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::run_own;
+use super::schema::read_header;
+use super::statement::with_own;
+use crate::pages::ChangeCounter;
 use crate::vfs::{Connection, SqliteError};
 
 struct Flag {
@@ -70,8 +73,9 @@ pub struct ChangeCounts {
 /// Turns a connection's counts, which cannot be set, into its present stream's.
 #[derive(Default)]
 pub struct Tally {
-    /// Both are from when the stream took the connection.
+    /// These three are from when the stream took the connection.
     stream: ChangeCounts,
+    own_changes: ChangeCounter,
     connection_total: i64,
     /// A statement that sets `changes()` has run since then, even if it changed no row.
     pub(super) counted: bool,
@@ -91,6 +95,26 @@ pub struct Settings {
     flags: Flags,
     last_insert_rowid: i64,
     counts: ChangeCounts,
+    own_changes: ChangeCounter,
+}
+
+/// `PRAGMA data_version`, which moves when any other stream commits a change, and at no other time.
+/// SQLite's own would be about the connection, and all the databases that it has served.
+pub(super) fn data_version(connection: &Connection) -> Result<u32, SqliteError> {
+    // While it is at its row, the header can be read.
+    with_own(connection, "PRAGMA schema_version", |mut statement| {
+        statement.step()?;
+        let header = read_header(&mut connection.context().view)?;
+        Ok((ChangeCounter::of(&header) - own_changes(connection)).0)
+    })
+}
+
+/// How far the stream's commits have moved the header's counter, through all its connections.
+fn own_changes(connection: &Connection) -> ChangeCounter {
+    let context = connection.context();
+    let mut changes = context.tally.own_changes;
+    changes += context.view.own_changes();
+    changes
 }
 
 impl Settings {
@@ -103,7 +127,8 @@ impl Settings {
         }
         let counts = connection.change_counts();
         let counts = connection.context().tally.of_stream(counts);
-        Ok(Self { flags, last_insert_rowid: connection.last_insert_rowid(), counts })
+        let last_insert_rowid = connection.last_insert_rowid();
+        Ok(Self { flags, last_insert_rowid, counts, own_changes: own_changes(connection) })
     }
 
     pub(super) fn apply(&self, connection: &Connection) -> Result<(), SqliteError> {
@@ -116,8 +141,8 @@ impl Settings {
         }
         connection.set_last_insert_rowid(self.last_insert_rowid);
         let connection_total = connection.change_counts().total;
-        connection.context().tally =
-            Tally { stream: self.counts, connection_total, counted: false };
+        let Self { counts: stream, own_changes, .. } = *self;
+        connection.context().tally = Tally { stream, own_changes, connection_total, counted: false };
         Ok(())
     }
 }

@@ -2,7 +2,8 @@
 
 use roost_hrana::{Effect, Error, NamedArg, Rows, TooLarge, Value, ValueRef};
 
-use super::{Kind, PARSE_ERROR, is_blank};
+use super::sandbox::StandIn;
+use super::{Kind, PARSE_ERROR, is_blank, settings};
 use crate::vfs::{Connection, SqliteError, Statement};
 
 #[derive(Debug)]
@@ -41,8 +42,8 @@ pub fn compile<'c>(
     if let Some(statement) = connection.cached(sql) {
         return Ok(statement);
     }
-    let mut statement = compile_afresh(connection, sql)?;
-    if !matches!(kind, Kind::PragmaOrExplain | Kind::Schema | Kind::Vacuum) {
+    let mut statement = compile_afresh(connection, sql, kind)?;
+    if !matches!(kind, Kind::Pragma | Kind::Explain | Kind::Schema | Kind::Vacuum) {
         statement.cache_as(sql);
     }
     Ok(statement)
@@ -50,9 +51,9 @@ pub fn compile<'c>(
 
 /// For a statement that will not be run. Until it runs, one from the cache may have the columns of
 /// a change of schema that was rolled back.
-pub fn compile_afresh<'c>(connection: &'c Connection, sql: &str) -> Result<Statement<'c>, Failure> {
+pub fn compile_afresh<'c>(connection: &'c Connection, sql: &str, kind: Kind) -> Result<Statement<'c>, Failure> {
     check_text(sql).map_err(Failure::Invalid)?;
-    let (statement, rest) = compile_first(connection, sql)?;
+    let (statement, rest) = compile_first(connection, sql, kind)?;
     if !is_blank(rest) {
         let message = "the SQL has more than one statement; send a batch or a sequence";
         return Err(invalid("SQL_MANY_STATEMENTS", message));
@@ -64,13 +65,26 @@ pub fn compile_afresh<'c>(connection: &'c Connection, sql: &str) -> Result<State
 pub fn compile_first<'c, 's>(
     connection: &'c Connection,
     sql: &'s str,
+    kind: Kind,
 ) -> Result<(Statement<'c>, &'s str), Failure> {
-    connection.context().sandbox.stand_in = None;
-    let (mut statement, rest) = connection.compile(sql)?;
-    let stand_in = connection.context().sandbox.stand_in.take();
-    if let Some(stand_in) = stand_in {
-        (statement, _) = connection.compile(stand_in)?;
+    connection.context().sandbox.expects_pragma = kind == Kind::Pragma;
+    let compiled = connection.compile(sql);
+    connection.context().sandbox.expects_pragma = false;
+    // A flag changes when its pragma is compiled, but SQLite retires the statements that were
+    // compiled under the old one only if the pragma then runs.
+    if matches!(kind, Kind::Pragma | Kind::Explain) && connection.context().sandbox.flags_touched {
+        connection.forget_statements();
     }
+    let stand_in = connection.context().sandbox.stand_in.take();
+    let (own, rest) = compiled?;
+    let statement = match stand_in {
+        None => own,
+        Some(StandIn::Query(query)) => connection.compile(query)?.0,
+        Some(StandIn::DataVersion) => {
+            let version = settings::data_version(connection)?;
+            connection.compile(&format!("SELECT {version} AS data_version"))?.0
+        }
+    };
     let statement = statement.ok_or_else(|| invalid("SQL_NO_STATEMENT", "the SQL is empty"))?;
     Ok((statement, rest))
 }

@@ -3,7 +3,10 @@
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    Begin,
+    Begin {
+        /// libSQL's `BEGIN TRANSACTION READONLY`, which SQLite takes for a transaction's name.
+        read_only: bool,
+    },
     Commit,
     /// Of the whole transaction, not to a savepoint.
     Rollback,
@@ -13,8 +16,9 @@ pub enum Kind {
     With,
     Schema,
     Vacuum,
-    /// A pragma may take effect while it is compiled, even under EXPLAIN.
-    PragmaOrExplain,
+    /// It may take effect while it is compiled, even under EXPLAIN.
+    Pragma,
+    Explain,
     Other,
 }
 
@@ -24,13 +28,14 @@ impl Kind {
         let is = |keywords: &[&str]| keywords.iter().any(|key| key.eq_ignore_ascii_case(word));
         match () {
             () if is(&["INSERT", "UPDATE", "DELETE", "REPLACE"]) => Self::Change,
-            () if is(&["BEGIN"]) => Self::Begin,
+            () if is(&["BEGIN"]) => Self::Begin { read_only: has_word(rest, "READONLY") },
             () if is(&["COMMIT", "END"]) => Self::Commit,
-            () if is(&["ROLLBACK"]) && !names_savepoint(rest) => Self::Rollback,
+            () if is(&["ROLLBACK"]) && !has_word(rest, "TO") => Self::Rollback,
             () if is(&["WITH"]) => Self::With,
             () if is(&["CREATE", "DROP", "ALTER"]) => Self::Schema,
             () if is(&["VACUUM"]) => Self::Vacuum,
-            () if is(&["PRAGMA", "EXPLAIN"]) => Self::PragmaOrExplain,
+            () if is(&["PRAGMA"]) => Self::Pragma,
+            () if is(&["EXPLAIN"]) => Self::Explain,
             () => Self::Other,
         }
     }
@@ -41,12 +46,13 @@ pub fn is_blank(sql: &str) -> bool {
     skip_empty_statements(sql).is_empty()
 }
 
-/// `rest` follows ROLLBACK, and is `[TRANSACTION [name]] [TO ...]`.
-fn names_savepoint(mut rest: &str) -> bool {
+/// Among the first three, as in `ROLLBACK [TRANSACTION [name]] [TO ...]` and
+/// `BEGIN [DEFERRED] [TRANSACTION [name]]`.
+fn has_word(mut rest: &str, wanted: &str) -> bool {
     (0..3).any(|_| {
         let word;
         (word, rest) = split_word(skip_space(rest));
-        word.eq_ignore_ascii_case("TO")
+        word.eq_ignore_ascii_case(wanted)
     })
 }
 
@@ -94,6 +100,8 @@ mod tests {
             ("rollback transaction tom", Kind::Rollback),
             ("ROLLBACK/**/TO a", Kind::Other),
             ("ROLLBACK TRANSACTION t TO SAVEPOINT a", Kind::Other),
+            ("begin deferred transaction readonly", Kind::Begin { read_only: true }),
+            ("BEGIN; SELECT readonly", Kind::Begin { read_only: false }),
             ("commitment", Kind::Other),
             ("/*/ COMMIT", Kind::Other),
         ] {

@@ -139,7 +139,7 @@ impl<'a> Runner<'a> {
             let kind = Kind::of(rest);
             let compile = || {
                 let statement;
-                (statement, rest) = sql::compile_first(connection, rest)?;
+                (statement, rest) = sql::compile_first(connection, rest, kind)?;
                 Ok(statement)
             };
             self.statement(kind, compile, &[], &[], None)?;
@@ -151,8 +151,8 @@ impl<'a> Runner<'a> {
     fn describe(&mut self, sql: &str, reply: &mut Reply) -> Result<(), Error> {
         self.begin_statement()?;
         self.trace.touched_data = true;
-        let statement =
-            sql::compile_afresh(self.connection, sql).map_err(|failure| self.explain(failure))?;
+        let compiled = sql::compile_afresh(self.connection, sql, Kind::of(sql));
+        let statement = compiled.map_err(|failure| self.explain(failure))?;
         let parameters = 0..statement.parameter_count();
         reply.describe(&Description {
             parameters: parameters.map(|index| statement.parameter_name(index)).collect(),
@@ -197,9 +197,13 @@ impl<'a> Runner<'a> {
         self.begin_statement()?;
         self.check_status(kind)?;
         let was_in_transaction = !self.connection.is_autocommit();
+        if !was_in_transaction {
+            self.connection.context().view.read_only = kind == Kind::Begin { read_only: true };
+        }
+        let controls = matches!(kind, Kind::Begin { .. } | Kind::Commit | Kind::Rollback);
         let mut writes = matches!(kind, Kind::Change | Kind::Schema | Kind::With);
         let outcome = compile().and_then(|mut statement| {
-            writes = kind != Kind::Begin && !statement.is_readonly() && !statement.is_explain();
+            writes = !controls && !statement.is_readonly() && !statement.is_explain();
             sql::bind(&mut statement, args, named_args)?;
             if self.trace.status == Status::LostTransaction {
                 // Gives the client's ROLLBACK something to end.
@@ -209,7 +213,6 @@ impl<'a> Runner<'a> {
             sql::run(self.connection, statement, kind, out)
         });
 
-        let controls = matches!(kind, Kind::Begin | Kind::Commit | Kind::Rollback);
         self.trace.touched_data |= !controls || outcome.is_err();
         let outcome = outcome.map_err(|failure| {
             // A statement that fails the same way on any database has not tried to write.
@@ -219,7 +222,7 @@ impl<'a> Runner<'a> {
             writes &= error.code != sql::PARSE_ERROR;
             error
         });
-        self.wrote_in_transaction |= writes;
+        self.wrote_in_transaction |= writes && !self.connection.context().view.read_only;
         if self.connection.is_autocommit() {
             self.trace.tried_to_write |= std::mem::take(&mut self.wrote_in_transaction);
         }

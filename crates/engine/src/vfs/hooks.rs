@@ -70,7 +70,8 @@ unsafe extern "C" fn authorize(
     let action = match code {
         ffi::SQLITE_ATTACH => Action::Attach { file: first.as_deref() },
         ffi::SQLITE_PRAGMA => {
-            Action::Pragma { name: first.as_deref().unwrap_or(""), value: second.as_deref() }
+            let (schema, value) = (schema.as_deref(), second.as_deref());
+            Action::Pragma { schema, name: first.as_deref().unwrap_or(""), value }
         }
         ffi::SQLITE_FUNCTION => Action::Call { function: second.as_deref().unwrap_or("") },
         // Creating anything inserts a row into its schema's catalogue.

@@ -46,6 +46,10 @@ impl Connection {
         Some(Statement { connection: self, compiled: Some(compiled), cache_as: Some(text) })
     }
 
+    pub fn forget_statements(&self) {
+        self.statements.borrow_mut().clear();
+    }
+
     /// Compiles the first statement of `sql`, if it has one, and returns the text after it.
     pub fn compile<'s>(
         &self,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde_json::json;
 
-use crate::harness::{Entity, outcome};
+use crate::harness::{Entity, execute, outcome};
 
 /// Two entities on one node. They differ only in `$`, so even SQLite's change counters agree.
 async fn twins(setup: &[&str]) -> [Arc<Entity>; 2] {
@@ -91,4 +91,52 @@ async fn a_virtual_table_answers_from_its_own_entity() {
     for _ in 0..2 {
         assert_eq!(answers(&twins, "SELECT count(*) FROM f('a OR b')").await, ["1", "2"]);
     }
+}
+
+#[tokio::test]
+async fn data_version_moves_only_when_another_stream_changes_the_same_entity() {
+    let [ours, twin] = twins(&["CREATE TABLE t(x)"]).await;
+    let mut stream = ours.client();
+    let first = stream.sql("PRAGMA data_version").await;
+    twin.client().all_ok(&["INSERT INTO t VALUES (1)"]).await;
+    ours.client().all_ok(&["DELETE FROM t WHERE 0", "BEGIN", "DROP TABLE t", "ROLLBACK"]).await;
+    stream.all_ok(&["INSERT INTO t VALUES (1)", "VACUUM"]).await;
+    assert_eq!(stream.sql("PRAGMA main.data_version").await, first);
+    stream.entity = ours.fail_over();
+    assert_eq!(stream.all(&["BEGIN", "PRAGMA data_version"]).await[1], first);
+
+    stream.entity.client().all_ok(&["INSERT INTO t VALUES (2)"]).await;
+    assert_eq!(stream.sql("PRAGMA data_version").await, first, "a snapshot stays as it is");
+    assert_ne!(stream.all(&["COMMIT", "PRAGMA data_version"]).await[1], first);
+    assert_eq!(stream.sql("SELECT * FROM pragma_data_version").await, "SQLITE_AUTH");
+}
+
+#[tokio::test]
+async fn data_version_stays_through_a_streams_own_first_write() {
+    for entity in twins(&[]).await {
+        let sql = ["PRAGMA data_version", "PRAGMA user_version = 1", "PRAGMA data_version"];
+        assert_eq!(entity.client().all(&sql).await, ["0", "", "0"]);
+    }
+}
+
+#[tokio::test]
+async fn a_statement_that_was_compiled_without_its_checks_is_not_run_for_another_entity() {
+    let twins = twins(&["CREATE TABLE t(x CHECK (x > 0))"]).await;
+    answers(&twins, "SELECT * FROM t").await;
+    let insert = "INSERT INTO t VALUES (0)";
+    // Described, a pragma takes effect but never runs.
+    let ignore_checks = |on: bool| {
+        json!({"type": "describe", "sql": format!("PRAGMA ignore_check_constraints = {on}")})
+    };
+    twins[0].client().send(&[ignore_checks(true), execute(insert), ignore_checks(false)]).await;
+    assert_eq!(twins[1].client().sql(insert).await, "SQLITE_CONSTRAINT");
+}
+
+#[tokio::test]
+async fn the_header_of_the_temp_database_belongs_to_its_stream() {
+    let twins = twins(&["CREATE TABLE t(x)"]).await;
+    let mut stream = twins[0].client();
+    stream.all_ok(&["PRAGMA temp.user_version = 7"]).await;
+    assert_eq!(answers(&twins, "PRAGMA temp.user_version").await, ["0", "0"]);
+    assert_eq!(stream.sql("PRAGMA temp.user_version").await, "7");
 }

@@ -253,3 +253,18 @@ async fn a_writer_that_waits_for_a_page_holds_up_no_reader() {
     cold.await;
     assert_eq!(began.elapsed(), FETCH_TIME);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_only_transaction_refuses_writes_until_it_ends() {
+    let entity = Entity::with_table().await;
+    let (mut reader, mut writer) = (entity.client(), entity.client());
+    reader.all_ok(&["BEGIN TRANSACTION READONLY"]).await;
+    writer.all_ok(&["BEGIN IMMEDIATE"]).await;
+    for sql in ["INSERT INTO t VALUES (2)", "DROP TABLE t", "PRAGMA user_version = 1"] {
+        assert_eq!(reader.all(&["BEGIN", sql]).await, ["SQLITE_ERROR", "SQLITE_READONLY"], "{sql}");
+    }
+    // It never needs the turn, which the writer has.
+    assert_eq!(reader.all(&["SELECT x FROM t", "COMMIT"]).await, ["1", ""]);
+    writer.all_ok(&["ROLLBACK"]).await;
+    reader.all_ok(&["BEGIN TRANSACTION READONLY", "ROLLBACK", "INSERT INTO t VALUES (2)"]).await;
+}
