@@ -198,3 +198,12 @@ in `crates/sim/tests/scenarios`.
   as a use of TEMP, so its stream lost it. And to SQLite, the `READONLY` in `BEGIN TRANSACTION READONLY` is just the transaction's name.
 - **Missed** because the differential test had one stream and one database, and asked for none of these.
 - **Fix.** `data_version` is the header's change counter less the stream's own commits, which its baton carries. A read-only transaction is refused the write lock.
+
+## A reply had no bound, and a commit could outgrow what an heir would read
+
+- **Found** by asking what the largest real commit is, to bound forged zstd frames by that.
+- **Cause.** Rows stopped at 32 MiB, but errors were still added: 6 KB for a request of 30 bytes. The reply goes into the commit's record, and a
+  reader gave up at 1 GiB. So one request could have made its database unrecoverable. We did not run one that large.
+- **Missed** because the tests of the limit used rows.
+- **Fix.** A request whose reply passes 40 MiB fails whole. The format states its bounds (64 MiB of pages, 40 MiB of reply), asserts them before
+  it writes, and expands no frame beyond them: `a_request_whose_errors_overflow_the_reply_commits_nothing`.

@@ -28,6 +28,7 @@ pub(crate) struct Common {
 impl Engine {
     /// Every node of a fleet has the same `baton_key`, so that a baton works through any of them.
     pub fn new(env: Arc<dyn Environment>, baton_key: [u8; 32], limits: Limits) -> Self {
+        assert!(limits.fit_the_format(), "{limits:?}");
         vfs::initialize();
         Self(Arc::new(Common {
             env,

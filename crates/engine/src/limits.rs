@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use roost_format::{MAX_CHANGED_PAGES, MAX_REPLY_BYTES, PAGE_BYTES};
+
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
@@ -14,6 +16,7 @@ pub struct Limits {
     pub value_bytes: usize,
     /// The text of one statement. Compiling cannot yield, and can take time in the square of this.
     pub statement_bytes: usize,
+    /// No more rows are added to a reply of this size.
     pub reply_bytes: usize,
     /// What SQLite allocates for one request, sorting and temporary tables included.
     pub memory_bytes: usize,
@@ -40,6 +43,19 @@ pub struct Limits {
     pub held_streams_per_node: usize,
     pub held_streams_per_database: usize,
     pub pooled_connections_per_node: usize,
+}
+
+impl Limits {
+    /// A reply that has no room for rows still has some for errors, and for ending a transaction.
+    pub(crate) fn whole_reply_bytes(&self) -> usize {
+        self.reply_bytes + 8 * MIB
+    }
+
+    /// Whether every commit within these limits can be read back from the bucket.
+    pub(crate) fn fit_the_format(&self) -> bool {
+        self.transaction_bytes <= MAX_CHANGED_PAGES * PAGE_BYTES
+            && self.whole_reply_bytes() <= MAX_REPLY_BYTES
+    }
 }
 
 impl Default for Limits {

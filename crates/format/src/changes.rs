@@ -18,6 +18,11 @@ use serde::{Deserialize, Serialize};
 use crate::page::MAX_PAGES;
 use crate::{PAGE_BYTES, Page, PageNo};
 
+/// The most pages that one commit changes.
+pub const MAX_CHANGED_PAGES: usize = 16_384;
+/// No entry is longer than a whole page's.
+pub const MAX_CHANGES_BYTES: usize = 4 + MAX_CHANGED_PAGES * (6 + PAGE_BYTES);
+
 const WORD_BYTES: usize = 8;
 /// Most of a changed page is unchanged, and is skipped in blocks that compare as vectors.
 const BLOCK_BYTES: usize = 64;

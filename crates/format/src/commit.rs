@@ -11,9 +11,11 @@ use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::compress::{compress, decompress};
-use crate::{Age, Damage, EntityName, Epoch, Receipt, TxId};
+use crate::{Age, Damage, EntityName, Epoch, MAX_CHANGES_BYTES, MAX_REPLY_BYTES, Receipt, TxId};
 
 const HEADER_BYTES: usize = 16;
+/// The most that a [`Commit`]'s other fields and lengths take.
+const OVERHEAD_BYTES: usize = 64;
 
 /// All that one request committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +24,12 @@ pub struct Commit {
     pub receipt: Receipt,
     /// The bytes of a [`Changes`](crate::Changes).
     pub changes: Bytes,
+}
+
+impl Commit {
+    fn is_within_bounds(&self) -> bool {
+        self.changes.len() <= MAX_CHANGES_BYTES && self.receipt.reply.len() <= MAX_REPLY_BYTES
+    }
 }
 
 /// A commit, compressed once and from then on only copied.
@@ -35,7 +43,8 @@ pub struct LogRecord {
 
 impl LogRecord {
     pub fn new(name: EntityName, epoch: Epoch, txid: TxId, commit: &Commit) -> Self {
-        let expected = commit.changes.len() + commit.receipt.reply.len() + 64;
+        assert!(commit.is_within_bounds(), "no heir would read so large a commit");
+        let expected = commit.changes.len() + commit.receipt.reply.len() + OVERHEAD_BYTES;
         let mut plain = Vec::with_capacity(expected);
         postcard::to_io(commit, &mut plain).expect("writing to memory cannot fail");
         let body = compress(&plain);
@@ -62,8 +71,9 @@ impl LogRecord {
     }
 
     pub fn commit(&self) -> Result<Commit, Damage> {
-        let plain = decompress(&self.frame[HEADER_BYTES..])?;
-        postcard::from_bytes(&plain).map_err(|_| Damage::Malformed)
+        let max_bytes = MAX_CHANGES_BYTES + MAX_REPLY_BYTES + OVERHEAD_BYTES;
+        let plain = decompress(&self.frame[HEADER_BYTES..], max_bytes)?;
+        postcard::from_bytes(&plain).ok().filter(Commit::is_within_bounds).ok_or(Damage::Malformed)
     }
 
     pub fn stored_bytes(&self) -> usize {

@@ -11,7 +11,8 @@ const LEVEL: i32 = 1;
 
 /// Up to here a frame's word for its own size is taken, and the memory set aside at once.
 const TRUSTED_BYTES: u64 = 1 << 20;
-const MAX_BYTES: u64 = 1 << 30;
+/// A frame names the memory that zstd is to set aside for it. Ours name 512 KiB.
+const MAX_WINDOW_LOG: u32 = 23;
 
 thread_local! {
     // Setting up a context costs more than compressing a page.
@@ -34,16 +35,20 @@ pub(crate) fn decompress_into(packed: &[u8], out: &mut [u8]) -> Result<(), Damag
     }
 }
 
-pub(crate) fn decompress(packed: &[u8]) -> Result<Vec<u8>, Damage> {
+/// `max_bytes` is the most that is ever written in this frame's place.
+pub(crate) fn decompress(packed: &[u8], max_bytes: usize) -> Result<Vec<u8>, Damage> {
     let stated = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten();
-    let stated = stated.filter(|&len| len <= MAX_BYTES).ok_or(Damage::Malformed)?;
+    let stated = stated.filter(|&len| len <= max_bytes as u64).ok_or(Damage::Malformed)?;
     if stated <= TRUSTED_BYTES {
         let mut out = vec![0; stated as usize];
         return decompress_into(packed, &mut out).map(|()| out);
     }
     let mut out = Vec::new();
     zstd::Decoder::with_buffer(packed)
-        .and_then(|frame| frame.take(stated).read_to_end(&mut out))
+        .and_then(|mut frame| {
+            frame.window_log_max(MAX_WINDOW_LOG)?;
+            frame.take(stated).read_to_end(&mut out)
+        })
         .map_err(|_| Damage::Malformed)?;
     Ok(out)
 }

@@ -16,7 +16,7 @@ mod receipt;
 pub mod seed;
 mod term;
 
-pub use changes::{BadChanges, Changes, ChangesBuilder};
+pub use changes::{BadChanges, Changes, ChangesBuilder, MAX_CHANGED_PAGES, MAX_CHANGES_BYTES};
 pub use commit::{Commit, LogRecord};
 pub use entity::{EntityRecord, MAX_INLINE_BYTES};
 pub use envelope::{Damage, Stored};
@@ -24,5 +24,5 @@ pub use ids::{Epoch, Slot, TermId, TxId};
 pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer};
 pub use name::{BadName, EntityName};
 pub use page::{PAGE_BYTES, PackedPage, Page, PageNo};
-pub use receipt::{Age, Receipt, ReceiptBlock, RequestKey};
+pub use receipt::{Age, MAX_REPLY_BYTES, Receipt, ReceiptBlock, RequestKey};
 pub use term::{FleetRecord, Loss, Member, PackId, PackRef, TermRecord, TermState};

@@ -8,6 +8,11 @@ use serde::{Deserialize, Serialize};
 use crate::Damage;
 use crate::compress::{compress, decompress};
 
+/// The longest reply that a receipt holds.
+pub const MAX_REPLY_BYTES: usize = 40 << 20;
+/// A block is a few small receipts, and a last one of any size.
+const MAX_BLOCK_BYTES: usize = MAX_REPLY_BYTES + (64 << 10);
+
 /// How long an entity has been awake over its whole life, by its owners' monotonic clocks.
 ///
 /// Receipts expire by this and not by the wall clock, so no clock that jumps can end one early.
@@ -44,12 +49,14 @@ pub struct ReceiptBlock {
 impl ReceiptBlock {
     pub fn pack(receipts: &[Receipt], newest: Age) -> Self {
         let plain = postcard::to_stdvec(receipts).expect("writing to memory cannot fail");
+        assert!(plain.len() <= MAX_BLOCK_BYTES, "no heir would read so large a block");
         let fingerprints = receipts.iter().map(|receipt| receipt.key.fingerprint()).collect();
         Self { newest, fingerprints, packed: Bytes::copy_from_slice(&compress(&plain)) }
     }
 
     pub fn unpack(&self) -> Result<Vec<Receipt>, Damage> {
-        postcard::from_bytes(&decompress(&self.packed)?).map_err(|_| Damage::Malformed)
+        postcard::from_bytes(&decompress(&self.packed, MAX_BLOCK_BYTES)?)
+            .map_err(|_| Damage::Malformed)
     }
 
     pub fn stored_bytes(&self) -> usize {

@@ -78,6 +78,11 @@ impl Reply {
         Self { out, is_cursor, max_bytes }
     }
 
+    /// So far. Errors are added even to a reply that is over its limit.
+    pub fn bytes(&self) -> usize {
+        self.out.len()
+    }
+
     /// Answers a request whose response is only its `kind`, such as `close`.
     pub fn plain(&mut self, kind: &'static str, outcome: Result<(), Error>) {
         self.respond(kind, |_| outcome);
@@ -123,7 +128,9 @@ impl Reply {
     pub fn batch(&mut self, run: impl FnOnce(&mut BatchReply<'_>)) {
         let (is_cursor, max_bytes) = (self.is_cursor, self.max_bytes);
         let write_steps = |out: &mut Vec<u8>| {
-            let mut batch = BatchReply { out, errors: Vec::new(), step: 0, is_cursor, max_bytes };
+            let errors = Vec::new();
+            let mut batch =
+                BatchReply { out, errors, error_bytes: 0, step: 0, is_cursor, max_bytes };
             run(&mut batch);
             batch.errors
         };
@@ -192,6 +199,7 @@ pub struct BatchReply<'a> {
     out: &'a mut Vec<u8>,
     /// A pipeline lists these after all the results.
     errors: Vec<Option<Error>>,
+    error_bytes: usize,
     step: usize,
     is_cursor: bool,
     max_bytes: usize,
@@ -216,6 +224,11 @@ impl BatchReply<'_> {
         succeeded
     }
 
+    /// Of the whole reply so far, with the messages that are held back.
+    pub fn bytes(&self) -> usize {
+        self.out.len() + self.error_bytes
+    }
+
     pub fn skip(&mut self) {
         self.write_no_result(None);
         self.advance(None);
@@ -235,6 +248,8 @@ impl BatchReply<'_> {
     }
 
     fn advance(&mut self, error: Option<Error>) {
+        let error = error.filter(|_| !self.is_cursor);
+        self.error_bytes += error.as_ref().map_or(0, |error| error.message.len());
         self.errors.push(error);
         self.step += 1;
     }

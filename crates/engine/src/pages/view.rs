@@ -148,9 +148,11 @@ impl View {
         let committed_pages = self.committed.as_ref().map_or(0, |overlay| overlay.pages.len());
         let max_pages = self.shared.engine.limits.transaction_bytes / PAGE_BYTES;
         let overlay = self.uncommitted();
-        if committed_pages + overlay.pages.len() >= max_pages
-            && !overlay.pages.contains_key(&number)
-        {
+        let added = match number.0.checked_sub(overlay.page_count) {
+            Some(growth @ 1..) => growth as usize,
+            _ => usize::from(!overlay.pages.contains_key(&number)),
+        };
+        if committed_pages + overlay.pages.len() + added > max_pages {
             return Err(Refusal::TransactionTooLarge);
         }
         overlay.write(number, Arc::new(*page));

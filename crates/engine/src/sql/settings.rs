@@ -142,7 +142,8 @@ impl Settings {
         connection.set_last_insert_rowid(self.last_insert_rowid);
         let connection_total = connection.change_counts().total;
         let Self { counts: stream, own_changes, .. } = *self;
-        connection.context().tally = Tally { stream, own_changes, connection_total, counted: false };
+        connection.context().tally =
+            Tally { stream, own_changes, connection_total, counted: false };
         Ok(())
     }
 }

@@ -51,7 +51,11 @@ pub fn compile<'c>(
 
 /// For a statement that will not be run. Until it runs, one from the cache may have the columns of
 /// a change of schema that was rolled back.
-pub fn compile_afresh<'c>(connection: &'c Connection, sql: &str, kind: Kind) -> Result<Statement<'c>, Failure> {
+pub fn compile_afresh<'c>(
+    connection: &'c Connection,
+    sql: &str,
+    kind: Kind,
+) -> Result<Statement<'c>, Failure> {
     check_text(sql).map_err(Failure::Invalid)?;
     let (statement, rest) = compile_first(connection, sql, kind)?;
     if !is_blank(rest) {

@@ -7,7 +7,7 @@ use roost_format::{Changes, TxId};
 use roost_hrana::Reply;
 
 use super::baton::{Baton, Hold};
-use super::runner::{Runner, Status, Trace};
+use super::runner::{Runner, Status, Trace, check_reply_size};
 use super::table::Answer;
 use super::ticket::{Destination, Ticket};
 use crate::database::State;
@@ -158,6 +158,7 @@ fn finish(
         .then(|| shared.engine.baton_key.sign(&shared.name, &baton));
     // Replies are kept for repeats, so none should carry spare capacity.
     let reply = Bytes::from(reply.finish(baton.as_deref()).into_boxed_slice());
+    check_reply_size(&connection, reply.len())?;
     let saw = trace.touched_data.then(|| connection.context().view.seen());
 
     let answer = Answer { reply: reply.clone(), saw };

@@ -6,9 +6,9 @@ use roost_hrana::{
     Batch, Description, Effect, Error, NamedArg, Reply, Rows, Sql, Statement, StreamRequest, Value,
 };
 
-use crate::ExecuteError;
 use crate::sql::{self, Failure, Kind};
 use crate::vfs::{self, Connection, codes};
+use crate::{BadRequest, ExecuteError};
 
 /// Counted for each stored text, so that their number is bounded too.
 const STORED_SQL_OVERHEAD_BYTES: usize = 64;
@@ -58,6 +58,9 @@ impl<'a> Runner<'a> {
         reply: &mut Reply,
     ) -> Trace {
         for request in requests {
+            if check_reply_size(self.connection, reply.bytes()).is_err() {
+                break;
+            }
             match request {
                 StreamRequest::Batch(batch) => self.batch(batch, stored, reply),
                 _ if self.trace.status == Status::Closed => reply.plain("", Err(stream_closed())),
@@ -99,6 +102,9 @@ impl<'a> Runner<'a> {
         reply.batch(|reply| {
             let mut succeeded = Vec::with_capacity(batch.steps.len());
             for step in &batch.steps {
+                if check_reply_size(self.connection, reply.bytes()).is_err() {
+                    break;
+                }
                 let wanted = (step.condition.as_ref())
                     .is_none_or(|condition| condition.holds(&succeeded, self.is_autocommit()));
                 succeeded.push(if wanted {
@@ -297,6 +303,19 @@ impl<'a> Runner<'a> {
     fn fail(&self, error: ExecuteError) {
         self.connection.context().view.fail(error);
     }
+}
+
+/// Fails the whole request if its errors alone have made its reply too long to keep.
+pub fn check_reply_size(connection: &Connection, bytes: usize) -> Result<(), ExecuteError> {
+    let view = &mut connection.context().view;
+    let max_bytes = view.shared().engine.limits.whole_reply_bytes();
+    if bytes <= max_bytes {
+        return Ok(());
+    }
+    let message = format!("the reply would be over {max_bytes} bytes; send fewer statements");
+    let error = ExecuteError::from(BadRequest { code: "RESPONSE_TOO_LARGE", message });
+    view.fail(error.clone());
+    Err(error)
 }
 
 fn text<'a>(sql: &'a Sql, stored: &'a BTreeMap<i32, String>) -> Result<&'a str, Error> {

@@ -184,3 +184,20 @@ async fn the_length_of_a_statement_is_bounded_but_not_that_of_a_script() {
     assert_eq!(client.send(&[json!({"type": "sequence", "sql": script})]).await[0]["type"], "ok");
     assert_eq!(client.sql("SELECT count(*) FROM t").await, "100");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_whose_errors_overflow_the_reply_commits_nothing() {
+    let client = entity_with(Limits { reply_bytes: 2000, ..Limits::default() }).await.client();
+    // Its error quotes it, in six bytes of JSON for each of these.
+    let sql = format!("SELECT * FROM [{}]", "\u{1}".repeat(1000));
+    let mut requests = vec![
+        crate::harness::execute("INSERT INTO t VALUES (1)"),
+        json!({"type": "store_sql", "sql_id": 1, "sql": sql}),
+    ];
+    requests.resize(2000, json!({"type": "sequence", "sql_id": 1}));
+    let refused = client.entity.db.execute(&client.request(&requests), u128::MAX).await;
+    assert!(
+        matches!(refused, Err(ExecuteError::BadRequest(bad)) if bad.code == "RESPONSE_TOO_LARGE")
+    );
+    assert_eq!(client.entity.client().sql("SELECT count(*) FROM t").await, "0");
+}

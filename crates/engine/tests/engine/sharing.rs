@@ -125,9 +125,7 @@ async fn a_statement_that_was_compiled_without_its_checks_is_not_run_for_another
     answers(&twins, "SELECT * FROM t").await;
     let insert = "INSERT INTO t VALUES (0)";
     // Described, a pragma takes effect but never runs.
-    let ignore_checks = |on: bool| {
-        json!({"type": "describe", "sql": format!("PRAGMA ignore_check_constraints = {on}")})
-    };
+    let ignore_checks = |on: bool| json!({"type": "describe", "sql": format!("PRAGMA ignore_check_constraints = {on}")});
     twins[0].client().send(&[ignore_checks(true), execute(insert), ignore_checks(false)]).await;
     assert_eq!(twins[1].client().sql(insert).await, "SQLITE_CONSTRAINT");
 }

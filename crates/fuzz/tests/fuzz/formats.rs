@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use roost_format::bundle::{self, Index, Label};
 use roost_format::{
-    Changes, Damage, EntityRecord, FleetRecord, LayerRef, LogRecord, PackedPage, Page, PageNo,
-    ReceiptBlock, Stored, TermRecord, keys,
+    Age, Changes, Damage, EntityRecord, FleetRecord, LayerRef, LogRecord, MAX_CHANGES_BYTES,
+    MAX_REPLY_BYTES, PackedPage, Page, PageNo, ReceiptBlock, Stored, TermRecord, keys,
 };
 use roost_fuzz::bytes::{awkward_number, mutate};
 use roost_fuzz::rig::Objects;
@@ -155,6 +156,29 @@ fn compressed_receipts_and_pages() {
     });
 }
 
+#[test]
+fn a_frame_that_expands_beyond_what_its_place_holds_is_not_expanded() {
+    let bomb = |bytes| zstd::bulk::compress(&vec![0; bytes], 1).unwrap();
+    let block = ReceiptBlock::pack(&[], Age::default());
+    let block = with_field(&block, "/packed", |_| bomb(MAX_REPLY_BYTES + (1 << 20)));
+    let record = with_body(&commits()[0], &bomb(MAX_CHANGES_BYTES + MAX_REPLY_BYTES + 1000));
+    within_memory(1000, || assert!(block.unpack().is_err() && record.commit().is_err()));
+}
+
+#[test]
+fn the_largest_commit_and_the_largest_receipt_can_be_read() {
+    let record = &commits()[0];
+    let mut commit = record.commit().unwrap();
+    let small = commit.receipt.clone();
+    (commit.age, commit.receipt.request) = (Age(Duration::MAX), u64::MAX);
+    commit.changes = vec![0; MAX_CHANGES_BYTES].into();
+    commit.receipt.reply = vec![0; MAX_REPLY_BYTES].into();
+    let largest = LogRecord::new(record.name.clone(), record.epoch, record.txid, &commit);
+    assert!(largest.commit().unwrap() == commit);
+    let receipts = [small, commit.receipt];
+    assert!(ReceiptBlock::pack(&receipts, commit.age).unpack().unwrap() == receipts);
+}
+
 /// Commits of one entity, from the first after a checkpoint.
 fn commits() -> Vec<LogRecord> {
     let packs = SPECIMEN.buckets[1].iter().filter(|(key, _)| key.starts_with("packs/"));
@@ -163,21 +187,26 @@ fn commits() -> Vec<LogRecord> {
     ours.map(|record| (record.txid, record)).collect::<BTreeMap<_, _>>().into_values().collect()
 }
 
+/// With another zstd frame, and a checksum that fits.
+fn with_body(record: &LogRecord, body: &[u8]) -> LogRecord {
+    let stored = bundle::encode(Label::Seal, [record].into_iter());
+    let (run, _) = Index::decode(&stored).unwrap().runs.remove(0);
+    let rest =
+        [&(body.len() as u32).to_le_bytes()[..], &record.txid.0.to_le_bytes(), body].concat();
+    let covered = [record.name.as_str().as_bytes(), &record.epoch.0.to_le_bytes(), &rest].concat();
+    let frame = [&crc32fast::hash(&covered).to_le_bytes()[..], &rest].concat();
+    run.records(frame.into()).expect("the checksum fits").remove(0)
+}
+
 #[test]
 fn compressed_commits() {
     let commits = commits();
     fuzz(1, |dice| {
         let record = commits.choose(dice).unwrap();
         let stored = bundle::encode(Label::Seal, [record].into_iter());
-        let (run, place) = Index::decode(&stored).unwrap().runs.remove(0);
-        let body = forge_frame(dice, &stored[place.start as usize + 16..]);
-        let rest =
-            [&(body.len() as u32).to_le_bytes()[..], &record.txid.0.to_le_bytes(), &body].concat();
-        let covered =
-            [record.name.as_str().as_bytes(), &record.epoch.0.to_le_bytes(), &rest].concat();
-        let frame = [&crc32fast::hash(&covered).to_le_bytes()[..], &rest].concat();
-        let forged = run.records(frame.into()).expect("the checksum fits");
-        within_memory(MEMORY_BYTES, || drop(forged[0].commit()));
+        let (_, place) = Index::decode(&stored).unwrap().runs.remove(0);
+        let forged = with_body(record, &forge_frame(dice, &stored[place.start as usize + 16..]));
+        within_memory(MEMORY_BYTES, || drop(forged.commit()));
     });
 }
 
