@@ -149,6 +149,11 @@ impl Fleet {
         self.sim.kill(host.process());
     }
 
+    /// The next node on this machine finds an empty disk.
+    pub fn wipe(&self, machine: Machine) {
+        self.disks.lock().insert(machine, Disk::new(&self.sim));
+    }
+
     /// Hands the node's entities over. The node goes on running.
     pub async fn drain(&self, machine: Machine) {
         if let Some((process, node)) = self.network.listener(machine) {

@@ -7,11 +7,13 @@
 //! - `check`: one checker for each promise and rule. They see only the clients' replies and the
 //!   bucket's contents, never the inside of a node.
 //! - `plan`, `run`, `campaign`: what a seed stands for, the course of one run, and many runs.
+//! - `differential`: another kind of run, which holds random SQL against stock SQLite.
 
 mod campaign;
 pub mod check;
 pub mod clients;
 mod dice;
+mod differential;
 mod faults;
 mod fleet;
 mod plan;
@@ -20,7 +22,8 @@ mod run;
 mod sim;
 pub mod world;
 
-pub use campaign::campaign;
+pub use campaign::{Run, campaign};
+pub use differential::run_sql_seed;
 pub use fleet::{Fleet, Unanswered};
 pub use record::{Logs, Report, Violation};
 pub use run::run_seed;

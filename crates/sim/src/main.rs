@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use roost_sim::{Logs, campaign, run_seed};
+use roost_sim::{Logs, Run, campaign, run_seed, run_sql_seed};
 
 /// Runs Roost's nodes in a simulated world, and checks every promise.
 #[derive(Parser)]
@@ -22,23 +22,40 @@ enum Command {
         /// Also prints how often each path was reached, and by how many seeds.
         #[arg(long)]
         paths: bool,
+        #[command(flatten)]
+        kind: Kind,
     },
     /// Runs one seed with logs.
     Replay {
         seed: u64,
         #[arg(long, value_enum, default_value_t = Logs::Events)]
         logs: Logs,
+        #[command(flatten)]
+        kind: Kind,
     },
+}
+
+#[derive(clap::Args)]
+struct Kind {
+    /// In place of the usual clients, one that holds random SQL against stock SQLite.
+    #[arg(long)]
+    sql: bool,
+}
+
+impl Kind {
+    fn run(&self) -> Run {
+        if self.sql { run_sql_seed } else { run_seed }
+    }
 }
 
 fn main() -> ExitCode {
     let is_clean = match Command::parse() {
-        Command::Run { first, count, threads, paths } => {
+        Command::Run { first, count, threads, paths, kind } => {
             let cores = || std::thread::available_parallelism().map_or(1, usize::from);
-            run(first, count, threads.unwrap_or_else(cores), paths)
+            run(kind.run(), first, count, threads.unwrap_or_else(cores), paths)
         }
-        Command::Replay { seed, logs } => {
-            let report = run_seed(seed, logs);
+        Command::Replay { seed, logs, kind } => {
+            let report = kind.run()(seed, logs);
             println!("trace {:016x}", report.trace);
             report.violation.inspect(|violation| println!("{violation}")).is_none()
         }
@@ -46,11 +63,11 @@ fn main() -> ExitCode {
     if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(first: u64, count: u64, threads: usize, print_paths: bool) -> bool {
+fn run(kind: Run, first: u64, count: u64, threads: usize, print_paths: bool) -> bool {
     let began = Instant::now();
     let (mut failed, mut simulated) = (0, Duration::ZERO);
     let mut paths: BTreeMap<String, (u64, u64)> = BTreeMap::new();
-    campaign(first..first + count, threads, |report| {
+    campaign(kind, first..first + count, threads, |report| {
         simulated += report.simulated;
         for (path, times) in report.reached {
             let totals = paths.entry(path).or_default();

@@ -30,7 +30,10 @@ pub fn run_seed(seed: u64, logs: Logs) -> Report {
         let seals = sim.times_reached("step: SealBegun");
         sim.uphold("a fleet forms with no seal", require(seals == 0, || format!("{seals} seals")));
 
-        storm(&plan, &fleet, &clients).await;
+        let load = sim.new_process("clients");
+        sim.spawn(load, None, plan.load.clone().run(clients.clone(), load).boxed());
+        storm(&plan, &fleet).await;
+        sim.kill(load);
         heal(&plan, &fleet);
         // Some runs ask for nothing at first, which leaves the dead terms' entities to the sweep.
         if sim.dice().chance(0.15) {
@@ -45,20 +48,18 @@ pub fn run_seed(seed: u64, logs: Logs) -> Report {
     })
 }
 
-async fn storm(plan: &Plan, fleet: &Arc<Fleet>, clients: &Arc<Clients>) {
+pub(crate) async fn storm(plan: &Plan, fleet: &Arc<Fleet>) {
     let sim = &fleet.sim;
     fleet.bucket.set_climate(plan.storm_climate);
     fleet.network.set_trouble(plan.network_trouble);
     sim.set_hiccups(plan.hiccups);
-    let (load, faults) = (sim.new_process("clients"), sim.new_process("faults"));
-    sim.spawn(load, None, plan.load.clone().run(clients.clone(), load).boxed());
+    let faults = sim.new_process("faults");
     sim.spawn(faults, None, plan.faults.clone().run(fleet.clone(), faults).boxed());
     sim.sleep(plan.storm).await;
     sim.kill(faults);
-    sim.kill(load);
 }
 
-fn heal(plan: &Plan, fleet: &Fleet) {
+pub(crate) fn heal(plan: &Plan, fleet: &Fleet) {
     let sim = &fleet.sim;
     sim.log(Logs::Events, format_args!("healing"));
     fleet.bucket.set_climate(plan.calm_climate);

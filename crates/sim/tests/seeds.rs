@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::process::Command;
 
-use roost_sim::{Logs, Report, campaign, run_seed};
+use roost_sim::{Logs, Report, Run, campaign, run_seed, run_sql_seed};
 
 /// Each has failed before; `journal/bugs.md` says how.
 const SEEDS_THAT_HAVE_FAILED: &[u64] = &[
@@ -52,10 +52,10 @@ const RARE_PATHS: &[&str] = &[
     "step: Shrunk",
 ];
 
-fn run_all(seeds: std::ops::Range<u64>) -> Vec<Report> {
+fn run_all(kind: Run, seeds: std::ops::Range<u64>) -> Vec<Report> {
     let mut reports = Vec::new();
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    campaign(seeds, threads, |report| reports.push(report));
+    campaign(kind, seeds, threads, |report| reports.push(report));
     reports.sort_by_key(|report| report.seed);
     reports
 }
@@ -71,7 +71,7 @@ fn a_few_hundred_seeds_keep_every_promise_and_reach_every_rare_path() {
     let mut missed = RARE_PATHS.to_vec();
     // Any change to the node changes what each seed does, and the rarest paths take one seed in a hundred.
     for first in (0..3000).step_by(300) {
-        for report in run_all(first..first + 300) {
+        for report in run_all(run_seed, first..first + 300) {
             assert_clean(&report);
             missed.retain(|&path| !report.reached.contains_key(path));
         }
@@ -88,8 +88,20 @@ fn seeds_that_have_failed_pass() {
 }
 
 #[test]
+fn random_sql_gives_what_stock_sqlite_gives_through_failovers_and_sleeps() {
+    let reports = run_all(run_sql_seed, 0..12);
+    for Report { seed, violation, .. } in &reports {
+        assert_eq!(*violation, None, "`roost-sim replay --sql {seed}`");
+    }
+    let breaks = ["sql: Kill", "sql: Wipe", "sql: Drain", "sql: Sleep"];
+    for path in breaks.into_iter().chain(["step: Shrunk", "step: LayersMerged"]) {
+        assert!(reports.iter().any(|report| report.reached.contains_key(path)), "{path}");
+    }
+}
+
+#[test]
 fn one_seed_gives_one_run_on_any_thread_and_in_any_process() {
-    let reports = run_all(0..8);
+    let reports = run_all(run_seed, 0..8);
     for report in &reports {
         assert_eq!(run_seed(report.seed, Logs::Off), *report);
         let mut replay = Command::new(env!("CARGO_BIN_EXE_roost-sim"));

@@ -13,6 +13,7 @@ use roost_engine::{
 };
 use roost_format::{Changes, EntityName, Epoch, Page, PageNo, TxId};
 use roost_hrana::Endpoint;
+pub use roost_oracle::outcome;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -247,18 +248,4 @@ impl Client {
     pub async fn sql(&mut self, sql: &str) -> String {
         self.all(&[sql]).await.remove(0)
     }
-}
-
-/// An error's code, or else the rows: `1,a;2,b`.
-pub fn outcome(result: &Value) -> String {
-    if let Some(code) = result["error"]["code"].as_str() {
-        return code.to_owned();
-    }
-    let cell = |cell: &Value| match cell.get("value").or(cell.get("base64")) {
-        Some(Value::String(text)) => text.clone(),
-        other => other.unwrap_or(&Value::Null).to_string(),
-    };
-    let row = |row: &Value| Vec::from_iter(row.as_array().unwrap().iter().map(cell)).join(",");
-    let rows = result["response"]["result"]["rows"].as_array();
-    Vec::from_iter(rows.into_iter().flatten().map(row)).join(";")
 }

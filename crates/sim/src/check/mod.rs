@@ -92,6 +92,11 @@ impl Audit {
         }
     }
 
+    pub(crate) fn handle_preload(&self, key: &str, bytes: &Bytes) {
+        let change = Change::of_write(key, bytes).expect("what is preloaded is intact");
+        self.books.lock().ledger.apply(change, self.sim.now());
+    }
+
     pub(crate) fn handle_delete(&self, from: Machine, key: &str) {
         self.handle(from, key, Change::Deletion(key), &Bytes::new());
     }

@@ -168,6 +168,11 @@ impl Clients {
         }
     }
 
+    /// The reply to any pipeline. Nothing in it is checked.
+    pub(crate) async fn insist(&self, name: &EntityName, body: Bytes) -> Option<Bytes> {
+        self.send(&self.request(name, body, Manner::DOGGED), Manner::DOGGED).await.ok()
+    }
+
     fn sim(&self) -> &Sim {
         &self.fleet.sim
     }

@@ -136,6 +136,14 @@ impl Bucket {
         self.0.objects.lock()[key].bytes.to_vec()
     }
 
+    /// Adds objects that no node wrote.
+    pub(crate) fn preload(&self, objects: Vec<(String, Bytes)>) {
+        for (key, bytes) in objects {
+            self.0.audit.handle_preload(&key, &bytes);
+            self.0.objects.lock().insert(key, object(bytes));
+        }
+    }
+
     /// Changes an object behind everyone's back, or with `None` removes it. It ends the audit.
     pub fn tamper(&self, key: &str, change: impl FnOnce(Vec<u8>) -> Option<Vec<u8>>) {
         self.0.audit.stop();
