@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -17,6 +18,8 @@ use tokio::runtime::Builder;
 
 const HELLO_BYTES: usize = 8;
 const MEMORY_BYTES: usize = 4 << 20;
+/// A caller hangs up on a silent peer after 4 s.
+const CASE_TIME: Duration = Duration::from_secs(30);
 /// The last needs several frames.
 const MESSAGE_BYTES: [usize; 5] = [0, 3, 40, 300, 140_000];
 
@@ -43,7 +46,7 @@ async fn relay(
             Some(damaged) => {
                 to.write_all(&damaged).await?;
                 let rest = tokio::io::copy(&mut from, &mut to);
-                tokio::time::timeout(std::time::Duration::from_millis(1), rest).await.ok();
+                tokio::time::timeout(Duration::from_millis(1), rest).await.ok();
                 return to.shutdown().await;
             }
         }
@@ -56,16 +59,19 @@ fn a_damaged_stream_delivers_no_message_or_reply_that_was_not_sent() {
     fuzz(20, |dice| {
         let runtime = Builder::new_current_thread().enable_all().build().unwrap();
         let received = Arc::new(Mutex::new(Vec::new()));
+        // A closed connection keeps its port for a minute, so on one address a campaign would spend
+        // its time in the kernel's search for a free one.
+        let host = Ipv4Addr::new(127, 0, dice.random(), dice.random_range(1..255));
         let exchange = async {
-            let port = Port::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0))).unwrap();
+            let port = Port::bind(SocketAddr::from((host, 0))).unwrap();
             let (peer, received) = (port.address().unwrap(), received.clone());
             let _server = PeerServer::start(PeerServer::listen(port).unwrap(), move |message| {
                 received.lock().push(message.clone());
                 std::future::ready(message)
             });
-            let wire = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+            let wire = TcpListener::bind((host, 0)).await.unwrap();
             let address = wire.local_addr().unwrap().to_string();
-            let network = TcpNetwork::new(Ipv4Addr::LOCALHOST.into(), &Lanes::shared());
+            let network = TcpNetwork::new(host.into(), &Lanes::shared());
 
             let (harms_replies, mut reads_left) = (dice.random(), dice.random_range(0..3));
             let mut damage = |bytes: &[u8]| {
@@ -78,7 +84,7 @@ fn a_damaged_stream_delivers_no_message_or_reply_that_was_not_sent() {
                 let mut far = TcpStream::connect(peer).await.unwrap();
                 for socket in [&near, &far] {
                     socket.set_nodelay(true).unwrap();
-                    // A campaign would use up the ports with connections that are lingering.
+                    // So that these two do not linger at all.
                     socket.set_zero_linger().unwrap();
                 }
                 let (mut harmed, mut spared) = (near.split(), far.split());
@@ -92,6 +98,7 @@ fn a_damaged_stream_delivers_no_message_or_reply_that_was_not_sent() {
             tokio::select! {
                 replies = join_all(messages.iter().map(|sent| network.call(&address, sent.clone()))) => replies,
                 never = carry => never,
+                () = tokio::time::sleep(CASE_TIME) => panic!("a call never ended"),
             }
         };
         let replies = within_memory(MEMORY_BYTES, || runtime.block_on(exchange));
