@@ -204,8 +204,9 @@ def a_cut_off_owner_acknowledges(h):
 
 @caught_by(checks.databases_come_back_soon)
 def a_failover_takes_21_s(h):
-    start = h.faults[0]["began"]
-    h.faults[:] = h.faults[:1]
+    """The clock stands still during a fault of the whole fleet, and starts again with any later one."""
+    start = next(fault["began"] for fault in h.faults if fault["kind"] not in checks.FLEET_WIDE)
+    h.faults[:] = [fault for fault in h.faults if not start < fault["began"] < start + 21]
     for call in h.calls:
         if h.db(call) == "busy-0" and start < call["done"] < start + 21:
             call.update(status=503, steps=[])
