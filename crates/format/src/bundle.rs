@@ -1,7 +1,7 @@
-//! Segments, seals and packs. All three are bundles: an index, and then log records.
+//! Segments, seals and packs. All three are bundles: a label, an index, and then log records.
 //!
 //! ```text
-//! length of index: u32 | index, in an envelope | runs of records
+//! length: u8 | label, in an envelope | length: u32 | index, in an envelope | runs of records
 //! ```
 
 use std::ops::Range;
@@ -20,6 +20,45 @@ pub enum Label {
     Segment(TermId, Slot),
     Seal,
     Pack(PackId),
+}
+
+impl Stored for Label {
+    const KIND: [u8; 4] = *b"labl";
+}
+
+impl Label {
+    /// This much of a bundle holds its label.
+    pub const BYTES: u64 = 64;
+
+    pub fn of(bundle: &[u8]) -> Result<Self, Damage> {
+        Self::decode(split_label(bundle)?.0)
+    }
+
+    /// Whether this is a segment from an earlier round of the ring, whose place `slot` may take.
+    pub fn gives_way_to(self, term: TermId, slot: Slot) -> bool {
+        matches!(self, Self::Segment(its_term, its_slot) if its_term == term && its_slot < slot)
+    }
+}
+
+fn split_label(bundle: &[u8]) -> Result<(&[u8], &[u8]), Damage> {
+    let (&length, rest) = bundle.split_first().ok_or(Damage::Malformed)?;
+    rest.split_at_checked(length.into()).ok_or(Damage::Malformed)
+}
+
+/// One write to a log.
+#[derive(Clone, Debug)]
+pub struct Segment {
+    pub slot: Slot,
+    /// Earlier slots that have made commits durable. A sealer can tell from this that one was removed.
+    pub witnessed: Vec<Slot>,
+    pub records: Vec<LogRecord>,
+}
+
+impl Segment {
+    /// The same segment always gives the same bytes, which a resend depends on.
+    pub fn encode(&self, term: TermId) -> Bytes {
+        assemble(Label::Segment(term, self.slot), self.witnessed.clone(), self.records.iter())
+    }
 }
 
 /// Records of one entity and epoch that lie side by side, with no transaction missing.
@@ -49,7 +88,7 @@ impl Run {
 
 #[derive(Serialize, Deserialize)]
 struct StoredIndex {
-    label: Label,
+    witnessed: Vec<Slot>,
     runs: Vec<Run>,
 }
 
@@ -60,6 +99,7 @@ impl Stored for StoredIndex {
 #[derive(Debug)]
 pub struct Index {
     pub label: Label,
+    pub witnessed: Vec<Slot>,
     /// Each run, with its place in the bundle.
     pub runs: Vec<(Run, Range<u64>)>,
 }
@@ -67,10 +107,10 @@ pub struct Index {
 impl Index {
     /// `head` is the bundle, or at least its first [`head_bytes`].
     pub fn decode(head: &[u8]) -> Result<Self, Damage> {
-        let end = head_bytes(head)?;
-        let StoredIndex { label, runs } =
-            StoredIndex::decode(head.get(4..end as usize).ok_or(Damage::Malformed)?)?;
-        let mut offset = end;
+        let (label, index) = (Label::of(head)?, index_place(head)?);
+        let mut offset = index.end as u64;
+        let StoredIndex { witnessed, runs } =
+            StoredIndex::decode(head.get(index).ok_or(Damage::Malformed)?)?;
         let place = |run: Run| {
             let start = offset;
             offset = offset
@@ -79,17 +119,30 @@ impl Index {
                 .ok_or(Damage::Malformed)?;
             Ok((run, start..offset))
         };
-        Ok(Self { label, runs: runs.into_iter().map(place).collect::<Result<_, _>>()? })
+        Ok(Self { label, witnessed, runs: runs.into_iter().map(place).collect::<Result<_, _>>()? })
     }
 }
 
 /// Where a bundle's index ends.
 pub fn head_bytes(bundle: &[u8]) -> Result<u64, Damage> {
-    Ok(4 + u64::from(u32::from_le_bytes(*bundle.first_chunk().ok_or(Damage::Malformed)?)))
+    Ok(index_place(bundle)?.end as u64)
 }
 
-/// The same records always give the same bytes, which a resend depends on.
+pub fn index_place(bundle: &[u8]) -> Result<Range<usize>, Damage> {
+    let (length, rest) = split_label(bundle)?.1.split_first_chunk().ok_or(Damage::Malformed)?;
+    let start = bundle.len() - rest.len();
+    Ok(start..start + u32::from_le_bytes(*length) as usize)
+}
+
 pub fn encode<'a>(label: Label, records: impl Iterator<Item = &'a LogRecord> + Clone) -> Bytes {
+    assemble(label, Vec::new(), records)
+}
+
+fn assemble<'a>(
+    label: Label,
+    witnessed: Vec<Slot>,
+    records: impl Iterator<Item = &'a LogRecord> + Clone,
+) -> Bytes {
     let mut runs: Vec<Run> = Vec::new();
     for record in records.clone() {
         let (txid, bytes) = (record.txid, record.stored_bytes() as u64);
@@ -102,8 +155,10 @@ pub fn encode<'a>(label: Label, records: impl Iterator<Item = &'a LogRecord> + C
         }
     }
     let record_bytes: u64 = runs.iter().map(|run| run.bytes).sum();
-    let index = StoredIndex { label, runs }.encode();
-    let mut bundle = Vec::with_capacity(4 + index.len() + record_bytes as usize);
+    let (label, index) = (label.encode(), StoredIndex { witnessed, runs }.encode());
+    let mut bundle = Vec::with_capacity(index.len() + (Label::BYTES + record_bytes) as usize);
+    bundle.put_u8(label.len() as u8);
+    bundle.put_slice(&label);
     bundle.put_u32_le(index.len().try_into().expect("a bundle's size is limited"));
     bundle.put_slice(&index);
     records.for_each(|record| bundle.put_slice(record.frame()));
@@ -137,6 +192,14 @@ mod tests {
         let expected = [&records[..2], &records[2..3], &records[3..]].map(|run| Ok(run.to_vec()));
         assert_eq!(runs, expected);
         assert_eq!(records[1].commit().unwrap().receipt.request, 2);
+    }
+
+    #[test]
+    fn the_longest_label_can_be_read_from_the_first_bytes() {
+        let most = TermId(u64::MAX);
+        let label = Label::Pack(PackId { term: most, writer: most, number: u64::MAX });
+        let bundle = encode(label, [record("a", 1)].iter());
+        assert_eq!(Label::of(&bundle[..Label::BYTES as usize]), Ok(label));
     }
 
     #[test]

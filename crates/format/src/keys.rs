@@ -1,7 +1,6 @@
 //! Where each object lives, relative to the fleet's prefix.
 
-use crate::ids::MAX_COUNT;
-use crate::{EntityName, Epoch, LayerId, PackId, Slot, TermId};
+use crate::{Cell, EntityName, Epoch, LayerId, PackId, TermId};
 
 pub const FLEET: &str = "fleet";
 pub const MEMBERS: &str = "members/";
@@ -23,13 +22,8 @@ pub fn log(term: TermId) -> String {
     format!("log/{term}/")
 }
 
-/// Padded, so that a listing is in the order of slots.
-pub fn slot(term: TermId, slot: Slot) -> String {
-    format!("log/{term}/{:012}", slot.0)
-}
-
-pub fn slot_of(key: &str) -> Option<Slot> {
-    key.rsplit('/').next()?.parse().ok().filter(|&slot| slot <= MAX_COUNT).map(Slot)
+pub fn cell(term: TermId, cell: Cell) -> String {
+    format!("log/{term}/{cell:05}")
 }
 
 pub fn packs(term: TermId) -> String {

@@ -13,6 +13,7 @@ mod layer;
 mod name;
 mod page;
 mod receipt;
+mod ring;
 pub mod seed;
 mod term;
 
@@ -25,4 +26,5 @@ pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer};
 pub use name::{BadName, EntityName};
 pub use page::{PAGE_BYTES, PackedPage, Page, PageNo};
 pub use receipt::{Age, MAX_REPLY_BYTES, Receipt, ReceiptBlock, RequestKey};
+pub use ring::{Cell, Ring};
 pub use term::{FleetRecord, Loss, Member, PackId, PackRef, TermRecord, TermState};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EntityName, Slot, Stored, TermId};
+use crate::{EntityName, Ring, Slot, Stored, TermId, keys};
 
 /// Who holds a term, and where to reach them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,7 @@ pub struct TermRecord {
     /// How many 256ths of the entities at home here the node asks others to take.
     pub shed: u8,
     pub packs: Vec<PackRef>,
+    pub ring: Ring,
     /// The first slot that may hold something that no pack does.
     pub floor: Slot,
     /// Once fenced: the slots that hold seals, which are never deleted.
@@ -53,17 +54,22 @@ impl TermState {
 }
 
 impl TermRecord {
-    pub fn open(member: Member) -> Self {
+    pub fn open(member: Member, ring: Ring) -> Self {
         Self {
             member,
             revision: 0,
             state: TermState::Open,
             shed: 0,
             packs: Vec::new(),
+            ring,
             floor: Slot(0),
             seals: Vec::new(),
             losses: Vec::new(),
         }
+    }
+
+    pub fn key_of(&self, slot: Slot) -> String {
+        keys::cell(self.member.term, self.ring.cell(slot))
     }
 
     /// The record's next version, as yet unchanged.
@@ -88,7 +94,7 @@ pub struct PackRef {
     pub head_bytes: u64,
 }
 
-/// Commits that may have been acknowledged, and were damaged in the only segment that held them.
+/// Commits that may have been acknowledged, and whose only segment was damaged or removed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
     pub slot: Slot,

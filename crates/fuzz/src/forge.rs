@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use rand::RngExt;
-use roost_format::bundle::{self, Index, Label, Run};
+use roost_format::bundle::{self, Index, Run};
 use roost_format::{
-    EntityRecord, LayerRef, LogRecord, NewLayer, PAGE_BYTES, PackedPage, ReceiptBlock, Stored,
+    EntityRecord, LayerRef, LogRecord, NewLayer, PAGE_BYTES, PackedPage, ReceiptBlock, Slot, Stored,
 };
 
 use crate::tree::mutate_fields;
@@ -50,7 +50,7 @@ pub fn entity(dice: &mut Dice, stored: &[u8]) -> Bytes {
 
 /// The fields of an index, which `roost_format` keeps to itself.
 #[derive(serde::Serialize, serde::Deserialize)]
-pub struct BundleIndex(pub Label, pub Vec<Run>);
+pub struct BundleIndex(pub Vec<Slot>, pub Vec<Run>);
 
 impl Stored for BundleIndex {
     const KIND: [u8; 4] = *b"bndl";
@@ -60,8 +60,8 @@ impl Stored for BundleIndex {
 pub fn bundle(dice: &mut Dice, stored: &Bytes) -> Bytes {
     let index = Index::decode(stored).expect("the original is intact");
     if index.runs.is_empty() || dice.random() {
-        let end = bundle::head_bytes(stored).expect("the original is intact") as usize;
-        let forged = record::<BundleIndex>(dice, &stored[size_of::<u32>()..end]);
+        let place = bundle::index_place(stored).expect("the original is intact");
+        let forged = record::<BundleIndex>(dice, &stored[place]);
         return with_index(stored, &forged);
     }
     let mut records = Vec::new();
@@ -71,12 +71,14 @@ pub fn bundle(dice: &mut Dice, stored: &Bytes) -> Bytes {
     }
     let victim = dice.random_range(0..records.len());
     records[victim] = log_record(dice, &records[victim]);
-    bundle::encode(index.label, records.iter())
+    let label = if dice.random_bool(0.2) { mutate_fields(dice, &index.label) } else { index.label };
+    bundle::encode(label, records.iter())
 }
 
 pub fn with_index(stored: &[u8], index: &[u8]) -> Bytes {
-    let end = bundle::head_bytes(stored).expect("the original is intact") as usize;
-    [&(index.len() as u32).to_le_bytes()[..], index, &stored[end..]].concat().into()
+    let place = bundle::index_place(stored).expect("the original is intact");
+    let label = &stored[..place.start - size_of::<u32>()];
+    [label, &(index.len() as u32).to_le_bytes(), index, &stored[place.end..]].concat().into()
 }
 
 /// A layer with a wrong index or a wrong page, and the reference that makes it pass.

@@ -6,7 +6,8 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use roost_format::{LogRecord, Slot};
+use roost_format::bundle::Segment;
+use roost_format::{LogRecord, Ring, Slot};
 use roost_protocol::Instant;
 use roost_protocol::log::{self, Log, WINDOW};
 use stateright::Property;
@@ -21,6 +22,9 @@ const GAP: Duration = Duration::from_millis(100);
 /// No event but a stall takes many slots, and two stalls need a landing between them.
 const SLOTS: usize = 5 * WINDOW as usize;
 
+/// So small that one stall and a landing come to its end.
+const RING: Ring = Ring::of(WINDOW as u16 + 4);
+
 const CONFORMS: &str = "the real log does only what the model's owner may";
 
 #[derive(Clone, Copy, Debug)]
@@ -34,7 +38,7 @@ pub struct Conformance {
 pub enum Flaw {
     NarrowerWindow,
     DurablePastAGap,
-    FloorAtNewestLanded,
+    SmallerRing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -43,8 +47,9 @@ pub enum Event {
     AppendBulk,
     /// One gap passes, and the log sends all that it wants to.
     Beat,
-    /// Nothing lands until the log has reached the end of its window and sent a slot again.
+    /// Nothing lands until the log has sent a slot again, or has long been at the end of its ring.
     Stall,
+    Publish,
     Land(Write),
     Fail(Write),
 }
@@ -71,12 +76,12 @@ struct Seen {
     resent: bool,
 }
 
-#[derive(Default)]
 struct Pair {
     real: Log<()>,
     model: Owner<SLOTS>,
     flaw: Option<Flaw>,
     now: Instant,
+    floor: Slot,
     appended: usize,
     durable: Set,
     first_sent: Vec<Instant>,
@@ -94,6 +99,22 @@ static RECORDS: LazyLock<[[LogRecord; 2]; COMMITS]> = LazyLock::new(|| {
 });
 
 impl Pair {
+    fn new(flaw: Option<Flaw>) -> Self {
+        let now = Instant::default();
+        Self {
+            real: Log::new(RING, now),
+            model: Owner::default(),
+            flaw,
+            now,
+            floor: Slot(0),
+            appended: 0,
+            durable: Set::EMPTY,
+            first_sent: Vec::new(),
+            under_way: Vec::new(),
+            seen: Seen::default(),
+        }
+    }
+
     /// `None` if the event cannot happen now.
     fn play(&mut self, event: Event) -> Option<()> {
         match event {
@@ -104,7 +125,11 @@ impl Pair {
             }
             Event::Beat => _ = self.pass(GAP),
             // A log that never came to its window's end would run out of the model's slots.
-            Event::Stall => while !self.pass(Duration::from_secs(1)) {},
+            Event::Stall => _ = (0..2 * WINDOW).any(|_| self.pass(Duration::from_secs(1))),
+            Event::Publish => {
+                self.floor = Some(self.real.landed_to()).filter(|&floor| floor > self.floor)?;
+                self.real.handle_published(self.floor, self.now);
+            }
             Event::Land(write) => {
                 let slot = self.finish(write)?;
                 let durable = self.real.handle_landed(slot, self.now);
@@ -134,7 +159,7 @@ impl Pair {
     fn pass(&mut self, time: Duration) -> bool {
         self.now = self.now + time;
         let mut resent = false;
-        while let log::Step::Send(slot, records) = self.real.poll(self.now, GAP) {
+        while let log::Step::Send(Segment { slot, records, .. }) = self.real.poll(self.now, GAP) {
             let commits: Set = records.iter().map(number_of).collect();
             let is_allowed = match self.model.segments().get(slot.0 as usize) {
                 Some(&before) => {
@@ -153,7 +178,9 @@ impl Pair {
     /// Returns whether the model's owner could have sent this.
     fn send(&mut self, slot: Slot, commits: Set) -> bool {
         let window = WINDOW as usize - usize::from(self.flaw == Some(Flaw::NarrowerWindow));
+        let end = RING.end(self.floor).0 - u64::from(self.flaw == Some(Flaw::SmallerRing));
         let is_allowed = slot.0 as usize == self.model.next_slot()
+            && slot.0 < end
             && self.model.is_within(window)
             && (commits & self.model.landed).is_empty();
         self.seen.carried |= self.model.segments().iter().any(|&sent| !(sent & commits).is_empty());
@@ -164,14 +191,11 @@ impl Pair {
 
     fn compare(&mut self) {
         let (real, model) = (&self.real, &self.model);
-        let (durable, floor) = match self.flaw {
-            Some(Flaw::DurablePastAGap) => (model.landed, model.floor()),
-            Some(Flaw::FloorAtNewestLanded) => (model.durable(), model.landed_to()),
-            _ => (model.durable(), model.floor()),
-        };
+        let durable =
+            if self.flaw == Some(Flaw::DurablePastAGap) { model.landed } else { model.durable() };
         let proof = model.landed_to().checked_sub(1).map(|newest| self.first_sent[newest]);
-        self.seen.difference |= (self.durable, real.floor(), real.landed_to(), real.proof())
-            != (durable, Slot(floor as u64), Slot(model.landed_to() as u64), proof);
+        self.seen.difference |= (self.durable, real.landed_to(), real.proof())
+            != (durable, Slot(model.landed_to() as u64), proof);
         self.seen.held_up |= model.landed != model.durable();
     }
 }
@@ -185,9 +209,10 @@ impl Protocol for Conformance {
             return;
         }
         let writes = [Write::Oldest, Write::SecondOldest, Write::Newest];
-        let events = [Event::Append, Event::AppendBulk, Event::Beat, Event::Stall].into_iter();
+        let events = [Event::Append, Event::AppendBulk, Event::Beat, Event::Stall, Event::Publish]
+            .into_iter();
         for event in events.chain(writes.map(Event::Land)).chain(writes.map(Event::Fail)) {
-            let mut pair = Pair { flaw: self.flaw, ..Pair::default() };
+            let mut pair = Pair::new(self.flaw);
             if now.events.iter().chain([&event]).try_for_each(|&e| pair.play(e)).is_some() {
                 next.step(event, |s| {
                     s.events.push(event);
@@ -228,7 +253,7 @@ mod tests {
 
     #[test]
     fn every_flaw_is_caught() {
-        for flaw in [Flaw::NarrowerWindow, Flaw::DurablePastAGap, Flaw::FloorAtNewestLanded] {
+        for flaw in [Flaw::NarrowerWindow, Flaw::DurablePastAGap, Flaw::SmallerRing] {
             assert_breaks(Conformance { flaw: Some(flaw), ..SIZE }, CONFORMS);
         }
     }

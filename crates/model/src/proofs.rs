@@ -11,13 +11,14 @@ use std::time::Duration;
 use roost_format::Slot;
 use roost_protocol::Instant;
 use roost_protocol::log::{PROOF_OUTLASTED, PROOF_TRUSTED};
-use roost_protocol::suspicion::{Probe, Suspicion};
+use roost_protocol::suspicion::{Probe, Sighting, Suspicion};
 use stateright::Property;
 
 use crate::check::{Checked, Next, Protocol};
+use crate::log::cells::{Cells, Content};
 use crate::log::owner::Owner;
-use crate::log::scan::{self, Content, Scan, Slots};
-use crate::log::{SLOTS, WINDOW};
+use crate::log::scan::Scan;
+use crate::log::{RING, SLOTS, WINDOW};
 use crate::set::Set;
 
 /// By the sealer's clock.
@@ -47,7 +48,7 @@ pub enum Flaw {
     ProofDatedFromItsReply,
     AnySightingCounts,
     EmptySightingCounts,
-    UnlistedSegmentDoesNotRestartTheWait,
+    LaterSegmentDoesNotRestartTheWait,
     SealItselfWithTheGateOpen,
     StrictReadTakesASegmentInFlight,
 }
@@ -59,13 +60,12 @@ pub enum Step {
     Land(usize),
     Hear(usize),
     RaiseFloor(usize),
-    Delete(usize),
     ReadArrives,
     Renounce,
     SealItself,
-    Watch,
+    Look(Option<u8>),
     Freeze,
-    List,
+    Begin,
     Take(usize),
     Finish,
 }
@@ -95,7 +95,7 @@ pub struct State {
     renounced: bool,
     /// Of a read that arrived after the seal: the slots whose segments it would take for a proof.
     read: Option<Set>,
-    bucket: Slots,
+    bucket: Cells,
     won: Set,
     floor: u8,
     phase: Phase,
@@ -106,7 +106,7 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Sealer {
     scan: Scan,
-    listed: Set,
+    is_sighted: bool,
     newest_seen: Age,
 }
 
@@ -153,12 +153,14 @@ impl Proofs {
 
     fn hold(&self, now: &State, next: &mut Next<'_, Self>) {
         let owner = &now.owner;
-        if owner.next_slot() < self.slots && owner.is_within(WINDOW) {
+        if owner.next_slot() < self.slots.min(usize::from(now.floor) + RING)
+            && owner.is_within(WINDOW)
+        {
             next.step(Step::Send, |s| s.owner.send(Set::EMPTY));
         }
-        for slot in (0..owner.next_slot()).filter(|&slot| now.bucket[slot].is_none()) {
+        for slot in (0..owner.next_slot()).filter(|&slot| now.bucket.is_free(slot)) {
             next.step(Step::Land(slot), |s| {
-                s.bucket[slot] = Some(Content::Segment(Set::EMPTY));
+                s.bucket[slot] = Some(Content::Segment(slot as u8, Set::EMPTY));
                 s.won |= Set::of(slot);
             });
         }
@@ -173,12 +175,9 @@ impl Proofs {
             });
         }
         if now.phase == Phase::Open {
-            for floor in usize::from(now.floor)..=owner.floor() {
+            for floor in usize::from(now.floor)..=owner.landed_to() {
                 next.step(Step::RaiseFloor(floor), |s| s.floor = floor as u8);
             }
-        }
-        for slot in 0..now.floor.into() {
-            next.step(Step::Delete(slot), |s| s.bucket[slot] = None);
         }
         if matches!(now.phase, Phase::Sealed(_)) && now.read.is_none() {
             next.step(Step::ReadArrives, |s| s.read = Some(self.trusted(now)));
@@ -202,62 +201,59 @@ impl Proofs {
     }
 
     fn seal(&self, now: &State, next: &mut Next<'_, Self>) {
-        let Some(Sealer { scan, listed, newest_seen }) = now.sealer else {
-            next.step(Step::Watch, |s| s.sighting = Some(watch(now)));
-            if now.phase == Phase::Sealing {
-                let scan = Scan::new(now.floor, scan::newest_listed(&now.bucket, now.floor));
-                let listed = (0..SLOTS).filter(|&slot| now.bucket[slot].is_some()).collect();
-                let sealer = Sealer { scan, listed, newest_seen: Age(0) };
-                next.step(Step::List, |s| s.sealer = Some(sealer));
+        let Some(Sealer { scan, is_sighted, newest_seen }) = now.sealer else {
+            for found in now.bucket.sightings() {
+                next.step(Step::Look(found), |s| s.sighting = Some(look(now, found)));
+            }
+            if let (Phase::Sealing, Some((newest, age))) = (now.phase, now.sighting) {
+                let scan = Scan::new(now.floor, newest);
+                let is_sighted = match newest {
+                    Some(slot) => {
+                        slot + 1 == scan.findings().used_to || self.has(Flaw::AnySightingCounts)
+                    }
+                    None => self.has(Flaw::EmptySightingCounts),
+                };
+                let newest_seen = if is_sighted { age } else { Age(0) };
+                let sealer = Sealer { scan, is_sighted, newest_seen };
+                next.step(Step::Begin, |s| (s.sighting, s.sealer) = (None, Some(sealer)));
             }
             return;
         };
         let found = scan.findings();
         for slot in found.open.iter() {
             next.step(Step::Take(slot), |s| {
-                let Some(Sealer { scan, newest_seen, .. }) = &mut s.sealer else { return };
-                scan.take(slot, &mut s.bucket);
-                if !listed.contains(slot)
-                    && scan.findings().newest_segment == Some(slot as u8)
-                    && !self.has(Flaw::UnlistedSegmentDoesNotRestartTheWait)
+                let Some(sealer) = &mut s.sealer else { return };
+                sealer.scan.take(slot, &mut s.bucket);
+                if sealer.scan.findings().used_to > found.used_to
+                    && !self.has(Flaw::LaterSegmentDoesNotRestartTheWait)
                 {
-                    *newest_seen = Age(0);
+                    (sealer.is_sighted, sealer.newest_seen) = (false, Age(0));
                 }
             });
         }
-        let earlier = now.sighting.filter(|&(newest, _)| match self.flaw {
-            Some(Flaw::AnySightingCounts) => newest.is_some(),
-            Some(Flaw::EmptySightingCounts) => newest == found.newest_segment,
-            _ => newest.is_some() && newest == found.newest_segment,
-        });
-        let has_passed = |age: Age| age.elapsed() >= PROOF_OUTLASTED;
-        let has_waited = has_passed(earlier.map_or(newest_seen, |(_, age)| age));
+        let has_waited = newest_seen.elapsed() >= PROOF_OUTLASTED;
         if found.open.is_empty()
             && (has_waited || self.reads == Reads::Strict || self.has(Flaw::NoWait))
         {
-            let wait = match (has_waited, has_passed(newest_seen)) {
-                (true, true) => Wait::Whole,
-                (true, false) => Wait::CutShortBySighting,
+            let wait = match (has_waited, is_sighted) {
+                (true, false) => Wait::Whole,
+                (true, true) => Wait::CutShortBySighting,
                 (false, _) => Wait::Skipped,
             };
-            next.step(Step::Finish, |s| {
-                (s.phase, s.sighting, s.sealer) = (Phase::Sealed(wait), None, None);
-            });
+            next.step(Step::Finish, |s| (s.phase, s.sealer) = (Phase::Sealed(wait), None));
         }
     }
 }
 
-/// The sighting after one more listing of the log.
-fn watch(s: &State) -> (Option<u8>, Age) {
-    let from = s.sighting.and_then(|(newest, _)| newest).unwrap_or(s.floor);
-    let listing = (scan::newest_listed(&s.bucket, from), Age(0));
+/// The sighting after one more look at the log.
+fn look(s: &State, found: Option<u8>) -> (Option<u8>, Age) {
     let mut suspicion = Suspicion::new(Probe::Unreachable, OLDEST.instant());
-    for (newest, age) in s.sighting.into_iter().chain([listing]) {
-        // It may have been asked for long before it came.
-        let (newest, asked) = (newest.map(|slot| Slot(slot.into())), OLDEST.instant());
-        suspicion.handle_listing(newest, asked, age.instant(), None);
+    for (newest, age) in s.sighting.into_iter().chain([(found, Age(0))]) {
+        let found = Sighting { newest: newest.map(|slot| Slot(slot.into())), at: age.instant() };
+        // It may have been begun long before it found anything.
+        suspicion.handle_look(found, OLDEST.instant(), None);
     }
-    let sighting = suspicion.sighting().expect("it has had a listing");
+    let sighting = suspicion.sighting().expect("it has had a look");
     let ticks = (Age(0).instant() - sighting.at).div_duration_f64(TICK);
     (sighting.newest.map(|slot| slot.0 as u8), Age(ticks.round() as u8))
 }
@@ -349,7 +345,7 @@ mod tests {
             (DRIFTING, Flaw::ProofDatedFromItsReply),
             (DRIFTING, Flaw::AnySightingCounts),
             (DRIFTING, Flaw::EmptySightingCounts),
-            (DRIFTING, Flaw::UnlistedSegmentDoesNotRestartTheWait),
+            (DRIFTING, Flaw::LaterSegmentDoesNotRestartTheWait),
             (DRIFTING, Flaw::SealItselfWithTheGateOpen),
             (NO_CLOCKS, Flaw::StrictReadTakesASegmentInFlight),
         ] {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use roost_format::Ring;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Stable across restarts, because it decides which entities are at home here.
@@ -9,6 +11,7 @@ pub struct Config {
     /// Where peers reach this node.
     pub address: String,
     pub lease: Duration,
+    pub ring: Ring,
     /// Memory for what is cached. The commits that wait for a checkpoint are held in proportion.
     pub cache_bytes: u64,
     pub disk_bytes: u64,
@@ -28,6 +31,7 @@ impl Config {
             name: name.into(),
             address: address.into(),
             lease: Duration::from_secs(10),
+            ring: roost_protocol::log::RING,
             cache_bytes: 512 << 20,
             disk_bytes: 4096 << 20,
             bucket_writes_per_s: 3500.0,

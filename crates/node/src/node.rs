@@ -8,7 +8,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_engine::Engine;
 use roost_format::{
-    Damage, EntityName, FleetRecord, RequestKey, Slot, Stored, TermId, TermRecord, bundle, keys,
+    Cell, Damage, EntityName, FleetRecord, RequestKey, Slot, Stored, TermId, TermRecord, bundle,
+    keys,
 };
 use serde::Serialize;
 
@@ -165,6 +166,7 @@ impl Node {
                 let term = node.term();
                 encode(&Pong {
                     term: term.as_ref().map(|term| term.id),
+                    landed_to: term.as_ref().map_or(Slot(0), |term| term.log.landed_to()),
                     proven: term.is_some_and(|term| term.log.is_proven()),
                     throttled: node.store.writes.is_throttled(),
                 })
@@ -242,8 +244,8 @@ impl Shared {
             self.read_term(id).await;
             // A node that cannot write a log would be sealed again as soon as it had joined. One
             // more seal in a log that is over shows that it can, and changes nothing.
-            let first_slot = keys::slot(id, Slot(0));
-            self.store.write(Purpose::Lease, &first_slot, bundle::seal(), Condition::Absent).await;
+            let first_cell = keys::cell(id, Cell(0));
+            self.store.write(Purpose::Lease, &first_cell, bundle::seal(), Condition::Absent).await;
             let node = self.clone();
             self.tasks.spawn(Lane::Background, async move {
                 node.tasks.sleep(RELIST_AFTER).await;

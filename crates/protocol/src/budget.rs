@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use crate::Instant;
 
-/// The log's pace is chosen so that all spending together comes to this much of the share.
-const TARGET: f64 = 0.94;
+/// The log's pace is chosen so that all spending comes to this much of the share in the long run.
+/// The rest is for the claims of a failover, which would otherwise have to come out of the log.
+const STEADY: Ceiling = Ceiling { of_share: 0.74, over_s: 30.0 };
+/// The log gives way only when they need more than that.
+const BURST: Ceiling = Ceiling { of_share: 0.97, over_s: 3.0 };
 /// The log may always have this much of the share.
 const LOG_MINIMUM: f64 = 0.22;
 const SLOWEST_LOG_PER_S: f64 = 2.0;
 /// Beyond this a faster log gains a few milliseconds and costs bytes and CPU in proportion.
 const FASTEST_LOG_PER_S: f64 = 50.0;
-/// Other spending is averaged over this long, so that the pace is steady.
-const AVERAGE_S: f64 = 5.0;
 
 /// Claims are uneven across nodes and a client waits for each, so they may go well beyond the
 /// share for as long as the bucket does not mind.
@@ -37,13 +38,18 @@ pub enum Priority {
     Segment,
     Claim,
     Checkpoint,
-    /// Deleting segments, for which the log's pace has left room.
-    OldSegments,
     Cleanup,
 }
 
 impl Priority {
-    pub const COUNT: usize = 6;
+    pub const COUNT: usize = 5;
+}
+
+/// How much may be spent, as an average over some time.
+#[derive(Clone, Copy, Debug)]
+struct Ceiling {
+    of_share: f64,
+    over_s: f64,
 }
 
 #[derive(Debug)]
@@ -55,8 +61,8 @@ pub struct Budget {
     throttled_at: Option<Instant>,
     balance: f64,
     claim_balance: f64,
-    /// The recent rate of all but the log's writes and deletes.
-    other_per_s: f64,
+    /// The rate of all but the log's writes, as each ceiling sees it.
+    other_per_s: [(Ceiling, f64); 2],
     last_turn: [Instant; Priority::COUNT],
     updated: Instant,
 }
@@ -70,7 +76,7 @@ impl Budget {
             throttled_at: None,
             balance: 0.0,
             claim_balance: 1.0,
-            other_per_s: 0.0,
+            other_per_s: [(STEADY, 0.0), (BURST, 0.0)],
             last_turn: [now; Priority::COUNT],
             updated: now,
         }
@@ -96,7 +102,7 @@ impl Budget {
             Priority::Now | Priority::Segment => 0.0,
             Priority::Claim => -self.claim_balance / self.claims_per_s(now),
             Priority::Checkpoint => time_to_reach(-share / 2.0),
-            Priority::OldSegments | Priority::Cleanup => time_to_reach(0.0),
+            Priority::Cleanup => time_to_reach(0.0),
         };
         if wait_s > 0.0 {
             return Err(Duration::from_secs_f64(wait_s).max(Duration::from_millis(1)));
@@ -106,17 +112,20 @@ impl Budget {
         if priority == Priority::Claim {
             self.claim_balance -= cost;
         }
-        if !matches!(priority, Priority::Segment | Priority::OldSegments) {
-            self.other_per_s += cost / AVERAGE_S;
+        if priority != Priority::Segment {
+            self.other_per_s
+                .iter_mut()
+                .for_each(|(ceiling, per_s)| *per_s += cost / ceiling.over_s);
         }
         Ok(())
     }
 
-    /// The log gets what is left over, and pays twice for each segment: to write it and to delete it.
+    /// The log gets what is left over.
     pub fn segment_gap(&mut self, now: Instant) -> Duration {
         self.advance(now);
-        let spare = (self.share() * TARGET - self.other_per_s) / 2.0;
-        let per_s = spare.max(self.share() * LOG_MINIMUM);
+        let [steady, burst] =
+            self.other_per_s.map(|(ceiling, other)| self.share() * ceiling.of_share - other);
+        let per_s = steady.min(burst).max(self.share() * LOG_MINIMUM);
         Duration::from_secs_f64(1.0 / per_s.clamp(SLOWEST_LOG_PER_S, FASTEST_LOG_PER_S))
     }
 
@@ -141,7 +150,9 @@ impl Budget {
         let elapsed_s = (now - self.updated).as_secs_f64();
         self.updated = self.updated.max(now);
         self.willingness = (self.willingness + RECOVERY_PER_S * elapsed_s).min(1.0);
-        self.other_per_s *= (-elapsed_s / AVERAGE_S).exp();
+        self.other_per_s
+            .iter_mut()
+            .for_each(|(ceiling, per_s)| *per_s *= (-elapsed_s / ceiling.over_s).exp());
         let refill = |balance: f64, per_s: f64| (balance + per_s * elapsed_s).min(per_s / 2.0);
         self.balance = refill(self.balance, self.share());
         self.claim_balance = refill(self.claim_balance, self.claims_per_s(now));
@@ -152,29 +163,26 @@ impl Budget {
 mod tests {
     use super::*;
 
-    /// Spends for a minute, with `claims_per_s` claims and as many checkpoints as are allowed if
-    /// `greedy`. Returns the rates of segments, checkpoints and everything in the last half.
+    /// Spends for three minutes, with `claims_per_s` claims and as many checkpoints as are allowed if
+    /// `greedy`. Returns the rates of segments, checkpoints and everything in the last 30 s.
     fn run(nodes: usize, claims_per_s: u64, greedy: bool) -> [f64; 3] {
         let at = |ms| Instant::from_origin(Duration::from_millis(ms));
         let mut budget = Budget::new(3500.0, at(0));
         budget.set_nodes(nodes);
-        let (mut next_segment, mut undeleted, mut counts) = (at(0), 0, [0.0; 3]);
-        for ms in 0..60_000 {
+        let (mut next_segment, mut counts) = (at(0), [0.0; 3]);
+        for ms in 0..180_000 {
             let gap = budget.segment_gap(at(ms));
             let mut spend = |priority| budget.spend(priority, 1.0, at(ms)).is_ok();
             let segment = at(ms) >= next_segment && spend(Priority::Segment);
             let claim = ms * claims_per_s % 1000 < claims_per_s && spend(Priority::Claim);
             let checkpoint = greedy && spend(Priority::Checkpoint);
-            let delete = undeleted > 0 && spend(Priority::OldSegments);
             if segment {
                 next_segment = at(ms) + gap;
             }
-            undeleted += i32::from(segment) - i32::from(delete);
-            if ms >= 30_000 {
+            if ms >= 150_000 {
                 counts[0] += f64::from(segment);
                 counts[1] += f64::from(checkpoint);
-                counts[2] +=
-                    [segment, claim, checkpoint, delete].map(f64::from).iter().sum::<f64>();
+                counts[2] += [segment, claim, checkpoint].map(f64::from).iter().sum::<f64>();
             }
         }
         counts.map(|count| count / 30.0)
@@ -183,7 +191,7 @@ mod tests {
     #[test]
     fn a_large_fleet_keeps_under_the_limit_and_gives_the_rest_to_the_log() {
         let [segments, _, all] = run(80, 15, false);
-        assert!((12.0..14.0).contains(&segments) && all * 80.0 < 3500.0, "{segments} {all}");
+        assert!((16.0..19.0).contains(&segments) && all * 80.0 < 2700.0, "{segments} {all}");
     }
 
     #[test]

@@ -3,11 +3,15 @@
 //! Segments leave at a steady pace without waiting for each other, and each also carries the earlier
 //! records that are not yet known to have landed. A commit thus waits for the fastest of several
 //! writes, and a write that stalls or fails delays nobody.
+//!
+//! Slots go round a [`Ring`]. One may be used only once the published floor has passed the slot
+//! whose place it takes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use roost_format::{EntityName, LogRecord, Slot};
+use roost_format::bundle::Segment;
+use roost_format::{EntityName, LogRecord, Ring, Slot};
 use rustc_hash::FxHashSet;
 
 use crate::Instant;
@@ -15,6 +19,11 @@ use crate::Instant;
 /// The owner never uses a slot more than this far past the newest that it knows has landed, so a
 /// sealer knows when it has taken every slot that could still be used.
 pub const WINDOW: u64 = 32;
+
+/// Twice what the fastest log uses between writing a slot and publishing a floor above it.
+pub const RING: Ring = Ring::of(512);
+/// Each segment names this many of those before it.
+const WITNESSED: usize = 16;
 
 /// How long a sealer waits after seeing the newest segment: `F` in the design.
 pub const PROOF_OUTLASTED: Duration = Duration::from_secs(2);
@@ -49,6 +58,11 @@ const HEALTH_GAP: Duration = Duration::from_millis(1500);
 
 /// `T` is the caller's tag on a record, handed back when the record is durable.
 pub struct Log<T> {
+    ring: Ring,
+    /// The published floor, and when it was last published.
+    floor: (Slot, Instant),
+    /// The latest slots that were the first to land some record.
+    witnessed: VecDeque<Slot>,
     /// In order of appending.
     pending: Vec<Pending<T>>,
     next_sequence: u64,
@@ -74,7 +88,6 @@ struct Pending<T> {
     sequence: u64,
     record: LogRecord,
     tag: T,
-    first_slot: Option<Slot>,
     sends: u32,
     /// How many of those have not failed.
     live_sends: u32,
@@ -87,24 +100,37 @@ struct Flight {
     first_sent: Instant,
     last_sent: Instant,
     sequences: Vec<u64>,
-    records: Vec<LogRecord>,
+    segment: Segment,
     copy_bytes: usize,
     writes_under_way: u32,
 }
 
+impl Flight {
+    fn holds<T>(&self, pending: &Pending<T>) -> bool {
+        self.sequences.binary_search(&pending.sequence).is_ok()
+    }
+}
+
 #[derive(Debug)]
 pub enum Step {
-    /// Write these, and report with `handle_landed` or `handle_failed`.
-    Send(Slot, Vec<LogRecord>),
+    /// Write this, and report with `handle_landed` or `handle_failed`.
+    Send(Segment),
     /// Nothing can be sent before then.
     Pace(Instant),
     /// Nothing is due before then, but something new could go at once.
     Idle(Instant),
 }
 
-impl<T> Default for Log<T> {
-    fn default() -> Self {
+impl<T> Log<T> {
+    pub fn new(ring: Ring, now: Instant) -> Self {
+        assert!(
+            ring.cells() > WINDOW,
+            "a full ring must leave a landed slot for the floor to pass"
+        );
         Self {
+            ring,
+            floor: (Slot(0), now),
+            witnessed: VecDeque::new(),
             pending: Vec::new(),
             next_sequence: 0,
             flights: BTreeMap::new(),
@@ -119,16 +145,13 @@ impl<T> Default for Log<T> {
             health: None,
         }
     }
-}
 
-impl<T> Log<T> {
     /// An entity's records must be appended in order.
     pub fn append(&mut self, record: LogRecord, tag: T) {
         self.pending.push(Pending {
             sequence: self.next_sequence,
             record,
             tag,
-            first_slot: None,
             sends: 0,
             live_sends: 0,
             resend_at: Instant::default(),
@@ -146,12 +169,19 @@ impl<T> Log<T> {
     /// `gap` is the time between segments that the budget allows.
     pub fn poll(&mut self, now: Instant, gap: Duration) -> Step {
         let stalled_for = self.unanswered_since.map_or(Duration::ZERO, |since| now - since);
-        let gap = gap.max((stalled_for.saturating_sub(STALL) / 4).min(SLOWEST_GAP));
+        let (floor, published) = self.floor;
+        let room = self.ring.end(floor).0 - self.next_slot.0;
+        // A floor that is late may be as late again, and the slots that are left must last.
+        let rationed = (now - published) / room.max(1) as u32;
+        let gap = gap.max((stalled_for.saturating_sub(STALL) / 4).max(rationed).min(SLOWEST_GAP));
         let after = |last: Option<Instant>, wait| last.map_or(now, |last| last + wait);
         let next_beat = after(self.last_sent, gap);
 
         if self.next_slot.0 >= self.landed_to.0 + WINDOW {
             return if now < next_beat { Step::Pace(next_beat) } else { self.resend(now) };
+        }
+        if room == 0 {
+            return Step::Pace(now + gap.max(HEARTBEAT_RETRY));
         }
         if now >= after(self.last_bulk_sent, gap) {
             let bulk = self.choose(now, true);
@@ -188,9 +218,15 @@ impl<T> Log<T> {
         self.health = Some((spell.map_or(now, |(first, _)| first), now));
         self.forget_needless_flights();
 
+        if self.pending.iter().any(|pending| !pending.landed && flight.holds(pending)) {
+            if self.witnessed.len() == WITNESSED {
+                self.witnessed.pop_front();
+            }
+            self.witnessed.push_back(slot);
+        }
         let mut held_up: FxHashSet<EntityName> = FxHashSet::default();
         let durable = self.pending.extract_if(.., |pending| {
-            pending.landed |= flight.sequences.binary_search(&pending.sequence).is_ok();
+            pending.landed |= flight.holds(pending);
             if !pending.landed {
                 held_up.insert(pending.record.name.clone());
             }
@@ -205,18 +241,20 @@ impl<T> Log<T> {
         let Some(flight) = self.flights.get_mut(&slot) else { return };
         flight.writes_under_way -= 1;
         for pending in &mut self.pending {
-            if flight.sequences.binary_search(&pending.sequence).is_ok() {
+            if flight.holds(pending) {
                 pending.live_sends = pending.live_sends.saturating_sub(1);
             }
         }
         self.forget_needless_flights();
     }
 
-    /// The first slot that holds, or may come to hold, a record that is not durable yet.
-    pub fn floor(&self) -> Slot {
-        let slots = self.pending.iter().filter_map(|pending| pending.first_slot);
-        // Never past a slot that the window is waiting for: it may have to be sent again.
-        slots.fold(self.landed_to, Slot::min)
+    /// The term's record now has packs with all that was appended before `landed_to` was `floor`.
+    pub fn handle_published(&mut self, floor: Slot, now: Instant) {
+        assert!(
+            (self.floor.0..=self.landed_to).contains(&floor),
+            "the floor follows what has landed"
+        );
+        self.floor = (floor, now);
     }
 
     pub fn landed_to(&self) -> Slot {
@@ -273,38 +311,37 @@ impl<T> Log<T> {
             let pending = &mut self.pending[index];
             copy_bytes += if pending.live_sends > 0 { pending.record.stored_bytes() } else { 0 };
             pending.live_sends += 1;
-            pending.first_slot.get_or_insert(slot);
             pending.sends += 1;
             // On a narrow bucket, copies that come too soon only slow each other.
             pending.resend_at = now + RESEND + transfer * pending.sends.min(MAX_CARRIES);
         }
         let sequences = chosen.iter().map(|&index| self.pending[index].sequence).collect();
+        let segment =
+            Segment { slot, witnessed: self.witnessed.iter().copied().collect(), records };
         let flight = Flight {
             first_sent: now,
             last_sent: now,
             sequences,
-            records: records.clone(),
+            segment: segment.clone(),
             copy_bytes,
             writes_under_way: 1,
         };
         self.flights.insert(slot, flight);
-        Step::Send(slot, records)
+        Step::Send(segment)
     }
 
     /// At the window's end, only a slot that was already used can move it on.
     fn resend(&mut self, now: Instant) -> Step {
         let in_window = self.flights.range_mut(self.landed_to..);
-        let (&slot, flight) = in_window
+        let (_, flight) = in_window
             .min_by_key(|(_, flight)| flight.last_sent)
             .expect("every slot in the window has a flight");
         flight.last_sent = now;
         flight.writes_under_way += 1;
-        let sequences = &flight.sequences;
-        let resent =
-            self.pending.iter_mut().filter(|p| sequences.binary_search(&p.sequence).is_ok());
+        let resent = self.pending.iter_mut().filter(|pending| flight.holds(pending));
         resent.for_each(|pending| pending.live_sends += 1);
         self.last_sent = Some(now);
-        Step::Send(slot, flight.records.clone())
+        Step::Send(flight.segment.clone())
     }
 
     fn forget_needless_flights(&mut self) {

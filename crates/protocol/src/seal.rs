@@ -5,17 +5,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use roost_format::bundle::{Index, Label, Run};
-use roost_format::{EntityName, Epoch, LogRecord, Loss, Slot, TermId, TxId};
+use roost_format::{EntityName, Epoch, LogRecord, Loss, Ring, Slot, TermId, TxId};
 
 use crate::log::WINDOW;
 
 /// A log from its floor on. Any sealer of the same term ends with the same records.
 pub struct Tail {
     term: TermId,
+    ring: Ring,
     floor: Slot,
     segments: BTreeSet<Slot>,
     seals: BTreeSet<Slot>,
-    /// One past the newest slot that holds a segment, or that a listing suggests may.
+    /// The slots that a later segment says have made commits durable.
+    witnessed: BTreeSet<Slot>,
+    /// One past the newest slot that holds a segment.
     used_to: Slot,
     records: BTreeMap<(EntityName, Epoch, TxId), LogRecord>,
     /// `None` where not even the segment's index could be read.
@@ -23,14 +26,17 @@ pub struct Tail {
 }
 
 impl Tail {
-    /// `floor` is that of the term's record once it is *sealing*. A listing only saves round trips.
-    pub fn new(term: TermId, floor: Slot, newest_listed: Option<Slot>) -> Self {
+    /// `floor` is that of the term's record once it is *sealing*. A segment that was `sighted`
+    /// beforehand only saves round trips.
+    pub fn new(term: TermId, ring: Ring, floor: Slot, sighted: Option<Slot>) -> Self {
         Self {
             term,
+            ring,
             floor,
             segments: BTreeSet::new(),
             seals: BTreeSet::new(),
-            used_to: newest_listed.map_or(floor, Slot::next).max(floor),
+            witnessed: BTreeSet::new(),
+            used_to: sighted.map_or(floor, Slot::next).max(floor),
             records: BTreeMap::new(),
             damaged: Vec::new(),
         }
@@ -40,7 +46,8 @@ impl Tail {
     ///
     /// Gaps count too: a write to one may still be on its way, and its owner would take it as landed.
     pub fn open_slots(&self) -> Vec<Slot> {
-        let slots = (self.floor.0..self.used_to.0 + WINDOW).map(Slot);
+        let end = (self.used_to.0 + WINDOW).min(self.ring.end(self.floor).0);
+        let slots = (self.floor.0..end).map(Slot);
         slots.filter(|slot| !self.segments.contains(slot) && !self.seals.contains(slot)).collect()
     }
 
@@ -57,6 +64,7 @@ impl Tail {
         else {
             return self.damaged.push((slot, None));
         };
+        self.witnessed.extend(index.witnessed);
         for (run, place) in index.runs {
             let clamp = |offset: u64| offset.min(content.len() as u64) as usize;
             match run.records(content.slice(clamp(place.start)..clamp(place.end))) {
@@ -68,8 +76,9 @@ impl Tail {
         }
     }
 
-    pub fn newest_segment(&self) -> Option<Slot> {
-        self.segments.last().copied()
+    /// The owner has no proof from this slot or a later one.
+    pub fn used_to(&self) -> Slot {
+        self.used_to
     }
 
     pub fn seals(&self) -> Vec<Slot> {
@@ -81,23 +90,26 @@ impl Tail {
         self.records.values()
     }
 
-    /// Damage that no carried copy makes good.
+    /// Damage that no carried copy makes good, and segments that had landed and were not there.
     pub fn losses(&self) -> Vec<Loss> {
         let is_whole = |run: &Run| {
             let key = |txid| (run.name.clone(), run.epoch, TxId(txid));
             (run.first.0..=run.last.0).all(|txid| self.records.contains_key(&key(txid)))
         };
         let lost = self.damaged.iter().filter(|(_, run)| !run.as_ref().is_some_and(is_whole));
-        lost.map(|(slot, run)| Loss { slot: *slot, entity: run.as_ref().map(|r| r.name.clone()) })
-            .collect()
+        let lost = lost.map(|(slot, run)| (*slot, run.as_ref().map(|run| run.name.clone())));
+        let removed = self.witnessed.intersection(&self.seals).map(|&slot| (slot, None));
+        lost.chain(removed).map(|(slot, entity)| Loss { slot, entity }).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use roost_format::bundle::Segment;
     use roost_format::{Age, Commit, Receipt, RequestKey, bundle};
 
     use super::*;
+    use crate::log::RING;
 
     const TERM: TermId = TermId(1);
 
@@ -116,7 +128,7 @@ mod tests {
 
     #[test]
     fn a_segment_that_turns_up_moves_the_end_of_the_seal() {
-        let mut tail = Tail::new(TERM, Slot(10), None);
+        let mut tail = Tail::new(TERM, RING, Slot(10), None);
         assert_eq!(tail.open_slots(), (10..10 + WINDOW).map(Slot).collect::<Vec<_>>());
         for slot in tail.open_slots() {
             tail.handle_content(
@@ -125,12 +137,29 @@ mod tests {
             );
         }
         assert_eq!(tail.open_slots(), (10 + WINDOW..=12 + WINDOW).map(Slot).collect::<Vec<_>>());
-        assert_eq!(tail.newest_segment(), Some(Slot(12)));
+        assert_eq!(tail.used_to(), Slot(13));
+    }
+
+    #[test]
+    fn the_seal_stops_where_the_ring_comes_round_to_the_floor() {
+        let tail = Tail::new(TERM, Ring::of(40), Slot(100), Some(Slot(130)));
+        assert_eq!(tail.open_slots(), (100..140).map(Slot).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn a_segment_that_a_later_one_witnessed_is_missed() {
+        let mut tail = Tail::new(TERM, RING, Slot(5), None);
+        let later =
+            Segment { slot: Slot(7), witnessed: vec![Slot(4), Slot(6)], records: Vec::new() };
+        tail.handle_content(Slot(5), &bundle::seal());
+        tail.handle_content(Slot(6), &bundle::seal());
+        tail.handle_content(Slot(7), &later.encode(TERM));
+        assert_eq!(tail.losses(), [Loss { slot: Slot(6), entity: None }]);
     }
 
     #[test]
     fn damage_is_a_loss_only_where_no_copy_was_carried() {
-        let mut tail = Tail::new(TERM, Slot(0), None);
+        let mut tail = Tail::new(TERM, RING, Slot(0), None);
         tail.handle_content(Slot(0), &with_last_byte_flipped(&segment(0, "a")));
         tail.handle_content(Slot(1), &segment(1, "a"));
         tail.handle_content(Slot(2), &with_last_byte_flipped(&segment(2, "b")));

@@ -13,7 +13,8 @@ pub const WATCHERS: usize = 3;
 /// The second in rank steps in this long after the first.
 pub const RANK_STEP: Duration = Duration::from_secs(2);
 
-const SILENCE_IF_UNREACHABLE: Duration = Duration::from_secs(2);
+/// An idle log's heartbeats, on a bucket that is slow, are no further apart than this.
+const SILENCE_IF_UNREACHABLE: Duration = Duration::from_millis(1400);
 const SILENCE_IF_UNPROVEN: Duration = Duration::from_secs(3);
 const ISOLATION: Duration = Duration::from_millis(3500);
 /// One count is not enough. When our own cut heals, most peers answer again a moment before the
@@ -61,7 +62,7 @@ impl fmt::Display for Reason {
     }
 }
 
-/// The newest slot of a log, and when this node first saw it.
+/// The newest segment that a look at a log found, and when this node first saw it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sighting {
     pub newest: Option<Slot>,
@@ -107,19 +108,19 @@ impl Suspicion {
         self.unreachable = self.unreachable.map(|_| (now, 0));
     }
 
-    /// A listing of the log was asked for at `asked`, and came `now`.
+    /// A look costs dozens of reads, so there is one at first, and then only when silence would convict.
+    pub fn is_look_due(&self, now: Instant, healthy_since: Instant, lease: Duration) -> bool {
+        let Some(sighting) = self.sighting else { return true };
+        now - sighting.at.max(healthy_since) >= self.silence_allowed(lease)
+    }
+
+    /// A look at the log was begun at `asked`.
     ///
     /// Silence counts only while our own writes were landing, so a stall of the whole bucket, or a
     /// pause of this node, accuses nobody.
-    pub fn handle_listing(
-        &mut self,
-        newest: Option<Slot>,
-        asked: Instant,
-        now: Instant,
-        healthy_since: Option<Instant>,
-    ) {
-        let sighting = self.sighting.filter(|sighting| newest <= sighting.newest);
-        let sighting = *self.sighting.insert(sighting.unwrap_or(Sighting { newest, at: now }));
+    pub fn handle_look(&mut self, found: Sighting, asked: Instant, healthy_since: Option<Instant>) {
+        let earlier = self.sighting.filter(|earlier| found.newest <= earlier.newest);
+        let sighting = *self.sighting.insert(earlier.unwrap_or(found));
         self.silence = healthy_since.map_or(Duration::ZERO, |since| asked - since.max(sighting.at));
     }
 
@@ -128,19 +129,24 @@ impl Suspicion {
     }
 
     pub fn verdict(&self, now: Instant, lease: Duration) -> Option<Reason> {
-        let silent_for = |limit: Duration| self.silence >= limit.min(lease);
+        let is_silent = self.silence >= self.silence_allowed(lease);
         let isolated = |(since, counts)| now - since >= ISOLATION && counts >= ISOLATION_COUNTS;
         match self.probe {
             Probe::Gone => Some(Reason::Gone),
-            Probe::Unreachable | Probe::Refused if silent_for(SILENCE_IF_UNREACHABLE) => {
-                Some(Reason::Silent)
-            }
+            Probe::Unreachable | Probe::Refused if is_silent => Some(Reason::Silent),
             Probe::Refused => Some(Reason::Refusing),
             Probe::Unreachable if self.unreachable.is_some_and(isolated) => Some(Reason::Isolated),
-            Probe::Unproven if silent_for(SILENCE_IF_UNPROVEN) => Some(Reason::Unproven),
-            Probe::Throttled if silent_for(lease) => Some(Reason::Unproven),
+            Probe::Unproven | Probe::Throttled if is_silent => Some(Reason::Unproven),
             _ => None,
         }
+    }
+
+    fn silence_allowed(&self, lease: Duration) -> Duration {
+        lease.min(match self.probe {
+            Probe::Unreachable | Probe::Refused | Probe::Gone => SILENCE_IF_UNREACHABLE,
+            Probe::Unproven => SILENCE_IF_UNPROVEN,
+            Probe::Throttled | Probe::Healthy => lease,
+        })
     }
 }
 
@@ -170,18 +176,19 @@ mod tests {
         Instant::from_origin(Duration::from_secs(seconds))
     }
 
-    fn list(suspicion: &mut Suspicion, newest: u64, now: u64, healthy_since: Option<u64>) {
-        suspicion.handle_listing(Some(Slot(newest)), at(now), at(now), healthy_since.map(at));
+    fn look(suspicion: &mut Suspicion, newest: u64, now: u64, healthy_since: Option<u64>) {
+        let found = Sighting { newest: Some(Slot(newest)), at: at(now) };
+        suspicion.handle_look(found, at(now), healthy_since.map(at));
     }
 
     #[test]
-    fn an_unreachable_node_is_sealed_after_two_seconds_of_silence() {
+    fn an_unreachable_node_is_sealed_after_a_short_silence() {
         let mut suspicion = Suspicion::new(Probe::Unreachable, at(1));
         for (newest, now) in [(7, 1), (8, 2), (8, 3)] {
-            list(&mut suspicion, newest, now, Some(0));
+            look(&mut suspicion, newest, now, Some(0));
             assert_eq!(suspicion.verdict(at(now), LEASE), None);
         }
-        list(&mut suspicion, 8, 4, Some(0));
+        look(&mut suspicion, 8, 4, Some(0));
         assert_eq!(suspicion.verdict(at(4), LEASE), Some(Reason::Silent));
     }
 
@@ -189,7 +196,7 @@ mod tests {
     fn silence_during_a_stall_of_the_bucket_does_not_count() {
         let mut suspicion = Suspicion::new(Probe::Unproven, at(1));
         for (now, healthy_since) in [(1, Some(0)), (15, None), (17, Some(16))] {
-            list(&mut suspicion, 7, now, healthy_since);
+            look(&mut suspicion, 7, now, healthy_since);
             assert_eq!(suspicion.verdict(at(now), LEASE), None);
         }
     }

@@ -72,10 +72,11 @@ const WEIGHTS: [(Kind, f64); 20] = [
     (Kind::Ambush, 8.0),
 ];
 
-const BAD_MOMENTS: [Moment; 13] = [
+const BAD_MOMENTS: [Moment; 14] = [
     Moment::TermBegun,
     Moment::SealBegun,
     Moment::SealPlaced,
+    Moment::Fenced,
     Moment::SealFinished,
     Moment::Swept,
     Moment::PackWritten,

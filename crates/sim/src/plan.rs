@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use roost_format::Ring;
 use roost_node::Config;
 
 use crate::clients::Load;
@@ -40,6 +41,7 @@ impl Plan {
             nodes,
             config: Config {
                 lease: dice.pick(&[4, 10, 10].map(Duration::from_secs)),
+                ring: Ring::of(dice.magnitude(40.0..512.0) as u16),
                 cache_bytes: dice.magnitude(4e5..64e6) as u64,
                 disk_bytes: dice.magnitude(1e5..16e6) as u64,
                 bucket_writes_per_s: nodes as f64 * dice.magnitude(30.0..200.0),

@@ -64,7 +64,7 @@ fn entity_records() {
 
 /// The records of each run that can be read.
 fn read_bundle(stored: &Bytes) -> Result<(Label, Vec<LogRecord>), Damage> {
-    let Index { label, runs } = Index::decode(stored)?;
+    let Index { label, runs, .. } = Index::decode(stored)?;
     let within = |offset: u64| offset.min(stored.len() as u64) as usize;
     let runs =
         runs.iter().map(|(run, at)| run.records(stored.slice(within(at.start)..within(at.end))));
@@ -236,6 +236,5 @@ fn listed_keys() {
         let (key, _) = any(dice, objects, "");
         let key = String::from_utf8_lossy(&mutate(dice, key.as_bytes())).into_owned();
         let _ = (keys::term_of_member(&key), keys::layer_of(&key), keys::pack_number_of(&key));
-        let _ = keys::slot_of(&key).map(roost_format::Slot::next);
     });
 }

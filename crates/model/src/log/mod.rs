@@ -1,25 +1,29 @@
-//! One term's log: the window, carried segments, the floor, the seal, and the deletion of segments.
+//! One term's log: the window, carried segments, the floor, the ring, the seal and the sweep.
 //!
 //! No clock appears. A segment that was ever sent may land whenever its slot is free, even for a
-//! second time after it was deleted, and its owner may hear of that at any later time or never.
+//! second time after it was swept, and its owner may hear of that at any later time or never.
 
+pub(crate) mod cells;
 pub(crate) mod owner;
 pub(crate) mod scan;
 
 use stateright::Property;
 
+use self::cells::{Cells, Content};
 use self::owner::Owner;
-use self::scan::{Content, Findings, Scan, Slots};
+use self::scan::{Findings, Scan};
 use crate::check::{Checked, Next, Protocol};
 use crate::set::Set;
 
 pub(crate) const WINDOW: usize = 2;
+pub(crate) const RING: usize = 3;
 /// The most that an owner can be allowed to use.
-pub(crate) const SLOTS: usize = 4;
+pub(crate) const SLOTS: usize = 5;
 
 const DURABLE: &str = "a sealed log holds every durable commit";
 const FENCED: &str = "no write succeeds that the seal did not find";
 const AGREED: &str = "sealers find the same commits";
+const COMES_ROUND: &str = "a segment and a seal each take the place of an old segment";
 
 #[derive(Clone, Copy, Debug)]
 pub struct Log {
@@ -34,8 +38,11 @@ pub enum Flaw {
     NoWindow,
     AcknowledgeWhenSent,
     AcknowledgePastAGap,
-    FloorAtNewestLanded,
-    DeleteBeforeFloorIsPublished,
+    PackOnlyWhatIsDurable,
+    ReuseBeforeFloorIsPublished,
+    ReuseWithNoCondition,
+    SealOnlyEmptyCells,
+    SealPastTheEndOfTheRing,
     FloorMovesWhileSealing,
     SealOnlyTheNextSlot,
     LeaveGapsOpen,
@@ -54,9 +61,9 @@ pub enum Step {
     /// By a node that has lost its term, to learn whether it can write a log.
     SealFirstSlot,
     Freeze,
-    List {
+    Look {
         sealer: usize,
-        newest: Option<u8>,
+        sighted: Option<u8>,
     },
     Take {
         sealer: usize,
@@ -71,7 +78,7 @@ pub enum Step {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     owner: Owner<SLOTS>,
-    bucket: Slots,
+    bucket: Cells,
     /// The slots to which a write of the owner's has succeeded.
     won: Set,
     /// What the owner's next renewal will say.
@@ -137,23 +144,25 @@ impl Log {
         let mut found = scan.findings();
         found.commits |= *packed;
         if self.has(Flaw::SealOnlyTheNextSlot) {
-            let next = found.newest_segment.map_or(scan.floor, |newest| newest + 1);
-            found.open = found.open & Set::below(usize::from(next) + 1);
+            found.open = found.open & Set::below(usize::from(found.used_to) + 1);
         }
         Some(found)
     }
 
     fn write(&self, now: &State, next: &mut Next<'_, Self>) {
         let owner = &now.owner;
-        if owner.next_slot() < self.slots && (owner.is_within(WINDOW) || self.has(Flaw::NoWindow)) {
+        let floor =
+            if self.has(Flaw::ReuseBeforeFloorIsPublished) { now.rolled } else { now.published };
+        let end = self.slots.min(usize::from(floor.slot) + RING);
+        if owner.next_slot() < end && (owner.is_within(WINDOW) || self.has(Flaw::NoWindow)) {
             for commits in (Set::below(self.commits) - owner.landed).subsets() {
                 next.step(Step::Send(commits), |s| s.owner.send(commits));
             }
         }
         for (slot, &commits) in owner.segments().iter().enumerate() {
-            if now.bucket[slot].is_none() {
+            if now.bucket.is_free(slot) || slot >= RING && self.has(Flaw::ReuseWithNoCondition) {
                 next.step(Step::Land(slot), |s| {
-                    s.bucket[slot] = Some(Content::Segment(commits));
+                    s.bucket[slot] = Some(Content::Segment(slot as u8, commits));
                     s.won |= Set::of(slot);
                 });
             }
@@ -171,21 +180,18 @@ impl Log {
         if now.phase == Phase::Open
             || now.phase == Phase::Sealing && self.has(Flaw::FloorMovesWhileSealing)
         {
-            let slot =
-                if self.has(Flaw::FloorAtNewestLanded) { owner.landed_to() } else { owner.floor() };
-            let floor = Floor { slot: slot as u8, packed: owner.durable() };
+            let packed =
+                if self.has(Flaw::PackOnlyWhatIsDurable) { owner.durable() } else { owner.sent() };
+            let floor = Floor { slot: owner.landed_to() as u8, packed };
             next.step(Step::Roll, |s| s.rolled = floor);
             next.step(Step::Publish, |s| s.published = s.rolled);
         }
-        let floor =
-            if self.has(Flaw::DeleteBeforeFloorIsPublished) { now.rolled } else { now.published };
-        let garbage = match now.phase {
-            Phase::Swept(_) if self.has(Flaw::SweepDeletesSeals) => Set::below(now.bucket.len()),
-            Phase::Swept(sealed) => Set::below(now.bucket.len()) - sealed.seals,
-            _ => Set::below(floor.slot.into()),
-        };
-        for slot in garbage.iter() {
-            next.step(Step::Delete(slot), |s| s.bucket[slot] = None);
+        if let Phase::Swept(sealed) = now.phase {
+            let is_kept = |&cell: &usize| sealed.seals.iter().any(|slot| slot % RING == cell);
+            for cell in (0..RING).filter(|cell| !is_kept(cell) || self.has(Flaw::SweepDeletesSeals))
+            {
+                next.step(Step::Delete(cell), |s| s.bucket[cell] = None);
+            }
         }
         if let Phase::Sealed(sealed) = now.phase {
             next.step(Step::Sweep, |s| s.phase = Phase::Swept(sealed));
@@ -196,10 +202,13 @@ impl Log {
         // Sealers are alike, so the second need not begin before the first.
         if now.sealers[sealer] == Sealer::Idle && !now.sealers[..sealer].contains(&Sealer::Idle) {
             let Floor { slot: floor, packed } = now.published;
-            // A listing is not trusted to show anything.
-            for newest in [None, scan::newest_listed(&now.bucket, floor)] {
-                next.step(Step::List { sealer, newest }, |s| {
-                    s.sealers[sealer] = Sealer::Scanning { scan: Scan::new(floor, newest), packed }
+            for sighted in
+                now.bucket.sightings().filter(|slot| slot.is_none_or(|slot| slot >= floor))
+            {
+                let mut scan = Scan::new(floor, sighted);
+                scan.ring *= if self.has(Flaw::SealPastTheEndOfTheRing) { 2 } else { 1 };
+                next.step(Step::Look { sealer, sighted }, |s| {
+                    s.sealers[sealer] = Sealer::Scanning { scan, packed }
                 });
             }
         }
@@ -208,7 +217,9 @@ impl Log {
             next.step(Step::Take { sealer, slot }, |s| {
                 let Sealer::Scanning { scan, .. } = &mut s.sealers[sealer] else { return };
                 scan.take(slot, &mut s.bucket);
-                if self.has(Flaw::LeaveGapsOpen) && Some(slot as u8) < scan.newest_listed {
+                if self.has(Flaw::LeaveGapsOpen) && Some(slot as u8) < scan.sighted
+                    || self.has(Flaw::SealOnlyEmptyCells) && now.bucket[slot].is_some()
+                {
                     s.bucket = now.bucket;
                 }
             });
@@ -234,7 +245,7 @@ impl Protocol for Log {
             next.step(Step::Freeze, |s| {
                 s.phase = Phase::Sealing;
                 // What was rolled matters no more, and forgetting it saves states.
-                if !self.has(Flaw::DeleteBeforeFloorIsPublished) {
+                if !self.has(Flaw::ReuseBeforeFloorIsPublished) {
                     s.rolled = s.published;
                 }
             });
@@ -257,8 +268,7 @@ impl Protocol for Log {
             P::always(FENCED, |_, s| {
                 s.sealed().is_none_or(|sealed| {
                     let taken = s.won - Set::below(s.published.slot.into());
-                    (taken & sealed.seals).is_empty()
-                        && taken.last() <= sealed.newest_segment.map(usize::from)
+                    (taken & sealed.seals).is_empty() && taken.last() < Some(sealed.used_to.into())
                 })
             }),
             P::always(AGREED, |m, s| match s.phase {
@@ -279,6 +289,11 @@ impl Protocol for Log {
             P::sometimes("a sealed log has both packs and a tail", |_, s| {
                 let packed = s.published.packed;
                 !packed.is_empty() && s.sealed().is_some_and(|sealed| sealed.commits != packed)
+            }),
+            P::sometimes(COMES_ROUND, |_, s| {
+                let is_old = |slot: usize| slot >= RING && s.won.contains(slot - RING);
+                s.won.iter().any(is_old)
+                    && s.sealed().is_some_and(|sealed| sealed.seals.iter().any(is_old))
             }),
             P::sometimes("a segment is swept before its owner hears of it", |_, s| {
                 let unheard = s.won - Set::below(s.owner.landed_to());
@@ -307,7 +322,7 @@ mod tests {
 
     #[test]
     fn two_sealers_agree_and_a_slow_one_does_no_harm() {
-        assert_holds(TWO_SEALERS, &[]);
+        assert_holds(TWO_SEALERS, &[COMES_ROUND]);
     }
 
     #[test]
@@ -322,7 +337,7 @@ mod tests {
     #[test]
     #[ignore = "slow"]
     fn two_sealers_agree_on_a_longer_log() {
-        assert_holds(Log { slots: 3, ..TWO_SEALERS }, &[]);
+        assert_holds(Log { slots: 3, ..TWO_SEALERS }, &[COMES_ROUND]);
     }
 
     #[test]
@@ -331,8 +346,11 @@ mod tests {
             (ONE_SEALER, Flaw::NoWindow, DURABLE),
             (ONE_SEALER, Flaw::AcknowledgeWhenSent, DURABLE),
             (ONE_SEALER, Flaw::AcknowledgePastAGap, DURABLE),
-            (ONE_SEALER, Flaw::FloorAtNewestLanded, DURABLE),
-            (ONE_SEALER, Flaw::DeleteBeforeFloorIsPublished, DURABLE),
+            (ONE_SEALER, Flaw::PackOnlyWhatIsDurable, DURABLE),
+            (ONE_SEALER, Flaw::ReuseBeforeFloorIsPublished, DURABLE),
+            (ONE_SEALER, Flaw::ReuseWithNoCondition, DURABLE),
+            (ONE_SEALER, Flaw::SealOnlyEmptyCells, DURABLE),
+            (ONE_SEALER, Flaw::SealPastTheEndOfTheRing, DURABLE),
             (ONE_SEALER, Flaw::FloorMovesWhileSealing, DURABLE),
             (ONE_SEALER, Flaw::SealOnlyTheNextSlot, DURABLE),
             (ONE_SEALER, Flaw::LeaveGapsOpen, DURABLE),

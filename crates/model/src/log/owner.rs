@@ -50,8 +50,7 @@ impl<const SLOTS: usize> Owner<SLOTS> {
         self.landed.before_gap()
     }
 
-    pub fn floor(&self) -> usize {
-        let needed = self.segments().iter().position(|&sent| !self.durable().includes(sent));
-        needed.unwrap_or(usize::MAX).min(self.landed_to())
+    pub fn sent(&self) -> Set {
+        self.segments().iter().flat_map(|commits| commits.iter()).collect()
     }
 }

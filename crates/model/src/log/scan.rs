@@ -7,9 +7,10 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 
 use roost_format::bundle::{self, Label};
-use roost_format::{Age, Commit, Epoch, LogRecord, Receipt, RequestKey, Slot, TermId, TxId};
+use roost_format::{Age, Commit, Epoch, LogRecord, Receipt, RequestKey, Ring, Slot, TermId, TxId};
 use roost_protocol::seal::Tail;
 
+use super::cells::{Cells, Content};
 use super::{SLOTS, WINDOW};
 use crate::set::Set;
 
@@ -17,41 +18,33 @@ const BLOCK: u64 = roost_protocol::log::WINDOW / WINDOW as u64;
 const TERM: TermId = TermId(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Content {
-    Segment(Set),
-    Seal,
-}
-
-/// A second sealer that lists the first one's seals goes a window beyond them.
-pub type Slots = [Option<Content>; SLOTS + 2 * WINDOW];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Scan {
+    /// How many cells the sealer takes the ring to have.
+    pub ring: u8,
     pub floor: u8,
-    pub newest_listed: Option<u8>,
-    pub seen: Slots,
+    pub sighted: Option<u8>,
+    pub seen: [Option<Content>; SLOTS + WINDOW],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Findings {
     pub open: Set,
     pub seals: Set,
-    pub newest_segment: Option<u8>,
+    pub used_to: u8,
     pub commits: Set,
 }
 
-pub fn newest_listed(bucket: &Slots, from: u8) -> Option<u8> {
-    bucket.iter().rposition(Option::is_some).map(|slot| slot as u8).filter(|&slot| slot >= from)
-}
-
 impl Scan {
-    pub fn new(floor: u8, newest_listed: Option<u8>) -> Self {
-        Self { floor, newest_listed, seen: Slots::default() }
+    pub fn new(floor: u8, sighted: Option<u8>) -> Self {
+        Self { ring: super::RING as u8, floor, sighted, seen: Default::default() }
     }
 
     /// Puts a seal in the slot, or else reads what is there.
-    pub fn take(&mut self, slot: usize, bucket: &mut Slots) {
-        self.seen[slot] = Some(*bucket[slot].get_or_insert(Content::Seal));
+    pub fn take(&mut self, slot: usize, cells: &mut Cells) {
+        if cells.is_free(slot) {
+            cells[slot] = Some(Content::Seal);
+        }
+        self.seen[slot] = cells[slot];
     }
 
     pub fn findings(&self) -> Findings {
@@ -61,17 +54,18 @@ impl Scan {
 
     fn ask_tail(&self) -> Findings {
         let last_of = |block: u64| Slot((block + 1) * BLOCK - 1);
-        let listed = self.newest_listed.map(|block| last_of(block.into()));
-        let mut tail = Tail::new(TERM, Slot(u64::from(self.floor) * BLOCK), listed);
+        let sighted = self.sighted.map(|block| last_of(block.into()));
+        let ring = Ring::of(u16::from(self.ring) * BLOCK as u16);
+        let mut tail = Tail::new(TERM, ring, Slot(u64::from(self.floor) * BLOCK), sighted);
         for (block, content) in (0..).zip(self.seen) {
             let Some(content) = content else { continue };
             let last = last_of(block);
             (block * BLOCK..last.0).for_each(|n| tail.handle_content(Slot(n), &bundle::seal()));
             let bytes = match content {
                 Content::Seal => bundle::seal(),
-                Content::Segment(commits) => {
+                Content::Segment(its_block, commits) => {
                     let records: Vec<_> = commits.iter().map(|n| record(n, Vec::new())).collect();
-                    bundle::encode(Label::Segment(TERM, last), records.iter())
+                    bundle::encode(Label::Segment(TERM, last_of(its_block.into())), records.iter())
                 }
             };
             tail.handle_content(last, &bytes);
@@ -87,7 +81,7 @@ impl Scan {
         Findings {
             open: blocks(tail.open_slots()),
             seals: blocks(tail.seals()),
-            newest_segment: tail.newest_segment().map(|slot| block_of(slot) as u8),
+            used_to: block_of(tail.used_to()) as u8,
             commits: tail.records().map(number_of).collect(),
         }
     }

@@ -1,7 +1,7 @@
 //! What nodes say to each other. Nothing here is needed for safety.
 
 use bytes::Bytes;
-use roost_format::{EntityName, RequestKey, TermId};
+use roost_format::{EntityName, RequestKey, Slot, TermId};
 use roost_hrana::Endpoint;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ pub(crate) enum Message {
 pub(crate) struct Pong {
     pub term: Option<TermId>,
     pub proven: bool,
+    /// Where a sealer should begin to look, should this be the last answer.
+    pub landed_to: Slot,
     pub throttled: bool,
 }
 

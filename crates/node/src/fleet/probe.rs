@@ -46,7 +46,7 @@ pub(crate) async fn ping(
 /// Asks a peer how it is, and leaves its route on a way that works, if there is one.
 pub(crate) async fn probe(node: &Shared, peer: &Peer) -> Probe {
     let pong = find_way(node, peer).await;
-    let probe = match pong {
+    let probe = match &pong {
         Ok(pong) if pong.term != Some(peer.member.term) => Probe::Gone,
         Ok(pong) if pong.proven => Probe::Healthy,
         Ok(pong) if pong.throttled => Probe::Throttled,
@@ -54,6 +54,9 @@ pub(crate) async fn probe(node: &Shared, peer: &Peer) -> Probe {
         Err(CallError::Refused) => Probe::Refused,
         Err(_) => Probe::Unreachable,
     };
+    if let Some(pong) = pong.ok().filter(|_| probe != Probe::Gone) {
+        *peer.landed_to.lock() = pong.landed_to;
+    }
     let is_unreachable = matches!(probe, Probe::Gone | Probe::Refused | Probe::Unreachable);
     peer.unreachable.store(is_unreachable, Ordering::Relaxed);
     probe

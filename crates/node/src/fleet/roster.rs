@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 
 use parking_lot::Mutex;
-use roost_format::{EntityName, Member, TermId, TermRecord, TermState};
+use roost_format::{EntityName, Member, Slot, TermId, TermRecord, TermState};
 use roost_protocol::peer_clock::PeerClock;
 use roost_protocol::placement::Placement;
 use tokio::sync::Notify;
@@ -27,6 +27,8 @@ pub(crate) struct Peer {
     /// It has called itself overloaded since this was last cleared.
     pub refused: AtomicBool,
     pub clock: Mutex<PeerClock>,
+    /// How far its log had come when it last answered a probe.
+    pub landed_to: Mutex<Slot>,
     shed: AtomicU8,
     route: Mutex<Route>,
 }
@@ -51,6 +53,7 @@ impl Peer {
             unreachable: AtomicBool::new(false),
             refused: AtomicBool::new(false),
             clock: Mutex::default(),
+            landed_to: Mutex::default(),
             shed: AtomicU8::new(0),
         }
     }

@@ -42,7 +42,7 @@ const ATTEMPT_LIMIT: Duration = Duration::from_secs(20);
 const BYTES_PER_S: f64 = 4e6;
 /// Deletes go in small batches, because the bucket counts each key.
 const DELETE_BATCH_S: f64 = 0.25;
-/// On the shortest budget deletes get one turn a second, and must still outrun the slowest log.
+/// On the shortest budget deletes get one turn a second, and must still outrun what is written.
 const MIN_DELETE_BATCH: usize = 4;
 
 /// Why a request is made, which decides its lane, its turn in the budget, and how soon it is sent again.
@@ -54,7 +54,6 @@ pub(crate) enum Purpose {
     Claim,
     /// Packs, and checkpoints that have had their turn.
     Upkeep,
-    OldSegments,
     Cleanup,
 }
 
@@ -63,7 +62,7 @@ impl Purpose {
         match self {
             Self::Lease => Lane::Log,
             Self::Claim => Lane::Requests,
-            Self::Upkeep | Self::OldSegments | Self::Cleanup => Lane::Background,
+            Self::Upkeep | Self::Cleanup => Lane::Background,
         }
     }
 
@@ -71,7 +70,6 @@ impl Purpose {
         match self {
             Self::Lease | Self::Upkeep => Priority::Now,
             Self::Claim => Priority::Claim,
-            Self::OldSegments => Priority::OldSegments,
             Self::Cleanup => Priority::Cleanup,
         }
     }
@@ -195,10 +193,10 @@ impl Store {
     }
 
     /// One attempt at a slot of our own log, where later segments make up for a failure.
-    pub async fn write_segment(&self, key: &str, bytes: Bytes) -> Option<Written> {
+    pub async fn write_segment(&self, key: &str, bytes: Bytes, when: Condition) -> Option<Written> {
         let cost = Cost { pacer: &self.writes, requests: 1, bytes: bytes.len() as u64 };
         self.writes.spend(Priority::Segment, 1).await;
-        self.attempt(cost, self.write_once(Lane::Log, key, &bytes, &Condition::Absent)).await
+        self.attempt(cost, self.write_once(Lane::Log, key, &bytes, &when)).await
     }
 
     /// A refusal may be caused by an earlier copy of our own, so the object is read to tell.

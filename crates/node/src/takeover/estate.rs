@@ -53,7 +53,7 @@ impl Estates {
         let term = dead.member.term;
         let is_ours = |name: &Option<EntityName>| name.as_ref().is_none_or(|n| *n == entity.name);
         if let Some(loss) = dead.losses.iter().find(|loss| is_ours(&loss.entity)) {
-            return Err(Unreadable::Damaged(Damaged::at(&keys::slot(term, loss.slot))(
+            return Err(Unreadable::Damaged(Damaged::at(&dead.key_of(loss.slot))(
                 Damage::Checksum,
             )));
         }

@@ -2,6 +2,7 @@
 //! and a sweep clears up what they leave.
 
 mod estate;
+mod look;
 mod seal;
 mod sweep;
 mod watch;

@@ -5,18 +5,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream;
-use roost_format::{PackId, Slot, Stored, TermId, TermRecord, TermState, bundle, keys};
+use bytes::Bytes;
+use futures::future::join;
+use futures::{StreamExt, stream};
+use roost_format::bundle::{self, Label};
+use roost_format::{PackId, Slot, Stored, TermId, TermRecord, TermState, keys};
 use roost_protocol::log::PROOF_OUTLASTED;
 use roost_protocol::seal::Tail;
 use roost_protocol::suspicion::{Reason, Sighting};
 
+use super::look::look;
 use crate::fleet::membership::announce;
 use crate::node::Shared;
 use crate::store::{Purpose, Written};
 use crate::term::write_pack;
-use crate::world::{Condition, Instant, Version};
+use crate::world::{Condition, Instant, Object, Version};
 
 const SLOTS_AT_ONCE: usize = 256;
 /// With less of the wait left than this, telling heirs early would only delay the last swap.
@@ -33,19 +36,22 @@ pub(crate) enum Wait {
 
 pub(crate) async fn seal(node: &Arc<Shared>, term: TermId, reason: Reason, wait: Wait) {
     let began = node.tasks.now();
-    let Some((mut record, mut version)) = swap_to_sealing(node, term, reason).await else { return };
+    let Some(known) = node.roster.record(term) else { return };
+    // The wait runs from the first sight of the newest segment, so that is not left until later.
+    let sight = async {
+        match wait {
+            Wait::Since(Some(sighting)) => sighting,
+            Wait::Since(None) | Wait::Renounced => look(node, &known, None).await,
+        }
+    };
+    let (sighting, sealing) = join(sight, swap_to_sealing(node, term, reason)).await;
+    let Some((mut record, mut version)) = sealing else { return };
     let mut newest_seen = node.tasks.now();
     let is_fenced = record.state == TermState::Fenced;
     if !is_fenced {
-        let (tail, seen) = take_every_slot(node, &record).await;
-        let earlier = match wait {
-            Wait::Since(earlier) => earlier,
-            Wait::Renounced => None,
-        };
-        let earlier = earlier.filter(|s| s.newest.is_some() && s.newest == tail.newest_segment());
-        newest_seen = earlier.map_or(seen, |sighting| sighting.at);
+        let (tail, seen) = take_every_slot(node, &record, sighting).await;
         let Some(whole) = with_tail(node, record, &tail).await else { return };
-        record = whole;
+        (record, newest_seen) = (whole, seen);
     }
     let time_left = || match wait {
         Wait::Since(_) => (newest_seen + PROOF_OUTLASTED) - node.tasks.now(),
@@ -115,44 +121,52 @@ async fn swap(node: &Arc<Shared>, record: TermRecord, version: Version) -> Optio
     }
 }
 
-/// Also returns a time by which the newest segment, or with none the floor, had been seen.
-async fn take_every_slot(node: &Shared, sealing: &TermRecord) -> (Tail, Instant) {
-    let term = sealing.member.term;
-    let listed = list_slots(node, term, sealing.floor).await;
-    let mut newest_seen = node.tasks.now();
-    let mut tail = Tail::new(term, sealing.floor, listed.last().copied());
-    let content_of = async |slot: Slot| {
-        let key = keys::slot(term, slot);
-        if listed.binary_search(&slot).is_ok()
-            && let Some(found) = node.store.get(Purpose::Lease, &key, None).await
-        {
-            return (slot, found.bytes, true);
-        }
-        match node.store.write(Purpose::Lease, &key, bundle::seal(), Condition::Absent).await {
-            Written::Lost(Some(found)) => (slot, found.bytes, false),
-            Written::Lost(None) => unreachable!("a create is not lost to nothing"),
-            Written::Won(_) => (slot, bundle::seal(), false),
-        }
-    };
+/// Also returns a time by which the newest segment, or a floor just above it, had been seen.
+async fn take_every_slot(
+    node: &Shared,
+    sealing: &TermRecord,
+    sighting: Sighting,
+) -> (Tail, Instant) {
+    let mut tail = Tail::new(sealing.member.term, sealing.ring, sealing.floor, sighting.newest);
+    let is_sighted = sighting.newest.map(Slot::next) == Some(tail.used_to());
+    let mut newest_seen = if is_sighted { sighting.at } else { node.tasks.now() };
+    let take = async |slot| (slot, take(node, sealing, slot, Some(slot) <= sighting.newest).await);
     loop {
         let open = tail.open_slots();
         if open.is_empty() {
             return (tail, newest_seen);
         }
-        let reads: Vec<_> = open.into_iter().map(&content_of).collect();
-        let mut contents = stream::iter(reads).buffer_unordered(SLOTS_AT_ONCE);
-        while let Some((slot, content, was_listed)) = contents.next().await {
+        let takes: Vec<_> = open.into_iter().map(&take).collect();
+        let mut contents = stream::iter(takes).buffer_unordered(SLOTS_AT_ONCE);
+        while let Some((slot, content)) = contents.next().await {
+            let used_to = tail.used_to();
             tail.handle_content(slot, &content);
-            if !was_listed && tail.newest_segment() == Some(slot) {
+            if tail.used_to() > used_to {
                 newest_seen = node.tasks.now();
             }
         }
     }
 }
 
-/// The full slots from `first` on, in order.
-pub(super) async fn list_slots(node: &Shared, term: TermId, first: Slot) -> Vec<Slot> {
-    let after = first.0.checked_sub(1).map(|before| keys::slot(term, Slot(before)));
-    let listed = node.store.list(Purpose::Lease, &keys::log(term), after.as_deref()).await;
-    listed.iter().filter_map(|key| keys::slot_of(key)).collect()
+/// Puts a seal in the slot unless it is full, and returns what it holds for good.
+async fn take(node: &Shared, sealing: &TermRecord, slot: Slot, is_likely_full: bool) -> Bytes {
+    let (store, key) = (&node.store, sealing.key_of(slot));
+    let is_free = |found: &Option<Object>| {
+        let gives_way = |label: Label| label.gives_way_to(sealing.member.term, slot);
+        found.as_ref().is_none_or(|found| Label::of(&found.bytes).is_ok_and(gives_way))
+    };
+    let mut found =
+        store.get(Purpose::Lease, &key, (!is_likely_full).then_some(0..Label::BYTES)).await;
+    if !is_likely_full && !is_free(&found) {
+        found = store.get(Purpose::Lease, &key, None).await;
+    }
+    // The write of an earlier round may land first, and then the slot is still free.
+    while is_free(&found) {
+        let when = found.map_or(Condition::Absent, |found| Condition::Matches(found.version));
+        match store.write(Purpose::Lease, &key, bundle::seal(), when).await {
+            Written::Won(_) => return bundle::seal(),
+            Written::Lost(instead) => found = instead,
+        }
+    }
+    found.expect("an empty cell is free").bytes
 }

@@ -73,7 +73,7 @@ async fn sweep(node: &Arc<Shared>, dead: TermId) -> Result<(), Damaged> {
     settled.into_iter().collect::<Result<(), _>>()?;
     if let Some(loss) = record.losses.first() {
         // What is left of the segment stays where it is, for whoever comes to repair it.
-        return Err(Damaged::at(&keys::slot(dead, loss.slot))(Damage::Checksum));
+        return Err(Damaged::at(&record.key_of(loss.slot))(Damage::Checksum));
     }
 
     let swept = TermRecord { packs: Vec::new(), ..record.revised() };
@@ -86,7 +86,8 @@ async fn sweep(node: &Arc<Shared>, dead: TermId) -> Result<(), Damaged> {
     node.roster.learn(swept);
     let packs = store.list(Purpose::Cleanup, &keys::packs(dead), None).await;
     let mut segments = store.list(Purpose::Cleanup, &keys::log(dead), None).await;
-    segments.retain(|key| keys::slot_of(key).is_some_and(|slot| !record.seals.contains(&slot)));
+    let seals: BTreeSet<_> = record.seals.iter().map(|&slot| record.key_of(slot)).collect();
+    segments.retain(|key| !seals.contains(key));
     store.delete(Purpose::Cleanup, &[packs, segments].concat()).await;
     store.delete(Purpose::Cleanup, &[keys::member(dead)]).await;
     tracing::info!(term = %dead, entities = names.len(), "swept");

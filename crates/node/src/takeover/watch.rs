@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use roost_format::TermId;
 use roost_protocol::suspicion::{self, Probe, RANK_STEP, Reason, Suspicion, WATCHERS};
 
-use super::seal::{Wait, list_slots, seal};
+use super::look::look;
+use super::seal::{Wait, seal};
 use crate::fleet::probe::{ping, probe};
 use crate::fleet::roster::Peer;
 use crate::tasks::unless;
@@ -20,7 +21,7 @@ use crate::term::Term;
 use crate::world::Instant;
 
 const PING_EVERY: Duration = Duration::from_millis(400);
-const LOOK_EVERY: Duration = Duration::from_millis(200);
+const JUDGE_EVERY: Duration = Duration::from_millis(50);
 /// A term in doubt has its record read this often, in case an announcement was missed.
 const READ_EVERY: Duration = Duration::from_secs(1);
 /// How long a sealer is left alone before the first in rank does its work again.
@@ -140,20 +141,25 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
             if is_our_turn(term, subject, began) {
                 let verdict = suspicion.lock().verdict(term.tasks.now(), node.config.lease);
                 match verdict {
-                    Some(Reason::Refusing) if !is_outnumbered(term, subject).await => {}
+                    Some(Reason::Refusing) if !is_outnumbered(term, subject).await => {
+                        term.tasks.sleep(PING_EVERY / 2).await;
+                    }
                     Some(reason) => {
                         return Some((reason, Wait::Since(suspicion.lock().sighting())));
                     }
                     None => {}
                 }
-                if term.log.healthy_since().is_some() {
+                let is_due = |since| {
+                    suspicion.lock().is_look_due(term.tasks.now(), since, node.config.lease)
+                };
+                if term.log.healthy_since().is_some_and(is_due) {
                     listen_to_log(term, subject, &suspicion).await;
                     if verdict != suspicion.lock().verdict(term.tasks.now(), node.config.lease) {
                         continue;
                     }
                 }
             }
-            term.tasks.sleep(LOOK_EVERY).await;
+            term.tasks.sleep(JUDGE_EVERY).await;
         }
     };
     let (keep_probing, judge) = (std::pin::pin!(keep_probing), std::pin::pin!(judge));
@@ -162,11 +168,11 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
 }
 
 async fn listen_to_log(term: &Term, subject: TermId, suspicion: &Mutex<Suspicion>) {
-    let seen = suspicion.lock().sighting().and_then(|sighting| sighting.newest);
-    let from = seen.or(term.node.roster.record(subject).map(|record| record.floor));
+    let Some(record) = term.node.roster.record(subject) else { return };
+    let known = suspicion.lock().sighting().and_then(|sighting| sighting.newest);
     let asked = term.tasks.now();
-    let newest = list_slots(&term.node, subject, from.unwrap_or_default()).await.pop();
-    suspicion.lock().handle_listing(newest, asked, term.tasks.now(), term.log.healthy_since());
+    let found = look(&term.node, &record, known).await;
+    suspicion.lock().handle_look(found, asked, term.log.healthy_since());
 }
 
 /// Probes everyone, and says whether this node is on the larger side and `subject` on the other.

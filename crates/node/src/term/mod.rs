@@ -1,5 +1,6 @@
 //! One life of a node's log. Everything that depends on holding it hangs off a [`Term`] and goes with it.
 
+mod cells;
 mod gate;
 mod lease;
 mod packer;
@@ -44,12 +45,13 @@ pub(crate) struct Term {
 impl Term {
     pub async fn begin(node: &Arc<Shared>) -> Arc<Self> {
         let (record, version) = loop {
-            let record = TermRecord::open(Member {
+            let member = Member {
                 term: TermId(node.tasks.random()),
                 name: node.config.name.clone(),
                 address: node.config.address.clone(),
                 started_ms: node.tasks.wall_clock().as_millis() as u64,
-            });
+            };
+            let record = TermRecord::open(member, node.config.ring);
             let key = keys::term(record.member.term);
             let written =
                 node.store.write(Purpose::Lease, &key, record.encode(), Condition::Absent);
@@ -64,7 +66,7 @@ impl Term {
             began: tasks.now(),
             node: node.clone(),
             lease: Lease::new(&record),
-            log: Shipper::new(tasks.clone(), node.config.lease),
+            log: Shipper::new(&record, tasks.clone(), node.config.lease),
             admission: Admission::default(),
             entities: Table::default(),
             garbage: Garbage::default(),

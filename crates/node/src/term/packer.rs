@@ -1,12 +1,12 @@
-//! Rolls the durable part of the log into a few packs, so that an heir has little to read and old
-//! segments can go.
+//! Rolls the log into a few packs, so that an heir has little to read and the ring's cells can be
+//! used again.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_format::bundle::{self, Label};
-use roost_format::{LogRecord, PackId, PackRef, Slot, keys};
+use roost_format::{LogRecord, PackId, PackRef, keys};
 use roost_protocol::merge;
 use tokio::sync::Notify;
 
@@ -34,9 +34,8 @@ pub(super) struct Garbage {
     changed: Notify,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 struct Published {
-    floor: Slot,
     packs: Vec<PackId>,
     /// Of the packs numbered below this, only those in `packs` will ever be needed.
     packs_written: u64,
@@ -75,7 +74,8 @@ pub(super) async fn roll_packs(term: Arc<Term>) {
         let references: Vec<_> = packs.iter().map(|pack| pack.reference).collect();
         let ids = references.iter().map(|pack| pack.id).collect();
         term.lease.publish(|record| (record.packs, record.floor) = (references, floor)).await;
-        *term.garbage.published.lock() = Published { floor, packs: ids, packs_written };
+        term.log.handle_published(floor);
+        *term.garbage.published.lock() = Published { packs: ids, packs_written };
         term.garbage.changed.notify_waiters();
     }
 }
@@ -105,27 +105,24 @@ pub(crate) async fn write_pack(
     }
 }
 
-/// Deletes the segments below the published floor, and the packs that the record no longer names.
+/// Deletes the packs that the record no longer names.
 pub(super) async fn collect_garbage(term: Arc<Term>) {
     let (store, garbage) = (&term.node.store, &term.garbage);
     let mut collected = Published::default();
     let mut looked = term.tasks.now();
     loop {
-        let newer = || Some(garbage.published.lock().clone()).filter(|p| p.floor > collected.floor);
-        let published = until(&garbage.changed, newer).await;
+        let newer = || (*garbage.published.lock() != collected).then_some(());
+        term.tasks.within(STRAGGLERS_EVERY, until(&garbage.changed, newer)).await;
+        let published = garbage.published.lock().clone();
         let own_pack = |number| PackId { term: term.id, writer: term.id, number };
         let is_needless = |id: &PackId| !published.packs.contains(id);
 
         let new_packs = (collected.packs_written..published.packs_written).map(own_pack);
         let packs = collected.packs.iter().copied().chain(new_packs).filter(is_needless);
         store.delete(Purpose::Cleanup, &packs.map(keys::pack).collect::<Vec<_>>()).await;
-        let slots = (collected.floor.0..published.floor.0).map(|n| keys::slot(term.id, Slot(n)));
-        store.delete(Purpose::OldSegments, &slots.collect::<Vec<_>>()).await;
 
         if term.tasks.now() - looked >= STRAGGLERS_EVERY {
             looked = term.tasks.now();
-            let mut slots = store.list(Purpose::Cleanup, &keys::log(term.id), None).await;
-            slots.retain(|key| keys::slot_of(key).is_some_and(|slot| slot < published.floor));
             let mut packs = store.list(Purpose::Cleanup, &keys::packs(term.id), None).await;
             packs.retain(|key| {
                 let id = keys::pack_number_of(key).map(own_pack);
@@ -135,7 +132,7 @@ pub(super) async fn collect_garbage(term: Arc<Term>) {
                         && is_needless(&id)
                 })
             });
-            store.delete(Purpose::Cleanup, &[slots, packs].concat()).await;
+            store.delete(Purpose::Cleanup, &packs).await;
         }
         collected = published;
     }

@@ -4,19 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_format::bundle::{self, Label};
-use roost_format::{LogRecord, Slot, keys};
+use roost_format::bundle::Segment;
+use roost_format::{LogRecord, Slot, TermRecord};
 use roost_protocol::log::{Log, PROOF_TRUSTED, Step};
 use tokio::sync::Notify;
 
 use super::Term;
+use super::cells::{Cells, Fate};
 use super::gate::Gate;
-use crate::store::Written;
 use crate::tasks::{Tasks, unless, until};
 use crate::world::{Instant, Lane};
 
 pub(crate) struct Shipper {
     state: Mutex<State>,
+    cells: Cells,
     /// What the log last showed, apart from it so that reads never wait for its lock.
     proof: Mutex<Proof>,
     work_arrived: Notify,
@@ -32,10 +33,9 @@ pub(crate) struct ProofNeeded {
     landed_to: Slot,
 }
 
-#[derive(Default)]
 struct State {
     log: Log<Arc<Gate>>,
-    /// Durable, and waiting for the next pack.
+    /// Waiting for the next pack, durable or not, so that no record can hold the floor back.
     unpacked: Vec<(LogRecord, Arc<Gate>)>,
     /// While the shipper keeps its pace, appending needs to wake no thread.
     idle: bool,
@@ -49,9 +49,11 @@ struct Proof {
 }
 
 impl Shipper {
-    pub fn new(tasks: Tasks, lease: Duration) -> Self {
+    pub fn new(record: &TermRecord, tasks: Tasks, lease: Duration) -> Self {
+        let log = Log::new(record.ring, tasks.now());
         Self {
-            state: Mutex::default(),
+            state: Mutex::new(State { log, unpacked: Vec::new(), idle: false }),
+            cells: Cells::new(record.member.term, record.ring),
             proof: Mutex::default(),
             work_arrived: Notify::new(),
             landed: Notify::new(),
@@ -62,13 +64,17 @@ impl Shipper {
 
     /// `gate` is opened when the record is durable.
     pub fn append(&self, record: LogRecord, gate: Arc<Gate>) {
-        self.give_work(|log| log.append(record, gate));
+        self.give_work(|state| {
+            state.unpacked.push((record.clone(), gate.clone()));
+            state.log.append(record, gate);
+        });
     }
 
     /// What a request that arrives now needs of a proof. A strict one trusts no clock, and asks for
     /// a segment that is sent after it.
     pub fn need_proof(&self, strict: bool) -> ProofNeeded {
-        let landed_to = if strict { self.give_work(Log::want_segment) } else { Slot(0) };
+        let landed_to =
+            if strict { self.give_work(|state| state.log.want_segment()) } else { Slot(0) };
         ProofNeeded { arrived: self.tasks.now(), landed_to }
     }
 
@@ -93,10 +99,18 @@ impl Shipper {
         self.state.lock().log.healthy_since(self.tasks.now())
     }
 
-    /// The records that have become durable since the last call, and the floor once they are packed.
+    pub fn landed_to(&self) -> Slot {
+        self.proof.lock().landed_to
+    }
+
+    /// The records that were appended since the last call, and the floor once they are packed.
     pub(super) fn take_unpacked(&self) -> (Vec<(LogRecord, Arc<Gate>)>, Slot) {
         let mut state = self.state.lock();
-        (std::mem::take(&mut state.unpacked), state.log.floor())
+        (std::mem::take(&mut state.unpacked), state.log.landed_to())
+    }
+
+    pub(super) fn handle_published(&self, floor: Slot) {
+        self.state.lock().log.handle_published(floor, self.tasks.now());
     }
 
     fn has(&self, needed: ProofNeeded) -> bool {
@@ -107,19 +121,18 @@ impl Shipper {
         !proof.renounced && proof.landed_to >= needed.landed_to && proof.sent.is_some_and(is_fresh)
     }
 
-    fn give_work<T>(&self, work: impl FnOnce(&mut Log<Arc<Gate>>) -> T) -> T {
+    fn give_work<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         if std::mem::take(&mut state.idle) {
             self.work_arrived.notify_one();
         }
-        work(&mut state.log)
+        work(&mut state)
     }
 
     fn handle_landed(&self, slot: Slot) {
         let durable = {
             let mut state = self.state.lock();
             let durable = state.log.handle_landed(slot, self.tasks.now());
-            state.unpacked.extend(durable.iter().cloned());
             let mut proof = self.proof.lock();
             (proof.sent, proof.landed_to) = (state.log.proof(), state.log.landed_to());
             durable
@@ -140,7 +153,7 @@ pub(super) async fn ship(term: Arc<Term>) {
             step
         };
         match step {
-            Step::Send(slot, records) => tasks.spawn(Lane::Log, send(term.clone(), slot, records)),
+            Step::Send(segment) => tasks.spawn(Lane::Log, send(term.clone(), segment)),
             Step::Pace(due) => tasks.sleep(due - now).await,
             Step::Idle(due) => {
                 unless(shipper.work_arrived.notified(), tasks.sleep(due - now)).await;
@@ -149,12 +162,11 @@ pub(super) async fn ship(term: Arc<Term>) {
     }
 }
 
-async fn send(term: Arc<Term>, slot: Slot, records: Vec<LogRecord>) {
-    let segment = bundle::encode(Label::Segment(term.id, slot), records.iter());
-    match term.node.store.write_segment(&keys::slot(term.id, slot), segment).await {
-        Some(Written::Won(_)) => term.log.handle_landed(slot),
-        // Nobody else writes here but a sealer.
-        Some(Written::Lost(_)) => term.tasks.end(),
-        None => term.log.state.lock().log.handle_failed(slot),
+async fn send(term: Arc<Term>, segment: Segment) {
+    let slot = segment.slot;
+    match term.log.cells.write(&term.node.store, segment).await {
+        Fate::Landed => term.log.handle_landed(slot),
+        Fate::Failed => term.log.state.lock().log.handle_failed(slot),
+        Fate::Sealed => term.tasks.end(),
     }
 }

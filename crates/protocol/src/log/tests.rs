@@ -18,16 +18,20 @@ fn append(log: &mut Log<String>, name: &str, txid: u64, bytes: u64) {
     log.append(record, format!("{name}{txid}"));
 }
 
+fn new_log() -> Log<String> {
+    Log::new(RING, at(0))
+}
+
 /// A log that has its first proof, from slot 0.
 fn proven_log() -> Log<String> {
-    let mut log = Log::default();
+    let mut log = new_log();
     assert_eq!(send(&mut log, 0), (0, "".into()));
     land(&mut log, 0, 0);
     log
 }
 
 fn send(log: &mut Log<String>, ms: u64) -> (u64, String) {
-    let Step::Send(slot, records) = log.poll(at(ms), GAP) else {
+    let Step::Send(Segment { slot, records, .. }) = log.poll(at(ms), GAP) else {
         panic!("nothing to send at {ms}")
     };
     let names: Vec<_> = records.iter().map(|r| format!("{}{}", r.name, r.txid)).collect();
@@ -60,9 +64,7 @@ fn a_large_commit_holds_up_only_its_own_entity() {
     assert_eq!(send(&mut log, 0), (1, "a1".into()));
     assert_eq!(send(&mut log, 0), (2, "a2 b1".into()));
     assert_eq!(land(&mut log, 2, 60), "b1");
-    assert_eq!(log.floor(), Slot(1));
     assert_eq!(land(&mut log, 1, 300), "a1 a2");
-    assert_eq!(log.floor(), Slot(3));
 }
 
 #[test]
@@ -82,7 +84,7 @@ fn on_a_bucket_that_answers_nothing_the_copies_in_flight_are_bounded() {
     for ms in (0..2_500).step_by(10) {
         append(&mut log, "a", ms, 50_000);
         appended += 50_100;
-        while let Step::Send(slot, records) = log.poll(at(ms), GAP) {
+        while let Step::Send(Segment { slot, records, .. }) = log.poll(at(ms), GAP) {
             sent += records.iter().map(LogRecord::stored_bytes).sum::<usize>();
             if records.is_empty() {
                 land(&mut log, slot.0, ms);
@@ -95,7 +97,7 @@ fn on_a_bucket_that_answers_nothing_the_copies_in_flight_are_bounded() {
 
 #[test]
 fn at_the_end_of_the_window_old_slots_are_sent_again_unchanged() {
-    let mut log = Log::default();
+    let mut log = new_log();
     let mut first_sent = Vec::new();
     for n in 0..3 * WINDOW {
         append(&mut log, "a", n + 1, 100);
@@ -110,9 +112,43 @@ fn at_the_end_of_the_window_old_slots_are_sent_again_unchanged() {
     assert_eq!(send(&mut log, 100_000).0, WINDOW);
 }
 
+/// Appends, sends and lands as fast as the log allows, and returns when each slot was sent.
+fn keep_busy(log: &mut Log<String>, time: std::ops::Range<u64>) -> Vec<u64> {
+    let mut sent = Vec::new();
+    for ms in time.step_by(10) {
+        append(log, "a", ms, 100);
+        if let Step::Send(segment) = log.poll(at(ms), GAP) {
+            land(log, segment.slot.0, ms);
+            sent.push(ms);
+        }
+    }
+    sent
+}
+
+#[test]
+fn a_late_floor_slows_the_log_and_stops_it_only_at_the_end_of_the_ring() {
+    let mut log = new_log();
+    let sent = keep_busy(&mut log, 0..200_000);
+    assert_eq!(sent.len() as u64, RING.cells());
+    assert!(sent[200] <= 10_100 && sent[511] > 60_000, "{sent:?}");
+    log.handle_published(Slot(3), at(200_000));
+    assert_eq!(keep_busy(&mut log, 200_000..210_000).len(), 3);
+}
+
+#[test]
+fn a_segment_names_those_that_made_something_durable() {
+    let mut log = proven_log();
+    append(&mut log, "a", 1, 100);
+    let (first, copy) = (send(&mut log, 0).0, send(&mut log, 50).0);
+    land(&mut log, copy, 60);
+    land(&mut log, first, 70);
+    let Step::Send(heartbeat) = log.poll(at(1000), GAP) else { panic!("no heartbeat") };
+    assert_eq!(heartbeat.witnessed, [Slot(copy)]);
+}
+
 #[test]
 fn an_idle_log_keeps_its_proof_fresh() {
-    let mut log = Log::<String>::default();
+    let mut log = new_log();
     send(&mut log, 0);
     land(&mut log, 0, 100);
     assert!(matches!(log.poll(at(100), GAP), Step::Idle(due) if due == at(0) + HEARTBEAT));
@@ -121,7 +157,7 @@ fn an_idle_log_keeps_its_proof_fresh() {
 
 #[test]
 fn a_strict_read_is_not_served_by_a_segment_sent_before_it() {
-    let mut log = Log::<String>::default();
+    let mut log = new_log();
     send(&mut log, 0);
     let wanted = log.want_segment();
     land(&mut log, 0, 60);

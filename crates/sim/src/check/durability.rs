@@ -20,14 +20,14 @@ pub struct Durability {
 
 impl Durability {
     pub fn note(&mut self, change: &Change<'_>, bytes: &Bytes) {
-        let Change::Segment(_, _, index) = change else { return };
+        let (Change::Segment(.., index) | Change::Pack(_, index)) = change else { return };
         for (run, place) in &index.runs {
             let mut txids = (run.first.0..=run.last.0).map(TxId);
             if txids.all(|txid| self.decoded.contains(&(run.name.clone(), run.epoch, txid))) {
                 continue;
             }
             let records = run.records(bytes.slice(place.start as usize..place.end as usize));
-            for record in records.expect("a node writes intact segments") {
+            for record in records.expect("a node writes intact bundles") {
                 if !self.decoded.insert((record.name.clone(), record.epoch, record.txid)) {
                     continue;
                 }
@@ -48,7 +48,7 @@ impl Durability {
             return Ok(());
         }
         let txid = self.made_by.get(&(name.clone(), state));
-        let txid = *txid.ok_or_else(|| format!("{name}: no segment has held {state:?}"))?;
+        let txid = *txid.ok_or_else(|| format!("{name}: no segment or pack has held {state:?}"))?;
         let durable = self.look_at(ledger, name)?;
         require(txid <= durable, || format!("{name}: {txid} was shown with {durable} durable"))
     }

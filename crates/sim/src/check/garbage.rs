@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_format::{Slot, TermId};
+use roost_format::TermId;
 
 use super::ledger::{Bundle, Ledger, term_of};
 use super::{Finding, require};
@@ -10,7 +10,7 @@ use super::{Finding, require};
 /// A sweep waits 30 s by its own clock. What lands later than that may be missed, and is only counted.
 const LATE: Duration = Duration::from_secs(28);
 /// An idle log writes about one segment a second, and the floor follows within two renewals.
-const MAX_SEGMENTS: usize = 40;
+const MAX_UNPACKED: usize = 40;
 const MAX_PACKS: usize = 12;
 
 pub fn is_collected(ledger: &Ledger, alive: &[TermId]) -> Finding {
@@ -20,10 +20,12 @@ pub fn is_collected(ledger: &Ledger, alive: &[TermId]) -> Finding {
         return Err(format!("the sweep of {term} left something that had landed in time"));
     }
     alive.iter().try_for_each(|&term| {
-        let segments = ledger.segments_from(term, Slot(0)).count();
+        let segments = ledger.segments_from(term, ledger.terms[&term].floor).count();
         let packs = ledger.packs.keys().filter(|key| term_of(key) == Some(term)).count();
-        let is_bounded = segments <= MAX_SEGMENTS && packs <= MAX_PACKS;
-        require(is_bounded, || format!("{term} has {segments} segments and {packs} packs"))
+        let is_bounded = segments <= MAX_UNPACKED && packs <= MAX_PACKS;
+        require(is_bounded, || {
+            format!("{term} has {segments} segments above its floor and {packs} packs")
+        })
     })
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
-    Damage, EntityName, EntityRecord, Slot, Stored, TermId, TermRecord, TermState, TxId, keys,
+    Cell, Damage, EntityName, EntityRecord, Slot, Stored, TermId, TermRecord, TermState, TxId, keys,
 };
 
 /// One write or deletion that has taken effect.
@@ -14,8 +14,8 @@ pub enum Change<'a> {
     Entity(EntityRecord),
     Birth(EntityName),
     Term(TermRecord),
-    Segment(TermId, Slot, Index),
-    Seal(TermId, Slot),
+    Segment(TermId, Cell, Slot, Index),
+    Seal(TermId, Cell),
     Pack(&'a str, Index),
     Layer(&'a str),
     Member(TermId),
@@ -34,10 +34,14 @@ impl<'a> Change<'a> {
             }
             Some("terms") => Self::Term(Stored::decode(bytes)?),
             Some("log") => {
-                let (term, slot) = slot_of(key).ok_or(Damage::Misplaced)?;
-                match Index::decode(bytes)? {
-                    Index { label: Label::Seal, .. } => Self::Seal(term, slot),
-                    index => Self::Segment(term, slot, index),
+                let (term, cell) = cell_of(key).ok_or(Damage::Misplaced)?;
+                let index = Index::decode(bytes)?;
+                match index.label {
+                    Label::Seal => Self::Seal(term, cell),
+                    Label::Segment(its, slot) if its == term => {
+                        Self::Segment(term, cell, slot, index)
+                    }
+                    _ => return Err(Damage::Misplaced),
                 }
             }
             Some("packs") => Self::Pack(key, Index::decode(bytes)?),
@@ -53,8 +57,10 @@ pub fn term_of(key: &str) -> Option<TermId> {
     u64::from_str_radix(key.split('/').nth(1)?, 16).ok().map(TermId)
 }
 
-pub fn slot_of(key: &str) -> Option<(TermId, Slot)> {
-    term_of(key).zip(keys::slot_of(key)).filter(|_| key.starts_with("log/"))
+fn cell_of(key: &str) -> Option<(TermId, Cell)> {
+    term_of(key)
+        .zip(key.rsplit('/').next()?.parse().ok().map(Cell))
+        .filter(|_| key.starts_with("log/"))
 }
 
 pub struct Bundle {
@@ -70,7 +76,10 @@ pub struct Ledger {
     pub sealed_at: BTreeMap<TermId, Duration>,
     pub members: BTreeSet<TermId>,
     pub segments: BTreeMap<(TermId, Slot), Bundle>,
-    pub seals: BTreeSet<(TermId, Slot)>,
+    pub ever_landed: BTreeSet<(TermId, Slot)>,
+    /// The slot of the segment that each cell holds.
+    pub cells: BTreeMap<(TermId, Cell), Slot>,
+    pub seals: BTreeSet<(TermId, Cell)>,
     pub packs: BTreeMap<String, Bundle>,
     pub layers: BTreeSet<String>,
 }
@@ -90,18 +99,23 @@ impl Ledger {
                 }
                 self.terms.insert(record.member.term, record);
             }
-            Change::Segment(term, slot, index) => {
-                drop(self.segments.insert((term, slot), bundle(index)))
+            Change::Segment(term, cell, slot, index) => {
+                self.empty(term, cell);
+                self.ever_landed.insert((term, slot));
+                self.cells.insert((term, cell), slot);
+                self.segments.insert((term, slot), bundle(index));
             }
-            Change::Seal(term, slot) => drop(self.seals.insert((term, slot))),
+            Change::Seal(term, cell) => {
+                self.empty(term, cell);
+                self.seals.insert((term, cell));
+            }
             Change::Pack(key, index) => drop(self.packs.insert(key.to_owned(), bundle(index))),
             Change::Layer(key) => drop(self.layers.insert(key.to_owned())),
             Change::Member(term) => drop(self.members.insert(term)),
             Change::Fleet => {}
             Change::Deletion(key) => {
-                if let Some(slot) = slot_of(key) {
-                    self.segments.remove(&slot);
-                    self.seals.remove(&slot);
+                if let Some((term, cell)) = cell_of(key) {
+                    self.empty(term, cell);
                 }
                 if let Some(term) = keys::term_of_member(key) {
                     self.members.remove(&term);
@@ -110,6 +124,13 @@ impl Ledger {
                 self.layers.remove(key);
             }
         }
+    }
+
+    fn empty(&mut self, term: TermId, cell: Cell) {
+        if let Some(slot) = self.cells.remove(&(term, cell)) {
+            self.segments.remove(&(term, slot));
+        }
+        self.seals.remove(&(term, cell));
     }
 
     pub fn is_sealed(&self, term: TermId) -> bool {
@@ -155,12 +176,14 @@ impl Ledger {
                 entity.layers.iter().any(|layer| keys::layer(&entity.name, layer.id) == key)
             }),
             Some("packs") => term.is_some_and(|t| t.packs.iter().any(|p| keys::pack(p.id) == key)),
-            Some("log") => {
-                term.zip(keys::slot_of(key)).is_some_and(|(term, slot)| match term.state {
-                    TermState::Fenced | TermState::Sealed => term.seals.contains(&slot),
-                    TermState::Open | TermState::Sealing => slot >= term.floor,
-                })
-            }
+            Some("log") => term.zip(cell_of(key)).is_some_and(|(term, cell)| match term.state {
+                TermState::Fenced | TermState::Sealed => {
+                    term.seals.iter().any(|&slot| term.key_of(slot) == key)
+                }
+                TermState::Open | TermState::Sealing => {
+                    self.seals.contains(&cell) || self.cells.get(&cell) >= Some(&term.floor)
+                }
+            }),
             Some("members") => {
                 term.is_some_and(|t| t.state != TermState::Sealed || !t.packs.is_empty())
             }

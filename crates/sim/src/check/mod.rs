@@ -129,7 +129,8 @@ impl Audit {
         let (sim, books) = (&self.sim, &mut *self.books.lock());
         for moment in moments::of(&books.ledger, &change) {
             sim.reach(&format!("step: {moment:?}"));
-            if moment != Moment::SealPlaced {
+            if !matches!(moment, Moment::SealPlaced | Moment::CellReused | Moment::CellReusedBySeal)
+            {
                 sim.log(Logs::Requests, format_args!("{moment:?} by {from:?}: {key}"));
             }
             for (_, tell) in books.awaited.extract_if(.., |(awaited, _)| *awaited == moment) {

@@ -9,8 +9,10 @@ use super::ledger::{Change, Ledger};
 pub enum Moment {
     TermBegun,
     Renewed,
+    CellReused,
     SealBegun,
     SealPlaced,
+    CellReusedBySeal,
     /// Between the swap to *sealing* and the end of the seal.
     SegmentRacedSeal,
     SegmentAfterSeal,
@@ -52,11 +54,17 @@ pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
             (Some(old), TermState::Sealed) if old.state == TermState::Sealed => Moment::Swept,
             (_, TermState::Sealed) => Moment::SealFinished,
         },
-        Change::Segment(term, ..) => match ledger.terms.get(term).map(|record| record.state) {
-            Some(TermState::Sealing) => Moment::SegmentRacedSeal,
-            Some(TermState::Fenced | TermState::Sealed) => Moment::SegmentAfterSeal,
-            _ => return Vec::new(),
-        },
+        Change::Segment(term, cell, ..) => {
+            match ledger.terms.get(term).map(|record| record.state) {
+                Some(TermState::Sealing) => Moment::SegmentRacedSeal,
+                Some(TermState::Fenced | TermState::Sealed) => Moment::SegmentAfterSeal,
+                _ if ledger.cells.contains_key(&(*term, *cell)) => Moment::CellReused,
+                _ => return Vec::new(),
+            }
+        }
+        Change::Seal(term, cell) if ledger.cells.contains_key(&(*term, *cell)) => {
+            return vec![Moment::SealPlaced, Moment::CellReusedBySeal];
+        }
         Change::Seal(..) => Moment::SealPlaced,
         Change::Pack(..) => Moment::PackWritten,
         Change::Layer(_) => Moment::LayerWritten,

@@ -8,13 +8,14 @@ use super::{Finding, require};
 
 type Checker = fn(&Ledger, &Change<'_>) -> Finding;
 
-pub const RULES: [(&str, Checker); 8] = [
+pub const RULES: [(&str, Checker); 9] = [
     ("an epoch is taken only from a released, sealed or own term", claims),
     ("a record holds only what is durable, and a claim all of it", checkpoints),
     ("no two versions of a record have the same bytes", revisions),
     ("a record names only what is there", references),
     ("a birth mark comes after its record, and before its entity sleeps", births),
     ("nothing that a record names is deleted, nor a seal", deletions),
+    ("a segment or seal takes the place only of a segment below the floor", reuse),
     ("a seal takes every slot that its owner may use", complete_seals),
     ("a sealed term's content is fixed", fixed_content),
 ];
@@ -88,6 +89,26 @@ fn deletions(ledger: &Ledger, change: &Change<'_>) -> Finding {
     require(!ledger.refers_to(key), || key.to_string())
 }
 
+fn reuse(ledger: &Ledger, change: &Change<'_>) -> Finding {
+    let (&Change::Segment(term, cell, ..) | &Change::Seal(term, cell)) = change else {
+        return Ok(());
+    };
+    let Some(record) = ledger.terms.get(&term) else { return Ok(()) };
+    let held = ledger.cells.get(&(term, cell));
+    let is_in_place = match *change {
+        Change::Segment(_, _, slot, _) => {
+            record.ring.cell(slot) == cell
+                && held < Some(&slot)
+                && slot < record.ring.end(record.floor)
+        }
+        _ => true,
+    };
+    let is_free = !ledger.seals.contains(&(term, cell)) && held < Some(&record.floor);
+    require(is_in_place && is_free, || {
+        format!("{} held {held:?}, in {record:?}", keys::cell(term, cell))
+    })
+}
+
 fn complete_seals(ledger: &Ledger, change: &Change<'_>) -> Finding {
     let Change::Term(new) = change else { return Ok(()) };
     let term = new.member.term;
@@ -95,9 +116,11 @@ fn complete_seals(ledger: &Ledger, change: &Change<'_>) -> Finding {
         return Ok(());
     }
     let used_to = ledger.segments_from(term, new.floor).last().map_or(new.floor, |(n, _)| n.next());
-    (new.floor.0..used_to.0 + WINDOW).map(Slot).try_for_each(|slot| {
-        let has_seal = ledger.seals.contains(&(term, slot)) && new.seals.contains(&slot);
-        require(has_seal || ledger.segments.contains_key(&(term, slot)), || keys::slot(term, slot))
+    let end = (used_to.0 + WINDOW).min(new.ring.end(new.floor).0);
+    (new.floor.0..end).map(Slot).try_for_each(|slot| {
+        let has_seal =
+            ledger.seals.contains(&(term, new.ring.cell(slot))) && new.seals.contains(&slot);
+        require(has_seal || ledger.segments.contains_key(&(term, slot)), || new.key_of(slot))
     })
 }
 
@@ -122,9 +145,11 @@ fn fixed_content(ledger: &Ledger, change: &Change<'_>) -> Finding {
             };
             require(is_allowed, || format!("{old:?} became {new:?}"))
         }
-        // A late copy may bring back a segment that was swept, but none may lie beyond the seals.
-        Change::Segment(term, slot, _) if ledger.is_fenced(*term) => {
-            require(ledger.terms[term].seals.last() > Some(slot), || keys::slot(*term, *slot))
+        // A late copy may bring back a segment that was swept, but none from the floor on may be new.
+        Change::Segment(term, _, slot, _) if ledger.is_fenced(*term) => {
+            let is_old =
+                *slot < ledger.terms[term].floor || ledger.ever_landed.contains(&(*term, *slot));
+            require(is_old, || format!("slot {slot} of {term}"))
         }
         _ => Ok(()),
     }

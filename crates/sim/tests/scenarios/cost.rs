@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
 use roost_node::Config;
+use roost_protocol::log::RING;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketRequest, Machine, Verb};
 
@@ -147,11 +148,13 @@ fn an_entity_that_cannot_sleep_for_an_open_transaction_is_still_checkpointed() {
 }
 
 #[test]
-fn segments_do_not_pile_up_on_a_budget_that_the_log_alone_uses_up() {
-    play(1, Config { bucket_writes_per_s: 3.0, ..config() }, async |stage| {
-        stage.keep_writing(1, seconds(200), Manner::DOGGED).await;
-        let segments = stage.bucket.keys("log/").len();
-        assert!(segments < 40, "{segments}");
+fn a_busy_log_stays_within_its_ring_and_deletes_no_segment() {
+    play(1, config(), async |stage| {
+        let busy = async { _ = stage.keep_writing(1, seconds(200), Manner::DOGGED).await };
+        let requests = stage.bucket.requests_during(busy).await;
+        assert!(count(&requests, Verb::Put, "log/") > 2 * RING.cells() as usize);
+        assert_eq!(count(&requests, Verb::Delete, "log/"), 0);
+        assert_eq!(stage.bucket.keys("log/").len(), RING.cells() as usize);
     });
 }
 

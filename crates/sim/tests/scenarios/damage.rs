@@ -195,6 +195,20 @@ fn a_commit_that_is_damaged_in_every_segment_stops_only_its_entity() {
 }
 
 #[test]
+fn segments_that_were_removed_before_they_were_packed_are_missed() {
+    play(1, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let carriers = stage.bucket.keys("log/");
+        stage.sim.sleep(seconds(1)).await;
+        assert_eq!(stage.times(Moment::PackWritten), 0);
+        let log = carriers[0].rsplit_once('/').unwrap().0;
+        let remove_all = || carriers.iter().for_each(|key| stage.bucket.tamper(key, REMOVE));
+        replace_the_node(&stage, remove_all).await;
+        expect_only_the_first_to_stop(&stage, log).await;
+    });
+}
+
+#[test]
 fn a_carried_copy_makes_up_for_a_damaged_or_missing_segment() {
     let harm_commit: Harm = |bytes| flip_commit_of(&name(0), bytes);
     for harm in [harm_commit, REMOVE] {
