@@ -22,7 +22,7 @@ use crate::fleet::roster::{Peer, Roster};
 use crate::fleet::{membership, router};
 use crate::request::{Damaged, Description, Failure, Request};
 use crate::store::{Purpose, Store};
-use crate::takeover::Estates;
+use crate::takeover::{self, Estates};
 use crate::tasks::{Tasks, unless};
 use crate::term::{Term, mark_member};
 use crate::world::{CallError, Condition, Lane, Network, Version, World};
@@ -218,6 +218,8 @@ impl Shared {
 
     async fn hold_terms(self: Arc<Self>) {
         let _let_go = LetGo(&self);
+        membership::refresh(&self).await;
+        takeover::seal_predecessors(&self);
         membership::wait_until_reachable(&self, true).await;
         while !self.draining.load(Ordering::SeqCst) {
             let term = Term::begin(&self).await;
@@ -251,6 +253,7 @@ impl Shared {
                 node.tasks.sleep(RELIST_AFTER).await;
                 mark_member(&node, id).await;
             });
+            membership::refresh(&self).await;
             membership::wait_until_reachable(&self, false).await;
         }
     }

@@ -68,7 +68,6 @@ pub(crate) fn announce(node: &Arc<Shared>, term: TermId) {
 pub(crate) async fn wait_until_reachable(node: &Shared, just_started: bool) {
     let mut last_changes = BTreeMap::new();
     loop {
-        refresh(node).await;
         let mut peers = node.roster.open_terms();
         peers.retain(|peer| peer.member.address != node.config.address);
         let now = node.tasks.now();
@@ -98,5 +97,6 @@ pub(crate) async fn wait_until_reachable(node: &Shared, just_started: bool) {
         tracing::warn!("most of the fleet cannot reach this node, so it takes no entities");
         node.tasks.sleep_about(ANSWER_LIMIT / 2).await;
         join_all(peers.iter().map(|peer| node.read_term(peer.member.term))).await;
+        refresh(node).await;
     }
 }

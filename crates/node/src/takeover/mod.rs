@@ -8,6 +8,6 @@ mod sweep;
 mod watch;
 
 pub(crate) use estate::{Estates, Unreadable};
-pub(crate) use seal::{Wait, seal};
+pub(crate) use seal::{Wait, seal, seal_predecessors};
 pub(crate) use sweep::Sweeps;
 pub(crate) use watch::watch;

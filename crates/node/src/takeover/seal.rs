@@ -16,10 +16,11 @@ use roost_protocol::suspicion::{Reason, Sighting};
 
 use super::look::look;
 use crate::fleet::membership::announce;
+use crate::fleet::roster::Peer;
 use crate::node::Shared;
 use crate::store::{Purpose, Written};
 use crate::term::write_pack;
-use crate::world::{Condition, Instant, Object, Version};
+use crate::world::{Condition, Instant, Lane, Object, Version};
 
 const SLOTS_AT_ONCE: usize = 256;
 /// With less of the wait left than this, telling heirs early would only delay the last swap.
@@ -69,6 +70,17 @@ pub(crate) async fn seal(node: &Arc<Shared>, term: TermId, reason: Reason, wait:
     let sealed = TermRecord { state: TermState::Sealed, ..record.revised() };
     if swap(node, sealed, version).await.is_some() {
         tracing::info!(%term, took = ?(node.tasks.now() - began), "sealed");
+    }
+}
+
+/// A process that has just started knows before anyone that the terms at its address are over.
+pub(crate) fn seal_predecessors(node: &Arc<Shared>) {
+    let at_our_address = |peer: &Arc<Peer>| peer.member.address == node.config.address;
+    for peer in node.roster.open_terms().into_iter().filter(at_our_address) {
+        let sealer = node.clone();
+        node.tasks.spawn(Lane::Log, async move {
+            seal(&sealer, peer.member.term, Reason::Gone, Wait::Since(None)).await;
+        });
     }
 }
 

@@ -101,6 +101,8 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
     }
     let began = term.tasks.now();
     let suspicion = Mutex::new(Suspicion::new(first, began));
+    // Whoever answers at its address now is the first in line.
+    let line_opens = if first == Probe::Gone { began + RANK_STEP } else { began };
 
     let keep_probing = async {
         loop {
@@ -138,7 +140,7 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
     };
     let judge = async {
         loop {
-            if is_our_turn(term, subject, began) {
+            if is_our_turn(term, subject, line_opens) {
                 let verdict = suspicion.lock().verdict(term.tasks.now(), node.config.lease);
                 match verdict {
                     Some(Reason::Refusing) if !is_outnumbered(term, subject).await => {
