@@ -6,7 +6,7 @@ use crate::Instant;
 
 /// The log's pace is chosen so that all spending comes to this much of the share in the long run.
 /// The rest is for the claims of a failover, which would otherwise have to come out of the log.
-const STEADY: Ceiling = Ceiling { of_share: 0.74, over_s: 30.0 };
+const STEADY: Ceiling = Ceiling { of_share: 0.75, over_s: 30.0 };
 /// The log gives way only when they need more than that.
 const BURST: Ceiling = Ceiling { of_share: 0.97, over_s: 3.0 };
 /// The log may always have this much of the share.

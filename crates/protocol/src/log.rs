@@ -201,7 +201,8 @@ impl<T> Log<T> {
         }
         let chosen = self.choose(now, false);
         if !chosen.is_empty() || self.landed_to < self.wanted_to {
-            self.last_sent = Some(now);
+            // A timer that fires a little late must not slow the pace.
+            self.last_sent = Some(if now - next_beat < gap / 2 { next_beat } else { now });
             return self.send(&chosen, now);
         }
         Step::Idle(if self.pending.is_empty() { heartbeat } else { heartbeat.min(now + gap) })
