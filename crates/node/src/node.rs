@@ -229,7 +229,13 @@ impl Shared {
             if let Some(listed) = self.roster.peer(id) {
                 // Those who joined at the same moment were not there to hear the announcement.
                 let look_again = async {
+                    let told = self.roster.open_terms();
                     membership::refresh(&self).await;
+                    let was_told = |peer| told.iter().any(|other| Arc::ptr_eq(other, &peer));
+                    // They may have looked before this term was listed, and would claim its entities.
+                    if !self.roster.open_terms().into_iter().all(was_told) {
+                        membership::announce(&self, id);
+                    }
                     std::future::pending::<()>().await;
                 };
                 unless(listed.over.cancelled(), unless(term.tasks.ended(), look_again)).await;

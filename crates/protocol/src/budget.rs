@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::Instant;
+use crate::claim_pace::ClaimPace;
 
 /// The log's pace is chosen so that all spending comes to this much of the share in the long run.
 /// The rest is for the claims of a failover, which would otherwise have to come out of the log.
@@ -15,10 +16,6 @@ const SLOWEST_LOG_PER_S: f64 = 2.0;
 /// Beyond this a faster log gains a few milliseconds and costs bytes and CPU in proportion.
 const FASTEST_LOG_PER_S: f64 = 50.0;
 
-/// Claims are uneven across nodes and a client waits for each, so they may go well beyond the
-/// share for as long as the bucket does not mind.
-const CLAIMS_WHEN_CALM: f64 = 3.0;
-const CLAIMS_WHEN_THROTTLED: f64 = 0.75;
 /// Older debts are forgiven, as the bucket has forgotten them too.
 const MAX_DEBT_S: f64 = 2.0;
 /// However short the budget is, work that yields gets a turn this often.
@@ -60,7 +57,7 @@ pub struct Budget {
     willingness: f64,
     throttled_at: Option<Instant>,
     balance: f64,
-    claim_balance: f64,
+    claims: ClaimPace,
     /// The rate of all but the log's writes, as each ceiling sees it.
     other_per_s: [(Ceiling, f64); 2],
     last_turn: [Instant; Priority::COUNT],
@@ -75,7 +72,7 @@ impl Budget {
             willingness: 1.0,
             throttled_at: None,
             balance: 0.0,
-            claim_balance: 1.0,
+            claims: ClaimPace::default(),
             other_per_s: [(STEADY, 0.0), (BURST, 0.0)],
             last_turn: [now; Priority::COUNT],
             updated: now,
@@ -88,7 +85,12 @@ impl Budget {
 
     /// Requests a second that this node may make.
     pub fn share(&self) -> f64 {
-        self.fleet_per_s / self.nodes as f64 * self.willingness
+        self.full_share() * self.willingness
+    }
+
+    /// The share while the bucket refuses nothing.
+    pub fn full_share(&self) -> f64 {
+        self.fleet_per_s / self.nodes as f64
     }
 
     /// Spends `cost`, or says how long to wait before asking again.
@@ -100,7 +102,7 @@ impl Budget {
             |level: f64| ((level - self.balance) / share).min(starving_in.as_secs_f64());
         let wait_s = match priority {
             Priority::Now | Priority::Segment => 0.0,
-            Priority::Claim => -self.claim_balance / self.claims_per_s(now),
+            Priority::Claim => self.claims.wait_s(self.full_share()),
             Priority::Checkpoint => time_to_reach(-share / 2.0),
             Priority::Cleanup => time_to_reach(0.0),
         };
@@ -110,7 +112,7 @@ impl Budget {
         self.last_turn[priority as usize] = now;
         self.balance = (self.balance - cost).max(-MAX_DEBT_S * share);
         if priority == Priority::Claim {
-            self.claim_balance -= cost;
+            self.claims.spend(cost);
         }
         if priority != Priority::Segment {
             self.other_per_s
@@ -131,6 +133,7 @@ impl Budget {
 
     pub fn handle_throttled(&mut self, now: Instant) {
         self.advance(now);
+        self.claims.handle_refusal(self.full_share());
         // The 503s of requests that were in flight together are one piece of news.
         if self.throttled_at.is_none_or(|at| now - at >= BACK_OFF_EVERY) {
             self.throttled_at = Some(now);
@@ -142,20 +145,15 @@ impl Budget {
         self.throttled_at.is_some_and(|at| now - at < THROTTLED_FOR)
     }
 
-    fn claims_per_s(&self, now: Instant) -> f64 {
-        self.share() * if self.is_throttled(now) { CLAIMS_WHEN_THROTTLED } else { CLAIMS_WHEN_CALM }
-    }
-
     fn advance(&mut self, now: Instant) {
+        self.claims.advance(now - self.updated, self.full_share());
         let elapsed_s = (now - self.updated).as_secs_f64();
         self.updated = self.updated.max(now);
         self.willingness = (self.willingness + RECOVERY_PER_S * elapsed_s).min(1.0);
         self.other_per_s
             .iter_mut()
             .for_each(|(ceiling, per_s)| *per_s *= (-elapsed_s / ceiling.over_s).exp());
-        let refill = |balance: f64, per_s: f64| (balance + per_s * elapsed_s).min(per_s / 2.0);
-        self.balance = refill(self.balance, self.share());
-        self.claim_balance = refill(self.claim_balance, self.claims_per_s(now));
+        self.balance = (self.balance + self.share() * elapsed_s).min(self.share() / 2.0);
     }
 }
 

@@ -1,6 +1,7 @@
 //! Roost's decisions, as small state machines. No I/O, no clock and no randomness: time is an argument.
 
 pub mod budget;
+mod claim_pace;
 pub mod latency;
 pub mod log;
 pub mod merge;
@@ -10,6 +11,7 @@ pub mod peer_clock;
 pub mod placement;
 pub mod receipts;
 pub mod seal;
+pub mod shares;
 pub mod suspicion;
 mod time;
 

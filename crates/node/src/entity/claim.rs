@@ -4,11 +4,13 @@
 //! So a record never depends on more than one log, however many owners die in a row.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{join, try_join_all};
 use roost_format::{
     Changes, Damage, EntityName, EntityRecord, LogRecord, MAX_INLINE_BYTES, Stored, TermId,
-    TermState, keys,
+    TermRecord, TermState, keys,
 };
 use roost_protocol::budget::Priority;
 use roost_protocol::misses::{self, Urgency};
@@ -18,17 +20,19 @@ use super::birth;
 use super::checkpoint::{is_new_to, pack_pages};
 use super::layer::Layer;
 use super::resident::Resident;
+use super::steps::Steps;
 use super::table::Absent;
 use crate::node::Shared;
 use crate::request::Damaged;
 use crate::store::{Purpose, Written};
 use crate::takeover::Unreadable;
-use crate::tasks::until;
+use crate::tasks::{unless, until};
 use crate::term::Term;
 use crate::world::{Condition, Version};
 
 /// Replaying this many commits takes about a millisecond.
 const COMMITS_PER_TURN: usize = 128;
+const SEAL_EXPECTED: Duration = Duration::from_secs(1);
 
 /// Three round trips to the first commit: the record, then its swap beside the layers' heads, then the log.
 pub(super) async fn wake(
@@ -37,35 +41,59 @@ pub(super) async fn wake(
     may_claim: bool,
 ) -> Result<Resident, Absent> {
     let node = &term.node;
+    let was_home = may_claim && is_home(term, name);
+    // While a fleet starts, each node is for a moment the home of entities that belong elsewhere.
+    // It would keep them in a line of its own for seconds, and pay for each twice.
+    let home_moves =
+        || until(&node.roster.changed, || (was_home && !is_home(term, name)).then_some(()));
     loop {
-        let (mut record, when) = read_record(node, Purpose::Claim, name).await?;
+        let mut steps = Steps::begin(node);
+        let read = unless(home_moves(), read_record(node, Purpose::Claim, name)).await;
+        let (mut record, when) = read.ok_or(Absent::HomeMoved)??;
+        steps.end("record");
         let previous = record.owner;
         if let Some(owner) = previous.filter(|&owner| owner != term.id)
-            && node.peer(owner).await.is_some()
+            && is_in_office(node, owner).await
         {
             return Err(Absent::OwnedBy(owner));
         }
         if !may_claim && previous != Some(term.id) {
             return Err(Absent::Unclaimed);
         }
+        let is_failover = (previous.and_then(|owner| node.roster.record(owner)))
+            .is_some_and(|owner| owner.state.is_being_sealed());
         let age_at_checkpoint = record.age;
-        // A record that names this term without our holding it is from a claim that served nothing.
-        let commits = match previous.filter(|&owner| owner != term.id) {
-            None => 0,
-            Some(dead) => match inherit(node, Purpose::Claim, dead, &mut record).await {
-                Ok(commits) => commits,
-                Err(Unreadable::Stale) => continue,
-                Err(Unreadable::Damaged(damaged)) => return Err(damaged.into()),
-            },
+        let open = |layer| Layer::open(node, name, layer, age_at_checkpoint);
+        let heads = try_join_all(record.layers.iter().copied().map(open));
+        let claim = async {
+            // A record that names this term without our holding it is from a claim that served nothing.
+            let commits = match previous.filter(|&owner| owner != term.id) {
+                None => 0,
+                Some(dead) => {
+                    let inherited = inherit(node, Purpose::Estate, dead, &mut record, &mut steps);
+                    match unless(home_moves(), inherited).await.ok_or(Absent::HomeMoved)? {
+                        Ok(commits) => commits,
+                        Err(Unreadable::Stale) => return Ok(None),
+                        Err(Unreadable::Damaged(damaged)) => return Err(damaged.into()),
+                    }
+                }
+            };
+            record.owner = Some(term.id);
+            let version = swap(node, Purpose::Claim, &mut record, when, previous.is_some()).await;
+            steps.end("swap");
+            Ok(version.map(|version| (version, commits)))
         };
-        record.owner = Some(term.id);
-        let (age, references) = (record.age, record.layers.clone());
-        let heads = references.into_iter().map(|layer| Layer::open(node, name, layer, age));
-        let claim = swap(node, Purpose::Claim, &mut record, when, previous.is_some());
-        match join(claim, try_join_all(heads)).await {
-            (None, _) => {}
-            (Some(version), Ok(layers)) => {
+        match join(claim, heads).await {
+            (Ok(None), _) => {}
+            (Err(absent), _) => return Err(absent),
+            (Ok(Some((version, commits))), Ok(layers)) => {
+                steps.end("layers");
+                tracing::debug!(%name, commits, bytes = record.inline_bytes(), ms = %steps, "claimed");
+                if is_failover {
+                    node.prefetcher.make_way(node.tasks.now());
+                }
                 birth::mark_soon(term, &record);
+                let age = record.age;
                 let resident = Resident::new(term, record, version, layers);
                 if misses::is_busy(commits, age.0.saturating_sub(age_at_checkpoint.0)) {
                     resident.image().prefetch(Urgency::Now);
@@ -73,13 +101,28 @@ pub(super) async fn wake(
                 return Ok(resident);
             }
             // Unless the record is still ours, the next owner may have merged the layer away.
-            (Some(version), Err(damaged)) => {
+            (Ok(Some((version, _))), Err(damaged)) => {
                 if read_record(node, Purpose::Claim, name).await?.1 == Condition::Matches(version) {
                     return Err(damaged.into());
                 }
             }
         }
     }
+}
+
+fn is_home(term: &Term, name: &EntityName) -> bool {
+    term.node.roster.view().home(name).is_some_and(|home| home.member.term == term.id)
+}
+
+/// Whether callers should be sent to `owner`. One that does not answer is probably about to be
+/// sealed, and is given a moment, so that the record need not be read all over again.
+async fn is_in_office(node: &Shared, owner: TermId) -> bool {
+    let Some(peer) = node.peer(owner).await else { return false };
+    let is_gone = !peer.is_reachable() || peer.member.address == node.config.address;
+    if is_gone {
+        node.roster.suspect(&peer);
+    }
+    !is_gone || node.tasks.within(SEAL_EXPECTED, peer.over.cancelled()).await.is_none()
 }
 
 /// Makes sure that an entity needs nothing from the packs of `dead`, by a claim that releases it at once.
@@ -89,7 +132,7 @@ pub(crate) async fn settle(node: &Shared, name: &EntityName, dead: TermId) -> Re
         if record.owner != Some(dead) {
             return Ok(());
         }
-        match inherit(node, Purpose::Cleanup, dead, &mut record).await {
+        match inherit(node, Purpose::Cleanup, dead, &mut record, &mut Steps::begin(node)).await {
             Ok(0) => return Ok(()),
             Ok(_) => {}
             Err(Unreadable::Stale) => continue,
@@ -145,34 +188,56 @@ async fn swap(
     Some(version)
 }
 
-/// Waits for `dead` to be sealed, and brings `record` up to the end of its log. Returns how many
-/// commits that took.
+/// Brings `record` up to the end of the log of `dead`, and waits for that to be sealed. Returns how
+/// many commits it took.
+///
+/// All the work is done while the sealer waits out the last proof, so only the swap is left after that.
 async fn inherit(
     node: &Shared,
     why: Purpose,
     dead: TermId,
     record: &mut EntityRecord,
+    steps: &mut Steps<'_>,
 ) -> Result<usize, Unreadable> {
     let Some(known) = node.roster.record(dead) else {
         let missing = || Unreadable::Damaged(Damaged::at(&keys::term(dead))(Damage::Missing));
         return Err(node.read_term(dead).await.map_or_else(missing, |_| Unreadable::Stale));
     };
-    let sealed = if known.state == TermState::Sealed {
-        known
-    } else {
-        // All packs but the last are already fixed, so the wait is used to fetch them.
-        let _ = node.estates.commits(node, why, &known, record).await;
-        let moved_on = || node.roster.record(dead).is_none_or(|r| r.state == TermState::Sealed);
-        until(&node.roster.changed, || moved_on().then_some(())).await;
-        node.roster
-            .record(dead)
-            .filter(|r| r.state == TermState::Sealed)
-            .ok_or(Unreadable::Stale)?
+    // It goes on beside the read that counts, which would otherwise begin its fetches anew.
+    let read_ahead = async {
+        if known.state == TermState::Sealing {
+            let _ = node.estates.commits(node, why, &known, record).await;
+        }
+        std::future::pending::<()>().await;
     };
-    let commits = node.estates.commits(node, why, &sealed, record).await?;
+    let read = async {
+        let fenced = reached(node, dead, TermState::Fenced).await?;
+        steps.end("fence");
+        node.estates.commits(node, why, &fenced, record).await
+    };
+    let commits = unless(read_ahead, read).await.expect("reading ahead never ends")?;
+    steps.end("packs");
     let replayed = replay(node, record, &commits).await;
+    steps.end("replay");
     replayed.map_err(|damage| Unreadable::Damaged(Damaged { key: keys::packs(dead), damage }))?;
-    Ok(commits.len())
+    let count = commits.len();
+    drop(commits);
+    reached(node, dead, TermState::Sealed).await?;
+    steps.end("seal");
+    Ok(count)
+}
+
+/// The term's record, once it is in `state` or a later one.
+async fn reached(
+    node: &Shared,
+    term: TermId,
+    state: TermState,
+) -> Result<Arc<TermRecord>, Unreadable> {
+    let moved_on = || match node.roster.record(term) {
+        Some(record) => (record.state >= state).then_some(Ok(record)),
+        None => Some(Err(Unreadable::Stale)),
+    };
+    until(&node.roster.changed, moved_on).await
 }
 
 /// The first change to a page after a checkpoint is logged whole, so this reads no layer.

@@ -11,6 +11,7 @@ mod layer;
 mod prefetch;
 mod resident;
 mod serve;
+mod steps;
 mod table;
 
 pub(crate) use claim::settle;

@@ -26,7 +26,7 @@ pub(crate) async fn serve(term: &Arc<Term>, call: Call) -> Outcome {
     served.unwrap_or_else(|absent| match absent {
         Absent::OwnedBy(owner) => Outcome::OwnedBy(owner),
         Absent::PerhapsAt(term) => Outcome::PerhapsAt(term),
-        Absent::Unclaimed => Outcome::NotOwner,
+        Absent::Unclaimed | Absent::HomeMoved => Outcome::NotOwner,
         Absent::Failed(failure) => Outcome::Failed(failure),
     })
 }

@@ -67,6 +67,8 @@ pub(super) enum Absent {
     PerhapsAt(TermId),
     /// It is free, but this node was not asked as its home.
     Unclaimed,
+    /// Another node has become its home since the wake began.
+    HomeMoved,
     Failed(Failure),
 }
 

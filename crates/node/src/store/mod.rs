@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use roost_format::{Damage, Stored};
 use roost_protocol::budget::Priority;
 use roost_protocol::latency::Latency;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::pacer::Pacer;
 use crate::config::Config;
@@ -28,10 +28,16 @@ const SEGMENTS_IN_FLIGHT: u32 = 12;
 const MAX_COPIES: usize = 3;
 /// Each request in flight is a connection, and on a narrow bucket takes as much as a segment does.
 const MAX_CLAIM_REQUESTS: usize = 128;
+/// The same for reads of a dead term's packs, which are large.
+const MAX_ESTATE_REQUESTS: usize = 32;
 /// On a bucket this slow, each of them counts as two.
 const SLOW_BUCKET: Duration = Duration::from_millis(450);
 /// When more than this are slow at once, the trouble is not one that more copies would get round.
 const MAX_HEDGES: usize = 48;
+/// While claims fill the bucket's limit a copy takes another's turn, so only a stall gets one.
+const PATIENCE_WHEN_THROTTLED: u32 = 3;
+/// Commits then give up a tenth of a second each, so that entities that are down come back seconds sooner.
+const SEGMENT_GAP_WHEN_SWAMPED: Duration = Duration::from_millis(250);
 const FIRST_PAUSE: Duration = Duration::from_millis(30);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// When nobody is waiting, a slow request is given this much longer before it is sent again.
@@ -52,6 +58,8 @@ pub(crate) enum Purpose {
     Lease,
     /// Anything that a client is waiting for.
     Claim,
+    /// A read of a dead term's packs. Many claims wait for each, so it goes ahead of their line.
+    Estate,
     /// Packs, and checkpoints that have had their turn.
     Upkeep,
     Cleanup,
@@ -61,7 +69,7 @@ impl Purpose {
     fn lane(self) -> Lane {
         match self {
             Self::Lease => Lane::Log,
-            Self::Claim => Lane::Requests,
+            Self::Claim | Self::Estate => Lane::Requests,
             Self::Upkeep | Self::Cleanup => Lane::Background,
         }
     }
@@ -69,7 +77,7 @@ impl Purpose {
     fn priority(self) -> Priority {
         match self {
             Self::Lease | Self::Upkeep => Priority::Now,
-            Self::Claim => Priority::Claim,
+            Self::Claim | Self::Estate => Priority::Claim,
             Self::Cleanup => Priority::Cleanup,
         }
     }
@@ -91,6 +99,7 @@ pub(crate) struct Store {
     reads: Pacer,
     latency: Mutex<Latency>,
     claim_requests: Semaphore,
+    estate_requests: Semaphore,
     hedges: Semaphore,
 }
 
@@ -111,6 +120,7 @@ impl Store {
             tasks,
             latency: Mutex::default(),
             claim_requests: Semaphore::new(MAX_CLAIM_REQUESTS),
+            estate_requests: Semaphore::new(MAX_ESTATE_REQUESTS),
             hedges: Semaphore::new(MAX_HEDGES),
         }
     }
@@ -122,7 +132,8 @@ impl Store {
 
     /// The time between segments. On a slow bucket, a fast pace would add many bytes and little speed.
     pub fn segment_gap(&self) -> Duration {
-        self.writes.segment_gap().max(self.latency.lock().slow() / SEGMENTS_IN_FLIGHT)
+        let gap = self.writes.segment_gap().max(self.latency.lock().slow() / SEGMENTS_IN_FLIGHT);
+        if self.writes.is_swamped() { gap.max(SEGMENT_GAP_WHEN_SWAMPED) } else { gap }
     }
 
     pub async fn get(&self, why: Purpose, key: &str, range: Option<Range<u64>>) -> Option<Object> {
@@ -227,27 +238,15 @@ impl Store {
         F: Future<Output = Result<T, BucketError>>,
     {
         let hurry = if why.lane() == Lane::Background { UNHURRIED } else { Duration::ZERO };
-        let slow = self.latency.lock().slow() + hurry + cost.transfer_time();
-        let mut room = None;
-        let mut copies = FuturesUnordered::new();
+        let _room = self.wait_for_turn(why, cost).await;
+        let mut slow = self.latency.lock().slow() + hurry + cost.transfer_time();
+        if why == Purpose::Claim && cost.pacer.is_throttled() {
+            slow *= PATIENCE_WHEN_THROTTLED;
+        }
+        let mut copies: FuturesUnordered<_> = [self.attempt(cost, request())].into_iter().collect();
         let mut hedge = None;
         let mut pause = FIRST_PAUSE;
         loop {
-            if copies.is_empty() {
-                cost.pacer.spend(why.priority(), cost.requests).await;
-                if why == Purpose::Claim && room.is_none() {
-                    let weight = if self.latency.lock().slow() > SLOW_BUCKET { 2 } else { 1 };
-                    room = self.claim_requests.acquire_many(weight).await.ok();
-                }
-                copies.push(self.attempt(cost, request()));
-            } else if copies.len() < MAX_COPIES {
-                hedge = hedge.or_else(|| self.hedges.try_acquire().ok());
-                if hedge.is_some() || why == Purpose::Lease {
-                    // It joins no line, or the first copy's answer could come and not be seen.
-                    cost.pacer.spend(Priority::Now, cost.requests).await;
-                    copies.push(self.attempt(cost, request()));
-                }
-            }
             let patience = slow * copies.len() as u32;
             match self.tasks.within(patience, copies.next()).await {
                 Some(Some(Some(answer))) => return answer,
@@ -257,7 +256,34 @@ impl Store {
                 }
                 None => {}
             }
+            if copies.is_empty() {
+                // At the back of a line that is seconds long, each refusal would add the whole wait again.
+                cost.pacer.spend_ahead(why.priority(), cost.requests).await;
+                copies.push(self.attempt(cost, request()));
+            } else if copies.len() < MAX_COPIES {
+                hedge = hedge.or_else(|| self.hedges.try_acquire().ok());
+                if hedge.is_some() || why == Purpose::Lease {
+                    // It joins no line, or the first copy's answer could come and not be seen.
+                    cost.pacer.spend(Priority::Now, cost.requests).await;
+                    copies.push(self.attempt(cost, request()));
+                }
+            }
         }
+    }
+
+    /// Waits for the budget, and then for room among the requests of its kind that are in flight.
+    async fn wait_for_turn(&self, why: Purpose, cost: Cost<'_>) -> Option<SemaphorePermit<'_>> {
+        if why == Purpose::Estate {
+            let room = self.estate_requests.acquire().await.ok();
+            cost.pacer.spend_ahead(why.priority(), cost.requests).await;
+            return room;
+        }
+        cost.pacer.spend(why.priority(), cost.requests).await;
+        if why != Purpose::Claim {
+            return None;
+        }
+        let weight = if self.latency.lock().slow() > SLOW_BUCKET { 2 } else { 1 };
+        self.claim_requests.acquire_many(weight).await.ok()
     }
 
     async fn attempt<T>(

@@ -1,5 +1,6 @@
 //! Makes requests wait for their turn in a [`Budget`].
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -9,9 +10,38 @@ use crate::tasks::Tasks;
 
 pub(crate) struct Pacer {
     budget: Mutex<Budget>,
-    /// A line for each priority. Only the first in a line asks the budget.
-    lines: [tokio::sync::Mutex<()>; Priority::COUNT],
+    lines: [Line; Priority::COUNT],
     tasks: Tasks,
+}
+
+/// Those who wait at one priority.
+#[derive(Default)]
+struct Line {
+    /// Newcomers pass through this one at a time, so whoever skips it has few ahead.
+    back: tokio::sync::Mutex<()>,
+    /// Only its holder asks the budget.
+    front: tokio::sync::Mutex<()>,
+    length: AtomicUsize,
+}
+
+struct InLine<'a>(&'a Line);
+
+impl Line {
+    fn join(&self) -> InLine<'_> {
+        self.length.fetch_add(1, Ordering::Relaxed);
+        InLine(self)
+    }
+}
+
+impl Drop for InLine<'_> {
+    fn drop(&mut self) {
+        self.0.length.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+/// What never waits joins no line, or the log could stand behind a thread that is busy.
+fn may_wait(priority: Priority) -> bool {
+    !matches!(priority, Priority::Now | Priority::Segment)
 }
 
 impl Pacer {
@@ -21,11 +51,16 @@ impl Pacer {
     }
 
     pub async fn spend(&self, priority: Priority, requests: usize) {
-        // What never waits joins no line, or the log could stand behind a thread that is busy.
-        let _first = match priority {
-            Priority::Now | Priority::Segment => None,
-            _ => Some(self.lines[priority as usize].lock().await),
-        };
+        let line = &self.lines[priority as usize];
+        let _place =
+            if may_wait(priority) { Some((line.join(), line.back.lock().await)) } else { None };
+        self.spend_ahead(priority, requests).await;
+    }
+
+    /// For a request that has stood in line once, or that follows from one that has.
+    pub async fn spend_ahead(&self, priority: Priority, requests: usize) {
+        let line = &self.lines[priority as usize];
+        let _first = if may_wait(priority) { Some(line.front.lock().await) } else { None };
         loop {
             let spent = self.budget.lock().spend(priority, requests as f64, self.tasks.now());
             match spent {
@@ -33,6 +68,16 @@ impl Pacer {
                 Err(wait) => self.tasks.sleep(wait).await,
             }
         }
+    }
+
+    pub fn claims_waiting(&self) -> usize {
+        self.lines[Priority::Claim as usize].length.load(Ordering::Relaxed)
+    }
+
+    /// The bucket is at its limit, and claims are waiting for a second or more of it.
+    pub fn is_swamped(&self) -> bool {
+        let budget = self.budget.lock();
+        budget.is_throttled(self.tasks.now()) && self.claims_waiting() as f64 > budget.full_share()
     }
 
     pub fn share_among(&self, nodes: usize) {

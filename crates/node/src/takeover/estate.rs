@@ -11,22 +11,20 @@ use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
     Damage, EntityName, EntityRecord, LogRecord, PackId, PackRef, TermRecord, keys,
 };
-use rustc_hash::FxHashMap;
+use roost_protocol::shares::{Share, Shares};
 
 use crate::cache::{self, BlockKey};
 use crate::node::Shared;
 use crate::request::Damaged;
 use crate::store::Purpose;
 
-/// An heir's share of a pack is in one piece, so its entities share a few reads of this size.
+/// A larger piece is read in parts of this size.
 const BLOCK_BYTES: u64 = 512 << 10;
 const BLOCKS_AT_ONCE: u64 = 64;
 const INDEXES_KEPT: usize = 512;
 
-type PackIndex = FxHashMap<EntityName, Vec<(Run, Range<u64>)>>;
-
 /// The indexes of the packs that have been read lately. Each is fetched once however many want it.
-pub(crate) struct Estates(cache::Memory<PackId, Arc<PackIndex>, UnitWeighter>);
+pub(crate) struct Estates(cache::Memory<PackId, Arc<Shares>, UnitWeighter>);
 
 pub(crate) enum Unreadable {
     /// The term's record has changed since it was read, and so may the entity's have.
@@ -85,7 +83,7 @@ impl Estates {
         node: &Shared,
         why: Purpose,
         pack: &PackRef,
-    ) -> Result<Arc<PackIndex>, Damaged> {
+    ) -> Result<Arc<Shares>, Damaged> {
         let fetch = async {
             let key = keys::pack(pack.id);
             let head = node.store.range(why, &key, 0..pack.head_bytes).await?;
@@ -93,11 +91,7 @@ impl Estates {
             if index.label != Label::Pack(pack.id) {
                 return Err(Damaged::at(&key)(Damage::Misplaced));
             }
-            let mut by_name = PackIndex::default();
-            for (run, place) in index.runs {
-                by_name.entry(run.name.clone()).or_default().push((run, place));
-            }
-            Ok(Arc::new(by_name))
+            Ok(Arc::new(Shares::new(index.runs)))
         };
         self.0.get_or_insert_async(&pack.id, fetch).await
     }
@@ -110,38 +104,42 @@ impl Estates {
         entity: &EntityRecord,
     ) -> Result<Vec<LogRecord>, Damaged> {
         let index = self.index(node, why, pack).await?;
-        let runs = index.get(&entity.name).into_iter().flatten();
-        let runs = runs.filter(|(run, _)| run.epoch == entity.epoch && run.last > entity.txid);
+        let is_needed = |run: &Run| run.epoch == entity.epoch && run.last > entity.txid;
         let mut records = Vec::new();
-        for (run, place) in runs {
-            let bytes = read(node, why, pack.id, place).await?;
+        for Share { run, place, piece } in index.of(&entity.name) {
+            if !is_needed(run) {
+                continue;
+            }
+            let bytes = read(node, why, pack.id, place, &piece).await?;
             records.extend(run.records(bytes).map_err(Damaged::at(&keys::pack(pack.id)))?);
         }
         Ok(records)
     }
 }
 
+/// The bytes at `place`. The rest of `piece` is wanted by this heir's other claims, so they share reads.
 async fn read(
     node: &Shared,
     why: Purpose,
     pack: PackId,
     place: &Range<u64>,
+    piece: &Range<u64>,
 ) -> Result<Bytes, Damaged> {
     let key = keys::pack(pack);
     // A sweep wants a few entities from all over the pack, and no client should queue behind it.
-    if why != Purpose::Claim {
+    if why != Purpose::Estate {
         return node.store.range(why, &key, place.clone()).await;
     }
     let part_of = async |block: u64| {
-        let start = block * BLOCK_BYTES;
-        let fetch = node.store.range(why, &key, start..start + BLOCK_BYTES);
-        let bytes = node.caches.block(BlockKey::Pack(pack, block), fetch).await?;
+        let start = piece.start + block * BLOCK_BYTES;
+        let fetch = node.store.range(why, &key, start..piece.end.min(start + BLOCK_BYTES));
+        let bytes = node.caches.block(BlockKey::Pack(pack, start), fetch).await?;
         let within = |offset: u64| (offset.saturating_sub(start) as usize).min(bytes.len());
         Ok::<_, Damaged>(bytes.slice(within(place.start)..within(place.end)))
     };
-    let end = place.end.div_ceil(BLOCK_BYTES);
+    let (start, end) = (place.start - piece.start, (place.end - piece.start).div_ceil(BLOCK_BYTES));
     let mut parts = Vec::new();
-    for first in (place.start / BLOCK_BYTES..end).step_by(BLOCKS_AT_ONCE as usize) {
+    for first in (start / BLOCK_BYTES..end).step_by(BLOCKS_AT_ONCE as usize) {
         parts.extend(try_join_all((first..end.min(first + BLOCKS_AT_ONCE)).map(&part_of)).await?);
         // The pack ends before its index says so.
         if parts.last().is_some_and(Bytes::is_empty) {

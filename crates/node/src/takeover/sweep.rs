@@ -65,7 +65,7 @@ async fn sweep(node: &Arc<Shared>, dead: TermId) -> Result<(), Damaged> {
     }
     let mut names = BTreeSet::new();
     for pack in &record.packs {
-        names.extend(node.estates.index(node, Purpose::Cleanup, pack).await?.keys().cloned());
+        names.extend(node.estates.index(node, Purpose::Cleanup, pack).await?.names().cloned());
     }
     let settlements: Vec<_> = names.iter().map(|name| entity::settle(node, name, dead)).collect();
     let settled: Vec<_> =
