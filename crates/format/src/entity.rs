@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Age, EntityName, Epoch, LayerRef, PackedPage, PageNo, ReceiptBlock, Stored};
+use crate::{Age, EntityName, Epoch, LayerId, LayerRef, PackedPage, PageNo, ReceiptBlock, Stored};
 use crate::{TermId, TxId};
 
 /// A record that would hold more than this sends the colder part to a layer.
@@ -54,6 +54,10 @@ impl EntityRecord {
             pages: Vec::new(),
             receipts: Vec::new(),
         }
+    }
+
+    pub fn names(&self, layer: LayerId) -> bool {
+        self.layers.iter().any(|named| named.id == layer)
     }
 
     pub fn inline_bytes(&self) -> usize {

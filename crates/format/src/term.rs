@@ -40,6 +40,8 @@ pub struct TermRecord {
     pub ring: Ring,
     /// The first slot that may hold something that no pack does.
     pub floor: Slot,
+    /// The entities that may have layers which this term was going to name or to delete.
+    pub untidy: Vec<EntityName>,
     /// Once fenced: the slots that hold seals, which are never deleted.
     pub seals: Vec<Slot>,
     /// Once fenced: what the sealer could not read.
@@ -63,6 +65,7 @@ impl TermRecord {
             packs: Vec::new(),
             ring,
             floor: Slot(0),
+            untidy: Vec::new(),
             seals: Vec::new(),
             losses: Vec::new(),
         }

@@ -16,7 +16,7 @@ use serde::Serialize;
 use crate::admission::{self, Admission, Shedder};
 use crate::cache::Caches;
 use crate::config::Config;
-use crate::entity::{self, Janitor, Prefetcher};
+use crate::entity::{self, Prefetcher};
 use crate::fleet::messages::{Call, Message, Outcome, Pong, Sql, Work, decode, encode};
 use crate::fleet::roster::{Peer, Roster};
 use crate::fleet::{membership, router};
@@ -24,11 +24,9 @@ use crate::request::{Damaged, Description, Failure, Request};
 use crate::store::{Purpose, Store};
 use crate::takeover::{self, Estates};
 use crate::tasks::{Tasks, unless};
-use crate::term::{Term, mark_member};
+use crate::term::Term;
 use crate::world::{CallError, Condition, Lane, Network, Version, World};
 
-/// A term that was lost is listed again after this, in case it wrote something after its sweep.
-const RELIST_AFTER: Duration = Duration::from_secs(30);
 /// A client that ignores `Retry-After` would otherwise multiply the load that got it refused.
 const REFUSAL_HELD: Duration = Duration::from_millis(400);
 
@@ -45,7 +43,6 @@ pub(crate) struct Shared {
     pub roster: Roster,
     pub caches: Caches,
     pub estates: Estates,
-    pub janitor: Janitor,
     pub prefetcher: Prefetcher,
     pub shedder: Shedder,
     /// The requests of this node's own clients.
@@ -94,7 +91,6 @@ impl Node {
             network: world.network,
             roster: Roster::default(),
             estates: Estates::default(),
-            janitor: Janitor::default(),
             prefetcher: Prefetcher::default(),
             shedder: Shedder::default(),
             clients: Admission::default(),
@@ -103,7 +99,6 @@ impl Node {
             draining: AtomicBool::new(false),
         });
         node.tasks.spawn(Lane::Log, admission::send_markers(node.clone()));
-        node.tasks.spawn(Lane::Background, entity::run_errands(node.clone()));
         node.tasks.spawn(Lane::Background, entity::prefetch(node.clone()));
         node.tasks.spawn(Lane::Log, membership::follow(node.clone()));
         node.tasks.spawn(Lane::Log, node.clone().hold_terms());
@@ -161,6 +156,9 @@ impl Node {
                 // The rare cases are boxed, or every request's task would have room for them.
                 node.tasks.within(node.config.patience, Box::pin(node.read_term(term))).await;
                 Bytes::new()
+            }
+            Some(Message::Strays { name, layers }) => {
+                encode(&Box::pin(entity::orphans::remove_as_owner(node, &name, layers)).await)
             }
             Some(Message::Ping) => {
                 let term = node.term();
@@ -254,11 +252,7 @@ impl Shared {
             // more seal in a log that is over shows that it can, and changes nothing.
             let first_cell = keys::cell(id, Cell(0));
             self.store.write(Purpose::Lease, &first_cell, bundle::seal(), Condition::Absent).await;
-            let node = self.clone();
-            self.tasks.spawn(Lane::Background, async move {
-                node.tasks.sleep(RELIST_AFTER).await;
-                mark_member(&node, id).await;
-            });
+            self.tasks.spawn(Lane::Background, takeover::sweep_own(self.clone(), id));
             membership::refresh(&self).await;
             membership::wait_until_reachable(&self, false).await;
         }

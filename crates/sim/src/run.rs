@@ -16,8 +16,8 @@ use crate::{Fleet, Logs, Report, Sim};
 const BACK_WITHIN: Duration = Duration::from_secs(20);
 /// A sweep that was cut short begins again after two minutes, and stragglers are looked for as often.
 const COLLECTED_WITHIN: Duration = Duration::from_secs(400);
-/// Deleting a layer waits until no late copy of it is expected.
-const JANITOR_DONE: Duration = Duration::from_secs(50);
+/// Time for most late writes to land, and to leave something to find.
+const LATE_WRITES: Duration = Duration::from_secs(50);
 const KEYS_REPEATED: usize = 10;
 
 pub fn run_seed(seed: u64, logs: Logs) -> Report {
@@ -98,10 +98,9 @@ async fn garbage_goes(fleet: &Fleet) {
         let alive: Vec<_> = fleet.running().into_iter().filter_map(term_on).collect();
         fleet.audit.garbage_is_collected(&alive)
     };
-    fleet.sim.sleep(JANITOR_DONE).await;
+    fleet.sim.sleep(LATE_WRITES).await;
     fleet.sim.eventually(COLLECTED_WITHIN, || finding().is_ok()).await;
     fleet.sim.uphold("garbage goes", finding());
-    fleet.audit.count_leaks();
 }
 
 /// Replaces every node, so that all that follows comes from the bucket alone.

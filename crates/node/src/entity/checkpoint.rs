@@ -12,6 +12,7 @@ use rustc_hash::FxHashSet;
 
 use super::birth;
 use super::image::Image;
+use super::janitor::Errand;
 use super::layer::{Layer, has_live_receipts};
 use super::resident::{Base, Chore};
 use crate::request::Damaged;
@@ -57,7 +58,13 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
     birth::make_sure(node, &mut record).await;
 
     let mut layers = take_stock(&base, &record);
-    if let Some(mut pages) = record.spill() {
+    let spilled = record.spill();
+    let errand = if spilled.is_some() || layers.len() < old.layers.len() {
+        Some(Errand::begin(term, &record.name).await)
+    } else {
+        None
+    };
+    if let Some((mut pages, errand)) = spilled.zip(errand.as_ref()) {
         let mut receipts = std::mem::take(&mut record.receipts);
         let mut first_block = std::mem::replace(&mut base.first_inline_block, end_block);
         let absorbed = merge_count(&layers, &pages, &receipts, record.age);
@@ -73,9 +80,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
         }
         let id = LayerId { epoch: record.epoch, number: record.revision };
         let (key, new) = (keys::layer(&record.name, id), NewLayer::new(id, pages, receipts));
-        if let Written::Lost(_) =
-            node.store.write(why, &key, new.bytes.clone(), Condition::Absent).await
-        {
+        if !errand.write_layer(term, why, id, new.bytes.clone()).await {
             term.resign_in_background("a layer's key was taken");
             return false;
         }
@@ -91,6 +96,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
             if then == Then::Release && found.is_some_and(|found| found.epoch > record.epoch) {
                 // Our release landed and was claimed at once, or else we are sealed and pack no more.
                 resident.gate.mark_checkpointed(record.txid);
+                errand.inspect(|errand| errand.search_at(term.tasks.now()));
                 return true;
             }
             term.resign_in_background("an entity's record was changed by another");
@@ -98,8 +104,10 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
         }
     }
     resident.gate.mark_checkpointed(record.txid);
-    let is_dropped = |layer: &&Arc<Layer>| !record.layers.contains(&layer.reference);
-    old.layers.iter().filter(is_dropped).for_each(|layer| layer.retire());
+    if let Some(errand) = &errand {
+        let dropped = old.layers.iter().filter(|layer| !record.names(layer.reference.id));
+        dropped.for_each(|layer| layer.retire(errand));
+    }
     if then == Then::Keep {
         base.first_blocks = layers.iter().map(|stock| stock.first_block).collect();
         let layers = layers.into_iter().map(|stock| stock.layer).collect();

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use futures::future::{join, try_join_all};
 use roost_format::{
-    Changes, Damage, EntityName, EntityRecord, LogRecord, MAX_INLINE_BYTES, Stored, TermId,
-    TermRecord, TermState, keys,
+    Changes, Damage, EntityName, EntityRecord, LogRecord, Stored, TermId, TermRecord, TermState,
+    keys,
 };
 use roost_protocol::budget::Priority;
 use roost_protocol::misses::{self, Urgency};
@@ -79,7 +79,7 @@ pub(super) async fn wake(
                 }
             };
             record.owner = Some(term.id);
-            let version = swap(node, Purpose::Claim, &mut record, when, previous.is_some()).await;
+            let version = swap(node, Purpose::Claim, &mut record, when).await;
             steps.end("swap");
             Ok(version.map(|version| (version, commits)))
         };
@@ -138,13 +138,34 @@ pub(crate) async fn settle(node: &Shared, name: &EntityName, dead: TermId) -> Re
             Err(Unreadable::Stale) => continue,
             Err(Unreadable::Damaged(damaged)) => return Err(damaged),
         }
-        record.owner = None;
-        birth::make_sure(node, &mut record).await;
-        node.store.writes.spend(Priority::Checkpoint, 0).await;
-        if swap(node, Purpose::Upkeep, &mut record, when, true).await.is_some() {
+        if swap_to_released(node, record, when).await {
             return Ok(());
         }
     }
+}
+
+/// A claim that releases at once, of an entity that sleeps or whose owner is dead. False if the
+/// record has changed since it was read.
+pub(super) async fn release(
+    node: &Shared,
+    mut record: EntityRecord,
+    when: Condition,
+) -> Result<bool, Damaged> {
+    if let Some(dead) = record.owner {
+        match inherit(node, Purpose::Cleanup, dead, &mut record, &mut Steps::begin(node)).await {
+            Ok(_) => {}
+            Err(Unreadable::Stale) => return Ok(false),
+            Err(Unreadable::Damaged(damaged)) => return Err(damaged),
+        }
+    }
+    Ok(swap_to_released(node, record, when).await)
+}
+
+async fn swap_to_released(node: &Shared, mut record: EntityRecord, when: Condition) -> bool {
+    record.owner = None;
+    birth::make_sure(node, &mut record).await;
+    node.store.writes.spend(Priority::Checkpoint, 0).await;
+    swap(node, Purpose::Upkeep, &mut record, when).await.is_some()
 }
 
 pub(super) async fn read_record(
@@ -174,18 +195,13 @@ async fn swap(
     why: Purpose,
     record: &mut EntityRecord,
     when: Condition,
-    was_held: bool,
 ) -> Option<Version> {
     (record.epoch, record.revision) = (record.epoch.next(), 0);
     let key = keys::entity(&record.name);
-    let Written::Won(version) = node.store.write(why, &key, record.encode(), when).await else {
-        return None;
-    };
-    // Only an entity that has outgrown its record can have had a layer written for it.
-    if was_held && (!record.layers.is_empty() || record.inline_bytes() > MAX_INLINE_BYTES) {
-        node.janitor.search_for_orphans(record, node.tasks.now());
+    match node.store.write(why, &key, record.encode(), when).await {
+        Written::Won(version) => Some(version),
+        Written::Lost(_) => None,
     }
-    Some(version)
 }
 
 /// Brings `record` up to the end of the log of `dead`, and waits for that to be sealed. Returns how

@@ -9,6 +9,7 @@ use roost_protocol::budget::Priority;
 use tokio::sync::Semaphore;
 
 use super::checkpoint::{Then, checkpoint};
+use super::janitor::Errand;
 use super::resident::{Chore, Resident};
 use crate::fleet::membership::announce;
 use crate::fleet::roster::Peer;
@@ -19,6 +20,8 @@ const ROUND: Duration = Duration::from_millis(500);
 const CHORES_AT_ONCE: usize = 64;
 /// A move delays the entity's requests by three round trips, so only a few go at a time.
 const MOVES_PER_ROUND: usize = 12;
+/// Chores that touch layers wait for a renewal, so this many rounds of them are made ready.
+const ROUNDS_AHEAD: usize = 8;
 /// How much of its budget a node that is filling up spends on it.
 const MOVES_OF_SHARE: f64 = 0.35;
 /// Some stores refuse to write one key more often.
@@ -74,6 +77,9 @@ fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
     let (mut sleepers, mut movers, mut debtors) = (Vec::new(), Vec::new(), Vec::new());
     let (mut all_debt, mut unattended_debt, mut receipt_bytes) = (0, 0, 0);
     let (moves_per_home, mut moving_to) = (moves_per_home(term, view.peers.len()), Vec::new());
+    let is_ready =
+        |resident: &Resident| !resident.may_change_layers() || Errand::expect(term, &resident.name);
+    let mut movers_ahead = 0..MOVES_PER_ROUND * ROUNDS_AHEAD;
     for resident in residents {
         resident.database.expire_streams();
         let standing = resident.standing(now);
@@ -95,6 +101,8 @@ fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
             && moving_to.iter().filter(|&&to| to == home.member.term).count() < moves_per_home
             && standing.debt <= config.entity_debt_bytes()
             && may_leave()
+            && movers_ahead.next().is_some()
+            && is_ready(&resident)
         {
             moving_to.push(home.member.term);
             movers.push(resident);
@@ -120,7 +128,10 @@ fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
     }
     let first_kind = term.tasks.random().is_multiple_of(2);
     turns.sort_by_key(|(turn, (_, then))| (*turn, (*then == Then::Keep) == first_kind));
-    turns.into_iter().map(|(_, chore)| chore).collect()
+    let chores = turns.into_iter().map(|(_, chore)| chore).take(CHORES_AT_ONCE * ROUNDS_AHEAD * 2);
+    // With requests being refused, an early renewal is worth its write.
+    let is_urgent = term.entities.is_backlogged();
+    chores.filter(|(resident, _)| is_ready(resident) || is_urgent).collect()
 }
 
 /// Every other node is sending entities to a new home too, and it must claim them all within its

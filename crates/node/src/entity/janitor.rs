@@ -1,86 +1,136 @@
-//! Errands that nobody waits for: deleting layers, and looking for orphans.
+//! Deleting the layers that a term's swaps have dropped, so that none is forgotten if it dies.
 //!
-//! They outlive a term. Each deletion rests on a swap that has already won, and nothing undoes that.
+//! A term lists an entity as *untidy* in its own record before it writes or drops a layer of it, and
+//! until nothing is left to delete. The list goes out with the lease, so it costs no write. The
+//! sweep looks for [orphans](super::orphans) among the layers of those that a dead term had listed.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
-use roost_format::{EntityName, EntityRecord, Epoch, LayerId, keys};
+use roost_format::{EntityName, LayerId, keys};
 
-use crate::node::Shared;
-use crate::store::Purpose;
-use crate::world::Instant;
+use super::orphans;
+use crate::store::{LATE_WRITES, Purpose, Written};
+use crate::term::Term;
+use crate::world::{Condition, Instant};
 
-/// Until this long after a write, a late copy of it could bring back what was deleted.
-const LATE_WRITES: Duration = Duration::from_secs(40);
-/// Beyond this an errand is dropped, which wastes some storage and nothing else.
-const MAX_ERRANDS: usize = 200_000;
+/// The list is in every renewal. While it is full, checkpoints wait for deletions.
+const MAX_UNTIDY: usize = 4096;
+/// An entity that was listed in advance stays so for this long, which is two renewals.
+const EXPECTED_WITHIN: Duration = Duration::from_secs(8);
 const ROUND: Duration = Duration::from_secs(1);
 const SEARCHES_PER_ROUND: usize = 16;
 
 #[derive(Default)]
-pub(crate) struct Janitor {
-    /// Each with the time at which this node wrote it, if it did.
-    deletions: Mutex<Vec<(String, Option<Instant>)>>,
-    searches: Mutex<VecDeque<Search>>,
-}
+pub(crate) struct Janitor(Mutex<BTreeMap<EntityName, Errand>>);
 
-/// An owner may die between writing a layer and naming it, or between dropping one and deleting
-/// it. Once a claim has won, no layer of an earlier epoch that it does not name ever will be.
-struct Search {
+/// The right to write and drop layers of one entity. It keeps the entity listed.
+#[derive(Clone)]
+pub(crate) struct Errand(Arc<Listing>);
+
+struct Listing {
     name: EntityName,
-    epoch: Epoch,
-    named: Vec<LayerId>,
-    claimed_at: Instant,
+    /// The first of the term's record that has it.
+    revision: u64,
+    left: Mutex<LeftToDo>,
 }
 
-impl Janitor {
-    pub(super) fn delete(&self, key: String, written_at: Option<Instant>) {
-        let mut deletions = self.deletions.lock();
-        if deletions.len() < MAX_ERRANDS {
-            deletions.push((key, written_at));
+#[derive(Default)]
+struct LeftToDo {
+    expected_until: Option<Instant>,
+    deletions: Vec<LayerId>,
+    search_at: Option<Instant>,
+}
+
+impl Errand {
+    /// Waits for a renewal, unless the entity [is listed](Self::expect) already.
+    pub async fn begin(term: &Term, name: &EntityName) -> Self {
+        loop {
+            if let Some(errand) = Self::list(term, name) {
+                term.lease.hasten(errand.0.revision).await;
+                return errand;
+            }
+            term.tasks.sleep(ROUND).await;
         }
     }
 
-    /// `claimed` is the record that a claim of ours has just written.
-    pub(super) fn search_for_orphans(&self, claimed: &EntityRecord, now: Instant) {
-        let mut searches = self.searches.lock();
-        if searches.len() < MAX_ERRANDS {
-            searches.push_back(Search {
-                name: claimed.name.clone(),
-                epoch: claimed.epoch,
-                named: claimed.layers.iter().map(|layer| layer.id).collect(),
-                claimed_at: now,
-            });
+    /// Has the entity listed by the next ordinary renewal, and tells whether it is by now.
+    pub fn expect(term: &Term, name: &EntityName) -> bool {
+        Self::list(term, name).is_some_and(|errand| {
+            errand.0.left.lock().expected_until = Some(term.tasks.now() + EXPECTED_WITHIN);
+            term.lease.has_published(errand.0.revision)
+        })
+    }
+
+    fn list(term: &Term, name: &EntityName) -> Option<Self> {
+        let mut untidy = term.janitor.0.lock();
+        if !untidy.contains_key(name) && untidy.len() < MAX_UNTIDY {
+            let revision = term.lease.amend(|record| record.untidy.push(name.clone()));
+            let listing = Listing { name: name.clone(), revision, left: Mutex::default() };
+            untidy.insert(name.clone(), Self(Arc::new(listing)));
+        }
+        untidy.get(name).cloned()
+    }
+
+    /// False if something else has the layer's key.
+    pub async fn write_layer(&self, term: &Term, why: Purpose, id: LayerId, bytes: Bytes) -> bool {
+        let key = keys::layer(&self.0.name, id);
+        let (written, was_repeated) =
+            term.node.store.write_noting_copies(why, &key, bytes, Condition::Absent).await;
+        if was_repeated {
+            self.search_at(term.tasks.now() + LATE_WRITES);
+        }
+        matches!(written, Written::Won(_))
+    }
+
+    /// A swap of this term's has dropped the layer, and nothing reads it any more.
+    pub fn delete(&self, layer: LayerId) {
+        self.0.left.lock().deletions.push(layer);
+    }
+
+    /// For when it is not known which layers to delete. Of two times, the later stands.
+    pub fn search_at(&self, time: Instant) {
+        let search_at = &mut self.0.left.lock().search_at;
+        *search_at = Some(time).max(*search_at);
+    }
+
+    /// Asked of the janitor's own copy, under its lock, so that no other can be made meanwhile.
+    fn is_done(&self, now: Instant) -> bool {
+        Arc::strong_count(&self.0) == 1 && {
+            let left = self.0.left.lock();
+            left.deletions.is_empty() && left.search_at.is_none() && left.expected_until < Some(now)
         }
     }
 }
 
-pub(crate) async fn run_errands(node: Arc<Shared>) {
-    let janitor = &node.janitor;
+pub(crate) async fn run_errands(term: Arc<Term>) {
     loop {
-        node.tasks.sleep_about(ROUND).await;
-        let now = node.tasks.now();
-        let is_settled = |written: Instant| now - written >= LATE_WRITES;
-        let due = || janitor.searches.lock().pop_front_if(|search| is_settled(search.claimed_at));
-        let searches = std::iter::from_fn(due).take(SEARCHES_PER_ROUND);
-        let orphans =
-            futures::future::join_all(searches.map(|search| orphans(&node, search))).await;
-        let mut keys = orphans.concat();
-        keys.extend(
-            (janitor.deletions.lock())
-                .extract_if(.., |(_, written)| written.is_none_or(is_settled))
-                .map(|(key, _)| key),
-        );
-        node.store.delete(Purpose::Cleanup, &keys).await;
+        term.tasks.sleep_about(ROUND).await;
+        let now = term.tasks.now();
+        let (mut keys, mut searches) = (Vec::new(), Vec::new());
+        for errand in term.janitor.0.lock().values() {
+            let mut left = errand.0.left.lock();
+            keys.extend(left.deletions.drain(..).map(|id| keys::layer(&errand.0.name, id)));
+            if searches.len() < SEARCHES_PER_ROUND {
+                searches.extend(left.search_at.take_if(|at| *at <= now).map(|_| errand.clone()));
+            }
+        }
+        term.node.store.delete(Purpose::Cleanup, &keys).await;
+        join_all(searches.into_iter().map(|errand| search(&term, errand))).await;
+
+        let mut untidy = term.janitor.0.lock();
+        if untidy.extract_if(.., |_, errand| errand.is_done(now)).count() > 0 {
+            term.lease.amend(|record| record.untidy = untidy.keys().cloned().collect());
+        }
     }
 }
 
-async fn orphans(node: &Shared, search: Search) -> Vec<String> {
-    let mut listed = node.store.list(Purpose::Cleanup, &keys::layers(&search.name), None).await;
-    let is_orphan = |id: LayerId| id.epoch < search.epoch && !search.named.contains(&id);
-    listed.retain(|key| keys::layer_of(key).is_some_and(is_orphan));
-    listed
+async fn search(term: &Term, errand: Errand) {
+    if !orphans::remove(&term.node, &errand.0.name).await {
+        errand.search_at(term.tasks.now() + EXPECTED_WITHIN);
+    }
 }

@@ -1,8 +1,8 @@
 //! A layer whose index is in memory, and whose pages are fetched as they are needed.
 
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,11 +13,12 @@ use roost_format::{
 use roost_protocol::misses::ReadAhead;
 use roost_protocol::receipts::has_expired;
 
+use super::janitor::Errand;
 use crate::cache::{BlockKey, DiskPlace, SourceId};
 use crate::node::Shared;
 use crate::request::Damaged;
 use crate::store::Purpose;
-use crate::world::{Instant, Lane};
+use crate::world::Lane;
 
 /// A miss fetches this many pages: few enough for thousands of misses at once on a narrow bucket.
 const CHUNK_PAGES: usize = 64;
@@ -33,9 +34,7 @@ pub(crate) struct Layer {
     on_disk: Mutex<Vec<Option<DiskPlace>>>,
     last_from_disk: AtomicUsize,
     read_ahead: Mutex<ReadAhead>,
-    /// If this node wrote it.
-    written_at: Option<Instant>,
-    retired: AtomicBool,
+    retired: OnceLock<Errand>,
 }
 
 impl Layer {
@@ -53,25 +52,19 @@ impl Layer {
         let index = reference.index(&head).map_err(Damaged::at(&key))?;
         let receipts = if with_receipts { reference.receipts(&head) } else { Ok(Vec::new()) };
         let receipts = receipts.map_err(Damaged::at(&key))?;
-        Ok((Self::new(node, key, reference, index, None), receipts))
+        Ok((Self::new(node, key, reference, index), receipts))
     }
 
     /// A layer that has just been written, and goes straight to the disk if it is still of use here.
     pub async fn written(node: &Arc<Shared>, key: String, new: NewLayer, keep: bool) -> Arc<Self> {
-        let layer = Self::new(node, key, new.reference, new.index, Some(node.tasks.now()));
+        let layer = Self::new(node, key, new.reference, new.index);
         if keep {
             layer.keep_on_disk(0..layer.chunk_count(), &new.bytes, 0).await;
         }
         layer
     }
 
-    fn new(
-        node: &Arc<Shared>,
-        key: String,
-        reference: LayerRef,
-        index: LayerIndex,
-        written_at: Option<Instant>,
-    ) -> Arc<Self> {
+    fn new(node: &Arc<Shared>, key: String, reference: LayerRef, index: LayerIndex) -> Arc<Self> {
         Arc::new(Self {
             reference,
             on_disk: Mutex::new(vec![None; index.page_count().div_ceil(CHUNK_PAGES)]),
@@ -81,8 +74,7 @@ impl Layer {
             key,
             last_from_disk: AtomicUsize::new(usize::MAX),
             read_ahead: Mutex::default(),
-            written_at,
-            retired: AtomicBool::new(false),
+            retired: OnceLock::new(),
         })
     }
 
@@ -91,8 +83,8 @@ impl Layer {
     }
 
     /// A swap of ours has taken it out of the record. It is deleted when its last reader is done.
-    pub fn retire(&self) {
-        self.retired.store(true, Ordering::SeqCst);
+    pub fn retire(&self, errand: &Errand) {
+        self.retired.get_or_init(|| errand.clone());
     }
 
     /// The page at `position`, for a request that is waiting. `missed` is told if it takes a fetch.
@@ -247,8 +239,8 @@ impl Layer {
 
 impl Drop for Layer {
     fn drop(&mut self) {
-        if *self.retired.get_mut() {
-            self.node.janitor.delete(std::mem::take(&mut self.key), self.written_at);
+        if let Some(errand) = self.retired.get() {
+            errand.delete(self.reference.id);
         }
     }
 }

@@ -8,6 +8,7 @@ mod house;
 mod image;
 mod janitor;
 mod layer;
+pub(crate) mod orphans;
 mod prefetch;
 mod resident;
 mod serve;

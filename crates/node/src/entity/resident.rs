@@ -1,14 +1,14 @@
 //! An entity that this term owns, and what happens to each of its requests.
 
 use std::ops::{Deref, Range};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_engine::{Cut, Database, ExecuteError, SourceError};
 use roost_format::{
-    Age, Commit, EntityName, EntityRecord, Epoch, LogRecord, MAX_INLINE_BYTES, Receipt,
+    Age, Commit, EntityName, EntityRecord, Epoch, LayerId, LogRecord, MAX_INLINE_BYTES, Receipt,
     ReceiptBlock, RequestKey, TxId,
 };
 use roost_protocol::receipts::Receipts;
@@ -43,6 +43,8 @@ pub(super) struct Resident {
 
 struct State {
     base: Base,
+    /// Layers that the base no longer has, and that older snapshots may still read.
+    dropped: Vec<Weak<Layer>>,
     receipts: Receipts,
     /// A repeat that arrives while the first is still running must wait for its receipt.
     keys_running: Vec<RequestKey>,
@@ -110,6 +112,7 @@ impl Resident {
             gate: Arc::new(Gate::new(txid)),
             state: Mutex::new(State {
                 base: Base { image, version, first_blocks, first_inline_block },
+                dropped: Vec::new(),
                 receipts,
                 keys_running: Vec::new(),
                 standing,
@@ -150,9 +153,30 @@ impl Resident {
     pub fn rebase(&self, base: Base, debt_paid: u64, now: Instant) {
         self.database.rebase(base.image.record.txid, base.image.clone());
         let mut state = self.state.lock();
-        std::mem::replace(&mut state.base, base).image.end_scan();
+        let State { base: old, dropped, .. } = &mut *state;
+        dropped.retain(|layer| layer.strong_count() > 0);
+        let is_dropped = |layer: &&Arc<Layer>| !base.image.record.names(layer.reference.id);
+        dropped.extend(old.image.layers.iter().filter(is_dropped).map(Arc::downgrade));
+        std::mem::replace(old, base).image.end_scan();
         state.standing.debt -= debt_paid;
         state.standing.last_swap = now;
+    }
+
+    /// Whether the swaps of this epoch have ruled out every reference to a layer, and nothing reads it.
+    pub fn is_done_with(&self, id: LayerId) -> bool {
+        let state = self.state.lock();
+        let record = &state.base.image.record;
+        (id.epoch, id.number) <= (record.epoch, record.revision)
+            && !record.names(id)
+            && state.dropped.iter().filter_map(Weak::upgrade).all(|layer| layer.reference.id != id)
+    }
+
+    /// Whether a checkpoint made now might write or drop a layer.
+    pub fn may_change_layers(&self) -> bool {
+        let state = self.state.lock();
+        let record = &state.base.image.record;
+        let bytes = record.inline_bytes() + state.receipts.memory_bytes();
+        !record.layers.is_empty() || bytes + state.standing.debt as usize > MAX_INLINE_BYTES
     }
 
     /// Runs a request, or finds its receipt, and hands whatever it committed to the log.

@@ -1,7 +1,7 @@
 //! What nodes say to each other. Nothing here is needed for safety.
 
 use bytes::Bytes;
-use roost_format::{EntityName, RequestKey, Slot, TermId};
+use roost_format::{EntityName, LayerId, RequestKey, Slot, TermId};
 use roost_hrana::Endpoint;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,8 @@ pub(crate) enum Message {
     Call { to: TermId, call: Call },
     /// This term's record has changed, and is worth reading.
     Look(TermId),
+    /// The record of this entity of yours does not name these layers. Answered with whether you hold it.
+    Strays { name: EntityName, layers: Vec<LayerId> },
     /// Answered with a [`Pong`].
     Ping,
     /// Pass this on for me. Answered with a `Result<Bytes, CallError>`.

@@ -22,6 +22,10 @@ use crate::request::Damaged;
 use crate::tasks::Tasks;
 use crate::world::{Bucket, BucketError, Condition, Instant, Lane, Object, Put, Version};
 
+/// A write is taken to land within this long of being sent, or never. One that is later may leave
+/// an object that nothing deletes, and does no other harm.
+pub(crate) const LATE_WRITES: Duration = Duration::from_secs(360);
+
 /// At most this many segments are sent in the time that a slow request takes.
 const SEGMENTS_IN_FLIGHT: u32 = 12;
 /// Copies of one request that may be in flight at once.

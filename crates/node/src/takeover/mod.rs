@@ -9,5 +9,5 @@ mod watch;
 
 pub(crate) use estate::{Estates, Unreadable};
 pub(crate) use seal::{Wait, seal, seal_predecessors};
-pub(crate) use sweep::Sweeps;
+pub(crate) use sweep::{Sweeps, sweep_own};
 pub(crate) use watch::watch;

@@ -1,22 +1,24 @@
 //! Clearing up after a sealed term. Entities that are in use have been claimed by their heirs by
-//! now. The sweep moves the others' commits into their records, so that the packs can go.
+//! now. The sweep moves the others' commits into their records, so that the packs can go. It is
+//! made twice: soon, and again when the term's last writes have landed or never will.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use roost_format::{Damage, Stored, TermId, TermRecord, TermState, keys};
 
 use super::watch::rank;
-use crate::entity;
+use crate::entity::{self, orphans};
 use crate::node::Shared;
 use crate::request::Damaged;
-use crate::store::{Purpose, Written};
-use crate::term::Term;
+use crate::store::{LATE_WRITES, Purpose, Written};
+use crate::term::{Term, mark_member};
 use crate::world::{Condition, Instant, Lane};
 
-/// Heirs go first. By then the dead term's last writes have landed too, or never will.
+/// Heirs go first.
 const DELAY: Duration = Duration::from_secs(30);
 /// A sweep that stopped at damage, or was cut short, is begun again after this.
 const AGAIN: Duration = Duration::from_secs(120);
@@ -28,8 +30,10 @@ pub(crate) struct Sweeps(BTreeMap<TermId, Sweep>);
 
 struct Sweep {
     due: Instant,
+    /// From then on nothing more of the term's can land.
+    quiet_from: Instant,
     /// Shared with the task that sweeps, for as long as there is one.
-    running: Arc<()>,
+    has_finished: Arc<AtomicBool>,
 }
 
 impl Sweeps {
@@ -42,24 +46,53 @@ impl Sweeps {
             if roster.record(dead).is_none_or(|record| record.state != TermState::Sealed) {
                 continue;
             }
-            let new = || Sweep { due: now + DELAY, running: Arc::default() };
-            let Sweep { due, running } = self.0.entry(dead).or_insert_with(new);
-            if now >= *due && Arc::strong_count(running) == 1 && rank(term, &peers, dead) == 0 {
-                *due = now + AGAIN;
-                let (node, running) = (term.node.clone(), running.clone());
+            let new = || Sweep {
+                due: now + DELAY,
+                quiet_from: now + LATE_WRITES,
+                has_finished: Arc::default(),
+            };
+            let Sweep { due, quiet_from, has_finished } = self.0.entry(dead).or_insert_with(new);
+            if has_finished.swap(false, Ordering::Relaxed) {
+                *due = *quiet_from;
+            }
+            if now >= *due && Arc::strong_count(has_finished) == 1 && rank(term, &peers, dead) == 0
+            {
+                let is_last = now >= *quiet_from;
+                *due = if is_last { now + AGAIN } else { (now + AGAIN).min(*quiet_from) };
+                let (node, has_finished) = (term.node.clone(), has_finished.clone());
                 term.tasks.spawn(Lane::Background, async move {
-                    if let Err(damaged) = sweep(&node, dead).await {
-                        tracing::error!(term = %dead, %damaged, "the sweep cannot finish");
+                    match (sweep(&node, dead).await, is_last) {
+                        (true, true) => {
+                            node.store.delete(Purpose::Cleanup, &[keys::member(dead)]).await;
+                        }
+                        (finished, _) => has_finished.store(finished, Ordering::Relaxed),
                     }
-                    drop(running);
                 });
             }
         }
     }
 }
 
-async fn sweep(node: &Arc<Shared>, dead: TermId) -> Result<(), Damaged> {
-    let Some((record, version)) = node.read_term(dead).await else { return Ok(()) };
+/// For a term that this node went on writing for, perhaps long after it was sealed and swept.
+pub(crate) async fn sweep_own(node: Arc<Shared>, lost: TermId) {
+    // In case this node does not live so long.
+    mark_member(&node, lost).await;
+    node.tasks.sleep(LATE_WRITES).await;
+    if node.read_term(lost).await.is_some_and(|(record, _)| record.state == TermState::Sealed) {
+        sweep(&node, lost).await;
+    }
+}
+
+/// Whether it left nothing undone.
+async fn sweep(node: &Arc<Shared>, dead: TermId) -> bool {
+    try_to_sweep(node, dead).await.unwrap_or_else(|damaged| {
+        tracing::error!(term = %dead, %damaged, "the sweep cannot finish");
+        false
+    })
+}
+
+async fn try_to_sweep(node: &Arc<Shared>, dead: TermId) -> Result<bool, Damaged> {
+    let Some((record, version)) = node.read_term(dead).await else { return Ok(false) };
     if record.state != TermState::Sealed {
         return Err(Damaged::at(&keys::term(dead))(Damage::Older));
     }
@@ -70,6 +103,9 @@ async fn sweep(node: &Arc<Shared>, dead: TermId) -> Result<(), Damaged> {
     let settlements: Vec<_> = names.iter().map(|name| entity::settle(node, name, dead)).collect();
     let settled: Vec<_> =
         stream::iter(settlements).buffer_unordered(ENTITIES_AT_ONCE).collect().await;
+    let searches: Vec<_> = record.untidy.iter().map(|name| orphans::remove(node, name)).collect();
+    let searched: Vec<_> =
+        stream::iter(searches).buffer_unordered(ENTITIES_AT_ONCE).collect().await;
     settled.into_iter().collect::<Result<(), _>>()?;
     if let Some(loss) = record.losses.first() {
         // What is left of the segment stays where it is, for whoever comes to repair it.
@@ -81,7 +117,7 @@ async fn sweep(node: &Arc<Shared>, dead: TermId) -> Result<(), Damaged> {
     if let Written::Lost(_) =
         store.write(Purpose::Cleanup, &keys::term(dead), swept.encode(), when).await
     {
-        return Ok(());
+        return Ok(false);
     }
     node.roster.learn(swept);
     let packs = store.list(Purpose::Cleanup, &keys::packs(dead), None).await;
@@ -89,7 +125,6 @@ async fn sweep(node: &Arc<Shared>, dead: TermId) -> Result<(), Damaged> {
     let seals: BTreeSet<_> = record.seals.iter().map(|&slot| record.key_of(slot)).collect();
     segments.retain(|key| !seals.contains(key));
     store.delete(Purpose::Cleanup, &[packs, segments].concat()).await;
-    store.delete(Purpose::Cleanup, &[keys::member(dead)]).await;
     tracing::info!(term = %dead, entities = names.len(), "swept");
-    Ok(())
+    Ok(!searched.contains(&false))
 }

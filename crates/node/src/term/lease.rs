@@ -36,14 +36,26 @@ impl Lease {
 
     /// Returns once a swap of the record has made the change known.
     pub async fn publish(&self, change: impl FnOnce(&mut TermRecord)) {
-        let revision = {
-            let next = &mut self.state.lock().next;
-            change(next);
-            next.revision
-        };
-        self.changed.notify_one();
-        let is_published = || self.state.lock().published_revision >= revision;
-        until(&self.renewed, || is_published().then_some(())).await;
+        self.hasten(self.amend(change)).await;
+    }
+
+    /// Leaves the change to the next renewal, and returns the revision that will have it.
+    pub fn amend(&self, change: impl FnOnce(&mut TermRecord)) -> u64 {
+        let next = &mut self.state.lock().next;
+        change(next);
+        next.revision
+    }
+
+    /// Returns once the revision is published.
+    pub async fn hasten(&self, revision: u64) {
+        if self.state.lock().next.revision == revision {
+            self.changed.notify_one();
+        }
+        until(&self.renewed, || self.has_published(revision).then_some(())).await;
+    }
+
+    pub fn has_published(&self, revision: u64) -> bool {
+        self.state.lock().published_revision >= revision
     }
 }
 

@@ -20,7 +20,7 @@ pub(crate) use self::packer::write_pack;
 pub(crate) use self::shipper::ProofNeeded;
 use self::shipper::Shipper;
 use crate::admission::Admission;
-use crate::entity::{self, Table};
+use crate::entity::{self, Janitor, Table};
 use crate::node::Shared;
 use crate::store::{Purpose, Written};
 use crate::takeover::{self, Wait};
@@ -39,6 +39,7 @@ pub(crate) struct Term {
     pub log: Shipper,
     pub admission: Admission,
     pub entities: Table,
+    pub janitor: Janitor,
     garbage: Garbage,
 }
 
@@ -69,6 +70,7 @@ impl Term {
             log: Shipper::new(&record, tasks.clone(), node.config.lease),
             admission: Admission::default(),
             entities: Table::default(),
+            janitor: Janitor::default(),
             garbage: Garbage::default(),
             tasks,
         });
@@ -83,6 +85,7 @@ impl Term {
         term.tasks.spawn(Lane::Background, packer::roll_packs(term.clone()));
         term.tasks.spawn(Lane::Background, packer::collect_garbage(term.clone()));
         term.tasks.spawn(Lane::Background, entity::keep_house(term.clone()));
+        term.tasks.spawn(Lane::Background, entity::run_errands(term.clone()));
         term
     }
 

@@ -65,7 +65,6 @@ fn cell_of(key: &str) -> Option<(TermId, Cell)> {
 
 pub struct Bundle {
     pub runs: Vec<Run>,
-    pub landed: Duration,
 }
 
 #[derive(Default)]
@@ -86,10 +85,8 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn apply(&mut self, change: Change<'_>, now: Duration) {
-        let bundle = |index: Index| Bundle {
-            runs: index.runs.into_iter().map(|(run, _)| run).collect(),
-            landed: now,
-        };
+        let bundle =
+            |index: Index| Bundle { runs: index.runs.into_iter().map(|(run, _)| run).collect() };
         match change {
             Change::Entity(record) => drop(self.entities.insert(record.name.clone(), record)),
             Change::Birth(name) => drop(self.births.insert(name)),

@@ -73,14 +73,6 @@ impl Audit {
         garbage::is_collected(&self.books.lock().ledger, alive)
     }
 
-    /// Counts what nothing will ever delete.
-    pub(crate) fn count_leaks(&self) {
-        let ledger = &self.books.lock().ledger;
-        garbage::remains(ledger)
-            .for_each(|_| self.sim.reach("leak: landed after its term's sweep"));
-        (0..garbage::orphan_layers(ledger)).for_each(|_| self.sim.reach("leak: an orphan layer"));
-    }
-
     pub(crate) fn stop(&self) {
         self.books.lock().is_stopped = true;
     }

@@ -3,5 +3,6 @@
 mod cost;
 mod damage;
 mod failover;
+mod garbage;
 mod partitions;
 mod stage;

@@ -1,0 +1,87 @@
+//! Finding the layers of an entity that no record names, and that nobody is going to delete.
+//!
+//! An owner may die between writing a layer and naming it, or between dropping one and deleting it.
+//! And a late copy of a write may bring back a layer that was deleted.
+
+use std::time::Duration;
+
+use roost_format::{EntityName, LayerId, keys};
+
+use super::claim::{read_record, release};
+use crate::fleet::messages::{Message, decode, encode};
+use crate::fleet::probe::call;
+use crate::fleet::roster::Peer;
+use crate::node::Shared;
+use crate::request::Damaged;
+use crate::store::Purpose;
+
+const TRIES: usize = 4;
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// False if the entity kept changing hands, or its owner did not answer.
+pub(crate) async fn remove(node: &Shared, name: &EntityName) -> bool {
+    for _ in 0..TRIES {
+        match try_to_remove(node, name).await {
+            Ok(true) => return true,
+            Ok(false) => node.tasks.sleep_about(PAUSE).await,
+            Err(damaged) => {
+                tracing::error!(%damaged, "its layers are left for whoever comes to repair it");
+                return true;
+            }
+        }
+    }
+    false
+}
+
+async fn try_to_remove(node: &Shared, name: &EntityName) -> Result<bool, Damaged> {
+    let listed = node.store.list(Purpose::Cleanup, &keys::layers(name), None).await;
+    let (record, when) = read_record(node, Purpose::Cleanup, name).await?;
+    let mut strays: Vec<_> = listed.iter().filter_map(|key| keys::layer_of(key)).collect();
+    // One of a later epoch means that this record is an older copy, which is no reason to lose more.
+    strays.retain(|&id| id.epoch <= record.epoch && !record.names(id));
+    if strays.is_empty() {
+        return Ok(true);
+    }
+    if let Some(owner) = record.owner
+        && let Some(owner) = node.peer(owner).await
+    {
+        return Ok(ask(node, &owner, name, strays).await);
+    }
+    // Until this has won, a sealed owner's swap could still land and name one of them.
+    let has_won = release(node, record, when).await?;
+    if has_won {
+        delete(node, name, strays).await;
+    }
+    Ok(has_won)
+}
+
+/// Only the owner knows which layers it is about to name, and which it still has readers for.
+async fn ask(node: &Shared, owner: &Peer, name: &EntityName, layers: Vec<LayerId>) -> bool {
+    if owner.member.address == node.config.address {
+        return remove_as_owner(node, name, layers).await;
+    }
+    let (message, route) = (Message::Strays { name: name.clone(), layers }, owner.route());
+    let answer = call(node, &owner.member.address, route.relay.as_deref(), encode(&message));
+    let answer = node.tasks.within(node.config.patience, answer).await;
+    answer.and_then(|answer| decode(&answer.ok()?)).unwrap_or(false)
+}
+
+/// False if this node does not hold the entity. The layers that it spares are on its janitor's list.
+pub(crate) async fn remove_as_owner(
+    node: &Shared,
+    name: &EntityName,
+    mut layers: Vec<LayerId>,
+) -> bool {
+    let Some(resident) = node.term().and_then(|term| term.entities.resident(name)) else {
+        return false;
+    };
+    layers.retain(|&layer| resident.is_done_with(layer));
+    drop(resident);
+    delete(node, name, layers).await;
+    true
+}
+
+async fn delete(node: &Shared, name: &EntityName, layers: Vec<LayerId>) {
+    let keys: Vec<_> = layers.into_iter().map(|id| keys::layer(name, id)).collect();
+    node.store.delete(Purpose::Cleanup, &keys).await;
+}

@@ -1,0 +1,115 @@
+//! Layers that no record names. Each way of leaving one is played, and then it must go.
+
+use roost_format::keys;
+use roost_hrana::Endpoint;
+use roost_node::{Config, Request};
+use roost_sim::check::Moment;
+use roost_sim::clients::Effect;
+use roost_sim::world::BucketFault;
+
+use crate::stage::{ROW, Stage, config, name, play, seconds};
+
+const SMALL: Effect = Effect::Blob { bytes: 300_000 };
+/// Its layer absorbs that of the small one.
+const LARGE: Effect = Effect::Blob { bytes: 1_000_000 };
+
+fn sleepy() -> Config {
+    Config { sleep_after: seconds(2), ..config() }
+}
+
+fn has_orphans(stage: &Stage) -> bool {
+    let named = stage.audit.record(&name(0)).unwrap().layers;
+    stage.bucket.keys(&keys::layers(&name(0))).len() > named.len()
+}
+
+/// With `in_use` an heir holds the entity all along, and otherwise nobody asks for it.
+async fn expect_orphans_to_go(stage: &Stage, in_use: bool) {
+    assert!(has_orphans(stage));
+    let began = stage.sim.now();
+    while has_orphans(stage) {
+        assert!(stage.sim.now() - began < seconds(60));
+        if in_use {
+            stage.write(0, ROW).await;
+        }
+        stage.sim.sleep(seconds(1)).await;
+    }
+    stage.read_back(1).await;
+}
+
+#[test]
+fn a_layer_goes_whose_writer_died_before_naming_it() {
+    for in_use in [true, false] {
+        play(3, sleepy(), move |stage| async move {
+            stage.write(0, SMALL).await;
+            stage.crash(stage.audit.next(Moment::LayerWritten).await);
+            expect_orphans_to_go(&stage, in_use).await;
+        });
+    }
+}
+
+#[test]
+fn a_layer_goes_whose_owner_died_between_its_release_and_the_deletion() {
+    for in_use in [true, false] {
+        play(3, sleepy(), move |stage| async move {
+            stage.write(0, SMALL).await;
+            stage.until_asleep(0).await;
+            stage.write(0, LARGE).await;
+            stage.crash(stage.audit.next(Moment::LayersMerged).await);
+            expect_orphans_to_go(&stage, in_use).await;
+        });
+    }
+}
+
+#[test]
+fn a_layer_goes_that_a_frozen_owner_writes_long_after_its_last_sweep() {
+    play(3, sleepy(), async |stage| {
+        stage.write(0, SMALL).await;
+        let owner = stage.owner(0);
+        let held = stage.bucket.inject(Some(owner), BucketFault::StallUnder("layers/"));
+        stage.sim.sleep(seconds(10)).await;
+        let cut_off = stage.bucket.inject(Some(owner), BucketFault::Stall);
+        stage.sim.sleep(seconds(500)).await;
+        assert_eq!(stage.bucket.keys(keys::MEMBERS).len(), 2);
+        drop((held, cut_off));
+        stage.until(|| has_orphans(&stage)).await;
+        expect_orphans_to_go(&stage, false).await;
+    });
+}
+
+#[test]
+fn a_layer_goes_that_a_late_copy_has_brought_back() {
+    play(1, sleepy(), async |stage| {
+        let late = stage.bucket.inject(None, BucketFault::LateWrites("layers/"));
+        for _ in 0..8 {
+            stage.write(0, SMALL).await;
+            stage.until_asleep(0).await;
+        }
+        drop(late);
+        stage.sim.sleep(seconds(400)).await;
+        assert!(!has_orphans(&stage));
+        stage.read_back(1).await;
+    });
+}
+
+#[test]
+fn a_search_spares_a_dropped_layer_that_an_old_snapshot_may_read() {
+    play(2, Config { cache_bytes: 8 << 20, ..config() }, async |stage| {
+        stage.write(0, SMALL).await;
+        stage.audit.next(Moment::Checkpointed).await;
+        let (layer, owner) = (stage.bucket.keys("layers/").remove(0), stage.owner(0));
+        stage.crash(owner);
+        stage.write(0, ROW).await;
+        stage.sim.sleep(seconds(15)).await;
+        let body =
+            r#"{"requests":[{"type":"sequence","sql":"BEGIN; SELECT * FROM sqlite_schema"}]}"#;
+        let (name, endpoint, body) = (name(0), Endpoint::PipelineV3, body.into());
+        let begin = Request { name, endpoint, body, idempotency_key: None, strict: false };
+        stage.request(stage.running()[0], begin).await.unwrap();
+
+        stage.write(0, LARGE).await;
+        stage.audit.next(Moment::LayersMerged).await;
+        stage.audit.next(Moment::Swept).await;
+        assert!(stage.bucket.keys("layers/").contains(&layer));
+        stage.until(|| !has_orphans(&stage)).await;
+    });
+}
