@@ -207,3 +207,17 @@ in `crates/sim/tests/scenarios`.
 - **Missed** because the tests of the limit used rows.
 - **Fix.** A request whose reply passes 40 MiB fails whole. The format states its bounds (64 MiB of pages, 40 MiB of reply), asserts them before
   it writes, and expands no frame beyond them: `a_request_whose_errors_overflow_the_reply_commits_nothing`.
+
+## Orphan layers, late packs and late segments piled up
+
+- **Found** by the model of layers, and counted by the simulator: 170 layers and 793 segments or packs in 6,000 seeds.
+- **Cause.** What was to be deleted was known only to one process's memory, and a sweep looked once, after 30 s.
+- **Missed** because the simulator counted them and did not fail.
+- **Fix.** See [garbage.md](garbage.md). Any such object now fails its seed.
+
+## Writes left in doubt came back a round later, and a healthy node was sealed
+
+- **Found** by the simulator's check of garbage, once it waited six minutes for a sweep: a term was sealed in calm weather, 227 s after the last fault.
+- **Cause.** A cell whose write had been left in doubt was known by the wrong version, so its next segment failed. After a stall that was many cells in a row, and an idle node had no proof for 4 s.
+- **Missed** because few runs lasted for a whole round of the ring after their faults.
+- **Fix.** A write that finds an earlier round's segment is sent again at once. In the same place, a slot that was resent just after it had landed no longer writes over itself.

@@ -65,13 +65,14 @@ a proof dated from its resend, and one trusted for 1.85 s. In `Suspicion`: a sig
 | | one history | replaying past a gap |
 | | an open term that serves is the owner | serving after a lost claim |
 | | an open term's record is its own | a refusal taken for a loss; a lost release taken for a contradiction |
-| layers | every named layer is there | naming it before it is written; deleting before the swap, or after a lost one (the old layers, or the new); searching after a lost claim, or in the claim's own epoch |
+| layers | every named layer is there | naming it before it is written; deleting before the swap, or after a lost one (the old layers, or the new); searching after a lost claim, with no swap, or past the owner's own revision |
+| | while there is an orphan, some term lists its entity | unlisting after a swap that seemed lost |
 | | no false alarm of damage | not reading the record again on a missing layer |
 
 ## What was learned
 
 - **The margin for clocks is exactly a tenth.** A holder at 90% of the sealer's rate is safe, and one at 89% is not.
-- **Layers can leak**, which costs storage and nothing else, and is not fixed. The model's shortest way: an owner writes a layer
+- **Layers could leak**, until [terms listed their untidy entities](garbage.md). The model's shortest way was: an owner writes a layer
   and is replaced before it names it; the swap that replaced it lands, loses its reply and is itself replaced, so it passes for lost
   and starts no search. A claim of a released entity does not search either, so the layer stays until a later takeover. By reading,
   the same goes for layers dropped by a release that passes for lost, and those in a janitor's queue when its process ends.

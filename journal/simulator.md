@@ -55,7 +55,7 @@ bucket back one prefix at a time, entities that rest, and runs that ask for noth
 | a node sheds entities | 0 | 615 |
 
 No seed reaches a claim from the claimant's own term, which takes a damaged layer; the damage scenarios do.
-Nothing collects two kinds of garbage, and the same 6,000 seeds counted them: 170 orphan layers in 87 seeds, and 793 segments
+At first nothing collected two kinds of garbage ([now it does](garbage.md)), and the same 6,000 seeds counted them: 170 orphan layers in 87 seeds, and 793 segments
 or packs that landed 28 s or more after their term's seal, in 238.
 
 ## Campaigns

@@ -1,7 +1,8 @@
 //! One entity's layers: written, named, merged away and deleted, and the orphans of owners that died.
 //!
 //! Anyone may claim at any time, as if every owner were sealed and did not know it. The sweep's
-//! swap is a claim that releases at once.
+//! swap is a claim that releases at once. A checkpoint that is under way, or that seemed lost, stands
+//! for the entity's being listed as untidy.
 
 use stateright::Property;
 
@@ -15,6 +16,7 @@ const CHECKPOINTS: u8 = 2;
 
 const PRESENT: &str = "every layer that the record names is there";
 const NO_ALARM: &str = "no node takes a deleted layer for damage";
+const NO_LEAK: &str = "while there is an orphan, some term lists its entity";
 
 #[derive(Clone, Copy, Debug)]
 pub struct Layers {
@@ -29,7 +31,9 @@ pub enum Flaw {
     DeleteAfterALostSwap,
     DeleteItsOwnLayerAfterALostSwap,
     SearchAfterALostClaim,
-    SearchItsOwnEpochToo,
+    SearchWithoutASwap,
+    SearchPastItsOwnRevision,
+    UnlistAfterALostSwap,
     MissingLayerIsDamage,
 }
 
@@ -44,6 +48,8 @@ pub enum Step {
     Land(usize),
     Hear(usize, Written),
     MissLayer(usize),
+    SearchAsOwner(usize),
+    FinishSearch,
     Delete(usize),
 }
 
@@ -51,10 +57,17 @@ pub enum Step {
 pub struct State {
     record: Record,
     stored: Set,
-    /// What some janitor will delete if it is there, now or at any later time.
+    /// What some janitor will delete now or at any later time.
     doomed: Set,
     seats: [Seat; NODES],
+    search_is_owed: bool,
     alarm: bool,
+}
+
+impl State {
+    fn orphans(&self) -> Set {
+        self.stored - self.record.layers - self.doomed
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -68,12 +81,17 @@ struct Record {
 impl Record {
     /// The layer that is named after this version.
     fn layer(self) -> Set {
-        Set::of(usize::from((self.epoch - 1) * CHECKPOINTS + self.revision - 1))
+        Set::of(self.layers_so_far() - 1)
     }
-}
 
-fn layers_before(epoch: u8) -> Set {
-    Set::below(usize::from((epoch - 1) * CHECKPOINTS))
+    /// The layers that this version's swap rules out for good.
+    fn ruled_out(self) -> Set {
+        Set::below(self.layers_so_far()) - self.layers
+    }
+
+    fn layers_so_far(self) -> usize {
+        usize::from((self.epoch - 1) * CHECKPOINTS + self.revision)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -102,7 +120,7 @@ impl Layers {
         };
         if read.epoch < self.epochs {
             send(Step::Claim(me), Some(me as u8));
-            if read.owner.is_some() {
+            if read.owner.is_some() || now.search_is_owed {
                 send(Step::Settle(me), None);
             }
         }
@@ -120,11 +138,10 @@ impl Layers {
             next.step(Step::Hear(me, written), |s| {
                 let is_held = written == Written::Won && claimed.owner.is_some();
                 s.seats[me] = if is_held { Seat::Held(claimed) } else { Seat::Empty };
-                if swap.from.owner.is_some()
+                if claimed.owner.is_none()
                     && (written == Written::Won || self.has(Flaw::SearchAfterALostClaim))
                 {
-                    let end = claimed.epoch + u8::from(self.has(Flaw::SearchItsOwnEpochToo));
-                    s.doomed |= layers_before(end) - claimed.layers;
+                    s.doomed |= claimed.ruled_out() & s.stored;
                 }
             });
         }
@@ -170,6 +187,8 @@ impl Layers {
             next.step(Step::Hear(me, written), |s| {
                 let is_held = written == Written::Won && swap.to.owner.is_some();
                 s.seats[me] = if is_held { Seat::Held(swap.to) } else { Seat::Empty };
+                s.search_is_owed |=
+                    written == Written::Lost && !self.has(Flaw::UnlistAfterALostSwap);
                 if written == Written::Won || self.has(Flaw::DeleteAfterALostSwap) {
                     s.doomed |= swap.from.layers - swap.to.layers;
                 } else if self.has(Flaw::DeleteItsOwnLayerAfterALostSwap) {
@@ -183,6 +202,14 @@ impl Layers {
                 s.seats[me] = Seat::Checkpointing { swap, unwritten };
             });
         }
+    }
+
+    /// `base` is what its last swap wrote. It may have been sealed since, and may be writing a layer.
+    fn search_as_owner(&self, me: usize, base: Record, next: &mut Next<'_, Self>) {
+        let revision =
+            if self.has(Flaw::SearchPastItsOwnRevision) { CHECKPOINTS } else { base.revision };
+        let ruled_out = Record { revision, ..base }.ruled_out();
+        next.step(Step::SearchAsOwner(me), |s| s.doomed |= ruled_out & s.stored);
     }
 
     /// A node that misses a layer reads the record again, and calls it damage if that still names it.
@@ -206,12 +233,24 @@ impl Protocol for Layers {
                 Seat::Held(base) => {
                     self.checkpoint(me, base, next);
                     self.read(me, base, now, next);
+                    self.search_as_owner(me, base, next);
                 }
-                Seat::Checkpointing { .. } => self.finish_checkpoint(me, now, next),
+                Seat::Checkpointing { swap, .. } => {
+                    self.finish_checkpoint(me, now, next);
+                    self.search_as_owner(me, swap.from, next);
+                }
             }
         }
+        if now.orphans().is_empty() || self.has(Flaw::SearchWithoutASwap) {
+            next.step(Step::FinishSearch, |s| {
+                s.doomed |= now.orphans();
+                s.search_is_owed = false;
+            });
+        }
         for layer in (now.doomed & now.stored).iter() {
-            next.step(Step::Delete(layer), |s| s.stored = s.stored - Set::of(layer));
+            next.step(Step::Delete(layer), |s| {
+                (s.stored, s.doomed) = (s.stored - Set::of(layer), s.doomed - Set::of(layer));
+            });
         }
     }
 
@@ -220,6 +259,10 @@ impl Protocol for Layers {
         vec![
             P::always(PRESENT, |_, s| s.stored.includes(s.record.layers)),
             P::always(NO_ALARM, |_, s| !s.alarm),
+            P::always(NO_LEAK, |_, s| {
+                let is_busy = |seat: &Seat| matches!(seat, Seat::Checkpointing { .. });
+                s.orphans().is_empty() || s.search_is_owed || s.seats.iter().any(is_busy)
+            }),
             P::sometimes("a layer is taken for an orphan while its writer goes on", |_, s| {
                 s.seats.iter().any(|seat| {
                     matches!(seat, Seat::Checkpointing { swap, .. }
@@ -230,8 +273,8 @@ impl Protocol for Layers {
                 let misses = |seat: &Seat| matches!(seat, Seat::Held(base) if !s.stored.includes(base.layers));
                 s.seats.iter().any(misses)
             }),
-            P::sometimes("a layer is left for a later takeover to find", |_, s| {
-                s.seats == [Seat::Empty; NODES] && !(s.record.layers | s.doomed).includes(s.stored)
+            P::sometimes("a layer is left for a search to find", |_, s| {
+                s.seats == [Seat::Empty; NODES] && !s.orphans().is_empty()
             }),
         ]
     }
@@ -257,7 +300,9 @@ mod tests {
             (Flaw::DeleteAfterALostSwap, PRESENT),
             (Flaw::DeleteItsOwnLayerAfterALostSwap, PRESENT),
             (Flaw::SearchAfterALostClaim, PRESENT),
-            (Flaw::SearchItsOwnEpochToo, PRESENT),
+            (Flaw::SearchWithoutASwap, PRESENT),
+            (Flaw::SearchPastItsOwnRevision, PRESENT),
+            (Flaw::UnlistAfterALostSwap, NO_LEAK),
             (Flaw::MissingLayerIsDamage, NO_ALARM),
         ] {
             assert_breaks(Layers { flaw: Some(flaw), ..SIZE }, promise);

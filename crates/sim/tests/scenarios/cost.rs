@@ -85,18 +85,23 @@ fn a_warm_read_waits_for_no_round_trip_and_a_strict_one_for_one() {
 
 #[test]
 fn an_idle_fleets_traffic_does_not_depend_on_its_entities() {
-    play(3, Config { sleep_after: seconds(200), ..config() }, async |stage| {
-        let idle_minute = async || {
+    play(3, Config { sleep_after: seconds(400), ..config() }, async |stage| {
+        // Long enough to even out the rounds that are drawn at random, and those that are minutes apart.
+        let idle = async || {
             stage.sim.sleep(seconds(15)).await;
-            stage.bucket.requests_during(stage.sim.sleep(seconds(60))).await.len()
+            let requests = stage.bucket.requests_during(stage.sim.sleep(seconds(240))).await;
+            for kind in ["births/", "entities/", "layers/"] {
+                assert!(requests.iter().all(|request| !request.key.starts_with(kind)));
+            }
+            requests.len()
         };
-        let with_none = idle_minute().await;
+        let with_none = idle().await;
         stage.write_all(300, Manner::DOGGED).await;
-        let awake = idle_minute().await;
+        let awake = idle().await;
         for entity in 0..300 {
             stage.until_asleep(entity).await;
         }
-        let asleep = idle_minute().await;
+        let asleep = idle().await;
         assert!(awake.max(asleep) < with_none * 21 / 20, "{with_none}, {awake}, {asleep}");
     });
 }
