@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use roost_format::bundle::{Label, Segment};
-use roost_format::{Ring, Slot, TermId, keys};
+use roost_format::{Cell, Ring, Slot, TermId, keys};
 
 use crate::store::{Store, Written};
 use crate::world::Condition;
@@ -10,7 +10,7 @@ use crate::world::Condition;
 pub(super) struct Cells {
     term: TermId,
     ring: Ring,
-    /// What each cell was last known to hold, and the slot whose write found that out.
+    /// What each cell was last known to hold, and the first slot that may take its place.
     known: Mutex<Vec<(Slot, Condition)>>,
 }
 
@@ -27,34 +27,44 @@ impl Cells {
         Self { term, ring, known: Mutex::new(known) }
     }
 
-    /// One attempt. It replaces only a segment of an earlier round, so it can undo neither a seal
+    /// One attempt, and another if the cell held something unexpected.
+    ///
+    /// It replaces only a segment of an earlier round, so it can undo neither a seal
     /// nor a later segment, however late it lands.
     pub async fn write(&self, store: &Store, segment: Segment) -> Fate {
         let (slot, cell) = (segment.slot, self.ring.cell(segment.slot));
-        let (learnt_by, when) = self.known.lock()[usize::from(cell.0)].clone();
-        if learnt_by > slot {
-            return Fate::Failed;
-        }
-        let key = keys::cell(self.term, cell);
-        let (fate, now_holds) =
-            match store.write_segment(&key, segment.encode(self.term), when).await {
+        let (key, bytes) = (keys::cell(self.term, cell), segment.encode(self.term));
+        loop {
+            let (free_from, when) = self.known.lock()[usize::from(cell.0)].clone();
+            if free_from > slot {
+                return Fate::Failed;
+            }
+            let now_holds = match store.write_segment(&key, bytes.clone(), when).await {
                 None => return Fate::Failed,
-                Some(Written::Won(version)) => (Fate::Landed, Condition::Matches(version)),
-                Some(Written::Lost(None)) => (Fate::Failed, Condition::Absent),
+                Some(Written::Won(version)) => {
+                    self.learn(cell, slot.next(), Condition::Matches(version));
+                    return Fate::Landed;
+                }
+                Some(Written::Lost(None)) => Condition::Absent,
                 Some(Written::Lost(Some(found))) => match Label::of(&found.bytes) {
-                    // An earlier round's write had been left in doubt, and did land.
+                    // An earlier round's write had been left in doubt, and did land. A spell of
+                    // those would otherwise come back, a round later, as a spell with no proof.
                     Ok(label) if label.gives_way_to(self.term, slot) => {
-                        (Fate::Failed, Condition::Matches(found.version))
+                        Condition::Matches(found.version)
                     }
                     // This write took so long that the ring has come round.
                     Ok(Label::Segment(term, _)) if term == self.term => return Fate::Failed,
                     _ => return Fate::Sealed,
                 },
             };
-        let known = &mut self.known.lock()[usize::from(cell.0)];
-        if known.0 <= slot {
-            *known = (slot, now_holds);
+            self.learn(cell, slot, now_holds);
         }
-        fate
+    }
+
+    fn learn(&self, cell: Cell, free_from: Slot, holds: Condition) {
+        let known = &mut self.known.lock()[usize::from(cell.0)];
+        if known.0 <= free_from {
+            *known = (free_from, holds);
+        }
     }
 }
