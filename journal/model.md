@@ -22,7 +22,7 @@ and was replaced may pass for lost, as it does in `Store::write`.
 | packs | 3 commits, 2 sealers, an heir, the sweep | 2,873,709 | 7.7 |
 | ownership | 2 terms, 3 commits, 3 epochs with 2 checkpoints each, the sweep | 5,604,486 | 15.1 |
 | | 3 terms, 2 commits, 3 epochs with 1 checkpoint each, no sweep | 2,987,175 | 9.7 |
-| layers | 2 nodes, 3 epochs with 2 checkpoints each | 2,905,122 | 4.7 |
+| layers | 2 nodes, 3 epochs with 2 checkpoints each | 5,450,133 | 17 |
 | **with `--ignored`** | | | |
 | log | 4 slots, 3 commits, 1 sealer | 9,866,239 | 44 |
 | | 3 slots, 2 commits, 2 sealers | 17,786,223 | 107 |
