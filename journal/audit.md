@@ -122,3 +122,4 @@ nodes got 504 and 39 got 429. No audit client changes a schema under faults, and
 
 On `906037e`, seeds 1 and 3, once each on 8-core virtual machines: all 18 checks pass, with 36,054 and 38,462 writes acknowledged and longest
 failovers of 9.9 and 9.5 s. Seed 3 still fails on its faulty forgery. No database grew past 30 MB in these runs, so they do not show that A8 and A9 are gone.
+Those were later reproduced without the audit, and fixed: see [scans.md](scans.md).

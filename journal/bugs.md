@@ -221,3 +221,11 @@ in `crates/sim/tests/scenarios`.
 - **Cause.** A cell whose write had been left in doubt was known by the wrong version, so its next segment failed. After a stall that was many cells in a row, and an idle node had no proof for 4 s.
 - **Missed** because few runs lasted for a whole round of the ring after their faults.
 - **Fix.** A write that finds an earlier round's segment is sent again at once. In the same place, a slot that was resent just after it had landed no longer writes over itself.
+
+## A scan of a database larger than the caches never ended
+
+- **Found** by the audit (A7 to A9): P5 broke at 22.5 s, and a database of 60 MB could not be read back.
+- **Cause.** A round trip for each chunk. The first fix read ahead, but only in straight lines, and into a cache that keeps little of
+  what has not been used yet. With it, all 30 cold scans of [a test](scans.md) still ran out of time.
+- **Missed** because that fix's only scenario counted requests, on 4 MB that the cache could hold.
+- **Fix.** A request reads ahead into memory of its own. Scenarios: `scans.rs`, which count round trips and fail without it.

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, pending, ready};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use roost_engine::{Database, Engine, Environment, Limits, PageSource, SourceError};
+use roost_engine::{Database, Engine, Environment, Limits, PageReader, PageSource};
 use roost_format::{Changes, ChangesBuilder, EntityName, Epoch, PAGE_BYTES, Page, PageNo, TxId};
 use roost_hrana::Endpoint;
 use serde_json::{Value, json};
@@ -57,7 +57,7 @@ impl PageSource for Base {
         self.0.get(&page).cloned()
     }
 
-    fn fetch(self: Arc<Self>, _: PageNo) -> BoxFuture<'static, Result<Page, SourceError>> {
+    fn reader(self: Arc<Self>) -> Box<dyn PageReader> {
         unreachable!("every page is cached")
     }
 }

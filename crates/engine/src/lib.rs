@@ -25,6 +25,6 @@ pub use database::Database;
 pub use engine::{Engine, Request};
 pub use error::{BadRequest, Closed, ExecuteError};
 pub use limits::Limits;
-pub use outside::{Environment, PageSource, SourceError};
+pub use outside::{Environment, PageReader, PageSource, SourceError};
 pub use pages::Cut;
 pub use stream::{Executed, Write};

@@ -24,7 +24,13 @@ pub trait Environment: Send + Sync {
 pub trait PageSource: Send + Sync {
     /// The page, if it can be had without waiting.
     fn cached(&self, page: PageNo) -> Option<Page>;
-    fn fetch(self: Arc<Self>, page: PageNo) -> BoxFuture<'static, Result<Page, SourceError>>;
+    fn reader(self: Arc<Self>) -> Box<dyn PageReader>;
+}
+
+/// Gets one request the pages that are not cached. It is dropped with the request's snapshot, and
+/// at the latest when the request ends, so it may hold what a scan needs.
+pub trait PageReader: Send {
+    fn fetch(&mut self, page: PageNo) -> BoxFuture<'_, Result<Page, SourceError>>;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -3,7 +3,6 @@
 //! A write that misses holds the writer's turn for a round trip. That is nothing to an entity that
 //! commits once a second, and stops one that commits hundreds of times.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use crate::Instant;
@@ -15,10 +14,6 @@ const MISSES_FOR_NOW: u32 = 4;
 const RUN: Duration = Duration::from_secs(2);
 /// What was sent for should have come by then. If misses go on, the disk has lost it.
 const FORGOTTEN: Duration = Duration::from_secs(30);
-
-/// After this many misses side by side, each fetches a group of chunks.
-const MISSES_OF_A_SCAN: u32 = 3;
-const GROUP_CHUNKS: usize = 8;
 
 const BUSY_COMMITS_PER_S: f64 = 10.0;
 const BUSY_COMMITS: usize = 20;
@@ -63,28 +58,6 @@ impl Misses {
     }
 }
 
-/// Notices a scan of one layer, in either direction. Where the disk is too small or is failing, no
-/// prefetch comes to its aid, and it would pay a round trip for every chunk.
-#[derive(Debug, Default)]
-pub struct ReadAhead {
-    last: Range<usize>,
-    side_by_side: u32,
-}
-
-impl ReadAhead {
-    /// The chunks to fetch, out of `count`, for a miss in `chunk`.
-    pub fn handle_miss(&mut self, chunk: usize, count: usize) -> Range<usize> {
-        let is_beside = chunk == self.last.end || chunk + 1 == self.last.start;
-        self.side_by_side = if is_beside { self.side_by_side + 1 } else { 1 };
-        self.last = match (self.side_by_side >= MISSES_OF_A_SCAN, chunk == self.last.end) {
-            (false, _) => chunk..chunk + 1,
-            (true, true) => chunk..count.min(chunk + GROUP_CHUNKS),
-            (true, false) => (chunk + 1).saturating_sub(GROUP_CHUNKS)..chunk + 1,
-        };
-        self.last.clone()
-    }
-}
-
 /// Whether an entity that made these commits in this time should not wait for its first misses.
 pub fn is_busy(commits: usize, over: Duration) -> bool {
     commits >= BUSY_COMMITS && commits as f64 >= BUSY_COMMITS_PER_S * over.as_secs_f64()
@@ -98,13 +71,6 @@ mod tests {
         let mut misses = Misses::default();
         let at = |n| Instant::from_origin(Duration::from_millis(n * gap_ms));
         (1..=8).filter_map(|n| misses.handle_miss(at(n))).collect()
-    }
-
-    #[test]
-    fn a_scan_reads_ahead_in_its_own_direction_and_a_jump_does_not() {
-        let mut scan = ReadAhead::default();
-        let spans = [5, 6, 7, 15, 40, 39, 38, 30].map(|chunk| scan.handle_miss(chunk, 50));
-        assert_eq!(spans, [5..6, 6..7, 7..15, 15..23, 40..41, 39..40, 31..39, 23..31]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use super::history::{History, Version};
 use super::overlay::Overlay;
 use super::turn::Turn;
 use crate::database::Shared;
-use crate::{ExecuteError, vfs};
+use crate::{ExecuteError, PageReader, vfs};
 
 /// Why SQLite may not do what it asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +32,8 @@ pub struct View {
     committed: Option<Overlay>,
     /// Held only while SQLite has its shared lock, so an idle connection keeps no old base alive.
     snapshot: Option<Version>,
+    /// Of the snapshot's base, from the request's first page that was not cached.
+    reader: Option<Box<dyn PageReader>>,
     /// Taken with SQLite's reserved lock, and kept until the request's commits are published.
     turn: Option<Turn>,
     in_write_transaction: bool,
@@ -51,6 +53,7 @@ impl View {
             uncommitted: None,
             committed: None,
             snapshot: None,
+            reader: None,
             turn: None,
             in_write_transaction: false,
             read_only: false,
@@ -99,6 +102,12 @@ impl View {
     pub fn end_read(&mut self) {
         self.end_write();
         self.snapshot = None;
+        self.reader = None;
+    }
+
+    /// An open transaction keeps its snapshot, but nothing that another request could use.
+    pub fn end_request(&mut self) {
+        self.reader = None;
     }
 
     pub fn page_count(&self) -> u32 {
@@ -120,8 +129,9 @@ impl View {
         } else if let Some(page) = snapshot.base.cached(number) {
             copy(&page[..]);
         } else {
-            let base = snapshot.base.clone();
-            let fetched = self.wait(async move { base.fetch(number).await })?;
+            let mut reader = self.reader.take().unwrap_or_else(|| snapshot.base.clone().reader());
+            let fetched = self.wait(reader.fetch(number))?;
+            self.reader = Some(reader);
             copy(&fetched.map_err(|error| self.fail(error.into()))?[..]);
         }
         Ok(())

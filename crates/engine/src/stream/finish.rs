@@ -135,6 +135,7 @@ fn finish(
     reply: Reply,
 ) -> Result<Executed, ExecuteError> {
     let settings = Settings::read(&connection);
+    connection.context().view.end_request();
     let writes = trace.tried_to_write || connection.context().view.has_commits();
     let can_publish = !writes || connection.context().view.take_turn().is_ok();
     if let Some(failure) = connection.context().view.failure() {

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use roost_engine::{
-    Database, Engine, Environment, ExecuteError, Executed, Limits, PageSource, Request, SourceError,
+    Database, Engine, Environment, ExecuteError, Executed, Limits, PageReader, PageSource, Request,
+    SourceError,
 };
 use roost_format::{Changes, EntityName, Epoch, Page, PageNo, TxId};
 use roost_hrana::Endpoint;
@@ -74,15 +75,23 @@ impl PageSource for Base {
         (*self.access.lock().unwrap() == Access::Cached).then(|| self.pages[&page].clone())
     }
 
-    fn fetch(self: Arc<Self>, page: PageNo) -> BoxFuture<'static, Result<Page, SourceError>> {
-        let access = *self.access.lock().unwrap();
+    fn reader(self: Arc<Self>) -> Box<dyn PageReader> {
+        Box::new(BaseReader(self))
+    }
+}
+
+struct BaseReader(Arc<Base>);
+
+impl PageReader for BaseReader {
+    fn fetch(&mut self, page: PageNo) -> BoxFuture<'_, Result<Page, SourceError>> {
+        let access = *self.0.access.lock().unwrap();
         Box::pin(async move {
             match access {
                 Access::Failing => return Err(SourceError::Unavailable("cut off".to_owned())),
                 Access::Slow => tokio::time::sleep(FETCH_TIME).await,
                 Access::Cached | Access::Yielding => tokio::task::yield_now().await,
             }
-            Ok(self.pages[&page].clone())
+            Ok(self.0.pages[&page].clone())
         })
     }
 }

@@ -63,7 +63,7 @@ pub(crate) struct Caches {
     blocks: Memory<BlockKey, Bytes, ByLength>,
     pub disk: DiskCache,
     /// Scans of what is not in memory take turns. Side by side they would evict each other's
-    /// pages, and none would finish in time.
+    /// pages, and none would finish in time. The turns also bound the memory for reading ahead.
     pub scans: Arc<Semaphore>,
     sources: AtomicU64,
 }

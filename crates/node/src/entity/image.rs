@@ -1,51 +1,39 @@
 //! An entity's pages as of one version of its record: what the engine reads beneath its own changes.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_engine::{PageSource, SourceError};
+use roost_engine::{PageReader, PageSource, SourceError};
 use roost_format::{Damage, EntityRecord, PackedPage, Page, PageNo, keys};
 use roost_protocol::misses::{Misses, Urgency};
+use roost_protocol::scan::Spot;
 use rustc_hash::FxHashMap;
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::layer::Layer;
+use super::reader::Reader;
 use crate::cache::SourceId;
 use crate::node::Shared;
 use crate::request::{Damaged, Failure};
 use crate::store::Purpose;
-use crate::world::BoxFuture;
 
 /// The first pages that a wake reads are the best guess at what the next wake will.
 const FIRST_READS: usize = 16;
-/// Fetching this many pages without finishing a request makes a scan.
-const SCAN_PAGES: usize = 128;
-/// Short enough to leave a scan that does get its turn the time to finish.
-const SCAN_WAIT: Duration = Duration::from_secs(12);
 
 pub(super) struct Image {
     /// Without its receipts, which the entity keeps in a form that can be searched.
     pub record: EntityRecord,
     /// As in the record.
     pub layers: Vec<Arc<Layer>>,
+    pub node: Arc<Shared>,
     inline: FxHashMap<PageNo, usize>,
     source: SourceId,
     first_reads: Mutex<Vec<PageNo>>,
     misses: Mutex<Misses>,
-    scan: Mutex<Scan>,
-    node: Arc<Shared>,
-}
-
-#[derive(Default)]
-struct Scan {
-    pages: usize,
-    turn: Option<OwnedSemaphorePermit>,
 }
 
 enum Place<'a> {
     Inline(&'a PackedPage),
-    InLayer(&'a Arc<Layer>, usize),
+    InLayer(Spot),
 }
 
 impl Image {
@@ -62,7 +50,6 @@ impl Image {
             source: node.caches.new_source(),
             first_reads: Mutex::new(first_reads),
             misses: Mutex::default(),
-            scan: Mutex::default(),
             node: node.clone(),
         })
     }
@@ -75,8 +62,8 @@ impl Image {
     pub fn packed(&self, number: PageNo) -> Option<PackedPage> {
         match self.locate(number)? {
             Place::Inline(packed) => Some(packed.clone()),
-            Place::InLayer(layer, _) => {
-                self.node.caches.page(layer.source, number).map(|page| PackedPage::pack(&page))
+            Place::InLayer(spot) => {
+                self.in_memory(spot, number).map(|page| PackedPage::pack(&page))
             }
         }
     }
@@ -86,26 +73,7 @@ impl Image {
         self.layers.iter().for_each(|layer| self.node.prefetcher.add(layer, urgency));
     }
 
-    pub fn end_scan(&self) {
-        *self.scan.lock() = Scan::default();
-    }
-
-    /// Counts a fetch, and makes a scan wait its turn. False if that did not come.
-    async fn may_fetch(&self) -> bool {
-        {
-            let mut scan = self.scan.lock();
-            scan.pages += 1;
-            if scan.pages < SCAN_PAGES || scan.turn.is_some() {
-                return true;
-            }
-        }
-        let turn = self.node.caches.scans.clone().acquire_owned();
-        let Some(turn) = self.node.tasks.within(SCAN_WAIT, turn).await else { return false };
-        self.scan.lock().turn = turn.ok();
-        true
-    }
-
-    fn missed(&self) {
+    pub fn handle_miss(&self) {
         let urgency = self.misses.lock().handle_miss(self.node.tasks.now());
         urgency.into_iter().for_each(|urgency| self.prefetch(urgency));
     }
@@ -114,29 +82,37 @@ impl Image {
         if let Some(&index) = self.inline.get(&number) {
             return Some(Place::Inline(&self.record.pages[index].1));
         }
-        let mut layers = self.layers.iter();
-        layers.find_map(|layer| Some(Place::InLayer(layer, layer.index.position(number)?)))
+        let mut layers = self.layers.iter().enumerate();
+        layers.find_map(|(layer, found)| {
+            Some(Place::InLayer(Spot { layer, position: found.index.position(number)? }))
+        })
     }
 
-    async fn load(&self, number: PageNo) -> Result<Page, Damaged> {
-        let in_record = |damage| Damaged { key: keys::entity(&self.record.name), damage };
-        match self.locate(number).ok_or_else(|| in_record(Damage::Malformed))? {
-            Place::Inline(packed) => packed.unpack().map_err(in_record),
-            Place::InLayer(layer, position) => {
-                let page = layer
-                    .page(position, || self.missed())
-                    .await?
-                    .unpack()
-                    .map_err(Damaged::at(layer.key()))?;
-                self.node.caches.keep_page(layer.source, number, page.clone());
-                Ok(page)
-            }
-        }
+    fn in_memory(&self, spot: Spot, number: PageNo) -> Option<Page> {
+        self.node.caches.page(self.layers[spot.layer].source, number)
+    }
+
+    /// Where a page is that was not in memory. One of the record's own would be, if it were intact.
+    pub fn spot(&self, number: PageNo) -> Result<Spot, SourceError> {
+        let damage = match self.locate(number) {
+            Some(Place::InLayer(spot)) => return Ok(spot),
+            Some(Place::Inline(packed)) => packed.unpack().err().unwrap_or(Damage::Malformed),
+            None => Damage::Malformed,
+        };
+        Err(Damaged { key: keys::entity(&self.record.name), damage }.into())
+    }
+
+    /// The page that was read from `spot`, which also stays in memory.
+    pub fn unpack(&self, spot: Spot, packed: &PackedPage) -> Result<Page, Damaged> {
+        let layer = &self.layers[spot.layer];
+        let page = packed.unpack().map_err(Damaged::at(layer.key()))?;
+        self.node.caches.keep_page(layer.source, layer.index.page_at(spot.position), page.clone());
+        Ok(page)
     }
 
     /// A layer that is missing is damage only if the entity's record still names it. Otherwise
     /// this node has been replaced, and the new owner has merged the layer away.
-    async fn explain(&self, damaged: Damaged) -> SourceError {
+    pub async fn explain(&self, damaged: Damaged) -> SourceError {
         let name = &self.record.name;
         if damaged.damage == Damage::Missing
             && let Ok(Some((now, _))) =
@@ -145,7 +121,13 @@ impl Image {
         {
             return SourceError::Unavailable("The database has moved".into());
         }
-        SourceError::Damaged(Failure::from(damaged).to_string())
+        damaged.into()
+    }
+}
+
+impl From<Damaged> for SourceError {
+    fn from(damaged: Damaged) -> Self {
+        Self::Damaged(Failure::from(damaged).to_string())
     }
 }
 
@@ -159,7 +141,7 @@ impl PageSource for Image {
 
         let caches = &self.node.caches;
         match self.locate(number)? {
-            Place::InLayer(layer, _) => caches.page(layer.source, number),
+            Place::InLayer(spot) => self.in_memory(spot, number),
             Place::Inline(packed) => caches.page(self.source, number).or_else(|| {
                 let page = packed.unpack().ok()?;
                 caches.keep_page(self.source, number, page.clone());
@@ -168,16 +150,8 @@ impl PageSource for Image {
         }
     }
 
-    fn fetch(self: Arc<Self>, number: PageNo) -> BoxFuture<'static, Result<Page, SourceError>> {
-        Box::pin(async move {
-            if !self.may_fetch().await {
-                return Err(SourceError::Unavailable("Too many scans are running".into()));
-            }
-            match self.load(number).await {
-                Ok(page) => Ok(page),
-                Err(damaged) => Err(self.explain(damaged).await),
-            }
-        })
+    fn reader(self: Arc<Self>) -> Box<dyn PageReader> {
+        Box::new(Reader::new(self))
     }
 }
 

@@ -1,7 +1,6 @@
 //! A layer whose index is in memory, and whose pages are fetched as they are needed.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -10,8 +9,8 @@ use parking_lot::Mutex;
 use roost_format::{
     Age, Damage, EntityName, LayerIndex, LayerRef, NewLayer, PackedPage, ReceiptBlock, keys,
 };
-use roost_protocol::misses::ReadAhead;
 use roost_protocol::receipts::has_expired;
+use roost_protocol::scan::{CHUNK_PAGES, Extent};
 
 use super::janitor::Errand;
 use crate::cache::{BlockKey, DiskPlace, SourceId};
@@ -20,8 +19,6 @@ use crate::request::Damaged;
 use crate::store::Purpose;
 use crate::world::Lane;
 
-/// A miss fetches this many pages: few enough for thousands of misses at once on a narrow bucket.
-const CHUNK_PAGES: usize = 64;
 const CHUNKS_PER_SPAN: usize = 32;
 const CHUNKS_MERGED_AT_ONCE: usize = 16;
 
@@ -32,9 +29,20 @@ pub(crate) struct Layer {
     node: Arc<Shared>,
     key: String,
     on_disk: Mutex<Vec<Option<DiskPlace>>>,
-    last_from_disk: AtomicUsize,
-    read_ahead: Mutex<ReadAhead>,
     retired: OnceLock<Errand>,
+}
+
+/// Whole chunks of a layer's object, not yet checked.
+#[derive(Clone)]
+pub(super) struct Span {
+    chunks: Range<usize>,
+    bytes: Bytes,
+}
+
+impl Span {
+    fn of_chunk(chunk: usize, bytes: Bytes) -> Self {
+        Self { chunks: chunk..chunk + 1, bytes }
+    }
 }
 
 impl Layer {
@@ -59,7 +67,8 @@ impl Layer {
     pub async fn written(node: &Arc<Shared>, key: String, new: NewLayer, keep: bool) -> Arc<Self> {
         let layer = Self::new(node, key, new.reference, new.index);
         if keep {
-            layer.keep_on_disk(0..layer.chunk_count(), &new.bytes, 0).await;
+            let bytes = new.bytes.slice(new.reference.head_bytes() as usize..);
+            layer.keep_on_disk(&Span { chunks: 0..layer.chunk_count(), bytes }).await;
         }
         layer
     }
@@ -72,8 +81,6 @@ impl Layer {
             source: node.caches.new_source(),
             node: node.clone(),
             key,
-            last_from_disk: AtomicUsize::new(usize::MAX),
-            read_ahead: Mutex::default(),
             retired: OnceLock::new(),
         })
     }
@@ -91,20 +98,35 @@ impl Layer {
     pub async fn page(
         self: &Arc<Self>,
         position: usize,
+        from_disk: Extent,
         missed: impl FnOnce(),
     ) -> Result<PackedPage, Damaged> {
         let chunk = position / CHUNK_PAGES;
         let key = BlockKey::Chunk(self.source, chunk);
         let caches = &self.node.caches;
-        if let Some(bytes) = caches.cached_block(key) {
-            return self.page_in(&bytes, position).inspect_err(|_| caches.forget_block(key));
-        }
-        if let Some(page) = self.page_from_disk(position).await {
+        let bytes = if let Some(bytes) = caches.cached_block(key) {
+            bytes
+        } else if let Some(page) = self.page_from_disk(position, from_disk).await {
             return Ok(page);
+        } else {
+            missed();
+            caches.block(key, self.fetch_on_miss(chunk)).await?
+        };
+        self.page_in(&Span::of_chunk(chunk, bytes), position)
+            .inspect_err(|_| caches.forget_block(key))
+    }
+
+    /// Chunks that a request is about to read.
+    pub(super) async fn fetch_ahead(
+        self: Arc<Self>,
+        chunks: Range<usize>,
+    ) -> Result<Span, Damaged> {
+        let span = self.fetch(chunks, Purpose::Claim).await?;
+        // Otherwise the scan would push everything else off the disk, and then its own start.
+        if self.fits_on_disk() {
+            self.keep_on_disk_later(span.clone());
         }
-        missed();
-        let bytes = caches.block(key, self.fetch_on_miss(chunk)).await?;
-        self.page_in(&bytes, position).inspect_err(|_| caches.forget_block(key))
+        Ok(span)
     }
 
     /// The pages at `positions`, which are in order, for a merge.
@@ -124,19 +146,18 @@ impl Layer {
         why: Purpose,
     ) -> Result<Vec<PackedPage>, Damaged> {
         let chunk = positions[0] / CHUNK_PAGES;
-        let pick = |bytes: Bytes| -> Result<Vec<_>, _> {
-            positions.iter().map(|&position| self.page_in(&bytes, position)).collect()
+        let pick = |span: Span| -> Result<Vec<_>, _> {
+            positions.iter().map(|&position| self.page_in(&span, position)).collect()
         };
-        let place = self.place(chunk..chunk + 1);
-        match self.read_disk(chunk, place.clone()).await.map(pick) {
+        match self.chunk_from_disk(chunk).await.map(pick) {
             Some(Ok(intact)) => Ok(intact),
-            _ => pick(self.node.store.range(why, &self.key, place).await?),
+            _ => pick(self.fetch(chunk..chunk + 1, why).await?),
         }
     }
 
     /// Stretches of chunks, each fit for one read, that cover what is not on the disk and could be.
     pub fn missing_spans(&self) -> Vec<Range<usize>> {
-        if !self.node.caches.disk.could_hold(self.place(0..self.chunk_count()).end) {
+        if !self.fits_on_disk() {
             return Vec::new();
         }
         let starts = (0..self.chunk_count()).step_by(CHUNKS_PER_SPAN);
@@ -146,15 +167,14 @@ impl Layer {
     /// Brings a span to the disk. False if the object is gone or the disk is of no use.
     pub async fn prefetch(&self, span: Range<usize>, why: Purpose) -> bool {
         let Some(span) = self.missing_of(span) else { return true };
-        let place = self.place(span.clone());
-        let start = place.start;
-        match self.node.store.range(why, &self.key, place).await {
-            Ok(bytes) => self.keep_on_disk(span, &bytes, start).await,
+        match self.fetch(span, why).await {
+            Ok(span) => self.keep_on_disk(&span).await,
             Err(_) => false,
         }
     }
 
-    fn missing_of(&self, mut chunks: Range<usize>) -> Option<Range<usize>> {
+    /// From the first of these chunks that is not on the disk to the last.
+    pub fn missing_of(&self, mut chunks: Range<usize>) -> Option<Range<usize>> {
         let (on_disk, disk) = (self.on_disk.lock(), &self.node.caches.disk);
         chunks.end = chunks.end.min(on_disk.len());
         let mut missing = chunks.filter(|&chunk| on_disk[chunk].is_none_or(|at| !disk.holds(at)));
@@ -162,42 +182,34 @@ impl Layer {
         Some(first..missing.next_back().unwrap_or(first) + 1)
     }
 
-    async fn fetch_on_miss(self: &Arc<Self>, chunk: usize) -> Result<Bytes, Damaged> {
-        let span = self.read_ahead.lock().handle_miss(chunk, self.chunk_count());
-        let place = self.place(span.clone());
-        let bytes = self.node.store.range(Purpose::Claim, &self.key, place.clone()).await?;
-        // Copies, so that no cached chunk keeps the whole span alive.
-        let part = |chunk: usize| {
-            slice(&bytes, place.start, self.place(chunk..chunk + 1))
-                .map(|b| Bytes::copy_from_slice(&b))
-        };
-        for other in span.clone().filter(|&other| other != chunk) {
-            if let Some(part) = part(other) {
-                self.node.caches.keep_block(BlockKey::Chunk(self.source, other), part);
-            }
-        }
-        let wanted = part(chunk).ok_or_else(|| Damaged::at(&self.key)(Damage::Malformed));
-        let layer = self.clone();
-        self.node.tasks.spawn(Lane::Background, async move {
-            layer.keep_on_disk(span, &bytes, place.start).await;
-        });
-        wanted
+    async fn fetch(&self, chunks: Range<usize>, why: Purpose) -> Result<Span, Damaged> {
+        let bytes = self.node.store.range(why, &self.key, self.place(chunks.clone())).await?;
+        Ok(Span { chunks, bytes })
     }
 
-    /// A second read near the first is taken for a scan, and brings its whole chunk to memory.
-    async fn page_from_disk(&self, position: usize) -> Option<PackedPage> {
+    async fn fetch_on_miss(self: &Arc<Self>, chunk: usize) -> Result<Bytes, Damaged> {
+        let span = self.fetch(chunk..chunk + 1, Purpose::Claim).await?;
+        self.keep_on_disk_later(span.clone());
+        Ok(span.bytes)
+    }
+
+    async fn page_from_disk(&self, position: usize, extent: Extent) -> Option<PackedPage> {
         let chunk = position / CHUNK_PAGES;
-        if self.last_from_disk.swap(position, Ordering::Relaxed).abs_diff(position) > CHUNK_PAGES {
+        if extent == Extent::Page {
             let place = self.index.place(position..position + 1);
             return self.index.verify(position, self.read_disk(chunk, place).await?).ok();
         }
-        let bytes = self.read_disk(chunk, self.place(chunk..chunk + 1)).await?;
+        let span = self.chunk_from_disk(chunk).await?;
         // Damage to the disk must not get as far as memory, where it would be blamed on the bucket.
         let mut positions =
             chunk * CHUNK_PAGES..self.index.page_count().min((chunk + 1) * CHUNK_PAGES);
-        positions.try_for_each(|position| self.page_in(&bytes, position).map(drop)).ok()?;
-        self.node.caches.keep_block(BlockKey::Chunk(self.source, chunk), bytes.clone());
-        self.page_in(&bytes, position).ok()
+        positions.try_for_each(|position| self.page_in(&span, position).map(drop)).ok()?;
+        self.node.caches.keep_block(BlockKey::Chunk(self.source, chunk), span.bytes.clone());
+        self.page_in(&span, position).ok()
+    }
+
+    async fn chunk_from_disk(&self, chunk: usize) -> Option<Span> {
+        Some(Span::of_chunk(chunk, self.read_disk(chunk, self.place(chunk..chunk + 1)).await?))
     }
 
     /// `place` is in the layer's object, and within `chunk`.
@@ -207,10 +219,14 @@ impl Layer {
         self.node.caches.disk.read(on_disk, offset, (place.end - place.start) as usize).await
     }
 
-    /// `bytes` are the layer's from `start` on.
-    async fn keep_on_disk(&self, chunks: Range<usize>, bytes: &Bytes, start: u64) -> bool {
-        for chunk in chunks {
-            let Some(bytes) = slice(bytes, start, self.place(chunk..chunk + 1)) else {
+    fn keep_on_disk_later(self: &Arc<Self>, span: Span) {
+        let layer = self.clone();
+        self.node.tasks.spawn(Lane::Background, async move { _ = layer.keep_on_disk(&span).await });
+    }
+
+    async fn keep_on_disk(&self, span: &Span) -> bool {
+        for chunk in span.chunks.clone() {
+            let Some(bytes) = self.part_of(span, self.place(chunk..chunk + 1)) else {
                 return false;
             };
             let Some(place) = self.node.caches.disk.store(bytes).await else { return false };
@@ -219,12 +235,21 @@ impl Layer {
         true
     }
 
-    fn page_in(&self, chunk_bytes: &Bytes, position: usize) -> Result<PackedPage, Damaged> {
-        let chunk = position / CHUNK_PAGES;
-        let start = self.place(chunk..chunk + 1).start;
-        let bytes = slice(chunk_bytes, start, self.index.place(position..position + 1));
+    pub(super) fn page_in(&self, span: &Span, position: usize) -> Result<PackedPage, Damaged> {
+        let bytes = self.part_of(span, self.index.place(position..position + 1));
         let verified = bytes.ok_or(Damage::Malformed).and_then(|b| self.index.verify(position, b));
         verified.map_err(Damaged::at(&self.key))
+    }
+
+    /// The bytes at `place` in the layer's object, if `span` has them.
+    fn part_of(&self, span: &Span, place: Range<u64>) -> Option<Bytes> {
+        let start = self.place(span.chunks.clone()).start;
+        let within = place.start.checked_sub(start)? as usize..(place.end - start) as usize;
+        (within.end <= span.bytes.len()).then(|| span.bytes.slice(within))
+    }
+
+    fn fits_on_disk(&self) -> bool {
+        self.node.caches.disk.could_hold(self.place(0..self.chunk_count()).end)
     }
 
     fn chunk_count(&self) -> usize {
@@ -247,10 +272,4 @@ impl Drop for Layer {
 
 pub(super) fn has_live_receipts(layer: &LayerRef, age: Age) -> bool {
     layer.newest_receipt.is_some_and(|newest| !has_expired(newest, age))
-}
-
-/// The part of an object at `place`, out of `bytes`, which are the object's from `start` on.
-fn slice(bytes: &Bytes, start: u64, place: Range<u64>) -> Option<Bytes> {
-    let within = (place.start - start) as usize..(place.end - start) as usize;
-    (within.end <= bytes.len()).then(|| bytes.slice(within))
 }

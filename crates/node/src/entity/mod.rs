@@ -10,6 +10,7 @@ mod janitor;
 mod layer;
 pub(crate) mod orphans;
 mod prefetch;
+mod reader;
 mod resident;
 mod serve;
 mod steps;

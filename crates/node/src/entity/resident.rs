@@ -157,7 +157,7 @@ impl Resident {
         dropped.retain(|layer| layer.strong_count() > 0);
         let is_dropped = |layer: &&Arc<Layer>| !base.image.record.names(layer.reference.id);
         dropped.extend(old.image.layers.iter().filter(is_dropped).map(Arc::downgrade));
-        std::mem::replace(old, base).image.end_scan();
+        *old = base;
         state.standing.debt -= debt_paid;
         state.standing.last_swap = now;
     }
@@ -265,10 +265,7 @@ struct HeldKey<'a> {
 
 impl Drop for HeldKey<'_> {
     fn drop(&mut self) {
-        let mut state = self.resident.state.lock();
-        state.keys_running.retain(|&key| key != self.key);
-        state.base.image.end_scan();
-        drop(state);
+        self.resident.state.lock().keys_running.retain(|&key| key != self.key);
         self.resident.key_freed.notify_waiters();
     }
 }

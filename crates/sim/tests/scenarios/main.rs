@@ -5,4 +5,5 @@ mod damage;
 mod failover;
 mod garbage;
 mod partitions;
+mod scans;
 mod stage;

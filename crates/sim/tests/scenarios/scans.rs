@@ -1,0 +1,54 @@
+//! Requests that read all of a database which is several times larger than the node's caches.
+
+use roost_node::Config;
+use roost_sim::clients::{Effect, Manner};
+
+use crate::stage::{ROUND_TRIP, Stage, config, name, play, seconds};
+
+fn cramped(disk_bytes: u64) -> Config {
+    Config { cache_bytes: 8 << 20, disk_bytes, sleep_after: seconds(3), ..config() }
+}
+
+/// Sixty chunks of blobs and as many of rows, which is the round trips of a scan that does not read
+/// ahead. An integrity check goes through the rows backwards, and through each row forwards.
+async fn fill(stage: &Stage) {
+    for _ in 0..5 {
+        stage.write(0, Effect::Blob { bytes: 1500 << 10 }).await;
+    }
+    for _ in 0..40 {
+        stage.write(0, Effect::Row { bytes: 400 << 10 }).await;
+    }
+    stage.until_asleep(0).await;
+}
+
+async fn round_trips<T>(stage: &Stage, work: impl Future<Output = T>) -> u32 {
+    stage.timed(work).await.1.div_duration_f64(ROUND_TRIP) as u32
+}
+
+#[test]
+fn a_scan_of_more_than_the_caches_hold_waits_for_few_of_its_chunks() {
+    for disk_bytes in [0, 8 << 20] {
+        play(1, cramped(disk_bytes), async |stage| {
+            fill(&stage).await;
+            let entity = name(0);
+            let read = stage.clients.read(&entity, true, Manner::DOGGED);
+            let of_blobs = round_trips(&stage, read).await;
+            let of_check = round_trips(&stage, stage.read_back(1)).await;
+            let of_delete = round_trips(&stage, stage.write(0, Effect::Shrink)).await;
+            assert!(of_blobs <= 20, "{of_blobs}");
+            assert!(of_check <= 45, "{of_check}");
+            assert!(of_delete <= 40, "{of_delete}");
+        });
+    }
+}
+
+#[test]
+fn an_heir_checks_more_than_its_caches_hold_in_few_round_trips() {
+    play(2, cramped(8 << 20), async |stage| {
+        fill(&stage).await;
+        stage.write(0, Effect::Row { bytes: 100 }).await;
+        stage.crash(stage.owner(0));
+        let took = round_trips(&stage, stage.read_back(1)).await;
+        assert!(took <= 80, "{took}, with the failover");
+    });
+}
