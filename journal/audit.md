@@ -40,7 +40,7 @@ A1 to A3 were found by reading and then reproduced; each now has a check that fa
   looked. Fixed by a deadline on the owner's clock. After no reply at all it remains so, and the documents now say that.
 - **A3. `IDEMPOTENCY_KEY_REUSED` skipped the gate**, and told of a commit that then vanished. Fixed.
 - **A4. Each abandoned `BEGIN IMMEDIATE` holds the writer's turn for 5 s.** Eight, delayed by a cut of half a second, gave a
-  healthy database 10.3 s with no write and then a 429 (on 6216af2). Open.
+  healthy database 10.3 s with no write and then a 429 (on 6216af2). Since then a hang-up drops those that are still waiting.
 - **A5. A bucket that took over 1.8 s for every write was a total outage.** By reading only. Fixed; the audit has no such scene.
 - **A6. `GET /db/NAME` claims a database whose owner has died**, though it was said to wake nothing. Harmless.
 - **A7. `DELETE` and `VACUUM` on a database larger than the disk cache held up its writes for 15 s**, twice, with a healthy

@@ -38,7 +38,10 @@ in `crates/sim/tests/scenarios`.
 - **Missed** because no test abandoned and retried interactive transactions on a busy entity.
 - **Fix.** A repeat waits 1 s for its first copy, and then goes back to its router, which sends it again only if its client is
   still there. Scenario: `retries_of_clients_that_have_gone_do_not_keep_a_writer_waiting`.
-- **Left.** A *first* copy whose client has gone still opens its transaction, because a hang-up does not cross the peer link.
+- **Later.** A *first* copy whose client had gone still opened its transaction (the audit's A4). Now a hang-up crosses the peer link,
+  and so does the end of a connection. It drops only a request that could leave a new transaction open, before anything is published.
+  Dropping all would undo a slow write each time that its impatient client repeated it, and lose a transaction in its `COMMIT`.
+  Scenario: `transactions_whose_clients_hung_up_while_they_waited_never_begin`.
 
 ## One open transaction made a node refuse all work
 

@@ -93,6 +93,11 @@ impl Request {
         matches!(self.baton.hold, Hold::Connection { in_transaction: true, .. })
     }
 
+    /// Whether it could begin a transaction and leave it open.
+    pub fn may_open_transaction(&self) -> bool {
+        !self.in_transaction() && !matches!(self.requests.last(), Some(StreamRequest::Close))
+    }
+
     /// Names this step of an interactive transaction, which only one request can take.
     pub fn transaction_step(&self) -> Option<[u8; 16]> {
         let Hold::Connection { stream, in_transaction: true, .. } = self.baton.hold else {

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use roost_host::{Lanes, MAX_MESSAGE_BYTES, PeerServer, Port, TcpNetwork};
 use roost_node::world::{CallError, Network};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, mpsc};
 
@@ -30,7 +30,10 @@ where
     F: Future<Output = Bytes> + Send + 'static,
 {
     let (port, address) = port();
-    (PeerServer::start(PeerServer::listen(port).unwrap(), answer), address)
+    (
+        PeerServer::start(PeerServer::listen(port).unwrap(), move |message, _| answer(message)),
+        address,
+    )
 }
 
 fn echo() -> String {
@@ -97,7 +100,7 @@ async fn what_is_too_large_fails_alone() {
 async fn a_peer_refuses_until_it_listens() {
     let (network, (port, address)) = (network(), port());
     assert_eq!(network.call(&address, "hi".into()).await, Err(CallError::Refused));
-    PeerServer::start(PeerServer::listen(port).unwrap(), async |message| message);
+    PeerServer::start(PeerServer::listen(port).unwrap(), async |message, _| message);
     assert_eq!(network.call(&address, "hi".into()).await.unwrap(), "hi");
 }
 
@@ -141,6 +144,29 @@ async fn a_slow_answer_outlives_a_silent_peer() {
     assert_eq!(broken, Err(CallError::Broken));
     go.notify_one();
     assert_eq!(waiting.await.unwrap().unwrap(), "hi");
+}
+
+#[tokio::test]
+async fn a_peer_hears_when_a_call_is_dropped_and_when_its_connection_ends() {
+    let ((port, address), (arrived, mut arrivals)) = (port(), mpsc::unbounded_channel());
+    let _server = PeerServer::start(PeerServer::listen(port).unwrap(), move |_, hang_up| {
+        arrived.send(hang_up).unwrap();
+        pending()
+    });
+    let (listener, proxy) = impostor().await;
+    let link = tokio::spawn(async move {
+        let (mut near, _) = listener.accept().await.unwrap();
+        copy_bidirectional(&mut near, &mut TcpStream::connect(address).await.unwrap()).await
+    });
+    let network = network();
+    let mut call =
+        async || (tokio::spawn(network.call(&proxy, "hi".into())), arrivals.recv().await.unwrap());
+    let ((first, first_hung_up), (_second, mut second_hung_up)) = (call().await, call().await);
+    first.abort();
+    first_hung_up.await.unwrap_err();
+    assert!((&mut second_hung_up).now_or_never().is_none());
+    link.abort();
+    second_hung_up.await.unwrap_err();
 }
 
 #[tokio::test]

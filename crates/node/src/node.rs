@@ -25,7 +25,7 @@ use crate::store::{Purpose, Store};
 use crate::takeover::{self, Estates};
 use crate::tasks::{Tasks, unless};
 use crate::term::Term;
-use crate::world::{CallError, Condition, Lane, Network, Version, World};
+use crate::world::{CallError, Condition, HangUp, Lane, Network, Version, World};
 
 /// A client that ignores `Retry-After` would otherwise multiply the load that got it refused.
 const REFUSAL_HELD: Duration = Duration::from_millis(400);
@@ -142,12 +142,12 @@ impl Node {
         }
     }
 
-    pub async fn answer_peer(&self, message: Bytes) -> Bytes {
+    pub async fn answer_peer(&self, message: Bytes, hang_up: HangUp) -> Bytes {
         let node = &self.0;
         match decode(&message) {
             Some(Message::Call { to, call }) => {
                 let outcome = match node.shedder.admit(&node.tasks) {
-                    Ok(()) => node.serve(to, call).await,
+                    Ok(()) => node.serve(to, call, Some(hang_up)).await,
                     Err(refusal) => Outcome::Failed(refusal),
                 };
                 encode(&(node.tasks.now(), outcome))
@@ -170,7 +170,8 @@ impl Node {
                 })
             }
             Some(Message::Relay { address, message }) => {
-                encode(&node.relay(&address, message).await)
+                let answer = unless(hang_up, node.relay(&address, message)).await;
+                encode(&answer.unwrap_or(Err(CallError::Broken)))
             }
             None => Bytes::new(),
         }
@@ -270,15 +271,15 @@ impl Shared {
         answer.await.unwrap_or(Err(CallError::Broken))
     }
 
-    /// Runs a call that was meant for the term `to`.
-    pub async fn serve(&self, to: TermId, call: Call) -> Outcome {
+    /// Runs a call that was meant for the term `to`. Our own clients hang up by dropping it.
+    pub async fn serve(&self, to: TermId, call: Call, hang_up: Option<HangUp>) -> Outcome {
         let is_addressed = |term: &Arc<Term>| term.id == to && !term.tasks.has_ended();
         let Some(term) = self.term().filter(is_addressed) else { return Outcome::TermOver };
         let time_left = (call.deadline - self.tasks.now()).min(self.config.patience);
         if time_left.is_zero() {
             return Outcome::Late;
         }
-        let work = self.tasks.within(time_left, entity::serve(&term, call));
+        let work = self.tasks.within(time_left, entity::serve(&term, call, hang_up));
         match unless(term.tasks.ended(), work).await.flatten() {
             Some(outcome) => outcome,
             None => Outcome::Failed(Failure::unknown("The database's owner could not finish")),
@@ -351,7 +352,8 @@ mod tests {
     /// A task is copied several times on its way to a thread, and tens of thousands may be waiting.
     #[test]
     fn a_request_is_a_small_task() {
-        let sizes = [size_of_future(Node::request), size_of_future(Node::answer_peer)];
+        let answer = |node, (message, hang_up)| Node::answer_peer(node, message, hang_up);
+        let sizes = [size_of_future(Node::request), size_of_future(answer)];
         assert!(sizes.iter().all(|&size| size <= 3000), "{sizes:?}");
     }
 }

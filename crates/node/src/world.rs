@@ -3,11 +3,13 @@
 //!
 //! Any future here may be dropped at any time. That never undoes what was already sent.
 
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::channel::oneshot;
 pub use futures::future::BoxFuture;
 pub use roost_protocol::Instant;
 use serde::{Deserialize, Serialize};
@@ -125,7 +127,23 @@ pub enum BucketError {
 /// Calls to other nodes. The far side hands each message to `Node::answer_peer`.
 pub trait Network: Send + Sync {
     /// Delivers the message at most once. Has no time limit of its own once the message is sent.
+    /// Dropping the call hangs up.
     fn call(&self, address: &str, message: Bytes) -> BoxFuture<'static, Result<Bytes, CallError>>;
+}
+
+/// The network keeps this for as long as it believes that a call's answer is awaited.
+pub struct Line {
+    _open: oneshot::Sender<Infallible>,
+}
+
+/// Ready once its [`Line`] has been dropped. It is a hint, and may come late or never.
+pub type HangUp = oneshot::Receiver<Infallible>;
+
+impl Line {
+    pub fn open() -> (Self, HangUp) {
+        let (open, hang_up) = oneshot::channel();
+        (Self { _open: open }, hang_up)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -104,9 +104,9 @@ async fn serve(args: Args, lanes: Lanes) -> Result<()> {
     };
     let answer = {
         let node = node.clone();
-        move |message| {
+        move |message, hang_up| {
             let node = node.clone();
-            async move { node.answer_peer(message).await }
+            async move { node.answer_peer(message, hang_up).await }
         }
     };
     let peers = PeerServer::start(peer_listener, answer);

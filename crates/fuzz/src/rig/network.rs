@@ -84,7 +84,8 @@ impl world::Network for Port {
         let node = state.nodes.get(address).cloned();
         async move {
             let message = network.carry(message).await;
-            let answer = node.ok_or(CallError::Refused)?.answer_peer(message).await;
+            let (_line, hang_up) = world::Line::open();
+            let answer = node.ok_or(CallError::Refused)?.answer_peer(message, hang_up).await;
             Ok(network.carry(answer).await)
         }
         .boxed()

@@ -65,10 +65,11 @@ fn a_damaged_stream_delivers_no_message_or_reply_that_was_not_sent() {
         let exchange = async {
             let port = Port::bind(SocketAddr::from((host, 0))).unwrap();
             let (peer, received) = (port.address().unwrap(), received.clone());
-            let _server = PeerServer::start(PeerServer::listen(port).unwrap(), move |message| {
-                received.lock().push(message.clone());
-                std::future::ready(message)
-            });
+            let _server =
+                PeerServer::start(PeerServer::listen(port).unwrap(), move |message, _| {
+                    received.lock().push(message.clone());
+                    std::future::ready(message)
+                });
             let wire = TcpListener::bind((host, 0)).await.unwrap();
             let address = wire.local_addr().unwrap().to_string();
             let network = TcpNetwork::new(host.into(), &Lanes::shared());

@@ -73,7 +73,7 @@ impl Connection {
                 Received::Declined(id) => Some((id, Err(CallError::NotSent))),
                 Received::Abandoned(id) => Some((id, Err(CallError::Broken))),
                 Received::Progress | Received::Pong => None,
-                Received::Ping => return Err(garbage("only the caller pings")),
+                Received::Ping | Received::HungUp(_) => return Err(garbage("a callee called")),
             };
             let mut calls = self.calls.lock();
             calls.called_since_heard = false;
@@ -118,7 +118,7 @@ impl Connection {
     }
 }
 
-/// Forgets a call whose caller has stopped waiting.
+/// Forgets a call whose caller has stopped waiting, and tells the peer.
 struct Pending<'a> {
     connection: &'a Connection,
     id: CallId,
@@ -126,6 +126,9 @@ struct Pending<'a> {
 
 impl Drop for Pending<'_> {
     fn drop(&mut self) {
-        self.connection.calls.lock().pending.remove(&self.id);
+        let was_unanswered = self.connection.calls.lock().pending.remove(&self.id).is_some();
+        if was_unanswered {
+            self.connection.outbox.signal(Kind::HungUp, self.id).ok();
+        }
     }
 }

@@ -32,6 +32,8 @@ pub enum Kind {
     Declined = 6,
     /// In place of a reply: the peer handled the message, but has no room to send its answer.
     Abandoned = 7,
+    /// From the caller: nobody waits for this call's reply any more.
+    HungUp = 8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +54,7 @@ impl Header {
         }
         let (code, id, len) = (bytes.get_u8(), bytes.get_u64_le(), bytes.get_u32_le() as usize);
         let checksum = bytes.get_u32_le();
-        let kinds = [Whole, Part, LastPart, Ping, Pong, Declined, Abandoned];
+        let kinds = [Whole, Part, LastPart, Ping, Pong, Declined, Abandoned, HungUp];
         match kinds.into_iter().find(|kind| *kind as u8 == code) {
             Some(kind) if len <= PART_BYTES => {
                 Ok(Some(Self { kind, id: CallId(id), len, checksum }))

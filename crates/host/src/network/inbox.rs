@@ -18,6 +18,7 @@ pub enum Received {
     Pong,
     Declined(CallId),
     Abandoned(CallId),
+    HungUp(CallId),
 }
 
 pub struct Inbox {
@@ -69,6 +70,7 @@ impl Inbox {
             Kind::Pong => Received::Pong,
             Kind::Declined => Received::Declined(id),
             Kind::Abandoned => Received::Abandoned(id),
+            Kind::HungUp => Received::HungUp(id),
         })
     }
 }

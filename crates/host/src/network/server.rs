@@ -5,6 +5,9 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
+use roost_node::world::{HangUp, Line};
+use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 
@@ -29,10 +32,10 @@ impl PeerServer {
         port.listen(MAX_CONNECTIONS)
     }
 
-    /// Runs `answer` for each message in a task of its own, to its end even if the caller goes away.
+    /// Runs `answer` for each message in a task of its own, to its end even if the caller hangs up.
     pub fn start<A, F>(listener: Listener, answer: A) -> Self
     where
-        A: Fn(Bytes) -> F + Send + Sync + 'static,
+        A: Fn(Bytes, HangUp) -> F + Send + Sync + 'static,
         F: Future<Output = Bytes> + Send + 'static,
     {
         let room = Arc::new(Semaphore::new(MAX_BYTES_IN_HAND as usize));
@@ -46,6 +49,13 @@ impl PeerServer {
     }
 }
 
+/// The far end of one connection.
+struct Caller {
+    outbox: Outbox,
+    /// Of the calls that it still waits for.
+    lines: Mutex<FxHashMap<CallId, Line>>,
+}
+
 struct Answerer<A> {
     answer: A,
     room: Arc<Semaphore>,
@@ -53,7 +63,7 @@ struct Answerer<A> {
 
 impl<A, F> Answerer<A>
 where
-    A: Fn(Bytes) -> F + Send + Sync + 'static,
+    A: Fn(Bytes, HangUp) -> F + Send + Sync + 'static,
     F: Future<Output = Bytes> + Send + 'static,
 {
     async fn accept(self: Arc<Self>, listener: Listener) {
@@ -71,20 +81,22 @@ where
     async fn serve(&self, mut stream: TcpStream) -> io::Result<Infallible> {
         greet(&mut stream).await?;
         let (reader, writer) = stream.into_split();
-        let outbox = Arc::new(Outbox::new(writer));
+        let caller = Arc::new(Caller { outbox: Outbox::new(writer), lines: Mutex::default() });
         let ended = tokio::select! {
-            ended = self.receive(Inbox::new(reader), &outbox) => ended,
-            ended = outbox.flush() => ended,
+            ended = self.receive(Inbox::new(reader), &caller) => ended,
+            ended = caller.outbox.flush() => ended,
         };
-        outbox.close();
+        caller.outbox.close();
+        caller.lines.lock().clear();
         ended
     }
 
-    async fn receive(&self, mut inbox: Inbox, outbox: &Arc<Outbox>) -> io::Result<Infallible> {
+    async fn receive(&self, mut inbox: Inbox, caller: &Arc<Caller>) -> io::Result<Infallible> {
         loop {
             match inbox.next().await? {
-                Received::Message(id, message) => self.dispatch(id, message, outbox),
-                Received::Ping => signal(outbox, Kind::Pong, CallId::default()),
+                Received::Message(id, message) => self.dispatch(id, message, caller),
+                Received::HungUp(id) => drop(caller.lines.lock().remove(&id)),
+                Received::Ping => signal(&caller.outbox, Kind::Pong, CallId::default()),
                 Received::Progress => {}
                 Received::Pong | Received::Declined(_) | Received::Abandoned(_) => {
                     return Err(garbage("a caller sent an answer"));
@@ -93,15 +105,19 @@ where
         }
     }
 
-    fn dispatch(&self, id: CallId, message: Bytes, outbox: &Arc<Outbox>) {
+    fn dispatch(&self, id: CallId, message: Bytes, caller: &Arc<Caller>) {
         let bytes = message.len() as u32 + TASK_BYTES;
         let Ok(permit) = self.room.clone().try_acquire_many_owned(bytes) else {
-            return signal(outbox, Kind::Declined, id);
+            return signal(&caller.outbox, Kind::Declined, id);
         };
-        let (reply, outbox) = ((self.answer)(message), outbox.clone());
+        let (line, hang_up) = Line::open();
+        caller.lines.lock().insert(id, line);
+        let (reply, caller) = ((self.answer)(message, hang_up), caller.clone());
         tokio::spawn(async move {
-            if outbox.send(id, reply.await).is_err() {
-                signal(&outbox, Kind::Abandoned, id);
+            let reply = reply.await;
+            caller.lines.lock().remove(&id);
+            if caller.outbox.send(id, reply).is_err() {
+                signal(&caller.outbox, Kind::Abandoned, id);
             }
             drop(permit);
         });

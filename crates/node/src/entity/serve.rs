@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{Either, pending};
 use roost_format::{EntityName, EntityRecord, PAGE_BYTES, TxId};
 
 use super::claim::read_record;
@@ -11,16 +12,17 @@ use super::table::Absent;
 use crate::fleet::messages::{Addressee, Call, Outcome, Sql, Work};
 use crate::request::{Description, Failure};
 use crate::store::Purpose;
+use crate::tasks::unless;
 use crate::term::{ProofNeeded, Term};
-use crate::world::{Condition, Instant};
+use crate::world::{Condition, HangUp, Instant};
 
 /// How long a call waits for a proof before it goes back to its router, which sends it again if its
 /// client is still there. In a stall of the bucket, every waiting request costs a call this often.
 const PROOF_WAIT: Duration = Duration::from_secs(3);
 
-pub(crate) async fn serve(term: &Arc<Term>, call: Call) -> Outcome {
+pub(crate) async fn serve(term: &Arc<Term>, call: Call, hang_up: Option<HangUp>) -> Outcome {
     let served = match &call.work {
-        Work::Sql(sql) => run(term, &call, sql).await,
+        Work::Sql(sql) => run(term, &call, sql, hang_up).await,
         Work::Describe => Box::pin(describe(term, &call.name, call.addressee)).await,
     };
     served.unwrap_or_else(|absent| match absent {
@@ -31,7 +33,12 @@ pub(crate) async fn serve(term: &Arc<Term>, call: Call) -> Outcome {
     })
 }
 
-async fn run(term: &Arc<Term>, call: &Call, sql: &Sql) -> Result<Outcome, Absent> {
+async fn run(
+    term: &Arc<Term>,
+    call: &Call,
+    sql: &Sql,
+    hang_up: Option<HangUp>,
+) -> Result<Outcome, Absent> {
     let _inside = term.admission.admit(sql.body.len())?;
     // Parsed before the claim, so that bad input creates nothing.
     let request =
@@ -40,7 +47,15 @@ async fn run(term: &Arc<Term>, call: &Call, sql: &Sql) -> Result<Outcome, Absent
     let proof = term.log.need_proof(sql.strict);
     let (resident, ungated) = {
         let in_use = term.entities.enter(term, &call.name, call.addressee).await?;
-        (Arc::clone(&in_use), in_use.execute(term, sql, &request, call.deadline).await)
+        // A transaction whose baton nobody gets would hold the writer's turn until it was evicted.
+        // Any other request runs on, so that its repeat finds the work done.
+        let hang_up = hang_up.filter(|_| request.may_open_transaction());
+        let hang_up = hang_up.map_or(Either::Left(pending()), Either::Right);
+        let executed = unless(hang_up, in_use.execute(term, sql, &request, call.deadline)).await;
+        (
+            Arc::clone(&in_use),
+            executed.unwrap_or_else(|| Err(Failure::unknown("Its caller hung up"))),
+        )
     };
     drop(request);
     let (outcome, needs) = match ungated {

@@ -163,7 +163,7 @@ impl Journey<'_> {
         };
         self.attempt_under_way = true;
         let outcome = if peer.member.address == self.node.config.address {
-            self.node.serve(to, call).await
+            self.node.serve(to, call, None).await
         } else {
             let call = Call { deadline: peer.clock.lock().at_least(call.deadline), ..call };
             forward(self.node, peer, encode(&Message::Call { to, call })).await

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 pub use self::bucket::{Bucket, BucketFault, BucketRequest, Climate, Verb};
 pub use self::disk::{Disk, DiskFault};
 pub use self::host::Host;
-pub use self::network::{Cut, Network};
+pub use self::network::{Cut, Dropped, Network};
 use crate::Sim;
 
 /// A place where one node after another runs. Its name is also the node's name and address.

@@ -1,17 +1,15 @@
 //! The links between machines. Each message travels alone, so any may pass any other.
 
 use std::collections::BTreeMap;
-use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::channel::oneshot;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use roost_node::Node;
-use roost_node::world::{self, BoxFuture, CallError, Lane};
+use roost_node::world::{self, BoxFuture, CallError, HangUp, Lane, Line};
 
 use super::{Faults, InForce, Machine};
 use crate::sim::{Process, Sim};
@@ -28,6 +26,16 @@ pub enum Cut {
     Flaky,
 }
 
+/// What the far side makes of a call that its caller has dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dropped {
+    Unnoticed,
+    /// The node is told, as it is over a connection that works.
+    Reported,
+    /// The node's work is dropped at whatever it was awaiting.
+    Aborted,
+}
+
 #[derive(Clone)]
 pub struct Network(Arc<Shared>);
 
@@ -38,12 +46,14 @@ struct Shared {
     cuts: Faults<(Machine, Machine, Cut)>,
     /// The chance that a message is slow, and the same that its connection breaks.
     trouble: Mutex<f64>,
+    /// With `None`, it is drawn for each call.
+    dropped: Mutex<Option<Dropped>>,
 }
 
 impl Network {
     pub(crate) fn new(sim: &Sim) -> Self {
-        let (listeners, cuts, trouble) = Default::default();
-        Self(Arc::new(Shared { sim: sim.clone(), listeners, cuts, trouble }))
+        let (listeners, cuts, trouble, dropped) = Default::default();
+        Self(Arc::new(Shared { sim: sim.clone(), listeners, cuts, trouble, dropped }))
     }
 
     /// Cuts one direction only.
@@ -60,6 +70,10 @@ impl Network {
 
     pub fn set_trouble(&self, probability: f64) {
         *self.0.trouble.lock() = probability;
+    }
+
+    pub fn set_dropped_calls(&self, fate: Dropped) {
+        *self.0.dropped.lock() = Some(fate);
     }
 
     pub(crate) fn listen(&self, machine: Machine, process: Process, node: Node) {
@@ -84,18 +98,15 @@ impl Network {
         from: Machine,
         to: Machine,
         message: Bytes,
-        hung_up: impl Future + Send + 'static,
+        hang_up: HangUp,
     ) -> Result<Bytes, CallError> {
         self.travel(from, to).await?;
         let answer = match self.listener(to) {
             None => Err(CallError::Refused),
             Some((process, node)) => {
-                let work = async move {
-                    match select(pin!(node.answer_peer(message)), pin!(hung_up)).await {
-                        Either::Left((answer, _)) => Some(answer),
-                        Either::Right(_) => None,
-                    }
-                };
+                let any = [Dropped::Unnoticed, Dropped::Reported, Dropped::Aborted];
+                let fate = self.0.dropped.lock().unwrap_or_else(|| self.0.sim.dice().pick(&any));
+                let work = answer(node, message, hang_up, fate);
                 let answer = self.0.sim.call(process, Some(Lane::Requests), work).await;
                 answer.flatten().ok_or(CallError::Broken)
             }
@@ -123,6 +134,18 @@ impl Network {
     }
 }
 
+async fn answer(node: Node, message: Bytes, hang_up: HangUp, fate: Dropped) -> Option<Bytes> {
+    let (_line, never) = Line::open();
+    match fate {
+        Dropped::Unnoticed => Some(node.answer_peer(message, never).await),
+        Dropped::Reported => Some(node.answer_peer(message, hang_up).await),
+        Dropped::Aborted => match select(pin!(node.answer_peer(message, never)), hang_up).await {
+            Either::Left((answer, _)) => Some(answer),
+            Either::Right(_) => None,
+        },
+    }
+}
+
 struct Port {
     network: Network,
     machine: Machine,
@@ -132,11 +155,8 @@ impl world::Network for Port {
     fn call(&self, address: &str, message: Bytes) -> BoxFuture<'static, Result<Bytes, CallError>> {
         let (network, from, to) = (self.network.clone(), self.machine, Machine::at(address));
         let sim = &self.network.0.sim;
-        let (line, line_dropped) = oneshot::channel::<()>();
-        // The far side may or may not notice that its caller has gone.
-        let hung_up =
-            if sim.dice().chance(0.5) { line_dropped.map(drop).boxed() } else { pending().boxed() };
-        let exchange = async move { network.exchange(from, to, message, hung_up).await };
+        let (line, hang_up) = Line::open();
+        let exchange = async move { network.exchange(from, to, message, hang_up).await };
         let answer = sim.call(Process::WORLD, None, exchange);
         async move {
             let _line = line;

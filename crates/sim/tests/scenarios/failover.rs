@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use roost_node::Config;
 use roost_node::world::Lane;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::{BucketFault, Climate, Cut, InForce, Machine};
+use roost_sim::world::{BucketFault, Climate, Cut, Dropped, InForce, Machine};
 
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds};
 
@@ -224,6 +224,7 @@ fn an_open_transaction_dies_with_its_owner() {
 #[test]
 fn retries_of_clients_that_have_gone_do_not_keep_a_writer_waiting() {
     play(2, config(), async |stage| {
+        stage.network.set_dropped_calls(Dropped::Unnoticed);
         stage.write(0, ROW).await;
         let (entity, via) = (name(0), Some(stage.all_but(stage.owner(0))[0]));
         let impatient =
@@ -233,5 +234,25 @@ fn retries_of_clients_that_have_gone_do_not_keep_a_writer_waiting() {
         let ((), took) = stage.timed(stage.write(0, ROW)).await;
         // The longest wait for the turn, and then the idleness that ends the last to have got it.
         assert!(took < seconds(10 + 5), "{took:?}");
+    });
+}
+
+#[test]
+fn transactions_whose_clients_hung_up_while_they_waited_never_begin() {
+    play(2, config(), async |stage| {
+        stage.network.set_dropped_calls(Dropped::Reported);
+        stage.write(0, ROW).await;
+        let (entity, via) = (name(0), stage.all_but(stage.owner(0))[0]);
+        let holder = stage.clients.transact(&entity, ROW, seconds(2), Manner::DOGGED);
+        let impatient = async |attempts| {
+            stage.sim.sleep(ROUND_TRIP * 2).await;
+            let timeout = ROUND_TRIP * 3;
+            let manner = Manner { via: Some(via), timeout, attempts, ..Manner::DOGGED };
+            stage.clients.transact(&entity, ROW, Duration::ZERO, manner).await
+        };
+        let gone = join_all((0..8).map(|_| impatient(1)));
+        let ((_, _, retried), took) = stage.timed(join3(holder, gone, impatient(20))).await;
+        assert!(retried.is_some() && took < seconds(4), "{took:?}");
+        stage.read_back(1).await;
     });
 }
