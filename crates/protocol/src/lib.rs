@@ -13,6 +13,7 @@ pub mod receipts;
 pub mod scan;
 pub mod seal;
 pub mod shares;
+pub mod shedding;
 pub mod suspicion;
 mod time;
 

@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use roost_protocol::budget::Priority;
@@ -11,7 +10,7 @@ use tokio::sync::Semaphore;
 use super::checkpoint::{Then, checkpoint};
 use super::janitor::Errand;
 use super::resident::{Chore, Resident};
-use crate::fleet::membership::announce;
+use super::shed::shed_when_overloaded;
 use crate::fleet::roster::Peer;
 use crate::term::Term;
 use crate::world::Lane;
@@ -26,13 +25,6 @@ const ROUNDS_AHEAD: usize = 8;
 const MOVES_OF_SHARE: f64 = 0.35;
 /// Some stores refuse to write one key more often.
 const MIN_SWAP_GAP: Duration = Duration::from_secs(1);
-
-/// A node that has refused work for this many rounds on end passes a part of its entities on.
-const SHED_AFTER_ROUNDS: i32 = 10;
-/// It takes that part back after this many with none refused.
-const UNSHED_AFTER_ROUNDS: i32 = 240;
-const SHED_STEP: u8 = 16;
-const MAX_SHED: u8 = 128;
 
 pub(crate) async fn keep_house(term: Arc<Term>) {
     futures::future::join(do_chores(&term), shed_when_overloaded(&term)).await;
@@ -140,36 +132,4 @@ fn moves_per_home(term: &Term, nodes: usize) -> usize {
     let by_all = term.node.store.writes.share() * MOVES_OF_SHARE * ROUND.as_secs_f64();
     let fraction = (term.tasks.random() % 1024) as f64 / 1024.0;
     (by_all / (nodes.max(2) - 1) as f64 + fraction) as usize
-}
-
-/// Publishes what part of its entities this node would rather not be home to. They then move as any others do.
-async fn shed_when_overloaded(term: &Arc<Term>) {
-    // Rounds on end with refusals if positive, and without if negative.
-    let (mut streak, mut shed) = (0, 0u8);
-    loop {
-        term.tasks.sleep(ROUND).await;
-        streak =
-            if term.node.shedder.is_overloaded() { streak.max(0) + 1 } else { streak.min(0) - 1 };
-        let wanted = match streak {
-            SHED_AFTER_ROUNDS.. if !is_fleet_overloaded(term) => (shed + SHED_STEP).min(MAX_SHED),
-            SHED_AFTER_ROUNDS.. => shed,
-            _ if streak <= -UNSHED_AFTER_ROUNDS => shed.saturating_sub(SHED_STEP),
-            _ => continue,
-        };
-        streak = 0;
-        if wanted != shed {
-            shed = wanted;
-            tracing::warn!(shed, "changing how many 256ths of its entities this node passes on");
-            term.lease.publish(|record| record.shed = shed).await;
-            announce(&term.node, term.id);
-        }
-    }
-}
-
-/// Moving entities costs work, and gains nothing when there is nowhere better for them to go.
-fn is_fleet_overloaded(term: &Term) -> bool {
-    let mut peers = term.node.roster.open_terms();
-    peers.retain(|peer| peer.member.term != term.id);
-    let refusing = peers.iter().filter(|peer| peer.refused.swap(false, Ordering::Relaxed));
-    refusing.count() * 4 >= peers.len()
 }

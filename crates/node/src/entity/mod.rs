@@ -13,6 +13,7 @@ mod prefetch;
 mod reader;
 mod resident;
 mod serve;
+mod shed;
 mod steps;
 mod table;
 
