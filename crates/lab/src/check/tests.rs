@@ -393,6 +393,32 @@ fn a_stalled_bucket_stops_the_clock_of_a_failover() {
 }
 
 #[test]
+fn a_stall_excuses_only_an_attempt_that_it_left_under_a_second_and_never_a_long_wait() {
+    let slow = &[Rule::SlowFailover][..];
+    // All from the kill. A write is due at 19.9 s, and its first attempt times out at 22.9 s.
+    for (stall_s, answered_s, broken) in [
+        (20.8..26.0, 26.5, &[][..]),
+        (21.0..26.0, 26.5, slow),
+        (20.2..22.1, 26.5, slow),
+        (23.0..26.0, 26.5, slow),
+        (20.8..26.0, 45.5, slow),
+    ] {
+        let mut story = Story::new();
+        let killed = story.now;
+        story.fault(FaultKind::Kill, &[0], None);
+        story.now = killed + stall_s.start;
+        story.fault(FaultKind::BucketStall, &[], Some(stall_s.end - stall_s.start));
+        story.now = killed + 19.9;
+        let write = story.begin(Op::Append);
+        story.fail(write, Failure::TimedOut);
+        story.entity.failed_attempts[0].ended = Time::from_secs(killed + 22.9);
+        (story.now, story.epoch) = (killed + answered_s, 2);
+        story.finish(write);
+        assert_eq!(story.broken(), broken, "{stall_s:?}, {answered_s}");
+    }
+}
+
+#[test]
 fn only_a_fault_on_the_heir_starts_the_20_seconds_again() {
     let name = Story::new().entity.name;
     let heir = roost_protocol::placement::Placement::new(&nodes()).heir(&name, 0).unwrap();
