@@ -21,6 +21,10 @@ use crate::world::{Condition, HangUp, Instant};
 const PROOF_WAIT: Duration = Duration::from_secs(3);
 
 pub(crate) async fn serve(term: &Arc<Term>, call: Call, hang_up: Option<HangUp>) -> Outcome {
+    // At once, or a node that is overloaded or cut off from the bucket would hold up others' entities.
+    if call.addressee == Addressee::Guessed && term.entities.resident(&call.name).is_none() {
+        return Outcome::NotOwner;
+    }
     let served = match &call.work {
         Work::Sql(sql) => run(term, &call, sql, hang_up).await,
         Work::Describe => Box::pin(describe(term, &call.name, call.addressee)).await,

@@ -20,6 +20,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// A call that takes this long is a reason to ask the peer how it is.
 const SLOW: Duration = Duration::from_secs(1);
+const SLOW_GUESS: Duration = Duration::from_millis(300);
 /// No attempt is begun with less time than this left, so that most requests that run out of time
 /// can be said not to have been executed.
 const LAST_ATTEMPT: Duration = Duration::from_millis(1500);
@@ -166,7 +167,8 @@ impl Journey<'_> {
             self.node.serve(to, call, None).await
         } else {
             let call = Call { deadline: peer.clock.lock().at_least(call.deadline), ..call };
-            forward(self.node, peer, encode(&Message::Call { to, call })).await
+            let is_guess = call.addressee == Addressee::Guessed;
+            forward(self.node, peer, encode(&Message::Call { to, call }), is_guess).await
         };
         self.attempt_under_way = false;
         match outcome {
@@ -178,7 +180,9 @@ impl Journey<'_> {
     }
 }
 
-async fn forward(node: &Shared, peer: &Peer, message: Bytes) -> Outcome {
+/// An owner is waited for until its term is over. A guess is given up as soon as it is found to be
+/// out of reach, since the entity may be free all the while.
+async fn forward(node: &Shared, peer: &Peer, message: Bytes, is_guess: bool) -> Outcome {
     let route = peer.route();
     if route.abandoned.is_cancelled() {
         return Outcome::TermOver;
@@ -186,8 +190,9 @@ async fn forward(node: &Shared, peer: &Peer, message: Bytes) -> Outcome {
     let mut sent = pin!(probe::call(node, &peer.member.address, route.relay.as_deref(), message));
     let answered = async {
         loop {
-            match node.tasks.within(SLOW, &mut sent).await {
+            match node.tasks.within(if is_guess { SLOW_GUESS } else { SLOW }, &mut sent).await {
                 Some(answer) => return answer,
+                None if is_guess && !peer.is_reachable() => return Err(CallError::Broken),
                 None => node.roster.suspect(peer),
             }
         }

@@ -1,11 +1,12 @@
 //! Troubles that must not be taken for deaths, and cuts that must be settled once and not over and over.
 
 use futures::future::join;
+use roost_protocol::placement::Placement;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::{BucketFault, Cut, Machine};
 
-use crate::stage::{ROW, config, name, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, config, name, play, seconds};
 
 const ENTITIES: usize = 20;
 const CUTS: [Cut; 3] = [Cut::Silent, Cut::Refused, Cut::Unroutable];
@@ -88,4 +89,33 @@ fn a_node_cut_off_from_the_bucket_answers_no_read_after_two_seconds_and_is_seale
         stage.keep_writing(ENTITIES, seconds(60), Manner::once_via(stage.all_but(owner)[0])).await;
         assert_eq!(stage.times(Moment::SealBegun), 1);
     });
+}
+
+#[test]
+fn a_sleeper_does_not_wait_for_the_failover_of_a_node_that_is_only_guessed_to_have_it() {
+    for cut_from_peers in [true, false] {
+        play(3, config(), move |stage| async move {
+            let (former, newcomer) = (Machine(0), Machine(3));
+            let names = [0, 1, 2, 3].map(|machine| format!("{:?}", Machine(machine)));
+            let placement = Placement::new(&names);
+            let homes = |entity| (placement.home(&name(entity)), placement.heir(&name(entity), 3));
+            let entity = (0..).find(|&entity| homes(entity) == (Some(3), Some(0))).unwrap();
+            stage.write(entity, ROW).await;
+            stage.until_asleep(entity).await;
+            stage.grow(1).await;
+
+            let _cuts = if cut_from_peers {
+                stage.network.split(&[former], &stage.all_but(former), Cut::Silent)
+            } else {
+                let stall = stage.bucket.inject(Some(former), BucketFault::Stall);
+                stage.sim.sleep(seconds(2)).await;
+                vec![stall]
+            };
+            let name = name(entity);
+            let write = stage.clients.write(&name, ROW, Manner::once_via(newcomer));
+            let (written, took) = stage.timed(write).await;
+            let limit = if cut_from_peers { 20 } else { 6 } * ROUND_TRIP;
+            assert!(written.is_some() && took < limit, "{cut_from_peers}: {took:?}");
+        });
+    }
 }
