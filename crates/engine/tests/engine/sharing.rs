@@ -113,7 +113,7 @@ async fn data_version_moves_only_when_another_stream_changes_the_same_entity() {
 
 #[tokio::test]
 async fn data_version_stays_through_a_streams_own_first_write() {
-    for entity in twins(&[]).await {
+    for entity in &twins(&[]).await {
         let sql = ["PRAGMA data_version", "PRAGMA user_version = 1", "PRAGMA data_version"];
         assert_eq!(entity.client().all(&sql).await, ["0", "", "0"]);
     }
