@@ -232,3 +232,12 @@ in `crates/sim/tests/scenarios`.
   what has not been used yet. With it, all 30 cold scans of [a test](scans.md) still ran out of time.
 - **Missed** because that fix's only scenario counted requests, on 4 MB that the cache could hold.
 - **Fix.** A request reads ahead into memory of its own. Scenarios: `scans.rs`, which count round trips and fail without it.
+
+## A sleeper waited for the failover of a node that did not have it
+
+- **Found** by the random faults of seed 11, in three campaigns: a wake of 3.2 s, 19 s after its home had been frozen.
+- **Cause.** That home, n7, had rejoined, and for ten minutes a newcomer sends callers first to the node that would be the home without it. That was n8,
+  just cut off, and the call waited for n8's seal like a call to an owner. A guessed node that was cut off only from the bucket held the call for 3 s before it looked for the entity.
+- **Missed** because it costs only time, and less than P5's 20 s from the cut. We also took it for the checker's mistake ([lab-faults.md](lab-faults.md)).
+- **Fix.** A guessed node first says whether it has the entity, and a guess that is found unreachable is given up. In
+  `a_sleeper_does_not_wait_for_the_failover_of_a_node_that_is_only_guessed_to_have_it` the wake took 5.4 s, and must now take under 2 s.

@@ -26,9 +26,16 @@ how bytes are grouped. `ROOST_FUZZ_CASES` is 20,000 unless it is set, and slow t
 | the same through a node; batons, each damaged twice and forged once | 50,000 each |
 | fleet and term records, compressed commits, changes, keys | 1,000,000 each |
 | entity records, bundles, layers, compressed receipts and pages | 250,000 each |
-| connections with a damaged frame | 5,000 |
+| connections with a damaged frame | 250,000 |
 | a node on a bucket with a damaged object; with a forged one | 10,000; 10,500 |
 | three nodes with 30% of their messages and answers garbled | 2,500 |
 
-**Not covered.** A forged zstd frame that really does expand is stopped only at 1 GiB. A stray key under `log/` with a huge slot
+**Slow, not hung.** Two campaigns on frames did not finish 50,000 cases. Each case left a closed socket that kept its port for a minute, and with
+17,000 of those on one address the rate fell from 1,500 cases a second to 150, most of it in the kernel. With ports of its own that run took 85 s.
+Each case now has its own loopback address (36 s; then 200,000 more in 120 s, all on a busy machine), and fails if it takes 30 s.
+
+**Frames that expand.** A frame may state no more than its place ever holds: 104 MiB for a commit, 40 MiB for a block of receipts, a page for a page;
+and a window of 8 MiB. Finding those figures showed that a reply had no bound at all ([bugs.md](bugs.md)).
+
+**Not covered.** A stray key under `log/` with a huge slot
 number would make a sealer list every slot below it. HTTP itself is left to `hyper`.

@@ -39,8 +39,9 @@ Then five campaigns of 500 faults, with seeds 10 to 13 and 15, each run alone on
 |---|---|---|---|
 | `3a3b63e` | 2 | 16 | a node whose cut had just healed ([bugs.md](bugs.md)) |
 | after that fix | 2 | 0 | a node that restarted while cut off; and an attempt that a stalled bucket made time out, which the check no longer counts |
-| `2a6d7c9`, `5ceb3da` and `906037e` | 1 each | 0 | **open** |
+| `2a6d7c9`, `5ceb3da` and `906037e` | 1 each | 0 | a guess at a node that was cut off ([bugs.md](bugs.md)) |
 
-The open one is always the same request, in seed 11: a sleeper's wake, due 19 s after its former home was frozen, that takes 3.2 s. It ends just as a third
-node, cut off 0.3 s before it was due, begins to be sealed. So that node was probably its home, and the check, which infers homes, blames the wrong
-fault. We have not confirmed that, and have left the check as it is.
+The last was always the same request, in seed 11: a sleeper's wake, due 19 s after its home was frozen, that took 3.2 s and ended just as a third
+node, cut off 0.3 s before it was due, began to be sealed. We guessed that this node was its home, and that the check blamed the wrong fault.
+That was wrong. The entity's homes rank n7, n8; n7 had been back for 12 s; and the fleet was waiting on n8 for no good reason. The check is unchanged.
+It sees this only if the first attempt goes to an unharmed node, which the seed does not fix: in one run it went to n8 itself, and was excused.

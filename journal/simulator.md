@@ -86,3 +86,13 @@ The crate's tests took 66 s on 8 of those cores, and 186 s of CPU, in the `dev` 
 - `crates/host` and `crates/api`, which it replaces.
 - Damage that leaves no trace. An entity's record that is removed looks like an entity that was never used, and a removed segment
   looks like one that never landed, unless another carried its commits.
+
+## Against stock SQLite
+
+The usual clients write one schema, so no run had met a VACUUM, a dropped table or auto-vacuum across a real checkpoint. With `--sql` one stream sends
+120 requests from `crates/oracle`, the engine's own generator, through the same storm. About one request in eight is followed by a kill, a wipe, a drain or a sleep.
+Every result must be stock SQLite's, page counts and `integrity_check` included. A transaction may be lost, and stock then rolls back too.
+
+The first version passed without writing one layer: its blobs were one letter repeated, and a whole database compressed into its record.
+With noise in them, 3,000 seeds ran 983,362 statements through 26,621 inheritances, 21,103 releases, 16,373 merges of layers and 11,170 records that shrank. None differed.
+A checkpoint that was made to forget the last page failed on the fourth seed.
