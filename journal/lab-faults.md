@@ -44,4 +44,10 @@ Then five campaigns of 500 faults, with seeds 10 to 13 and 15, each run alone on
 The last was always the same request, in seed 11: a sleeper's wake, due 19 s after its home was frozen, that took 3.2 s and ended just as a third
 node, cut off 0.3 s before it was due, began to be sealed. We guessed that this node was its home, and that the check blamed the wrong fault.
 That was wrong. The entity's homes rank n7, n8; n7 had been back for 12 s; and the fleet was waiting on n8 for no good reason. The check is unchanged.
-It sees this only if the first attempt goes to an unharmed node, which the seed does not fix: in one run it went to n8 itself, and was excused.
+It sees this only if the first attempt goes to an unharmed node, which the seed does not fix: in two more runs it went to n8 itself, and was excused.
+With the fix it went to n4 and took 1.4 s.
+
+**A starved machine.** That run, and one without the fix beside it, had a load average of 70 to 100 on 32 cores, and the generator itself ran 0.4 s late.
+Both collapsed for a time: 254 and 314 P5 violations, and 6 and 10,045 requests unanswered. The one without the fix also had 61 `FencedWrite`s, in eight entities, and
+those are the check's mistake. It takes the home for the owner. But n8 had shed a quarter of its entities, seven of these among them; and the eighth kept one epoch, and
+kept answering, while its home was dead (we do not know why another node had claimed it). So the check can cry wolf in an overloaded fleet. It needs a better witness of owners.

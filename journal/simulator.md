@@ -94,5 +94,5 @@ The usual clients write one schema, so no run had met a VACUUM, a dropped table 
 Every result must be stock SQLite's, page counts and `integrity_check` included. A transaction may be lost, and stock then rolls back too.
 
 The first version passed without writing one layer: its blobs were one letter repeated, and a whole database compressed into its record.
-With noise in them, 3,000 seeds ran 983,362 statements through 26,621 inheritances, 21,103 releases, 16,373 merges of layers and 11,170 records that shrank. None differed.
+With noise in them, 3,000 seeds ran 983,362 statements through 26,621 inheritances, 21,103 releases, 16,373 merges of layers and 11,170 records that shrank. None differed, nor in 2,000 more after the log became a ring.
 A checkpoint that was made to forget the last page failed on the fourth seed.
