@@ -37,6 +37,27 @@ once, and there is nothing to tune. Nothing is refused until the queue has stood
 
 The limit is 200 ms. At 60 ms, a machine that is merely busy would turn short delays into refusals that cost 400 ms or more.
 
+## Passing entities on
+
+Refusing keeps a node alive, but does nothing for one that is simply home to too much. `tests/faults/shed.toml` puts 200 databases of 1 MB on one of four nodes
+of one thread, with 1,400 scans and 200 commits a second for 60 s, which takes about 1.5 cores. Shedding as first built passed on a sixteenth every 5 s, up to a half. It helped, but
+took 40 s to get there, and the backlog of retries grew faster than the load shrank. Now it passes on a quarter of what is left every 3 s, up to three quarters, and
+waits for each step's entities to have left (`protocol::shedding`).
+
+All runs shared their six cores with compilers, so a node had less than its thread, and only runs of one letter, which ran side by side, are alike. One run each:
+
+| | shedding | unanswered | refusals | commit p50 | p99 | reads a second |
+|---|---|---|---|---|---|---|
+| A | sixteenths | 120 | 578,000 | 2.9 s | 47 s | 1,264 |
+| B | none | 25,966 | 2,205,000 | 42 s | never | 501 |
+| B | **quarters** | 0 | 152,000 | 0.7 s | 12 s | 1,357 |
+| C, with a load average of 100 on 32 cores | none | 50,781 | 2,165,000 | never | never | 220 |
+| C | sixteenths | 23,400 | 1,582,000 | 35 s | never | 564 |
+| C | **quarters** | 4,340 | 784,000 | 4.8 s | never | 937 |
+
+No run had a violation or a healthy takeover. So shedding helps, and the larger steps help more, but in C the workload failed even with them. There the later steps came 13 to 51 s apart,
+either because entities were slow to leave or because the peers were refusing too; we did not trace which. It has not been run on a quiet machine, nor for the minutes in which entities come back.
+
 ## What is left
 
 A refusal still costs an HTTP request, and often a forward. Clients that retry for ever, with a backlog large enough, can use up a node with those alone.

@@ -39,7 +39,10 @@ it fetches the layer in one request, beside the claim.
 |---|---|---|---|
 | whole download | 363 / 722 | 405 / 910 | 612 / 1,116 |
 | on demand, first guess at the hot pages | 419 / 766 | 478 / 908 | 494 / 941 |
-| on demand, second guess (below) | not run | not run | 510 / 919 |
+| on demand, second guess (below) | 369 / 705 * | 375 / 770 * | 510 / 919 |
+| whole download, beside those two | 367 / 819 * | 417 / 846 * | not run |
+
+\* Later, and on another machine: see [the next table](#the-head-at-1-and-10-mb).
 
 We expected pages on demand to win at every size, and at first it lost at 1 and 10 MB. A miss is a whole round trip,
 while 10 MB compresses to 3 MB, which at 80 MB/s hides behind the claim's own round trip. And nearly every wake missed.
@@ -52,7 +55,23 @@ At 50 MB a wake still misses once, probably because the
 index is too large for the guess. Once an entity has run, no guess is needed: the record keeps what the last wake read first and what changed last.
 
 On demand stays, because on a narrow bucket the bytes do count: `storm` would have to move 3 GB at 200 MB/s before its last entity
-answered. On a wide one, downloading layers of a few MB whole at the wake would be as fast and would spare later misses. That is not built.
+answered. On a wide one, downloading layers of a few MB whole at the wake would be about as fast and would spare later misses. That is not built.
+
+## The head at 1 and 10 MB
+
+The same switches on the code of `4cb2d23` with [reading ahead](scans.md) added. All entities of one size, 15 active, 5 wakes a second for 40 s, 4 nodes; one run each, five at a time on eight cores of
+a busy machine (the generator's lag was under 5 ms at p99). With 200 wakes a run, a p99 is two or three of them.
+
+| | 1 MB: wake p50 / p99, ms | bucket, MB/s | 10 MB: wake p50 / p99, ms | bucket, MB/s |
+|---|---|---|---|---|
+| no hot part | 662 / 1,120 | 3.0 | 836 / 1,305 | 26.3 |
+| 16 KB | 505 / 889 | 1.7 | 596 / 1,150 | 18.6 |
+| **64 KB** | **369 / 705** | **1.0** | **375 / 770** | **1.6** |
+| 256 KB | 341 / 743 | 4.1 | 374 / 651 | 3.1 |
+| 64 KB, and the whole download | 367 / 819 | 2.5 | 417 / 846 | 18.9 |
+
+With the second guess, pages on demand no longer lose at either size: they tie at 1 MB, and at 10 MB are 40 ms faster on a twelfth of the bytes. A head that is too small costs nearly as many bytes as
+a whole download, or more, since a second miss sends for the rest. 256 KB gains 28 ms at 1 MB, where such a record holds the whole database, for four times the bytes. 64 KB stays.
 
 ## A busy entity cannot afford misses
 
