@@ -199,3 +199,27 @@ async fn a_finishing_peer_declines_new_messages_and_waits_for_those_in_hand() {
         second = network.call(&address, "second".into()) => assert_eq!(second, Err(CallError::NotSent)),
     }
 }
+
+#[test]
+fn an_answer_reaches_its_caller_though_the_peer_exits_as_soon_as_it_has_finished() {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (port, address) = port();
+    let reply = message(0, 20 << 20);
+    let answer = reply.clone();
+    let (listening, is_listening) = std::sync::mpsc::channel();
+    let serve = async move {
+        let (arrived, mut arrivals) = mpsc::unbounded_channel();
+        let server = PeerServer::start(PeerServer::listen(port).unwrap(), move |_, _| {
+            arrived.send(()).unwrap();
+            std::future::ready(answer.clone())
+        });
+        listening.send(()).unwrap();
+        arrivals.recv().await;
+        server.finish().await;
+    };
+    std::thread::spawn(move || runtime().block_on(serve));
+    is_listening.recv().unwrap();
+    assert!(
+        runtime().block_on(async { network().call(&address, "last".into()).await }) == Ok(reply)
+    );
+}

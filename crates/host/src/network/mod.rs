@@ -1,7 +1,7 @@
 //! Calls between nodes.
 //!
-//! A node keeps one TCP connection to each peer that it calls, and all its calls share it. A sender
-//! writes to the socket itself when that is free, so a call wakes no other thread on its way out.
+//! A node keeps one TCP connection to each peer that it calls, and all its calls share it. Messages
+//! that are ready together are written together.
 //! Large messages travel in parts, and small ones pass between the parts.
 
 mod connection;

@@ -1,8 +1,7 @@
 //! The writing half of a peer connection.
 //!
-//! One party at a time has the turn to write. A sender that finds the turn free takes it and makes
-//! one attempt, which is nearly always enough. What others queue meanwhile, and what the socket
-//! would not take, passes with the turn to [`Outbox::flush`], which writes it in batches.
+//! Senders only queue. [`Outbox::flush`] writes once its thread has run what else was ready, so the
+//! replies that one segment lets through the gate leave in one system call, and wake the peer once.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -13,6 +12,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use socket2::SockRef;
 use tokio::net::tcp::OwnedWriteHalf;
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::Notify;
 
 use super::frame::{self, CallId, Kind, MAX_MESSAGE_BYTES, PART_BYTES};
@@ -26,25 +26,24 @@ pub struct Rejected;
 pub struct Outbox {
     socket: OwnedWriteHalf,
     queue: Mutex<Queue>,
-    turn_passed: Notify,
+    filled: Notify,
 }
 
 #[derive(Default)]
 struct Queue {
-    /// The end of a sender's batch that the socket would not take. It goes out first.
-    remainder: Vec<u8>,
     /// Whole frames, of which no byte has been written.
     small: Vec<u8>,
     /// What is left of each large message.
     large: VecDeque<(CallId, Bytes)>,
     large_bytes: usize,
-    turn_taken: bool,
+    /// From the first message that is queued until the queue is found empty.
+    is_flushing: bool,
     closed: bool,
 }
 
 impl Outbox {
     pub fn new(socket: OwnedWriteHalf) -> Self {
-        Self { socket, queue: Mutex::default(), turn_passed: Notify::new() }
+        Self { socket, queue: Mutex::default(), filled: Notify::new() }
     }
 
     pub fn send(&self, id: CallId, message: Bytes) -> Result<(), Rejected> {
@@ -59,9 +58,7 @@ impl Outbox {
         }
         queue.large_bytes += message.len();
         queue.large.push_back((id, message));
-        if !mem::replace(&mut queue.turn_taken, true) {
-            self.turn_passed.notify_one();
-        }
+        self.begin_flush(queue);
         Ok(())
     }
 
@@ -76,41 +73,41 @@ impl Outbox {
             return Err(Rejected);
         }
         frame::append(&mut queue.small, kind, id, payload);
-        if mem::replace(&mut queue.turn_taken, true) {
-            return Ok(());
-        }
-        let batch = mem::take(&mut queue.small);
-        // After an error `flush` tries the same bytes, meets it too, and ends the connection.
-        let written =
-            MutexGuard::unlocked(&mut queue, || self.socket.try_write(&batch).unwrap_or(0));
-        queue.remainder.extend_from_slice(&batch[written..]);
-        if queue.is_empty() {
-            queue.turn_taken = false;
-        } else {
-            self.turn_passed.notify_one();
-        }
+        self.begin_flush(queue);
         Ok(())
     }
 
-    /// Writes whatever senders leave behind, until the socket fails.
+    fn begin_flush(&self, mut queue: MutexGuard<'_, Queue>) {
+        if !mem::replace(&mut queue.is_flushing, true) {
+            drop(queue);
+            self.filled.notify_one();
+        }
+    }
+
+    /// Writes what is queued, until the socket fails.
     pub async fn flush(&self) -> io::Result<Infallible> {
         loop {
-            self.turn_passed.notified().await;
+            self.filled.notified().await;
+            // That scheduler runs a task straight after the one that woke it. The other makes it queue.
+            if Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
+                tokio::task::yield_now().await;
+            }
             while let Some(batch) = self.next_batch() {
                 self.write_all(&batch).await?;
             }
         }
     }
 
-    /// Everything small, and then one part of a large message. With nothing left it frees the turn.
+    pub fn is_flushing(&self) -> bool {
+        self.queue.lock().is_flushing
+    }
+
+    /// Everything small, and then one part of a large message.
     fn next_batch(&self) -> Option<Vec<u8>> {
         let mut queue = self.queue.lock();
-        if queue.is_empty() {
-            queue.turn_taken = false;
+        if queue.small.is_empty() && queue.large.is_empty() {
+            queue.is_flushing = false;
             return None;
-        }
-        if !queue.remainder.is_empty() {
-            return Some(mem::take(&mut queue.remainder));
         }
         let mut batch = mem::take(&mut queue.small);
         if let Some((id, mut rest)) = queue.large.pop_front() {
@@ -150,11 +147,5 @@ impl Outbox {
         let queue = mem::replace(&mut *self.queue.lock(), closed);
         let small = frame::headers(&queue.small).filter(|header| header.kind == Kind::Whole);
         small.map(|header| header.id).chain(queue.large.iter().map(|(id, _)| *id)).collect()
-    }
-}
-
-impl Queue {
-    fn is_empty(&self) -> bool {
-        self.remainder.is_empty() && self.small.is_empty() && self.large.is_empty()
     }
 }

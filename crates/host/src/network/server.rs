@@ -2,7 +2,8 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -21,10 +22,14 @@ const MAX_CONNECTIONS: usize = 4096;
 /// For all messages that are being answered. Each counts as its size plus its task's.
 const MAX_BYTES_IN_HAND: u32 = 512 << 20;
 const TASK_BYTES: u32 = 4 << 10;
+const LOOK_AGAIN: Duration = Duration::from_millis(1);
+
+type Callers = Arc<Mutex<Vec<Weak<Caller>>>>;
 
 /// Answers peers for as long as the runtime lives.
 pub struct PeerServer {
     room: Arc<Semaphore>,
+    callers: Callers,
 }
 
 impl PeerServer {
@@ -39,13 +44,21 @@ impl PeerServer {
         F: Future<Output = Bytes> + Send + 'static,
     {
         let room = Arc::new(Semaphore::new(MAX_BYTES_IN_HAND as usize));
-        tokio::spawn(Arc::new(Answerer { answer, room: room.clone() }).accept(listener));
-        Self { room }
+        let callers = Callers::default();
+        let answerer = Answerer { answer, room: room.clone(), callers: callers.clone() };
+        tokio::spawn(Arc::new(answerer).accept(listener));
+        Self { room, callers }
     }
 
-    /// Declines all further messages, and waits for the answers to those in hand.
+    /// Declines all further messages, and waits until the answers to those in hand are written.
     pub async fn finish(self) {
         self.room.acquire_many(MAX_BYTES_IN_HAND).await.expect("it is never closed").forget();
+        let callers: Vec<_> = self.callers.lock().iter().filter_map(Weak::upgrade).collect();
+        for caller in callers {
+            while caller.outbox.is_flushing() {
+                tokio::time::sleep(LOOK_AGAIN).await;
+            }
+        }
     }
 }
 
@@ -59,6 +72,7 @@ struct Caller {
 struct Answerer<A> {
     answer: A,
     room: Arc<Semaphore>,
+    callers: Callers,
 }
 
 impl<A, F> Answerer<A>
@@ -82,6 +96,7 @@ where
         greet(&mut stream).await?;
         let (reader, writer) = stream.into_split();
         let caller = Arc::new(Caller { outbox: Outbox::new(writer), lines: Mutex::default() });
+        self.enlist(&caller);
         let ended = tokio::select! {
             ended = self.receive(Inbox::new(reader), &caller) => ended,
             ended = caller.outbox.flush() => ended,
@@ -89,6 +104,12 @@ where
         caller.outbox.close();
         caller.lines.lock().clear();
         ended
+    }
+
+    fn enlist(&self, caller: &Arc<Caller>) {
+        let mut callers = self.callers.lock();
+        callers.retain(|other| other.strong_count() > 0);
+        callers.push(Arc::downgrade(caller));
     }
 
     async fn receive(&self, mut inbox: Inbox, caller: &Arc<Caller>) -> io::Result<Infallible> {
