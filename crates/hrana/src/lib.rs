@@ -3,6 +3,7 @@
 
 mod reply;
 mod request;
+mod text;
 mod value;
 
 use serde::{Deserialize, Serialize};

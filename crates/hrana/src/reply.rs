@@ -1,6 +1,7 @@
 //! A reply's JSON, written straight into one buffer while its statements run.
 
-use crate::value::{write_integer, write_json, write_text};
+use crate::text::write_text;
+use crate::value::{write_integer, write_json};
 use crate::{Endpoint, ValueRef};
 
 /// A message can quote its statement, and a short request can run a long stored statement often.

@@ -7,6 +7,8 @@ use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use serde::Deserialize;
 use serde::de::{self, Deserializer, Visitor};
 
+use crate::text::write_text;
+
 /// Clients disagree on padding, so we write it and do not ask for it.
 const BASE64: GeneralPurpose = GeneralPurpose::new(
     &base64::alphabet::STANDARD,
@@ -71,14 +73,6 @@ impl ValueRef<'_> {
 
 pub(crate) fn write_integer(out: &mut Vec<u8>, integer: impl itoa::Integer) {
     out.extend(itoa::Buffer::new().format(integer).as_bytes());
-}
-
-pub(crate) fn write_text(out: &mut Vec<u8>, text: &[u8]) {
-    // The strict check is much the faster, and nearly always passes.
-    match str::from_utf8(text) {
-        Ok(text) => write_json(out, text),
-        Err(_) => write_json(out, &String::from_utf8_lossy(text)),
-    }
 }
 
 pub(crate) fn write_json(out: &mut Vec<u8>, value: &(impl serde::Serialize + ?Sized)) {
