@@ -10,7 +10,7 @@
 use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::compress::{compress, decompress};
+use crate::compress::{compress_quickly, decompress_either};
 use crate::{Age, Damage, EntityName, Epoch, MAX_CHANGES_BYTES, MAX_REPLY_BYTES, Receipt, TxId};
 
 const HEADER_BYTES: usize = 16;
@@ -47,7 +47,7 @@ impl LogRecord {
         let expected = commit.changes.len() + commit.receipt.reply.len() + OVERHEAD_BYTES;
         let mut plain = Vec::with_capacity(expected);
         postcard::to_io(commit, &mut plain).expect("writing to memory cannot fail");
-        let body = compress(&plain);
+        let body = compress_quickly(&plain);
         let mut frame = Vec::with_capacity(HEADER_BYTES + body.len());
         frame.put_u32_le(0);
         frame.put_u32_le(body.len().try_into().expect("a transaction's size is limited"));
@@ -72,7 +72,7 @@ impl LogRecord {
 
     pub fn commit(&self) -> Result<Commit, Damage> {
         let max_bytes = MAX_CHANGES_BYTES + MAX_REPLY_BYTES + OVERHEAD_BYTES;
-        let plain = decompress(&self.frame[HEADER_BYTES..], max_bytes)?;
+        let plain = decompress_either(&self.frame[HEADER_BYTES..], max_bytes)?;
         postcard::from_bytes(&plain).ok().filter(Commit::is_within_bounds).ok_or(Damage::Malformed)
     }
 

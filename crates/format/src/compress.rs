@@ -1,8 +1,12 @@
-//! The one compression that Roost uses: zstd at its fastest ordinary level.
+//! Compression: zstd at its fastest ordinary level, and LZ4 for small commits.
+//!
+//! On a few kilobytes zstd takes three times as long as LZ4, much of it to build tables. That pays
+//! for pages, which stay in the bucket, but not for a commit, which the next checkpoint replaces.
 
 use std::cell::RefCell;
 use std::io::Read;
 
+use lz4_flex::block as lz4;
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::Damage;
@@ -13,6 +17,8 @@ const LEVEL: i32 = 1;
 const TRUSTED_BYTES: u64 = 1 << 20;
 /// A frame names the memory that zstd is to set aside for it. Ours name 512 KiB.
 const MAX_WINDOW_LOG: u32 = 23;
+/// Less than zstd's magic number, so the first four bytes say which of the two follows.
+const MAX_LZ4_BYTES: usize = 64 << 10;
 
 thread_local! {
     // Setting up a context costs more than compressing a page.
@@ -51,4 +57,47 @@ pub(crate) fn decompress(packed: &[u8], max_bytes: usize) -> Result<Vec<u8>, Dam
         })
         .map_err(|_| Damage::Malformed)?;
     Ok(out)
+}
+
+/// The length of `bytes` and their LZ4 block or, if they are many, what [`compress`] gives.
+pub(crate) fn compress_quickly(bytes: &[u8]) -> Vec<u8> {
+    if bytes.len() > MAX_LZ4_BYTES {
+        return compress(bytes);
+    }
+    let len = (bytes.len() as u32).to_le_bytes();
+    let mut out = vec![0; len.len() + lz4::get_maximum_output_size(bytes.len())];
+    let (head, block) = out.split_at_mut(len.len());
+    head.copy_from_slice(&len);
+    let block_bytes = lz4::compress_into(bytes, block).expect("room was made for the worst case");
+    out.truncate(len.len() + block_bytes);
+    out
+}
+
+/// Undoes [`compress_quickly`].
+pub(crate) fn decompress_either(packed: &[u8], max_bytes: usize) -> Result<Vec<u8>, Damage> {
+    let (stated, block) = packed.split_first_chunk().ok_or(Damage::Malformed)?;
+    let stated = u32::from_le_bytes(*stated) as usize;
+    if stated > MAX_LZ4_BYTES {
+        return decompress(packed, max_bytes);
+    }
+    let mut out = vec![0; stated];
+    match lz4::decompress_into(block, &mut out) {
+        Ok(len) if len == stated => Ok(out),
+        _ => Err(Damage::Malformed),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_come_back_on_both_sides_of_the_limit_and_never_from_a_part() {
+        for len in [0, 1, MAX_LZ4_BYTES, MAX_LZ4_BYTES + 1] {
+            let bytes: Vec<u8> = (0..len).map(|at| (at * at % 251) as u8).collect();
+            let packed = compress_quickly(&bytes);
+            assert_eq!(decompress_either(&packed, len), Ok(bytes));
+            assert!(decompress_either(&packed[..packed.len() - 1], len).is_err());
+        }
+    }
 }
