@@ -48,6 +48,7 @@ pub enum Flaw {
     ProofDatedFromItsReply,
     AnySightingCounts,
     EmptySightingCounts,
+    SealOnlyEmptyCells,
     LaterSegmentDoesNotRestartTheWait,
     SealItselfWithTheGateOpen,
     StrictReadTakesASegmentInFlight,
@@ -224,6 +225,9 @@ impl Proofs {
             next.step(Step::Take(slot), |s| {
                 let Some(sealer) = &mut s.sealer else { return };
                 sealer.scan.take(slot, &mut s.bucket);
+                if self.has(Flaw::SealOnlyEmptyCells) && now.bucket[slot].is_some() {
+                    s.bucket = now.bucket;
+                }
                 if sealer.scan.findings().used_to > found.used_to
                     && !self.has(Flaw::LaterSegmentDoesNotRestartTheWait)
                 {
@@ -299,6 +303,9 @@ impl Protocol for Proofs {
             P::sometimes("a late read waits while an older segment's reply is due", |_, s| {
                 s.read.is_some() && s.won.last() >= Some(s.owner.landed_to())
             }),
+            P::sometimes("a late read waits on a log whose ring has come round", |_, s| {
+                s.read.is_some() && s.won.contains(0) && s.won.contains(RING)
+            }),
         ]
     }
 }
@@ -309,18 +316,12 @@ mod tests {
     use crate::check::{assert_breaks, assert_holds};
 
     const DRIFTING: Proofs =
-        Proofs { slots: 3, reads: Reads::Ordinary { clock_percent: 90 }, flaw: None };
-    const NO_CLOCKS: Proofs = Proofs { slots: 4, reads: Reads::Strict, flaw: None };
+        Proofs { slots: SLOTS, reads: Reads::Ordinary { clock_percent: 90 }, flaw: None };
+    const NO_CLOCKS: Proofs = Proofs { slots: SLOTS, reads: Reads::Strict, flaw: None };
 
     #[test]
     fn the_wait_outlasts_every_proof_on_a_clock_that_is_a_tenth_slower() {
         assert_holds(DRIFTING, &[]);
-    }
-
-    #[test]
-    #[ignore = "slow"]
-    fn the_wait_outlasts_every_proof_of_a_longer_log() {
-        assert_holds(Proofs { slots: 4, ..DRIFTING }, &[]);
     }
 
     #[test]
@@ -345,6 +346,7 @@ mod tests {
             (DRIFTING, Flaw::ProofDatedFromItsReply),
             (DRIFTING, Flaw::AnySightingCounts),
             (DRIFTING, Flaw::EmptySightingCounts),
+            (DRIFTING, Flaw::SealOnlyEmptyCells),
             (DRIFTING, Flaw::LaterSegmentDoesNotRestartTheWait),
             (DRIFTING, Flaw::SealItselfWithTheGateOpen),
             (NO_CLOCKS, Flaw::StrictReadTakesASegmentInFlight),

@@ -314,6 +314,7 @@ mod tests {
 
     const ONE_SEALER: Log = Log { slots: 4, commits: 2, sealers: 1, flaw: None };
     const TWO_SEALERS: Log = Log { slots: 2, commits: 2, sealers: 2, flaw: None };
+    const TWO_SEALERS_ROUND: Log = Log { slots: 4, commits: 1, ..TWO_SEALERS };
 
     #[test]
     fn a_seal_keeps_all_that_is_durable_and_lets_nothing_more_in() {
@@ -323,6 +324,13 @@ mod tests {
     #[test]
     fn two_sealers_agree_and_a_slow_one_does_no_harm() {
         assert_holds(TWO_SEALERS, &[COMES_ROUND]);
+    }
+
+    #[test]
+    fn two_sealers_agree_where_the_ring_comes_round() {
+        let needing_two_commits =
+            ["a sealed log has a commit beyond a gap", "a sealed log has both packs and a tail"];
+        assert_holds(TWO_SEALERS_ROUND, &needing_two_commits);
     }
 
     #[test]
@@ -337,7 +345,7 @@ mod tests {
     #[test]
     #[ignore = "slow"]
     fn two_sealers_agree_on_a_longer_log() {
-        assert_holds(Log { slots: 3, ..TWO_SEALERS }, &[COMES_ROUND]);
+        assert_holds(Log { slots: 4, ..TWO_SEALERS }, &[]);
     }
 
     #[test]
@@ -357,6 +365,7 @@ mod tests {
             (ONE_SEALER, Flaw::SweepDeletesSeals, FENCED),
             (TWO_SEALERS, Flaw::LeaveGapsOpen, AGREED),
             (TWO_SEALERS, Flaw::LateSealerOverwrites, DURABLE),
+            (TWO_SEALERS_ROUND, Flaw::SealOnlyEmptyCells, AGREED),
         ] {
             assert_breaks(Log { flaw: Some(flaw), ..size }, promise);
         }
