@@ -173,13 +173,10 @@ impl Ledger {
                 entity.layers.iter().any(|layer| keys::layer(&entity.name, layer.id) == key)
             }),
             Some("packs") => term.is_some_and(|t| t.packs.iter().any(|p| keys::pack(p.id) == key)),
-            Some("log") => term.zip(cell_of(key)).is_some_and(|(term, cell)| match term.state {
-                TermState::Fenced | TermState::Sealed => {
-                    term.seals.iter().any(|&slot| term.key_of(slot) == key)
-                }
-                TermState::Open | TermState::Sealing => {
-                    self.seals.contains(&cell) || self.cells.get(&cell) >= Some(&term.floor)
-                }
+            // Until the seal ends, even a needless segment is the condition of the next write.
+            Some("log") => term.is_some_and(|term| {
+                term.state != TermState::Sealed
+                    || term.seals.iter().any(|&slot| term.key_of(slot) == key)
             }),
             Some("members") => {
                 term.is_some_and(|t| t.state != TermState::Sealed || !t.packs.is_empty())

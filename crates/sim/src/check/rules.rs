@@ -101,7 +101,7 @@ fn reuse(ledger: &Ledger, change: &Change<'_>) -> Finding {
                 && held < Some(&slot)
                 && slot < record.ring.end(record.floor)
         }
-        _ => true,
+        _ => u64::from(cell.0) < record.ring.cells(),
     };
     let is_free = !ledger.seals.contains(&(term, cell)) && held < Some(&record.floor);
     require(is_in_place && is_free, || {
@@ -129,6 +129,7 @@ fn fixed_content(ledger: &Ledger, change: &Change<'_>) -> Finding {
         Change::Term(new) => {
             let Some(old) = ledger.terms.get(&new.member.term) else { return Ok(()) };
             let same_floor = new.floor == old.floor;
+            let same_findings = new.seals == old.seals && new.losses == old.losses;
             let is_allowed = match (old.state, new.state) {
                 (TermState::Open, TermState::Open) => new.floor >= old.floor,
                 (TermState::Open, TermState::Sealing) => same_floor && new.packs == old.packs,
@@ -136,14 +137,14 @@ fn fixed_content(ledger: &Ledger, change: &Change<'_>) -> Finding {
                     same_floor && new.packs.ends_with(&old.packs)
                 }
                 (TermState::Fenced, TermState::Sealed) => {
-                    same_floor && new.seals == old.seals && new.packs == old.packs
+                    same_floor && same_findings && new.packs == old.packs
                 }
                 (TermState::Sealed, TermState::Sealed) => {
-                    same_floor && new.seals == old.seals && new.packs.is_empty()
+                    same_floor && same_findings && new.packs.is_empty()
                 }
                 _ => false,
             };
-            require(is_allowed, || format!("{old:?} became {new:?}"))
+            require(is_allowed && new.ring == old.ring, || format!("{old:?} became {new:?}"))
         }
         // A late copy may bring back a segment that was swept, but none from the floor on may be new.
         Change::Segment(term, _, slot, _) if ledger.is_fenced(*term) => {

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
+use roost_format::Ring;
 use roost_node::Config;
 use roost_protocol::log::RING;
+use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketRequest, Machine, Verb};
 
@@ -149,6 +151,16 @@ fn an_entity_that_cannot_sleep_for_an_open_transaction_is_still_checkpointed() {
             stage.clients.write(&name(1), ROW, Manner::once_via(Machine(0))).await.unwrap();
         };
         join3(debt, left_open, other).await;
+    });
+}
+
+#[test]
+fn nothing_piles_up_on_a_budget_that_the_log_alone_uses_up() {
+    play(1, Config { bucket_writes_per_s: 3.0, ring: Ring::of(39), ..config() }, async |stage| {
+        stage.keep_writing(1, seconds(200), Manner::DOGGED).await;
+        let [segments, packs] = ["log/", "packs/"].map(|prefix| stage.bucket.keys(prefix).len());
+        assert!(segments < 40 && packs <= 12, "{segments} segments and {packs} packs");
+        assert!(stage.times(Moment::CellReused) > 100);
     });
 }
 
