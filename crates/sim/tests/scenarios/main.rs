@@ -6,4 +6,5 @@ mod failover;
 mod garbage;
 mod partitions;
 mod scans;
+mod ring;
 mod stage;

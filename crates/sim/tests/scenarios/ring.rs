@@ -1,0 +1,56 @@
+//! What can go wrong because a log's slots take each other's places.
+
+use roost_format::Ring;
+use roost_node::Config;
+use roost_sim::check::Moment;
+use roost_sim::clients::Manner;
+use roost_sim::world::{BucketFault, Climate};
+
+use crate::stage::{ROUND_TRIP, config, play, seconds};
+
+/// Every write of the bad spell lands unheard, so a round later every condition is out of date.
+#[test]
+fn a_spell_of_lost_replies_costs_no_term_when_the_ring_comes_round() {
+    play(3, Config { ring: Ring::of(128), ..config() }, async |stage| {
+        stage.write_all(6, Manner::DOGGED).await;
+        stage.bucket.set_climate(Climate { lost_replies: 1.0, ..Climate::steady(ROUND_TRIP) });
+        stage.sim.sleep(seconds(12)).await;
+        stage.bucket.set_climate(Climate::steady(ROUND_TRIP));
+        // This puts the rings out of step, as they are in any fleet. A stall of all accuses nobody.
+        stage.keep_writing(1, seconds(20), Manner::DOGGED).await;
+        stage.sim.sleep(seconds(150)).await;
+        assert!(stage.times(Moment::CellReused) > 128);
+        assert_eq!(stage.times(Moment::SealBegun), 0);
+    });
+}
+
+#[test]
+fn a_spell_of_lost_replies_holds_up_no_commit_when_the_ring_comes_round() {
+    play(1, config(), async |stage| {
+        stage.write_all(1, Manner::DOGGED).await;
+        stage.bucket.set_climate(Climate { lost_replies: 1.0, ..Climate::steady(ROUND_TRIP) });
+        stage.sim.sleep(seconds(12)).await;
+        stage.bucket.set_climate(Climate::steady(ROUND_TRIP));
+        stage.sim.sleep(seconds(5)).await;
+        let longest = stage.keep_writing(1, seconds(100), Manner::DOGGED).await;
+        assert!(stage.times(Moment::CellReused) > 64);
+        assert!(longest < ROUND_TRIP * 4, "{longest:?}");
+    });
+}
+
+#[test]
+fn a_log_that_has_filled_its_ring_goes_on_once_a_pack_is_published() {
+    play(1, Config { ring: Ring::of(40), ..config() }, async |stage| {
+        stage.keep_writing(2, seconds(10), Manner::DOGGED).await;
+        let stall = stage.bucket.inject(None, BucketFault::StallUnder("packs/"));
+        let end_the_stall = async {
+            stage.sim.sleep(seconds(40)).await;
+            drop(stall);
+        };
+        let writing = stage.keep_writing(2, seconds(50), Manner::DOGGED);
+        let (longest, ()) = futures::join!(writing, end_the_stall);
+        assert!(longest > seconds(10), "the ring never filled: {longest:?}");
+        assert_eq!(stage.times(Moment::SealBegun), 0);
+        stage.read_back(2).await;
+    });
+}
