@@ -241,3 +241,12 @@ in `crates/sim/tests/scenarios`.
 - **Missed** because it costs only time, and less than P5's 20 s from the cut. We also took it for the checker's mistake ([lab-faults.md](lab-faults.md)).
 - **Fix.** A guessed node first says whether it has the entity, and a guess that is found unreachable is given up. In
   `a_sleeper_does_not_wait_for_the_failover_of_a_node_that_is_only_guessed_to_have_it` the wake took 5.4 s, and must now take under 2 s.
+
+## Damage to a needless segment stopped every database of its node
+
+- **Found** by reading the ring's code for what it does with a cell that it cannot read, and shown by the simulator's `ring.rs`.
+- **Cause.** Segments now stay for a round after they are packed. An owner that came round to a damaged one took it for a seal and gave
+  up its term. The sealer could not tell which round the object was from, and recorded a loss that might be anybody's.
+- **Missed** because the scenarios damaged only what was needed: needless segments used to be deleted.
+- **Fix.** The owner reads its term's record. If that is open the object is no seal, and it is replaced. A node that dies within 32 slots
+  of such an object still leaves the loss.

@@ -2,9 +2,9 @@
 
 use parking_lot::Mutex;
 use roost_format::bundle::{Label, Segment};
-use roost_format::{Cell, Ring, Slot, TermId, keys};
+use roost_format::{Cell, Ring, Slot, TermId, TermRecord, TermState, keys};
 
-use crate::store::{Store, Written};
+use crate::store::{Purpose, Store, Written};
 use crate::world::Condition;
 
 pub(super) struct Cells {
@@ -54,11 +54,25 @@ impl Cells {
                     }
                     // This write took so long that the ring has come round.
                     Ok(Label::Segment(term, _)) if term == self.term => return Fate::Failed,
-                    _ => return Fate::Sealed,
+                    Ok(Label::Seal) => return Fate::Sealed,
+                    // Damage. A sealer could not tell that it was to a needless segment.
+                    _ => match self.open_floor(store).await {
+                        Some(floor) if slot >= floor => Condition::Matches(found.version),
+                        Some(_) => return Fate::Failed,
+                        None => return Fate::Sealed,
+                    },
                 },
             };
             self.learn(cell, slot, now_holds);
         }
+    }
+
+    /// The floor, if the term is still open. Then nothing that was found before now was a seal, and
+    /// no slot from the floor on had been replaced by a later one.
+    async fn open_floor(&self, store: &Store) -> Option<Slot> {
+        let key = keys::term(self.term);
+        let (record, _) = store.read::<TermRecord>(Purpose::Lease, &key).await.ok()??;
+        (record.state == TermState::Open).then_some(record.floor)
     }
 
     fn learn(&self, cell: Cell, free_from: Slot, holds: Condition) {

@@ -54,3 +54,18 @@ fn a_log_that_has_filled_its_ring_goes_on_once_a_pack_is_published() {
         stage.read_back(2).await;
     });
 }
+
+#[test]
+fn damage_to_a_segment_that_was_packed_long_ago_stops_nothing() {
+    play(2, config(), async |stage| {
+        stage.write_all(4, Manner::DOGGED).await;
+        let old = stage.bucket.keys("log/");
+        stage.keep_writing(4, seconds(10), Manner::DOGGED).await;
+        assert_eq!(stage.times(Moment::CellReused), 0);
+        old.iter().for_each(|key| stage.bucket.tamper(key, |_| Some(b"nonsense".to_vec())));
+        stage.keep_writing(4, seconds(100), Manner::DOGGED).await;
+        assert!(old.iter().all(|key| stage.bucket.bytes(key) != b"nonsense"));
+        assert_eq!(stage.times(Moment::SealBegun), 0);
+        stage.read_back(4).await;
+    });
+}
