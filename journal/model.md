@@ -14,25 +14,25 @@ and was replaced may pass for lost, as it does in `Store::write`.
 
 | model | size | states | seconds |
 |---|---|--:|--:|
-| log | window 2, 4 slots, 2 commits, 1 sealer | 1,071,894 | 3.8 |
-| | 2 slots, 2 commits, 2 sealers | 775,759 | 2.7 |
-| conformance | every run of 6 events | 169,437 | 2.8 |
-| proofs | 3 slots, a clock a tenth slower | 1,230,138 | 4.8 |
-| | 4 slots, strict reads, no clocks | 209,292 | 0.6 |
+| log | window 2, a ring of 3, 4 slots, 2 commits, 1 sealer | 244,292 | 0.6 |
+| | 2 slots, 2 commits, 2 sealers | 235,938 | 0.8 |
+| | 4 slots, 1 commit, 2 sealers | 960,680 | 3.3 |
+| conformance | every run of 6 events | 201,294 | 4.3 |
+| proofs | a ring of 3, 5 slots, a clock a tenth slower | 379,428 | 1.2 |
+| | 5 slots, strict reads, no clocks | 14,636 | 0.04 |
 | packs | 3 commits, 2 sealers, an heir, the sweep | 2,873,709 | 7.7 |
 | ownership | 2 terms, 3 commits, 3 epochs with 2 checkpoints each, the sweep | 5,604,486 | 15.1 |
 | | 3 terms, 2 commits, 3 epochs with 1 checkpoint each, no sweep | 2,987,175 | 9.7 |
 | layers | 2 nodes, 3 epochs with 2 checkpoints each | 5,450,133 | 17 |
 | **with `--ignored`** | | | |
-| log | 4 slots, 3 commits, 1 sealer | 9,866,239 | 44 |
-| | 3 slots, 2 commits, 2 sealers | 17,786,223 | 107 |
-| conformance | every run of 7 events | 1,641,359 | 29 |
-| proofs | 4 slots | 9,524,228 | 57 |
+| log | 4 slots, 3 commits, 1 sealer | 2,370,014 | 6.7 |
+| | 4 slots, 2 commits, 2 sealers | 9,712,632 | 62 |
+| conformance | every run of 7 events | 2,091,338 | 60 |
 | ownership | 3 terms, with the sweep | 34,702,352 | 177 |
 
-Each is one run on one thread of a busy machine. `cargo test -p roost-model`, with all 48 broken variants, took 32 s on 2 cores.
+Each is one run on one thread of a busy machine. Before the log had a ring, `cargo test -p roost-model` took 32 s on 2 cores.
 
-Every model also has `sometimes` properties, 27 in all, and a test fails if one is not reached: an heir of an
+Every model also has `sometimes` properties, and a test fails if one is not reached: an heir of an
 heir with no checkpoint between, a swept term's claim, a slow sealer that finds less after the sweep, and so on.
 
 ## What is real
@@ -40,12 +40,12 @@ heir with no checkpoint between, a swept term's claim, a slow sealer that finds 
 - The sealer asks the real `Tail` which slots are open and what it has found. A window of 32 cannot be explored, so a
   model's slot stands for 16 real ones.
 - `Log` cannot be hashed, and what it carries depends on time. The model's owner may carry anything, and `conformance`
-  shows on every short run that the real `Log`, with its real window, sends, acknowledges and sets its floor within that.
+  shows on every short run that the real `Log`, with its real window, sends, acknowledges and keeps to its ring within that.
 - The proofs use the real two waits and the real `Suspicion`.
 - Claims, checkpoints, packs, the sweep, the janitor and the choice of a sealer's wait are asynchronous code in `node`.
   They were copied into the models by hand, so **a change to them does not show here** until someone makes it twice.
 
-To see that the tie is real, nine changes were made to `protocol` itself, one at a time, and each failed a model. In `Tail`: a seal
+To see that the tie is real, before the log had a ring, nine changes were made to `protocol` itself, one at a time, and each failed a model. In `Tail`: a seal
 one slot short, gaps skipped, and an end that never moves. In `Log`: a window one slot wider, too high a floor, durable past a gap,
 a proof dated from its resend, and one trusted for 1.85 s. In `Suspicion`: a sighting dated from when the listing was asked for.
 
@@ -53,11 +53,11 @@ a proof dated from its resend, and one trusted for 1.85 s. In `Suspicion`: a sig
 
 | model | promise broken | by |
 |---|---|---|
-| log | a sealed log holds every durable commit | no window; acknowledging when sent, or past a gap; a floor at the newest slot landed; deleting before the floor is published; a floor that moves while sealing; sealing only the next slot; gaps left open; a late sealer that overwrites |
+| log | a sealed log holds every durable commit | no window; acknowledging when sent, or past a gap; packing only what is durable; reusing a cell before the floor is published, or with no condition; sealing only empty cells, or past the ring's end; a floor that moves while sealing; sealing only the next slot; gaps left open; a late sealer that overwrites |
 | | no write succeeds that the seal did not find | a sweep that deletes seals |
-| | sealers find the same commits | gaps left open |
-| conformance | the real log is within the model | a stand-in with a narrower window, durable past a gap, or a higher floor |
-| proofs | no read is answered that arrived after the seal | no wait; a proof dated from its reply; counting a sighting of an older slot, or of none; not waiting anew for an unlisted segment; sealing itself with the gate open; a strict read that takes a segment in flight; a clock at 89% of the sealer's |
+| | sealers find the same commits | gaps left open; sealing only empty cells |
+| conformance | the real log is within the model | a stand-in with a narrower window, durable past a gap, or a smaller ring |
+| proofs | no read is answered that arrived after the seal | no wait; a proof dated from its reply; counting a sighting of an older slot, or of none; not waiting anew for a later segment; sealing only empty cells; sealing itself with the gate open; a strict read that takes a segment in flight; a clock at 89% of the sealer's |
 | packs | every durable commit can be recovered | leaving out before the checkpoint wins; publishing or sealing before the pack is written; deleting before the renewal wins; an heir that reads before the seal, or claims with no condition |
 | | every named pack is there | deleting after a lost renewal |
 | | no false alarm of damage | a sweep that deletes before its swap; not reading the term again on a missing pack |
@@ -83,6 +83,7 @@ a proof dated from its resend, and one trusted for 1.85 s. In `Suspicion`: a sig
 
 Deleting and re-creating an entity, which is not built. Liveness of any kind, and who decides to seal. Damage and losses.
 Pages, receipts, transactions and batons: a commit is a number. More than one entity in a log.
+The *fenced* state, which only splits a seal's last swap in two. Which version a write to a cell names: it is always the right one.
 Two sweeps at once. A late copy that brings back a deleted pack or layer (one that brings back a segment
 is covered). The roster's forgetting of sealed terms. Time finer than a second. `stateright` tells states apart by a
 64-bit hash, so a collision could hide one.
