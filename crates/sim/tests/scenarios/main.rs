@@ -5,6 +5,6 @@ mod damage;
 mod failover;
 mod garbage;
 mod partitions;
-mod scans;
 mod ring;
+mod scans;
 mod stage;
