@@ -41,6 +41,15 @@ runs the garbage must go, and fresh nodes read everything back.
 | a 409 taken as a loss (by the node's own assertion) | 97 | the disk is trusted | 6 |
 | no gate on checkpoints | 84 | strict reads trust the clock | 3 |
 
+That was before the log had a ring. The breaks that concern the log were then run again, on the first 300:
+
+| break | seeds | break | seeds |
+|---|---|---|---|
+| no seal | 300 | the owner writes over a seal | 135 |
+| a seal one slot short | 300 | no wait for proofs | 13 |
+| the floor passes unpacked records | 297 | a cell is reused before the floor is published | 11 |
+| a claim before the seal ends | 242 | | |
+
 ## Rare paths
 
 The first mix reached three paths only once in 200 seeds. Three things were added for them: a fault that gives a replaced node the
