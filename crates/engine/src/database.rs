@@ -14,7 +14,7 @@ use crate::stream::{self, Streams, Ticket};
 use crate::{Cut, ExecuteError, Executed, PageSource, Request, vfs};
 
 /// Dropping it closes it.
-pub struct Database(Arc<Shared>);
+pub struct Database(pub(crate) Arc<Shared>);
 
 /// What a database's requests and connections share.
 pub(crate) struct Shared {

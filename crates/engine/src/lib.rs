@@ -7,11 +7,13 @@
 //! - `stream`: batons, the streams that hold a connection, and the running of a request on one.
 //! - `sql`: what a statement may do, for how long, and how it is run.
 //! - `pages`: the versions of the database, and one connection's view of them.
+//! - `import`: judging a file that comes from outside.
 //! - `vfs`: SQLite's C interface, and the stacks on which it can wait. All `unsafe` is there.
 
 mod database;
 mod engine;
 mod error;
+mod import;
 mod limits;
 mod outside;
 mod pages;
@@ -24,7 +26,8 @@ mod vfs;
 pub use database::Database;
 pub use engine::{Engine, Request};
 pub use error::{BadRequest, Closed, ExecuteError};
+pub use import::{ImportError, Imported};
 pub use limits::Limits;
-pub use outside::{Environment, PageReader, PageSource, SourceError};
+pub use outside::{Environment, PageReader, PageSource, SourceError, Spool};
 pub use pages::Cut;
 pub use stream::{Executed, Write};

@@ -1,5 +1,6 @@
 //! What the engine needs from whoever runs it.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,4 +41,14 @@ pub enum SourceError {
     Unavailable(String),
     #[error("the database is damaged: {0}")]
     Damaged(String),
+}
+
+/// A scratch file for an import. It gives back exactly what was written, or fails.
+pub trait Spool: Send {
+    fn len_bytes(&self) -> u64;
+    /// Whether any read or write has.
+    fn has_failed(&self) -> bool;
+    /// What has never been written is zeros.
+    fn read<'a>(&'a mut self, offset: u64, out: &'a mut [u8]) -> BoxFuture<'a, io::Result<()>>;
+    fn write<'a>(&'a mut self, offset: u64, bytes: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
 }

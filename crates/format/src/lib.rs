@@ -24,7 +24,7 @@ pub use envelope::{Damage, Stored};
 pub use ids::{Epoch, Slot, TermId, TxId};
 pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer};
 pub use name::{BadName, EntityName};
-pub use page::{PAGE_BYTES, PackedPage, Page, PageNo};
+pub use page::{PAGE_BYTES, PackedPage, Page, PageNo, empty_database};
 pub use receipt::{Age, MAX_REPLY_BYTES, Receipt, ReceiptBlock, RequestKey};
 pub use ring::{Cell, Ring};
 pub use term::{FleetRecord, Loss, Member, PackId, PackRef, TermRecord, TermState};

@@ -21,6 +21,25 @@ pub(crate) fn page_count<'de, D: Deserializer<'de>>(input: D) -> Result<u32, D::
     if count <= MAX_PAGES { Ok(count) } else { Err(D::Error::custom("too many pages")) }
 }
 
+/// The only page of a SQLite file that has nothing in it.
+pub fn empty_database() -> [u8; PAGE_BYTES] {
+    let mut page = [0; PAGE_BYTES];
+    let size = (PAGE_BYTES as u16).to_be_bytes();
+    let fields: [(usize, &[u8]); 6] = [
+        (0, b"SQLite format 3\0"),
+        (16, &size),
+        // The file format's versions, no reserved bytes, and the fixed fractions of a page for a cell.
+        (18, &[1, 1, 0, 64, 32, 32]),
+        // The count of pages.
+        (28, &1u32.to_be_bytes()),
+        // The schema's table: a leaf, whose cells would begin at its end.
+        (100, &[13]),
+        (105, &size),
+    ];
+    fields.into_iter().for_each(|(at, bytes)| page[at..][..bytes.len()].copy_from_slice(bytes));
+    page
+}
+
 /// One version of one page. Shared, and never changed once shared.
 pub type Page = Arc<[u8; PAGE_BYTES]>;
 

@@ -16,7 +16,7 @@ pub use sandbox::{Action, Verdict};
 pub use schema::Schema;
 pub use settings::{ChangeCounts, Settings};
 pub use statement::{
-    Failure, bind, check_text, compile, compile_afresh, compile_first, run, run_own,
+    Failure, bind, check_text, compile, compile_afresh, compile_first, run, run_own, with_own,
 };
 pub use text::{Kind, is_blank};
 
@@ -34,7 +34,7 @@ pub struct Context {
 }
 
 impl Context {
-    fn new(view: View) -> Self {
+    pub fn new(view: View) -> Self {
         Self {
             pace: Pace::new(&view),
             view,
@@ -51,6 +51,11 @@ impl Context {
 
     pub fn begin_statement(&mut self) {
         self.pace.begin_statement(&mut self.view);
+    }
+
+    /// Returns whether the statement, which is not running, may go on.
+    pub fn tick(&mut self) -> bool {
+        self.pace.tick(&mut self.view)
     }
 
     pub fn random(&self) -> u64 {

@@ -184,7 +184,7 @@ pub fn run_own(connection: &Connection, sql: &str) -> Result<Option<i64>, Sqlite
 }
 
 /// Compiles a statement of the engine's own for `run`, and keeps the sandbox open meanwhile.
-pub(super) fn with_own<T>(
+pub fn with_own<T>(
     connection: &Connection,
     sql: &str,
     run: impl FnOnce(Statement<'_>) -> Result<T, SqliteError>,

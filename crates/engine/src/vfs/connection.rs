@@ -42,14 +42,31 @@ unsafe impl Send for Connection where Context: Send {}
 impl Connection {
     /// Reads nothing.
     pub fn open(context: Context, limits: &Limits) -> Result<Self, SqliteError> {
+        let connection = Self::open_on(VFS_NAME, VFS_NAME, Rc::new(RefCell::new(context)), limits)?;
+        // SAFETY: the connection is open and its main file is ours. It is closed before its
+        // context is dropped.
+        unsafe {
+            let mut file = ptr::null_mut::<File>();
+            let (op, out) = (ffi::SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
+            assert_eq!(ffi::sqlite3_file_control(connection.db, ptr::null(), op, out), SQLITE_OK);
+            (*file).context = Rc::as_ptr(&connection.context);
+        }
+        Ok(connection)
+    }
+
+    pub(super) fn open_on(
+        vfs: &CStr,
+        file: &CStr,
+        context: Rc<RefCell<Context>>,
+        limits: &Limits,
+    ) -> Result<Self, SqliteError> {
         let flags = ffi::SQLITE_OPEN_READWRITE
             | ffi::SQLITE_OPEN_CREATE
             | ffi::SQLITE_OPEN_NOMUTEX
             | ffi::SQLITE_OPEN_EXRESCODE;
-        let (name, mut db) = (VFS_NAME.as_ptr(), ptr::null_mut());
+        let mut db = ptr::null_mut();
         // SAFETY: the names are strings. Whatever the result, `db` is fit to be closed.
-        let opened = unsafe { ffi::sqlite3_open_v2(name, &mut db, flags, name) };
-        let context = Rc::new(RefCell::new(context));
+        let opened = unsafe { ffi::sqlite3_open_v2(file.as_ptr(), &mut db, flags, vfs.as_ptr()) };
         let connection = Self { db, statements: RefCell::default(), context };
         connection.check(opened)?;
 
@@ -59,13 +76,9 @@ impl Connection {
             (ffi::SQLITE_LIMIT_SQL_LENGTH, limits.statement_bytes),
             (ffi::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN_BYTES),
         ];
-        // SAFETY: the connection is open and its main file is ours. It is closed before its
-        // context is dropped. Each option is given the arguments that SQLite documents.
+        // SAFETY: the connection is open, and is closed before its context is dropped. Each option
+        // is given the arguments that SQLite documents.
         connection.check(unsafe {
-            let mut file = ptr::null_mut::<File>();
-            let (op, out) = (ffi::SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
-            assert_eq!(ffi::sqlite3_file_control(db, ptr::null(), op, out), SQLITE_OK);
-            (*file).context = context;
             for (limit, bytes) in lengths {
                 ffi::sqlite3_limit(db, limit, c_int::try_from(bytes).unwrap_or(c_int::MAX));
             }

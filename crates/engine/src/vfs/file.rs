@@ -24,7 +24,12 @@ pub struct File {
 }
 
 pub fn register() {
-    let vfs = Box::leak(Box::new(sqlite3_vfs {
+    // SAFETY: the VFS is never freed.
+    assert_eq!(unsafe { ffi::sqlite3_vfs_register(Box::leak(Box::new(vfs())), 0) }, SQLITE_OK);
+}
+
+pub(super) fn vfs() -> sqlite3_vfs {
+    sqlite3_vfs {
         iVersion: 2,
         szOsFile: size_of::<File>() as c_int,
         mxPathname: 16,
@@ -38,12 +43,10 @@ pub fn register() {
         xCurrentTimeInt64: Some(current_time),
         // SAFETY: the other fields are pointers that may be null.
         ..unsafe { mem::zeroed() }
-    }));
-    // SAFETY: the VFS is never freed.
-    assert_eq!(unsafe { ffi::sqlite3_vfs_register(vfs, 0) }, SQLITE_OK);
+    }
 }
 
-static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
+pub(super) static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
     iVersion: 1,
     xClose: Some(close),
     xRead: Some(read),

@@ -6,6 +6,7 @@ mod fiber;
 mod file;
 mod heap;
 mod hooks;
+pub mod spools;
 mod statement;
 
 use std::sync::Once;

@@ -1,0 +1,163 @@
+//! Making a stranger's SQLite file fit to be an entity, or refusing it.
+//!
+//! The file is judged by a connection like any other, with the same functions, modules and limits.
+//! It passes if its header is sound, a client could have made its schema with SQL, and SQLite's
+//! integrity check finds nothing. Only then is it rewritten, if it has to be.
+
+mod header;
+mod schema;
+
+use std::sync::Arc;
+
+use roost_format::{Epoch, PAGE_BYTES, Page, PageNo, TxId};
+use roost_hrana::ValueRef;
+
+use self::header::Header;
+use crate::pages::View;
+use crate::sql::{self, Context, Settings};
+use crate::vfs::{self, Connection, SqliteError, codes, spools};
+use crate::{Database, Engine, ExecuteError, Limits, PageReader, PageSource, Spool};
+
+/// Checking a file may take a statement's time for each so many of its bytes.
+const BYTES_PER_STATEMENT_TIME: u64 = 16 << 20;
+const CACHE_KIB: usize = 8 << 10;
+const HAS_ROOTLESS_TABLE: &str = "SELECT EXISTS (SELECT 1 FROM sqlite_schema \
+    WHERE lower(type) != 'trigger' AND NOT coalesce(CAST(rootpage AS INTEGER), 0))";
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ImportError {
+    #[error("{0}")]
+    BadFile(String),
+    #[error("the database is too large")]
+    TooLarge,
+    /// The file is not to blame.
+    #[error("the node could not check the file")]
+    Unavailable,
+}
+
+/// A database that an entity can have as it is. It may end before its spool does.
+pub struct Imported<S> {
+    pub spool: S,
+    pub page_count: u32,
+}
+
+impl Engine {
+    /// `spare` must be empty.
+    pub async fn import<S: Spool>(
+        &self,
+        mut file: S,
+        mut spare: S,
+    ) -> Result<Imported<S>, ImportError> {
+        let header = Header::settle(&mut file).await?;
+        let turns = 1 + (header.database_bytes() / BYTES_PER_STATEMENT_TIME) as u32;
+        let limits = &self.0.limits;
+        let limits = Limits { statement_time: limits.statement_time * turns, ..limits.clone() };
+        // An engine of its own, so that nothing of the file can reach a pooled connection.
+        let engine = Engine::new(self.0.env.clone(), [0; 32], limits);
+
+        let work = || examine(&engine, (&mut file, &mut spare), &header);
+        let examined = vfs::run(&*self.0.env, self.0.limits.memory_bytes, work).await;
+        // SQLite reports some failures to read as damage.
+        if file.has_failed() || spare.has_failed() {
+            return Err(ImportError::Unavailable);
+        }
+        let was_rewritten = examined.or(Err(ImportError::Unavailable))??;
+        let mut spool = if was_rewritten { spare } else { file };
+        let page_count = Header::settle(&mut spool).await?.page_count;
+        Ok(Imported { spool, page_count })
+    }
+}
+
+/// Returns whether the database is now in the second spool.
+fn examine(
+    engine: &Engine,
+    files: (&mut dyn Spool, &mut dyn Spool),
+    header: &Header,
+) -> Result<bool, ImportError> {
+    let name = "import".parse().expect("a valid name");
+    let Database(empty) = &engine.open(name, Epoch(0), TxId(0), 0, Arc::new(NoPages));
+    let context = Context::new(View::new(empty.clone(), TxId(0)));
+    spools::with_connection(context, &engine.0.limits, files, |file| {
+        // A client too can have rows that break a CHECK, and this way no CHECK is evaluated.
+        sql::run_own(file, "PRAGMA ignore_check_constraints = ON")?;
+        sql::run_own(file, "PRAGMA cell_size_check = ON")?;
+        sql::run_own(file, &format!("PRAGMA cache_size = -{CACHE_KIB}"))?;
+        schema::replay(file, &sql::connect(empty, &Settings::default())?)?;
+        check_integrity(file, "1")?;
+        // If the first table that SQLite comes to is a view or a virtual one, it takes the check for
+        // a partial one, and leaves out the free pages and the pointer maps. A copy has new ones.
+        let may_be_partial = sql::run_own(file, HAS_ROOTLESS_TABLE)? == Some(1);
+        if may_be_partial {
+            check_integrity(file, "sqlite_schema")?;
+        }
+        let must_rewrite = may_be_partial || header.page_bytes as usize != PAGE_BYTES;
+        if must_rewrite {
+            // Unlike a plain VACUUM, this keeps every rowid.
+            sql::run_own(file, &format!("PRAGMA page_size = {PAGE_BYTES}"))?;
+            sql::run_own(file, &format!("VACUUM INTO '{}'", spools::OUTPUT.to_string_lossy()))?;
+        }
+        Ok(must_rewrite)
+    })?
+}
+
+/// `scope` is the most errors to look for, or the one table to look at along with the free pages.
+fn check_integrity(file: &Connection, scope: &str) -> Result<(), ImportError> {
+    match rows::<1>(file, &format!("PRAGMA integrity_check({scope})"))?.as_flattened().join("; ") {
+        verdict if verdict == "ok" => Ok(()),
+        verdict => Err(ImportError::BadFile(format!("it fails the integrity check: {verdict}"))),
+    }
+}
+
+/// The texts in each row of a query of our own.
+fn rows<const COLUMNS: usize>(
+    connection: &Connection,
+    query: &str,
+) -> Result<Vec<[String; COLUMNS]>, SqliteError> {
+    let text = |value: ValueRef<'_>| match value {
+        ValueRef::Text(text) => String::from_utf8_lossy(text).into_owned(),
+        _ => String::new(),
+    };
+    sql::with_own(connection, query, |mut statement| {
+        let mut rows = Vec::new();
+        while statement.step()? {
+            let mut row = statement.row().map(text);
+            rows.push(std::array::from_fn(|_| row.next().unwrap_or_default()));
+        }
+        Ok(rows)
+    })
+}
+
+impl ImportError {
+    fn too_slow() -> Self {
+        Self::BadFile("checking it takes too long".into())
+    }
+}
+
+impl From<SqliteError> for ImportError {
+    fn from(error: SqliteError) -> Self {
+        Self::BadFile(match error.code() {
+            codes::SQLITE_FULL => return Self::TooLarge,
+            codes::SQLITE_INTERRUPT => return Self::too_slow(),
+            codes::SQLITE_NOMEM => "checking it takes too much memory".to_owned(),
+            _ => error.message,
+        })
+    }
+}
+
+impl From<ExecuteError> for ImportError {
+    fn from(_: ExecuteError) -> Self {
+        Self::Unavailable
+    }
+}
+
+struct NoPages;
+
+impl PageSource for NoPages {
+    fn cached(&self, _: PageNo) -> Option<Page> {
+        None
+    }
+
+    fn reader(self: Arc<Self>) -> Box<dyn PageReader> {
+        unreachable!("a source is asked only for pages that exist")
+    }
+}

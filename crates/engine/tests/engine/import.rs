@@ -1,0 +1,252 @@
+//! Files from outside: ordinary ones of every shape, damaged ones, and hostile ones.
+
+use std::io;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use roost_engine::{ImportError, Limits, Spool};
+use roost_format::{PAGE_BYTES, empty_database};
+use rusqlite::types::Value;
+use rusqlite::{Connection, MAIN_DB};
+
+use crate::harness::Entity;
+
+const CONTENTS: &str = "
+    CREATE TABLE plain (a, b CHECK (b > 0), c AS (a || b) STORED);
+    CREATE TABLE counted (id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT UNIQUE COLLATE NOCASE);
+    CREATE TABLE keyed (k PRIMARY KEY, v) WITHOUT ROWID;
+    CREATE INDEX on_expression ON keyed (length(v)) WHERE k > 3;
+    CREATE VIRTUAL TABLE words USING fts5(body);
+    CREATE VIRTUAL TABLE old_words USING fts4(content='counted');
+    CREATE VIRTUAL TABLE boxes USING rtree(id, low, high);
+    CREATE TABLE words_notes (body);
+    CREATE INDEX on_notes ON words_notes (body);
+    CREATE VIEW both AS SELECT * FROM plain, counted;
+    CREATE VIEW needs_its_application AS SELECT a_function_of_its_own(a) FROM plain;
+    CREATE TRIGGER echo AFTER INSERT ON counted BEGIN INSERT INTO words VALUES (new.name); END;
+    WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200)
+        INSERT INTO plain SELECT 'é' || i, i FROM n;
+    INSERT INTO keyed SELECT b, zeroblob(b * 10) FROM plain;
+    INSERT INTO counted (name) SELECT a FROM plain;
+    INSERT INTO boxes SELECT b, b, b + 1 FROM plain;
+    DELETE FROM plain WHERE b % 3 = 0;
+    INSERT INTO old_words (old_words) VALUES ('rebuild');
+    PRAGMA user_version = 7;
+    ANALYZE;";
+
+const QUERIES: [&str; 6] = [
+    "SELECT rowid, * FROM plain",
+    "SELECT * FROM keyed",
+    "SELECT * FROM sqlite_sequence",
+    "SELECT rowid FROM words('é17')",
+    "SELECT type, name, sql FROM sqlite_schema ORDER BY name",
+    "SELECT * FROM pragma_integrity_check, pragma_user_version, pragma_encoding, pragma_auto_vacuum",
+];
+
+#[derive(Default)]
+struct InMemory(Vec<u8>);
+
+impl Spool for InMemory {
+    fn len_bytes(&self) -> u64 {
+        self.0.len() as u64
+    }
+
+    fn has_failed(&self) -> bool {
+        false
+    }
+
+    fn read<'a>(&'a mut self, offset: u64, out: &'a mut [u8]) -> BoxFuture<'a, io::Result<()>> {
+        let rest = self.0.get(offset as usize..).unwrap_or_default();
+        out.copy_from_slice(&rest[..out.len()]);
+        async { Ok(()) }.boxed()
+    }
+
+    fn write<'a>(&'a mut self, offset: u64, bytes: &'a [u8]) -> BoxFuture<'a, io::Result<()>> {
+        self.0.resize(self.0.len().max(offset as usize + bytes.len()), 0);
+        self.0[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+        async { Ok(()) }.boxed()
+    }
+}
+
+/// The engine sets SQLite's allocator, so it must come first in the process.
+fn stock() -> Connection {
+    drop(Entity::new());
+    Connection::open_in_memory().unwrap()
+}
+
+fn file(script: &str) -> Vec<u8> {
+    let mut stock = stock();
+    stock.execute_batch(script).unwrap();
+    stock.serialize(MAIN_DB).unwrap().to_vec()
+}
+
+fn answers(file: &[u8]) -> Vec<Vec<Vec<Value>>> {
+    let mut stock = stock();
+    stock.deserialize_read_exact(MAIN_DB, file, file.len(), true).unwrap();
+    let answer = |query| {
+        let mut statement = stock.prepare(query).unwrap();
+        let columns = statement.column_count();
+        let rows = statement.query_map([], |row| (0..columns).map(|at| row.get(at)).collect());
+        rows.unwrap().map(Result::unwrap).collect()
+    };
+    QUERIES.map(answer).into()
+}
+
+async fn import_within(limits: Limits, file: Vec<u8>) -> Result<Vec<u8>, ImportError> {
+    let engine = Entity::with_limits(limits).engine.clone();
+    let imported = engine.import(InMemory(file), InMemory::default()).await?;
+    Ok(imported.spool.0[..imported.page_count as usize * PAGE_BYTES].to_vec())
+}
+
+async fn import(file: Vec<u8>) -> Result<Vec<u8>, ImportError> {
+    import_within(Limits::default(), file).await
+}
+
+async fn assert_refused(file: Vec<u8>, reason: &str) {
+    match import(file).await.map(drop) {
+        Err(ImportError::BadFile(why)) => assert!(why.contains(reason), "{why:?} for {reason:?}"),
+        other => panic!("{other:?} for {reason:?}"),
+    }
+}
+
+#[tokio::test]
+async fn ordinary_files_of_every_shape_keep_their_contents_and_rowids() {
+    for page_size in [512, 4096, 65536] {
+        for (encoding, auto_vacuum) in [("UTF-8", 0), ("UTF-16le", 1), ("UTF-16be", 2)] {
+            let mut given = file(&format!(
+                "PRAGMA page_size = {page_size}; PRAGMA encoding = '{encoding}'; \
+                 PRAGMA auto_vacuum = {auto_vacuum}; {CONTENTS}"
+            ));
+            let expected = answers(&given);
+            // As a write-ahead log leaves it, and with room that was set aside for growth.
+            given[18..20].fill(2);
+            given.extend(vec![0; page_size]);
+            let imported = import(given).await.unwrap();
+            assert_eq!(imported[16..20], [16, 0, 1, 1]);
+            assert_eq!(answers(&imported), expected);
+        }
+    }
+    import(empty_database().into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_header_that_lies_is_refused() {
+    let sound = file(CONTENTS);
+    let with = |at: usize, bytes: &[u8]| {
+        let mut file = sound.clone();
+        file[at..][..bytes.len()].copy_from_slice(bytes);
+        file
+    };
+    assert_refused(Vec::new(), "not a SQLite database").await;
+    assert_refused(with(0, b"PK"), "not a SQLite database").await;
+    assert_refused(with(16, &[3, 0]), "page size").await;
+    assert_refused(with(19, &[3]), "format is unknown").await;
+    assert_refused(with(28, &[0x7f; 4]), "pages that it claims").await;
+    assert_refused(with(36, &[0x7f; 4]), "integrity check").await;
+    assert_refused(sound[..sound.len() - PAGE_BYTES].into(), "pages that it claims").await;
+    assert_refused(sound[..sound.len() - 1].into(), "middle of a page").await;
+}
+
+#[tokio::test]
+async fn a_page_that_is_both_free_and_in_use_does_not_get_past_a_partial_integrity_check() {
+    let mut given = file(
+        "CREATE TABLE kept (a); INSERT INTO kept VALUES ('kept'); CREATE TABLE dropped (a); \
+         INSERT INTO dropped VALUES (zeroblob(5000)); DROP TABLE dropped; CREATE VIEW last AS SELECT 1",
+    );
+    let trunk = u32::from_be_bytes(given[32..36].try_into().unwrap()) as usize;
+    // The first free leaf becomes the root of the table that is kept.
+    given[(trunk - 1) * PAGE_BYTES + 8..][..4].copy_from_slice(&2u32.to_be_bytes());
+    match import(given).await {
+        Ok(imported) => assert_eq!(imported[32..40], [0; 8], "no page is free"),
+        Err(refusal) => assert!(matches!(refusal, ImportError::BadFile(_))),
+    }
+}
+
+#[tokio::test]
+async fn a_schema_that_no_client_could_have_made_is_refused() {
+    let forged = |kind: &str, name: &str, table: &str, root: u32, sql: &str| {
+        file(&format!(
+            "CREATE TABLE t (a); CREATE TABLE spare (a); INSERT INTO t VALUES (1); \
+             PRAGMA writable_schema = ON; DELETE FROM sqlite_schema WHERE rootpage = {root}; \
+             INSERT INTO sqlite_schema VALUES ('{kind}', '{name}', '{table}', {root}, \"{sql}\")"
+        ))
+    };
+    let table = |sql| forged("table", "x", "x", 3, sql);
+    let view = |sql| forged("view", "x", "x", 0, sql);
+    let trigger = |sql| forged("trigger", "x", "t", 0, sql);
+    for (file, reason) in [
+        (table("ATTACH '/etc/passwd' AS x"), "malformed"),
+        (table("CREATE TABLE x (a); ATTACH 'other' AS other"), "malformed"),
+        (table("CREATE TABLE x AS SELECT 1"), "malformed"),
+        (table("CREATE TABLE x (a CHECK (load_extension('evil')))"), "load_extension"),
+        (forged("table", "sqlite_x", "sqlite_x", 3, "CREATE TABLE sqlite_x (a)"), "reserved"),
+        (forged("table", "x", "x", 0, "CREATE VIRTUAL TABLE x USING fsdir('/')"), "no such module"),
+        (view("CREATE VIEW x AS SELECT load_extension('evil')"), "unsafe use"),
+        (view("CREATE VIEW x AS SELECT fts3_tokenizer('simple')"), "fts3_tokenizer"),
+        (trigger("CREATE TEMP TRIGGER x AFTER INSERT ON t BEGIN SELECT 1; END"), "TEMP"),
+        (
+            trigger(
+                "CREATE TRIGGER x AFTER UPDATE OF a ON t BEGIN SELECT load_extension('evil'); END",
+            ),
+            "unsafe use",
+        ),
+        (forged("index", "x", "t", 3, "CREATE INDEX x ON t (a)"), "integrity check"),
+        (forged("table", "x", "x", 99, "CREATE TABLE x (a)"), "malformed"),
+    ] {
+        assert_refused(file, reason).await;
+    }
+    let shared = "CREATE TABLE a (a); CREATE TABLE b (b); PRAGMA writable_schema = ON; \
+        UPDATE sqlite_schema SET rootpage = 2";
+    assert_refused(file(shared), "integrity check").await;
+}
+
+#[tokio::test]
+async fn a_schema_that_takes_for_ever_to_compile_is_refused() {
+    let double = |n: usize| {
+        format!("CREATE VIEW v{} AS SELECT * FROM v{n} UNION SELECT * FROM v{n};", n + 1)
+    };
+    let views = format!("CREATE VIEW v0 AS SELECT 1; {}", String::from_iter((0..2000).map(double)));
+    let limits = Limits {
+        memory_bytes: 16 << 20,
+        statement_time: Duration::from_millis(500),
+        ..Limits::default()
+    };
+    let refusal = import_within(limits, file(&views)).await.map(drop);
+    assert_eq!(refusal, Err(ImportError::BadFile("checking it takes too long".into())));
+}
+
+#[tokio::test]
+async fn a_file_that_outgrows_the_limit_when_rewritten_is_refused() {
+    // Only one of these rows fits in a larger page.
+    let rows = "INSERT INTO t VALUES (zeroblob(2100));".repeat(50);
+    let given = file(&format!("PRAGMA page_size = 512; CREATE TABLE t (a); {rows}"));
+    let limits = Limits { database_bytes: given.len() as u64, ..Limits::default() };
+    assert_eq!(import_within(limits, given).await, Err(ImportError::TooLarge));
+}
+
+#[tokio::test]
+async fn a_damaged_file_is_refused_or_else_is_intact_to_stock_sqlite() {
+    let sound = [1024, 4096].map(|size| file(&format!("PRAGMA page_size = {size}; {CONTENTS}")));
+    let (mut dice, mut refused) = (StdRng::seed_from_u64(0), 0);
+    for round in 0..300 {
+        let mut file = sound[round % 2].clone();
+        // A page's structure is at its start.
+        let page = dice.random_range(0..file.len() / 1024) * 1024;
+        file[page + dice.random_range(0..if page == 0 { 1024 } else { 24 })] = dice.random();
+        match import(file).await {
+            Ok(imported) => {
+                let mut stock = stock();
+                stock.deserialize_read_exact(MAIN_DB, &imported[..], imported.len(), true).unwrap();
+                stock.execute_batch("PRAGMA ignore_check_constraints = ON").unwrap();
+                let verdict = stock.query_row("PRAGMA integrity_check", [], |row| row.get(0));
+                assert_eq!(verdict, Ok("ok".to_owned()), "round {round}");
+            }
+            Err(ImportError::BadFile(_)) => refused += 1,
+            Err(other) => panic!("round {round}: {other}"),
+        }
+    }
+    assert!(refused > 50, "{refused}");
+}
