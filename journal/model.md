@@ -23,6 +23,7 @@ and was replaced may pass for lost, as it does in `Store::write`.
 | packs | 3 commits, 2 sealers, an heir, the sweep | 2,873,709 | 7.7 |
 | ownership | 2 terms, 3 commits, 3 epochs with 2 checkpoints each, the sweep | 5,604,486 | 15.1 |
 | | 3 terms, 2 commits, 3 epochs with 1 checkpoint each, no sweep | 2,987,175 | 9.7 |
+| | 2 terms, 3 commits or deletions, 3 epochs with 1 checkpoint each, the sweep | 2,836,017 | 20 |
 | layers | 2 nodes, 3 epochs with 2 checkpoints each | 5,450,133 | 17 |
 | **with `--ignored`** | | | |
 | log | 4 slots, 3 commits, 1 sealer | 2,370,014 | 6.7 |
@@ -62,6 +63,8 @@ a proof dated from its resend, and one trusted for 1.85 s. In `Suspicion`: a sig
 | | every named pack is there | deleting after a lost renewal |
 | | no false alarm of damage | a sweep that deletes before its swap; not reading the term again on a missing pack |
 | ownership | every acknowledged commit can be recovered | a claim without a seal, or that keeps its replay in memory; resuming after an unknown release; packing before the checkpoint wins; a sweep that does not settle, or gives up on a lost swap |
+| | the same, with deletions | a deletion that starts afresh, leaves its epoch open, or is acknowledged when it seems lost |
+| | a record holds only what has been in a log | a deletion that does not wait at the gate |
 | | one history | replaying past a gap |
 | | an open term that serves is the owner | serving after a lost claim |
 | | an open term's record is its own | a refusal taken for a loss; a lost release taken for a contradiction |
@@ -81,7 +84,7 @@ a proof dated from its resend, and one trusted for 1.85 s. In `Suspicion`: a sig
 
 ## Not modelled
 
-Deleting and re-creating an entity, which is not built. Liveness of any kind, and who decides to seal. Damage and losses.
+The layers that another node writes for an import. Liveness of any kind, and who decides to seal. Damage and losses.
 Pages, receipts, transactions and batons: a commit is a number. More than one entity in a log.
 The *fenced* state, which only splits a seal's last swap in two. Which version a write to a cell names: it is always the right one.
 Two sweeps at once. A late copy that brings back a deleted pack or layer (one that brings back a segment

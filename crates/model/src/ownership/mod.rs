@@ -1,9 +1,10 @@
-//! One entity among several terms: claims, checkpoints, releases and the sweep.
+//! One entity among several terms: claims, checkpoints, releases, deletions and the sweep.
 //!
 //! A log is the set of commits that have landed in it, and sealing it fixes that set in one step. Any
 //! term may be sealed at any time, and never finds out: it goes on claiming, committing and
 //! checkpointing, and acknowledges whatever did land, with no clock to stop it.
 
+mod deletion;
 mod state;
 
 use stateright::Property;
@@ -18,6 +19,7 @@ const SERIAL: &str = "what can be recovered is one history";
 const CURRENT: &str =
     "an open term that serves the entity is its owner and has all that was acknowledged";
 const UNDISTURBED: &str = "an open term never finds its record changed by another";
+const GATED: &str = "a record holds only commits that have been in a log, and deletions";
 
 #[derive(Clone, Copy, Debug)]
 pub struct Ownership {
@@ -27,6 +29,7 @@ pub struct Ownership {
     /// In each epoch, with the release.
     pub checkpoints: u8,
     pub sweeps: bool,
+    pub deletes: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -42,6 +45,10 @@ pub enum Flaw {
     LostReleaseIsAContradiction,
     SweepWithoutSettling,
     SweepGivesUpOnALostSwap,
+    DeletionBeforeTheGate,
+    DeletionStartsAfresh,
+    DeletionKeepsTheEpochOpen,
+    LostDeletionIsAcknowledged,
 }
 
 /// The number is that of a term.
@@ -53,6 +60,7 @@ pub enum Step {
     LandCommit(usize, Set),
     Checkpoint(usize),
     Release(usize),
+    Delete(usize),
     LandSwap(usize),
     Hear(usize, Written),
     Pack(usize),
@@ -136,7 +144,11 @@ impl Ownership {
     }
 
     fn serves(&self, resident: &Resident) -> bool {
-        !resident.is_releasing() || self.has(Flaw::ResumeAfterAnUnknownRelease)
+        let is_deleting =
+            resident.checkpoint.is_some_and(|swap| !resident.database.includes(swap.to.database));
+        !resident.is_releasing()
+            || self.has(Flaw::ResumeAfterAnUnknownRelease)
+            || (is_deleting && self.has(Flaw::DeletionKeepsTheEpochOpen))
     }
 
     fn commit(&self, me: usize, held: Resident, now: &State, next: &mut Next<'_, Self>) {
@@ -145,8 +157,12 @@ impl Ownership {
             next.step(Step::Commit(me), |s| {
                 let database = held.database | Set::of(number);
                 let pending = held.pending | Set::of(number);
-                s.commits[number] =
-                    Some(Commit { term: me as u8, epoch: held.base.epoch, database });
+                s.commits[number] = Some(Commit {
+                    term: me as u8,
+                    epoch: held.base.epoch,
+                    database,
+                    is_deletion: false,
+                });
                 s.terms[me].seat = Seat::Held(Resident { database, pending, ..held });
             });
         }
@@ -155,6 +171,7 @@ impl Ownership {
                 next.step(Step::LandCommit(me, commit), |s| {
                     let held = Resident { pending: held.pending - commit, ..held };
                     s.terms[me].log |= commit;
+                    s.logged |= commit;
                     s.terms[me].seat = Seat::Held(held);
                     s.acknowledged |= held.durable();
                 });
@@ -193,6 +210,9 @@ impl Ownership {
                 && now.record.epoch > swap.to.epoch
                 && !self.has(Flaw::LostReleaseIsAContradiction);
             next.step(Step::Hear(me, written), |s| {
+                if written == Written::Won || self.has(Flaw::LostDeletionIsAcknowledged) {
+                    s.acknowledged |= swap.to.database & s.deletions();
+                }
                 let term = &mut s.terms[me];
                 if written == Written::Lost && !was_claimed {
                     s.contradicted |= term.phase == Phase::Open;
@@ -262,6 +282,7 @@ impl Protocol for Ownership {
             if let Seat::Held(held) = term.seat {
                 self.commit(me, held, now, next);
                 self.checkpoint(me, held, now, next);
+                self.delete(me, held, now, next);
             }
             match term.phase {
                 // Terms are alike, so they may as well be born in order.
@@ -303,6 +324,7 @@ impl Protocol for Ownership {
                 })
             }),
             P::always(UNDISTURBED, |_, s| !s.contradicted),
+            P::always(GATED, |_, s| s.logged.includes(s.record.database - s.deletions())),
             P::sometimes(
                 "a third term serves the commits of two that never checkpointed",
                 |_, s| {
@@ -347,6 +369,19 @@ impl Protocol for Ownership {
             P::sometimes("an heir's claim beats the sweep's", |_, s| {
                 matches!(s.sweep, Sweep::Settling(_, swap)
                     if !swap.landed && s.record.epoch == swap.to.epoch && s.record != swap.to)
+            }),
+            P::sometimes("a deleted entity is written again by another term", |_, s| {
+                s.commits_in(s.acknowledged).any(|(_, commit)| {
+                    let mut earlier = s.commits_in(commit.database & s.deletions());
+                    earlier.any(|(_, it)| it.term != commit.term && it.database.len() > 1)
+                })
+            }),
+            P::sometimes("a sealed term's deletion loses to a claim", |_, s| {
+                checkpoints(s).any(|(_, swap)| {
+                    let is_deletion =
+                        !((swap.to.database - swap.from.database) & s.deletions()).is_empty();
+                    is_deletion && !swap.landed && s.record.epoch > swap.to.epoch
+                })
             }),
         ]
     }

@@ -16,6 +16,7 @@ pub struct State {
     pub commits: [Option<Commit>; COMMITS],
     /// The commits whose replies may have left.
     pub acknowledged: Set,
+    pub logged: Set,
     /// A term that is open has found its entity's record changed by another.
     pub contradicted: bool,
 }
@@ -34,6 +35,8 @@ pub struct Commit {
     pub epoch: u8,
     /// With this commit in it.
     pub database: Set,
+    /// The commits before it stay in the set, as their keys and their count do in the record.
+    pub is_deletion: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -104,6 +107,11 @@ impl State {
 
     pub fn commits_in(&self, numbers: Set) -> impl Iterator<Item = (usize, Commit)> {
         numbers.iter().filter_map(|number| Some((number, self.commits[number]?)))
+    }
+
+    pub fn deletions(&self) -> Set {
+        let all = self.commits_in(Set::below(COMMITS));
+        all.filter(|(_, commit)| commit.is_deletion).map(|(number, _)| number).collect()
     }
 
     /// The record's database, and then the commits of its epoch in `log`, up to the first that is missing.

@@ -1,14 +1,35 @@
 use super::*;
 use crate::check::{assert_breaks, assert_holds};
 
-const TWO_TERMS: Ownership =
-    Ownership { terms: 2, commits: 3, epochs: 3, checkpoints: 2, sweeps: true, flaw: None };
-const THREE_TERMS: Ownership =
-    Ownership { terms: 3, commits: 2, epochs: 3, checkpoints: 1, sweeps: false, flaw: None };
+const TWO_TERMS: Ownership = Ownership {
+    terms: 2,
+    commits: 3,
+    epochs: 3,
+    checkpoints: 2,
+    sweeps: true,
+    deletes: false,
+    flaw: None,
+};
+const THREE_TERMS: Ownership = Ownership {
+    terms: 3,
+    commits: 2,
+    epochs: 3,
+    checkpoints: 1,
+    sweeps: false,
+    deletes: false,
+    flaw: None,
+};
+const DELETING: Ownership = Ownership { deletes: true, checkpoints: 1, ..TWO_TERMS };
+
+const NEEDS_THREE_TERMS: &str = "a third term serves the commits of two that never checkpointed";
+const NEED_DELETIONS: [&str; 2] = [
+    "a deleted entity is written again by another term",
+    "a sealed term's deletion loses to a claim",
+];
 
 #[test]
 fn an_entity_keeps_one_history_through_checkpoints_and_releases() {
-    assert_holds(TWO_TERMS, &["a third term serves the commits of two that never checkpointed"]);
+    assert_holds(TWO_TERMS, &[&[NEEDS_THREE_TERMS][..], &NEED_DELETIONS].concat());
 }
 
 #[test]
@@ -18,6 +39,8 @@ fn an_entity_keeps_one_history_when_its_heirs_die_too() {
         &[
             "a swept term's claim lands, over another's commits",
             "an heir's claim beats the sweep's",
+            NEED_DELETIONS[0],
+            NEED_DELETIONS[1],
         ],
     );
 }
@@ -25,7 +48,7 @@ fn an_entity_keeps_one_history_when_its_heirs_die_too() {
 #[test]
 #[ignore = "slow"]
 fn an_entity_keeps_one_history_while_three_terms_are_swept() {
-    assert_holds(Ownership { sweeps: true, ..THREE_TERMS }, &[]);
+    assert_holds(Ownership { sweeps: true, ..THREE_TERMS }, &NEED_DELETIONS);
 }
 
 #[test]
@@ -43,5 +66,22 @@ fn every_flaw_is_caught() {
         (Flaw::SweepGivesUpOnALostSwap, DURABLE),
     ] {
         assert_breaks(Ownership { flaw: Some(flaw), ..TWO_TERMS }, promise);
+    }
+}
+
+#[test]
+fn an_entity_keeps_one_history_through_deletion_and_re_creation() {
+    assert_holds(DELETING, &[NEEDS_THREE_TERMS]);
+}
+
+#[test]
+fn every_flaw_of_a_deletion_is_caught() {
+    for (flaw, promise) in [
+        (Flaw::DeletionBeforeTheGate, GATED),
+        (Flaw::DeletionStartsAfresh, DURABLE),
+        (Flaw::DeletionKeepsTheEpochOpen, DURABLE),
+        (Flaw::LostDeletionIsAcknowledged, DURABLE),
+    ] {
+        assert_breaks(Ownership { flaw: Some(flaw), ..DELETING }, promise);
     }
 }
