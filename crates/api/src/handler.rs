@@ -1,20 +1,22 @@
 //! From one HTTP request to its reply.
 
 use bytes::Bytes;
+use futures::stream::BoxStream;
 use http::header::{CONTENT_TYPE, EXPECT};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Response};
-use http_body_util::Full;
-use hyper::body::{Body, Incoming};
+use http_body_util::{Either, Full, StreamBody};
+use hyper::body::{Body, Frame, Incoming};
 use roost_format::EntityName;
 use roost_hrana::Endpoint;
-use roost_node::{Node, Request};
+use roost_node::{Failure, Node, Request};
 use serde::Serialize;
 use serde_json::json;
 
 use crate::body::{self, Memory};
 use crate::problem::Problem;
 use crate::route::Route;
+use crate::server::Activity;
 
 pub const MAX_KEY_BYTES: usize = 128;
 
@@ -25,11 +27,13 @@ static ROOST_READ: HeaderName = HeaderName::from_static("roost-read");
 const JSON: &str = "application/json";
 const JSON_LINES: &str = "application/x-ndjson";
 
-pub type Reply = Response<Full<Bytes>>;
+/// Only a file is sent in pieces.
+pub type Reply = Response<Either<Full<Bytes>, StreamBody<Frames>>>;
+type Frames = BoxStream<'static, Result<Frame<Bytes>, Failure>>;
 
 pub struct Handler {
-    node: Node,
-    memory: Memory,
+    pub node: Node,
+    pub memory: Memory,
 }
 
 impl Handler {
@@ -37,10 +41,10 @@ impl Handler {
         Self { node, memory: Memory::default() }
     }
 
-    pub async fn handle(&self, request: http::Request<Incoming>) -> Reply {
+    pub async fn handle(&self, request: http::Request<Incoming>, activity: &Activity) -> Reply {
         let (head, mut body) = request.into_parts();
         let asked_first = head.headers.contains_key(EXPECT);
-        let problem = match self.answer(head, &mut body).await {
+        let problem = match self.answer(head, &mut body, activity).await {
             Ok(reply) => return reply,
             Err(problem) => problem,
         };
@@ -50,11 +54,19 @@ impl Handler {
         problem.into_reply()
     }
 
-    async fn answer(&self, head: Parts, body: &mut Incoming) -> Result<Reply, Problem> {
+    async fn answer(
+        &self,
+        head: Parts,
+        body: &mut Incoming,
+        activity: &Activity,
+    ) -> Result<Reply, Problem> {
         match Route::find(&head.method, head.uri.path())? {
             Route::Hrana(name, endpoint) => self.hrana(name, endpoint, &head.headers, body).await,
             // Boxed, so that its size is not added to that of every request's task.
             Route::Describe(name) => Box::pin(self.describe(name)).await,
+            Route::Whole(operation, name) => {
+                Box::pin(self.whole((operation, name), &head.headers, body, activity)).await
+            }
             Route::Fleet => Ok(json_reply(&self.node.fleet())),
             Route::Ready if !self.node.is_ready() => Err(Problem::NotReady),
             Route::Ready | Route::Health | Route::Version => Ok(json_reply(&json!({ "ok": true }))),
@@ -72,13 +84,13 @@ impl Handler {
         let (body, _charge) = self.memory.read(body).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
         let request = Request { name, endpoint, body, idempotency_key, strict };
-        let answer = self.node.request(request).await.map_err(Problem::Node)?;
+        let answer = self.node.request(request).await?;
         Ok(reply(content_type, self.memory.hold(answer)))
     }
 
     async fn describe(&self, name: EntityName) -> Result<Reply, Problem> {
-        let found = self.node.describe(&name).await.map_err(Problem::Node)?;
-        let Some(found) = found else { return Err(Problem::NoDatabase(name)) };
+        let found = self.node.describe(&name).await?;
+        let Some(found) = found else { return Err(Failure::no_database(&name).into()) };
         Ok(json_reply(&json!({
             "name": name,
             "owner": found.owner,
@@ -89,7 +101,7 @@ impl Handler {
     }
 }
 
-fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
+pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
     let mut values = headers.get_all(&IDEMPOTENCY_KEY).iter();
     match (values.next().map(HeaderValue::to_str), values.next()) {
         (None, _) => Ok(None),
@@ -112,7 +124,7 @@ pub fn json_reply(value: &impl Serialize) -> Reply {
 }
 
 fn reply(content_type: &'static str, body: Bytes) -> Reply {
-    let mut reply = Response::new(Full::new(body));
+    let mut reply = Response::new(Either::Left(Full::new(body)));
     reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
     reply
 }

@@ -2,7 +2,7 @@
 
 use http::header::{ALLOW, RETRY_AFTER};
 use http::{HeaderValue, StatusCode};
-use roost_format::{BadName, EntityName};
+use roost_format::BadName;
 use roost_node::Failure;
 use serde_json::json;
 
@@ -18,8 +18,6 @@ pub enum Problem {
          as in http://HOST:PORT/db/NAME/"
     )]
     NoName,
-    #[error("there is no database named {0}; its first use creates it")]
-    NoDatabase(EntityName),
     #[error("this path takes only {allowed}")]
     WrongMethod { allowed: &'static str },
     #[error(transparent)]
@@ -28,6 +26,8 @@ pub enum Problem {
     BadKey,
     #[error("Roost-Read takes only the value strict")]
     BadReadMode,
+    #[error(r#"the body must name the copy, as in {{"to": "NAME"}}"#)]
+    BadFork,
     #[error("the body is over {} MiB; split the work into smaller requests", MAX_BODY_BYTES >> 20)]
     TooLarge,
     #[error("the body broke off, so nothing was executed; send the request again")]
@@ -39,7 +39,7 @@ pub enum Problem {
     #[error("this node is starting, stopping or cut off; use another")]
     NotReady,
     #[error("{}", explanation(.0))]
-    Node(Failure),
+    Node(#[from] Failure),
 }
 
 impl Problem {
@@ -47,14 +47,14 @@ impl Problem {
         match self {
             Self::NoRoute => (StatusCode::NOT_FOUND, "NOT_FOUND"),
             Self::NoName => (StatusCode::NOT_FOUND, "MISSING_NAME"),
-            Self::NoDatabase(_) => (StatusCode::NOT_FOUND, "NO_SUCH_DATABASE"),
             Self::WrongMethod { .. } => (StatusCode::METHOD_NOT_ALLOWED, "METHOD_NOT_ALLOWED"),
             Self::BadName(_) => (StatusCode::BAD_REQUEST, "BAD_NAME"),
             Self::BadKey | Self::BadReadMode => (StatusCode::BAD_REQUEST, "BAD_HEADER"),
+            Self::BadFork => (StatusCode::BAD_REQUEST, "BAD_REQUEST"),
             Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "BODY_TOO_LARGE"),
             Self::BodyBroken => (StatusCode::BAD_REQUEST, "BODY_INCOMPLETE"),
             Self::BodyTooSlow => (StatusCode::REQUEST_TIMEOUT, "BODY_INCOMPLETE"),
-            Self::Node(Failure::BadRequest { code, .. }) => (StatusCode::BAD_REQUEST, code),
+            Self::Node(Failure::BadRequest { code, .. }) => (status_of(code), code),
             Self::NotReady | Self::Node(Failure::Retry(_)) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "RETRY")
             }
@@ -79,6 +79,16 @@ impl Problem {
             reply.headers_mut().insert(ALLOW, HeaderValue::from_static(allowed));
         }
         reply
+    }
+}
+
+fn status_of(code: &str) -> StatusCode {
+    match code {
+        Failure::NO_SUCH_DATABASE => StatusCode::NOT_FOUND,
+        Failure::DATABASE_EXISTS => StatusCode::CONFLICT,
+        Failure::REPLY_DELETED => StatusCode::GONE,
+        Failure::FILE_TOO_LARGE => StatusCode::PAYLOAD_TOO_LARGE,
+        _ => StatusCode::BAD_REQUEST,
     }
 }
 

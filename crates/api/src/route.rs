@@ -4,6 +4,7 @@ use http::Method;
 use roost_format::EntityName;
 use roost_hrana::Endpoint;
 
+use crate::files::Operation;
 use crate::problem::Problem;
 
 #[derive(Debug, PartialEq)]
@@ -12,6 +13,7 @@ pub enum Route {
     /// A client asking whether we speak a version of Hrana.
     Version,
     Describe(EntityName),
+    Whole(Operation, EntityName),
     Health,
     Ready,
     Fleet,
@@ -31,17 +33,30 @@ impl Route {
             ["db", "v2" | "v3", "pipeline" | "cursor", "", ""]
             | ["v2" | "v3", "pipeline" | "cursor", "", "", ""] => return Err(Problem::NoName),
             ["db", name, "", "", ""] if !name.is_empty() => Self::Describe(name.parse()?),
+            ["db", name, "file", "", ""] => Self::Whole(Operation::Export, name.parse()?),
+            ["db", name, "fork", "", ""] => Self::Whole(Operation::Fork, name.parse()?),
             ["health", "", "", "", ""] => Self::Health,
             ["ready", "", "", "", ""] => Self::Ready,
             ["fleet", "", "", "", ""] => Self::Fleet,
             _ => return Err(Problem::NoRoute),
         };
-        match (&route, method) {
-            (Self::Hrana(..), &Method::POST) => Ok(route),
-            (Self::Hrana(..), _) => Err(Problem::WrongMethod { allowed: "POST" }),
-            (_, &Method::GET | &Method::HEAD) => Ok(route),
-            _ => Err(Problem::WrongMethod { allowed: "GET, HEAD" }),
-        }
+        route.by(method)
+    }
+
+    /// Until now the route has gone by the path alone.
+    fn by(self, method: &Method) -> Result<Self, Problem> {
+        use Operation::{Delete, Export, Fork, Import};
+        let allowed = match (self, method) {
+            (route @ (Self::Hrana(..) | Self::Whole(Fork, _)), &Method::POST) => return Ok(route),
+            (Self::Hrana(..) | Self::Whole(Fork, _), _) => "POST",
+            (route, &Method::GET | &Method::HEAD) => return Ok(route),
+            (Self::Describe(name), &Method::DELETE) => return Ok(Self::Whole(Delete, name)),
+            (Self::Describe(_), _) => "GET, HEAD, DELETE",
+            (Self::Whole(Export, name), &Method::PUT) => return Ok(Self::Whole(Import, name)),
+            (Self::Whole(..), _) => "GET, HEAD, PUT",
+            _ => "GET, HEAD",
+        };
+        Err(Problem::WrongMethod { allowed })
     }
 }
 

@@ -36,6 +36,33 @@ pub struct Server {
     tasks: TaskTracker,
 }
 
+/// What keeps a connection from counting as idle.
+#[derive(Clone, Default)]
+pub struct Activity(Arc<Signs>);
+
+#[derive(Default)]
+struct Signs {
+    was_used: AtomicBool,
+    /// Shared with each transfer that is under way.
+    transfers: Arc<()>,
+}
+
+impl Activity {
+    pub fn note(&self) {
+        self.0.was_used.store(true, Relaxed);
+    }
+
+    /// For work that may take many minutes, and has time limits of its own.
+    pub fn begin_transfer(&self) -> impl Send + use<> {
+        self.0.transfers.clone()
+    }
+
+    /// Whether there has been any since the last call.
+    fn take(&self) -> bool {
+        self.0.was_used.swap(false, Relaxed) || Arc::strong_count(&self.0.transfers) > 1
+    }
+}
+
 impl Server {
     pub fn start(listener: Listener, node: Node) -> Self {
         let (closing, tasks) = (CancellationToken::new(), TaskTracker::new());
@@ -71,15 +98,15 @@ async fn accept(
 }
 
 async fn serve(stream: TcpStream, handler: Arc<Handler>, closing: CancellationToken) {
-    let used = Arc::new(AtomicBool::new(false));
+    let activity = Activity::default();
     let service = service_fn(|request| {
-        used.store(true, Relaxed);
-        let handler = handler.clone();
-        async move { Ok::<_, Infallible>(handler.handle(request).await) }
+        activity.note();
+        let (handler, activity) = (handler.clone(), activity.clone());
+        async move { Ok::<_, Infallible>(handler.handle(request, &activity).await) }
     });
     let idle = async {
         sleep(IDLE_PERIOD).await;
-        while used.swap(false, Relaxed) {
+        while activity.take() {
             sleep(IDLE_PERIOD).await;
         }
     };

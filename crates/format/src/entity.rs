@@ -27,7 +27,11 @@ pub struct EntityRecord {
     /// The entity's birth mark is known to be in the bucket.
     pub has_birth_mark: bool,
     pub txid: TxId,
+    /// The latest transaction that replaced all the contents: a deletion, an import or a fork.
+    pub replaced: TxId,
     pub age: Age,
+    /// Without pages it is no database at all, rather than an empty one. Its first page makes it one.
+    pub is_void_if_empty: bool,
     #[serde(deserialize_with = "crate::page::page_count")]
     pub page_count: u32,
     /// Newest first.
@@ -48,7 +52,9 @@ impl EntityRecord {
             revision: 0,
             has_birth_mark: false,
             txid: TxId(0),
+            replaced: TxId(0),
             age: Age::default(),
+            is_void_if_empty: false,
             page_count: 0,
             layers: Vec::new(),
             pages: Vec::new(),
@@ -58,6 +64,11 @@ impl EntityRecord {
 
     pub fn names(&self, layer: LayerId) -> bool {
         self.layers.iter().any(|named| named.id == layer)
+    }
+
+    /// Whether the name stands for a database, when the entity has this many pages.
+    pub fn exists_with(&self, page_count: u32) -> bool {
+        page_count > 0 || !self.is_void_if_empty
     }
 
     pub fn inline_bytes(&self) -> usize {

@@ -24,6 +24,9 @@ pub struct LayerRef {
     pub index_bytes: u32,
     pub receipt_bytes: u32,
     pub newest_receipt: Option<Age>,
+    /// It is one range of a file that was too large to hold in memory. It lies beneath all layers
+    /// that are not, and is never merged: it goes when all its pages have been changed.
+    pub is_slice: bool,
     index_hash: u64,
 }
 
@@ -139,6 +142,7 @@ impl NewLayer {
             index_bytes: stored_index.len().try_into().expect("a database's size is limited"),
             receipt_bytes: stored_receipts.len().try_into().expect("receipts are limited"),
             newest_receipt: receipts.last().map(|block| block.newest),
+            is_slice: false,
             index_hash: xxhash_rust::xxh3::xxh3_64(&stored_index),
         };
         let mut parts: Vec<&[u8]> = vec![&stored_index, &stored_receipts];

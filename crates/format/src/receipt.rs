@@ -35,6 +35,7 @@ pub struct Receipt {
     pub key: RequestKey,
     /// A hash of the request, to notice another one under the same key.
     pub request: u64,
+    /// Empty once the database has been deleted.
     pub reply: Bytes,
 }
 
@@ -57,6 +58,16 @@ impl ReceiptBlock {
     pub fn unpack(&self) -> Result<Vec<Receipt>, Damage> {
         postcard::from_bytes(&decompress(&self.packed, MAX_BLOCK_BYTES)?)
             .map_err(|_| Damage::Malformed)
+    }
+
+    /// Empties every reply that is not to be kept. A block that is damaged stays so, with nothing in it.
+    pub fn erase_replies(&mut self, is_kept: impl Fn(&[u8]) -> bool) {
+        let Ok(mut receipts) = self.unpack() else { return self.packed.clear() };
+        receipts
+            .iter_mut()
+            .filter(|receipt| !is_kept(&receipt.reply))
+            .for_each(|r| r.reply.clear());
+        *self = Self::pack(&receipts, self.newest);
     }
 
     pub fn stored_bytes(&self) -> usize {

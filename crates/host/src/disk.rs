@@ -1,4 +1,4 @@
-//! The node's disk: one scratch file, which is never synced and never outlives the process.
+//! The node's disk: scratch files, which are never synced and never outlive the process.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -17,7 +17,9 @@ const FILE_NAME: &str = "scratch";
 /// A hung disk fails further operations at once, and their callers turn to the bucket.
 const MAX_OPERATIONS: usize = 4096;
 
+#[derive(Clone)]
 pub struct ScratchFile {
+    directory: Arc<Path>,
     file: Arc<File>,
     runtime: Handle,
     operations: Arc<Semaphore>,
@@ -37,6 +39,7 @@ impl ScratchFile {
         })?;
         file.set_len(0)?;
         Ok(Self {
+            directory: directory.into(),
             file: Arc::new(file),
             runtime: lanes.handle(Lane::Requests).clone(),
             operations: Arc::new(Semaphore::new(MAX_OPERATIONS)),
@@ -73,6 +76,14 @@ impl Disk for ScratchFile {
 
     fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
         self.off_thread(move |file| file.write_all_at(&bytes, offset))
+    }
+
+    fn another(&self) -> BoxFuture<'static, io::Result<Arc<dyn Disk>>> {
+        let first = self.clone();
+        self.off_thread(move |_| {
+            let file = Arc::new(tempfile::tempfile_in(&first.directory)?);
+            Ok(Arc::new(Self { file, ..first }) as _)
+        })
     }
 }
 

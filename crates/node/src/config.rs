@@ -50,6 +50,16 @@ impl Config {
         self.cache_bytes / 8
     }
 
+    /// The part of an imported file that is kept in memory.
+    pub(crate) fn spool_bytes(&self) -> usize {
+        (self.cache_bytes / 128).min(4 << 20) as usize
+    }
+
+    /// An import or a fork is written in layers of this size.
+    pub(crate) fn slice_bytes(&self) -> usize {
+        (self.cache_bytes / 32).clamp(256 << 10, 16 << 20) as usize
+    }
+
     /// Checkpoints keep what a failover must move, and memory must hold, below this. It grows with
     /// the entities, or a node with many would spend its budget on tiny checkpoints.
     pub(crate) fn debt_target_bytes(&self, entities: usize) -> u64 {

@@ -4,6 +4,7 @@ mod admission;
 mod cache;
 mod config;
 mod entity;
+mod files;
 mod fleet;
 mod node;
 mod request;
@@ -14,5 +15,6 @@ mod term;
 pub mod world;
 
 pub use config::Config;
+pub use files::{Export, ReadRange, StoredPages};
 pub use node::{Fleet, FleetNode, Node, StartError};
 pub use request::{Damaged, Description, Failure, Request};

@@ -17,6 +17,7 @@ use crate::admission::{self, Admission, Shedder};
 use crate::cache::Caches;
 use crate::config::Config;
 use crate::entity::{self, Prefetcher};
+use crate::files::Transfers;
 use crate::fleet::messages::{Call, Message, Outcome, Pong, Sql, Work, decode, encode};
 use crate::fleet::roster::{Peer, Roster};
 use crate::fleet::{membership, router};
@@ -25,13 +26,13 @@ use crate::store::{Purpose, Store};
 use crate::takeover::{self, Estates};
 use crate::tasks::{Tasks, unless};
 use crate::term::Term;
-use crate::world::{CallError, Condition, HangUp, Lane, Network, Version, World};
+use crate::world::{CallError, Condition, Disk, HangUp, Lane, Network, Version, World};
 
 /// A client that ignores `Retry-After` would otherwise multiply the load that got it refused.
 const REFUSAL_HELD: Duration = Duration::from_millis(400);
 
 #[derive(Clone)]
-pub struct Node(Arc<Shared>);
+pub struct Node(pub(crate) Arc<Shared>);
 
 /// What outlives a term.
 pub(crate) struct Shared {
@@ -39,12 +40,14 @@ pub(crate) struct Shared {
     pub tasks: Tasks,
     pub store: Store,
     pub network: Arc<dyn Network>,
+    pub disk: Arc<dyn Disk>,
     pub engine: Engine,
     pub roster: Roster,
     pub caches: Caches,
     pub estates: Estates,
     pub prefetcher: Prefetcher,
     pub shedder: Shedder,
+    pub transfers: Transfers,
     /// The requests of this node's own clients.
     clients: Admission,
     term: Mutex<Option<Arc<Term>>>,
@@ -84,7 +87,8 @@ impl Node {
         let baton_key = blake3::derive_key("roost baton", &fleet.secret);
         let node = Arc::new(Shared {
             engine: Engine::new(Arc::new(tasks.clone()), baton_key, config.limits.clone()),
-            caches: Caches::new(&config, world.disk),
+            caches: Caches::new(&config, world.disk.clone()),
+            disk: world.disk,
             config,
             tasks,
             store,
@@ -93,6 +97,7 @@ impl Node {
             estates: Estates::default(),
             prefetcher: Prefetcher::default(),
             shedder: Shedder::default(),
+            transfers: Transfers::default(),
             clients: Admission::default(),
             term: Mutex::default(),
             terms_lost: AtomicU64::new(0),
@@ -109,10 +114,7 @@ impl Node {
     pub async fn request(&self, request: Request) -> Result<Bytes, Failure> {
         let Request { name, endpoint, body, idempotency_key, strict } = request;
         let key_is_clients = idempotency_key.is_some();
-        let key = RequestKey(match idempotency_key {
-            Some(key) => *blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
-            None => self.0.tasks.random_bytes(),
-        });
+        let key = self.0.request_key(idempotency_key.as_deref());
         let _inside = self.0.clients.admit(body.len())?;
         match router::route(
             &self.0,
@@ -131,7 +133,7 @@ impl Node {
         }
     }
 
-    /// `None` if the entity has never been used. One that is asleep stays so.
+    /// `None` if the entity has never been used, or is deleted. One that is asleep stays so.
     pub async fn describe(&self, name: &EntityName) -> Result<Option<Description>, Failure> {
         match router::route(&self.0, name.clone(), Work::Describe).await {
             Ok(Outcome::Described(description)) => Ok(description),
@@ -213,6 +215,14 @@ impl Shared {
 
     pub fn set_term(&self, term: Option<Arc<Term>>) {
         *self.term.lock() = term;
+    }
+
+    /// A request that comes without a key is given one, so that our own retries apply once.
+    pub fn request_key(&self, clients: Option<&str>) -> RequestKey {
+        RequestKey(match clients {
+            Some(key) => *blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
+            None => self.tasks.random_bytes(),
+        })
     }
 
     async fn hold_terms(self: Arc<Self>) {

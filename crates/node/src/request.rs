@@ -40,6 +40,46 @@ pub enum Failure {
 }
 
 impl Failure {
+    pub const NO_SUCH_DATABASE: &str = "NO_SUCH_DATABASE";
+    pub const DATABASE_EXISTS: &str = "DATABASE_EXISTS";
+    pub const REPLY_DELETED: &str = "REPLY_DELETED";
+    pub const FILE_TOO_LARGE: &str = "FILE_TOO_LARGE";
+
+    pub(crate) fn bad_request(code: &str, message: impl Into<String>) -> Self {
+        Self::BadRequest { code: code.into(), message: message.into() }
+    }
+
+    pub fn no_database(name: &EntityName) -> Self {
+        let message = format!("There is no database named {name}. Writing to it creates it.");
+        Self::bad_request(Self::NO_SUCH_DATABASE, message)
+    }
+
+    pub(crate) fn database_exists(name: &EntityName) -> Self {
+        let message =
+            format!("There is a database named {name}. Delete it, or choose another name.");
+        Self::bad_request(Self::DATABASE_EXISTS, message)
+    }
+
+    pub(crate) fn key_reused() -> Self {
+        let message = "This Idempotency-Key was used for another request. Use a new key.";
+        Self::bad_request("IDEMPOTENCY_KEY_REUSED", message)
+    }
+
+    pub(crate) fn reply_deleted() -> Self {
+        let message = "An earlier copy of this request was executed, and its reply has since been \
+            deleted with the database. Do not send it again.";
+        Self::bad_request(Self::REPLY_DELETED, message)
+    }
+
+    pub(crate) fn bad_file(why: &str) -> Self {
+        Self::bad_request("BAD_FILE", format!("The file was refused, and nothing changed: {why}."))
+    }
+
+    pub fn file_too_large(max_bytes: u64) -> Self {
+        let message = format!("A database may hold {max_bytes} bytes. Try a VACUUM of the file.");
+        Self::bad_request(Self::FILE_TOO_LARGE, message)
+    }
+
     pub(crate) fn retry(why: impl std::fmt::Display) -> Self {
         Self::Retry(format!("{why}. The request was not executed: send it again."))
     }

@@ -160,4 +160,6 @@ pub enum CallError {
 pub trait Disk: Send + Sync {
     fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, std::io::Result<Bytes>>;
     fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, std::io::Result<()>>;
+    /// An empty file beside this one, which is gone once it is dropped or the process ends.
+    fn another(&self) -> BoxFuture<'static, std::io::Result<Arc<dyn Disk>>>;
 }

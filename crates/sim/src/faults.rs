@@ -72,7 +72,7 @@ const WEIGHTS: [(Kind, f64); 20] = [
     (Kind::Ambush, 8.0),
 ];
 
-const BAD_MOMENTS: [Moment; 14] = [
+const BAD_MOMENTS: [Moment; 15] = [
     Moment::TermBegun,
     Moment::SealBegun,
     Moment::SealPlaced,
@@ -85,6 +85,7 @@ const BAD_MOMENTS: [Moment; 14] = [
     Moment::Settled,
     Moment::Checkpointed,
     Moment::Released,
+    Moment::Replaced,
     Moment::LayerWritten,
     Moment::LayersMerged,
 ];

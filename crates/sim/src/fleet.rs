@@ -168,9 +168,20 @@ impl Fleet {
 
     /// Dropping this is a client that hangs up: the node drops its work on the request.
     pub async fn request(&self, via: Machine, request: Request) -> Result<Bytes, Unanswered> {
+        self.call(via, async move |node| node.request(request).await).await
+    }
+
+    /// The same for any request of a client's.
+    pub async fn call<T: Send + 'static, F>(
+        &self,
+        via: Machine,
+        request: impl FnOnce(Node) -> F,
+    ) -> Result<T, Unanswered>
+    where
+        F: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
         let (process, node) = self.network.listener(via).ok_or(Unanswered::Refused)?;
-        let (work, hang_up) =
-            futures::future::abortable(async move { node.request(request).await });
+        let (work, hang_up) = futures::future::abortable(request(node));
         let _line = crate::world::InForce::until(move || hang_up.abort());
         match self.sim.call(process, Some(Lane::Requests), work).await {
             Some(Ok(answer)) => answer.map_err(Unanswered::Failed),

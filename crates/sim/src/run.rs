@@ -8,7 +8,7 @@ use futures::future::join_all;
 use roost_format::{EntityName, TermId};
 
 use crate::check::require;
-use crate::clients::{Clients, Effect, Manner};
+use crate::clients::{Clients, Effect, Manner, Pair};
 use crate::plan::Plan;
 use crate::{Fleet, Logs, Report, Sim};
 
@@ -18,6 +18,8 @@ const BACK_WITHIN: Duration = Duration::from_secs(20);
 const COLLECTED_WITHIN: Duration = Duration::from_secs(400);
 /// Time for most late writes to land, and to leave something to find.
 const LATE_WRITES: Duration = Duration::from_secs(50);
+/// A round may take several requests in a row, each of which may have been under way at the healing.
+const ROUND_ENDS_WITHIN: Duration = Duration::from_secs(90);
 const KEYS_REPEATED: usize = 10;
 
 pub fn run_seed(seed: u64, logs: Logs) -> Report {
@@ -32,6 +34,10 @@ pub fn run_seed(seed: u64, logs: Logs) -> Report {
 
         let load = sim.new_process("clients");
         sim.spawn(load, None, plan.load.clone().run(clients.clone(), load).boxed());
+        let pair = Pair::draw(&fleet, plan.faults.clocks_stop).map(|pair| {
+            let run = pair.clone().run(sim.now() + plan.storm);
+            (pair, sim.call(sim.new_process("pair"), None, run))
+        });
         storm(&plan, &fleet).await;
         sim.kill(load);
         heal(&plan, &fleet);
@@ -44,7 +50,11 @@ pub fn run_seed(seed: u64, logs: Logs) -> Report {
         if sim.dice().chance(0.4) {
             garbage_goes(&fleet).await;
         }
+        let Some((pair, run)) = pair else { return reckon(&plan, &fleet, &clients).await };
+        let has_ended = sim.within(ROUND_ENDS_WITHIN, run).await.is_some();
+        sim.uphold("a healed fleet moves whole databases", require(has_ended, String::new));
         reckon(&plan, &fleet, &clients).await;
+        pair.read_back().await;
     })
 }
 

@@ -49,7 +49,9 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
         revision: old.record.revision + 1,
         has_birth_mark: old.record.has_birth_mark,
         txid: cut.txid,
+        replaced: old.record.replaced,
         age: resident.age(term.tasks.now()),
+        is_void_if_empty: old.record.is_void_if_empty,
         page_count: cut.page_count,
         layers: Vec::new(),
         pages: hottest_first(&old, pack_pages(&term.tasks, changed).await, cut.page_count),
@@ -118,7 +120,12 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
 }
 
 /// An owner knows better than a record that someone has removed or set back, and writes over it.
-async fn swap(term: &Term, why: Purpose, record: &EntityRecord, from: Version) -> Written {
+pub(super) async fn swap(
+    term: &Term,
+    why: Purpose,
+    record: &EntityRecord,
+    from: Version,
+) -> Written {
     let (key, bytes) = (keys::entity(&record.name), record.encode());
     let is_older = |bytes: &[u8]| {
         EntityRecord::decode(bytes)
@@ -214,6 +221,7 @@ fn merge_count(
     receipts: &[ReceiptBlock],
     age: Age,
 ) -> usize {
+    let layers = &layers[..layers.partition_point(|stock| !stock.layer.reference.is_slice)];
     let new_bytes = pages.iter().map(|(_, page)| page.stored_bytes()).sum::<usize>()
         + receipts.iter().map(ReceiptBlock::stored_bytes).sum::<usize>();
     let live_bytes: Vec<u64> = layers.iter().map(|stock| stock.live_bytes(age)).collect();

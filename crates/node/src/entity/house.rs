@@ -24,7 +24,7 @@ const ROUNDS_AHEAD: usize = 8;
 /// How much of its budget a node that is filling up spends on it.
 const MOVES_OF_SHARE: f64 = 0.35;
 /// Some stores refuse to write one key more often.
-const MIN_SWAP_GAP: Duration = Duration::from_secs(1);
+pub(super) const MIN_SWAP_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) async fn keep_house(term: Arc<Term>) {
     futures::future::join(do_chores(&term), shed_when_overloaded(&term)).await;
@@ -83,7 +83,7 @@ fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
         unattended_debt += standing.debt;
         let is_away = |home: &&Arc<Peer>| home.member.term != term.id && home.is_reachable();
         // A release is put off while the entity is in use, and its checkpoints must not be with it.
-        let may_leave = || !resident.database.has_open_transactions();
+        let may_leave = || !standing.is_visited && !resident.database.has_open_transactions();
         if now - standing.last_swap < MIN_SWAP_GAP {
             continue;
         } else if now - standing.last_used >= config.sleep_after && may_leave() {

@@ -11,11 +11,14 @@ mod layer;
 pub(crate) mod orphans;
 mod prefetch;
 mod reader;
+mod replace;
 mod resident;
 mod serve;
 mod shed;
 mod steps;
 mod table;
+mod visits;
+mod whole;
 
 pub(crate) use claim::settle;
 pub(crate) use house::keep_house;

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use roost_engine::{Cut, Database, ExecuteError, SourceError};
 use roost_format::{
     Age, Commit, EntityName, EntityRecord, Epoch, LayerId, LogRecord, MAX_INLINE_BYTES, Receipt,
@@ -16,6 +16,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use super::image::Image;
 use super::layer::Layer;
+use super::visits::Visits;
 use crate::fleet::messages::Sql;
 use crate::request::Failure;
 use crate::tasks::until;
@@ -35,6 +36,7 @@ pub(super) struct Resident {
     /// Held around each publish and each cut, so that a cut has the receipts of exactly its commits.
     state: Mutex<State>,
     key_freed: Notify,
+    chore_ended: Notify,
     /// A busy entity comes out of a failover with thousands of requests, more than the engine takes at once.
     room: Semaphore,
     woke: Instant,
@@ -49,6 +51,9 @@ struct State {
     /// A repeat that arrives while the first is still running must wait for its receipt.
     keys_running: Vec<RequestKey>,
     standing: Standing,
+    visits: Visits,
+    /// Its epoch has been ended by a replacement, so no chore may begin.
+    is_replaced: bool,
 }
 
 /// The entity's record as this term last wrote it.
@@ -71,6 +76,7 @@ pub(super) struct Standing {
     pub debt: u64,
     pub receipt_bytes: u64,
     pub has_chore: bool,
+    pub is_visited: bool,
 }
 
 /// A reply that may leave the node once `needs` is durable.
@@ -103,8 +109,14 @@ impl Resident {
         let EntityRecord { epoch, txid, page_count, age, .. } = record;
         let name = record.name.clone();
         let image = Image::new(&term.node, record, layers, Vec::new());
-        let standing =
-            Standing { last_used: now, last_swap: now, debt, receipt_bytes: 0, has_chore: false };
+        let standing = Standing {
+            last_used: now,
+            last_swap: now,
+            debt,
+            receipt_bytes: 0,
+            has_chore: false,
+            is_visited: false,
+        };
         Self {
             database: term.node.engine.open(name.clone(), epoch, txid, page_count, image.clone()),
             name,
@@ -116,8 +128,11 @@ impl Resident {
                 receipts,
                 keys_running: Vec::new(),
                 standing,
+                visits: Visits::default(),
+                is_replaced: false,
             }),
             key_freed: Notify::new(),
+            chore_ended: Notify::new(),
             room: Semaphore::new(term.node.config.limits.requests_per_database.div_ceil(2)),
             woke: now,
             age_at_wake: age,
@@ -135,7 +150,40 @@ impl Resident {
     pub fn standing(&self, now: Instant) -> Standing {
         let mut state = self.state.lock();
         state.receipts.expire(self.age(now));
-        Standing { receipt_bytes: state.receipts.memory_bytes() as u64, ..state.standing }
+        let is_visited = state.visits.expire(now);
+        Standing {
+            receipt_bytes: state.receipts.memory_bytes() as u64,
+            is_visited,
+            ..state.standing
+        }
+    }
+
+    pub fn exists(&self) -> bool {
+        self.image().record.exists_with(self.database.page_count())
+    }
+
+    /// Begins a visit to the record as it is now.
+    pub fn welcome(&self, now: Instant) -> Result<Arc<Image>, Failure> {
+        let State { visits, base, .. } = &mut *self.state.lock();
+        let has_begun = visits.begin(&base.image, now);
+        let refusal = || Failure::overloaded("Too many transfers of this database are under way");
+        has_begun.then(|| base.image.clone()).ok_or_else(refusal)
+    }
+
+    pub fn visits(&self) -> MappedMutexGuard<'_, Visits> {
+        MutexGuard::map(self.state.lock(), |state| &mut state.visits)
+    }
+
+    /// Closes it for a replacement, unless `is_spared` by whether it exists, which is returned.
+    /// No commit comes between the two.
+    pub fn close_unless(&self, is_spared: impl FnOnce(bool) -> bool) -> Option<bool> {
+        let mut state = self.state.lock();
+        let exists = state.base.image.record.exists_with(self.database.page_count());
+        (!is_spared(exists)).then(|| {
+            state.is_replaced = true;
+            self.database.close();
+            exists
+        })
     }
 
     /// The state to checkpoint, the end of its receipts' blocks, the debt that it pays, and what it builds on.
@@ -198,6 +246,7 @@ impl Resident {
         let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&sql.body, sql.endpoint as u64);
         match self.receipt(key)? {
             Some(receipt) if receipt.request != hash => return Err(reused(step.is_some())),
+            Some(receipt) if receipt.reply.is_empty() => return Err(Failure::reply_deleted()),
             Some(Receipt { reply, .. }) => {
                 return Ok(Ungated { reply, needs: Some(self.database.txid()) });
             }
@@ -227,7 +276,7 @@ impl Resident {
         Ok(Ungated { reply: executed.reply, needs: Some(txid) })
     }
 
-    fn receipt(&self, key: RequestKey) -> Result<Option<Receipt>, Failure> {
+    pub fn receipt(&self, key: RequestKey) -> Result<Option<Receipt>, Failure> {
         let found = self.state.lock().receipts.find(key);
         found.map_err(|damage| Failure::Damaged(format!("A receipt is damaged: {damage}")))
     }
@@ -244,18 +293,8 @@ impl Resident {
 }
 
 fn reused(baton: bool) -> Failure {
-    let (code, message) = if baton {
-        (
-            "BATON_REUSED",
-            "An earlier request ended this transaction, and may have committed it. Look, on a new stream.",
-        )
-    } else {
-        (
-            "IDEMPOTENCY_KEY_REUSED",
-            "This Idempotency-Key was used for another request. Use a new key.",
-        )
-    };
-    Failure::BadRequest { code: code.into(), message: message.into() }
+    let message = "An earlier request ended this transaction, and may have committed it. Look, on a new stream.";
+    if baton { Failure::bad_request("BATON_REUSED", message) } else { Failure::key_reused() }
 }
 
 struct HeldKey<'a> {
@@ -275,8 +314,19 @@ pub(super) struct Chore(Arc<Resident>);
 
 impl Chore {
     pub fn begin(resident: Arc<Resident>) -> Option<Self> {
-        let was_taken = std::mem::replace(&mut resident.state.lock().standing.has_chore, true);
-        (!was_taken).then(|| Self(resident))
+        let mut state = resident.state.lock();
+        let is_free = !state.is_replaced && !std::mem::replace(&mut state.standing.has_chore, true);
+        drop(state);
+        is_free.then(|| Self(resident))
+    }
+
+    /// `None` if the entity is replaced first. The caller must keep it from being released.
+    pub async fn wait_for(resident: &Arc<Resident>) -> Option<Self> {
+        until(&resident.chore_ended, || match Self::begin(resident.clone()) {
+            None => resident.state.lock().is_replaced.then_some(None),
+            begun => Some(begun),
+        })
+        .await
     }
 }
 
@@ -291,6 +341,7 @@ impl Deref for Chore {
 impl Drop for Chore {
     fn drop(&mut self) {
         self.0.state.lock().standing.has_chore = false;
+        self.0.chore_ended.notify_waiters();
     }
 }
 

@@ -9,6 +9,7 @@ use roost_format::{EntityName, EntityRecord, PAGE_BYTES, TxId};
 use super::claim::read_record;
 use super::resident::{Resident, Ungated};
 use super::table::Absent;
+use super::whole;
 use crate::fleet::messages::{Addressee, Call, Outcome, Sql, Work};
 use crate::request::{Description, Failure};
 use crate::store::Purpose;
@@ -28,6 +29,10 @@ pub(crate) async fn serve(term: &Arc<Term>, call: Call, hang_up: Option<HangUp>)
     let served = match &call.work {
         Work::Sql(sql) => run(term, &call, sql, hang_up).await,
         Work::Describe => Box::pin(describe(term, &call.name, call.addressee)).await,
+        Work::Whole(what) => {
+            let answer = Box::pin(whole::serve(term, &call, what)).await;
+            answer.map(|answer| Outcome::Whole(Box::new(answer)))
+        }
     };
     served.unwrap_or_else(|absent| match absent {
         Absent::OwnedBy(owner) => Outcome::OwnedBy(owner),
@@ -47,7 +52,7 @@ async fn run(
     // Parsed before the claim, so that bad input creates nothing.
     let request =
         term.node.engine.parse(&call.name, sql.endpoint, &sql.body).map_err(Failure::from)?;
-    admit(term, &request, call.deadline).await?;
+    admit(term, request.in_transaction(), call.deadline).await?;
     let proof = term.log.need_proof(sql.strict);
     let (resident, ungated) = {
         let in_use = term.entities.enter(term, &call.name, call.addressee).await?;
@@ -74,13 +79,13 @@ async fn run(
     Ok(outcome)
 }
 
-async fn admit(
+pub(super) async fn admit(
     term: &Term,
-    request: &roost_engine::Request,
+    in_transaction: bool,
     deadline: Instant,
 ) -> Result<(), Failure> {
     // A transaction that is open has taken its memory already, and is better finished than lost.
-    if !request.in_transaction() {
+    if !in_transaction {
         if term.admission.is_closed() {
             return Err(Failure::retry("The database's owner is shutting down"));
         }
@@ -95,7 +100,12 @@ async fn admit(
 }
 
 /// The one way out: what a reply was computed from is durable, and the entity is still ours.
-async fn pass_gate(term: &Term, resident: &Resident, needs: Option<TxId>, proof: ProofNeeded) {
+pub(super) async fn pass_gate(
+    term: &Term,
+    resident: &Resident,
+    needs: Option<TxId>,
+    proof: ProofNeeded,
+) {
     if let Some(txid) = needs {
         resident.gate.pass(txid).await;
     }
@@ -110,7 +120,8 @@ async fn describe(
     let size_bytes = |page_count| u64::from(page_count) * PAGE_BYTES as u64;
     if term.entities.resident(name).is_none() {
         let (record, when) = read_record(&term.node, Purpose::Claim, name).await?;
-        if when == Condition::Absent {
+        let is_void = record.owner.is_none() && !record.exists_with(record.page_count);
+        if when == Condition::Absent || is_void {
             return Ok(Outcome::Described(None));
         }
         if let EntityRecord { owner: None, epoch, txid, page_count, .. } = record {
@@ -127,7 +138,8 @@ async fn describe(
     // The size is read first, so that the gate covers the commit that it comes from.
     let (page_count, txid) = (resident.database.page_count(), resident.database.txid());
     pass_gate(term, &resident, Some(txid), term.log.need_proof(false)).await;
-    Ok(Outcome::Described(Some(Description {
+    let exists = resident.image().record.exists_with(page_count);
+    Ok(Outcome::Described(exists.then(|| Description {
         owner: Some(term.node.config.name.clone()),
         epoch: resident.epoch,
         txid,

@@ -45,6 +45,15 @@ enum Seat {
 }
 
 type Change = Shared<oneshot::Receiver<Result<(), Absent>>>;
+type Done = oneshot::Sender<Result<(), Absent>>;
+
+impl Seat {
+    fn begin_change(&mut self) -> Done {
+        let (done, change) = oneshot::channel();
+        *self = Self::Changing(change.shared());
+        done
+    }
+}
 
 /// The table keeps one reference, so any other is a request that is running.
 struct Held(Arc<Resident>);
@@ -151,11 +160,24 @@ impl Table {
             if !unused || resident.database.has_open_transactions() {
                 return;
             }
-            let (done, change) = oneshot::channel();
-            *seat = Seat::Changing(change.shared());
-            done
+            seat.begin_change()
         };
         resident.database.close();
+        self.empty_seat(resident, release, done).await;
+    }
+
+    /// The same for an entity that has been closed, although it may be in use.
+    pub(super) async fn evict(&self, resident: &Resident, release: impl Future<Output = bool>) {
+        let done = self.0.lock().seats.get_mut(&resident.name).map(Seat::begin_change);
+        self.empty_seat(resident, release, done.expect("a chore's entity has a seat")).await;
+    }
+
+    async fn empty_seat(
+        &self,
+        resident: &Resident,
+        release: impl Future<Output = bool>,
+        done: Done,
+    ) {
         if !release.await {
             // The term is ending. Until it has, nothing may claim over commits that only its log holds.
             return std::future::pending().await;

@@ -6,6 +6,7 @@ use roost_hrana::Endpoint;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::whole::{Answer, Whole};
 use crate::request::{Description, Failure};
 use crate::world::Instant;
 
@@ -46,6 +47,7 @@ pub(crate) struct Call {
 pub(crate) enum Work {
     Sql(Sql),
     Describe,
+    Whole(Box<Whole>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +75,7 @@ pub(crate) enum Addressee {
 pub(crate) enum Outcome {
     Reply(Bytes),
     Described(Option<Description>),
+    Whole(Box<Answer>),
     Failed(Failure),
     /// Not executed: ask this term.
     OwnedBy(TermId),

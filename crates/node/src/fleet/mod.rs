@@ -5,3 +5,4 @@ pub(crate) mod messages;
 pub(crate) mod probe;
 pub(crate) mod roster;
 pub(crate) mod router;
+pub(crate) mod whole;

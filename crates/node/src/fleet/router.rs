@@ -136,7 +136,9 @@ impl Journey<'_> {
                     Outcome::Failed(failure) => return Err(failure),
                     Outcome::OwnedBy(_) | Outcome::NotOwner | Outcome::TermOver | Outcome::Late => {
                     }
-                    done @ (Outcome::Reply(_) | Outcome::Described(_)) => return Ok(done),
+                    done @ (Outcome::Reply(_) | Outcome::Described(_) | Outcome::Whole(_)) => {
+                        return Ok(done);
+                    }
                 }
             }
             if self.node.tasks.now() > self.last_attempt_at {

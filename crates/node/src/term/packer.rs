@@ -15,16 +15,32 @@ use super::{Term, lease};
 use crate::node::Shared;
 use crate::store::{Purpose, Written};
 use crate::tasks::until;
-use crate::world::Condition;
+use crate::world::{Condition, Instant};
 
 /// A late copy of a write can bring back an object that was deleted, so now and then we look.
 const STRAGGLERS_EVERY: Duration = Duration::from_secs(120);
+/// A pack that is still needed is rewritten this long after any part of it ceased to be. That part
+/// may be of a database that has been deleted since, by this owner or a later one.
+const NEEDLESS_KEPT: Duration = Duration::from_secs(300);
 
 /// A pack, and those of its records that no checkpoint has made needless. They are kept so that
 /// merging reads nothing back; the cap on what is not checkpointed bounds them.
 struct Pack {
     reference: PackRef,
     records: Vec<(LogRecord, Arc<Gate>)>,
+    rewrite_at: Option<Instant>,
+}
+
+impl Pack {
+    /// Returns whether any record is left.
+    fn drop_needless(&mut self, now: Instant) -> bool {
+        let before = self.records.len();
+        keep_needed(&mut self.records);
+        if self.records.len() < before {
+            self.rewrite_at.get_or_insert(now + NEEDLESS_KEPT);
+        }
+        !self.records.is_empty()
+    }
 }
 
 /// What the latest renewal has made safe to delete.
@@ -51,15 +67,14 @@ pub(super) async fn roll_packs(term: Arc<Term>) {
         term.tasks.sleep(due - term.tasks.now()).await;
 
         let (mut records, floor) = term.log.take_unpacked();
-        let fresh_bytes = keep_needed(&mut records);
-        let mut live_bytes = Vec::new();
-        packs.retain_mut(|pack| {
-            let bytes = keep_needed(&mut pack.records);
-            live_bytes.extend((bytes > 0).then_some(bytes));
-            bytes > 0
-        });
+        let now = term.tasks.now();
+        keep_needed(&mut records);
+        packs.retain_mut(|pack| pack.drop_needless(now));
+        let overdue = packs.extract_if(.., |pack| pack.rewrite_at.is_some_and(|at| at <= now));
+        records.extend(overdue.take(1).flat_map(|pack| pack.records));
         if !records.is_empty() {
-            let absorbed = merge::PACKS.absorbed(fresh_bytes, &live_bytes);
+            let live_bytes: Vec<_> = packs.iter().map(|pack| stored_bytes(&pack.records)).collect();
+            let absorbed = merge::PACKS.absorbed(stored_bytes(&records), &live_bytes);
             records.extend(packs.drain(..absorbed).flat_map(|pack| pack.records));
             let id = PackId { term: term.id, writer: term.id, number: packs_written };
             packs_written += 1;
@@ -68,7 +83,7 @@ pub(super) async fn roll_packs(term: Arc<Term>) {
             else {
                 return term.resign_in_background("a pack's key was taken");
             };
-            packs.insert(0, Pack { reference, records });
+            packs.insert(0, Pack { reference, records, rewrite_at: None });
         }
 
         let references: Vec<_> = packs.iter().map(|pack| pack.reference).collect();
@@ -80,8 +95,11 @@ pub(super) async fn roll_packs(term: Arc<Term>) {
     }
 }
 
-fn keep_needed(records: &mut Vec<(LogRecord, Arc<Gate>)>) -> u64 {
+fn keep_needed(records: &mut Vec<(LogRecord, Arc<Gate>)>) {
     records.retain(|(record, gate)| record.txid > gate.checkpointed());
+}
+
+fn stored_bytes(records: &[(LogRecord, Arc<Gate>)]) -> u64 {
     records.iter().map(|(record, _)| record.stored_bytes() as u64).sum()
 }
 

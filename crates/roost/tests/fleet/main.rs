@@ -7,3 +7,4 @@ mod commands;
 mod failover;
 mod harness;
 mod idempotency;
+mod whole_databases;

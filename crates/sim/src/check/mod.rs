@@ -6,6 +6,7 @@ mod garbage;
 pub(crate) mod history;
 mod ledger;
 mod moments;
+pub(crate) mod orders;
 mod rules;
 
 use std::sync::Arc;

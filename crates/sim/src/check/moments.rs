@@ -32,6 +32,8 @@ pub enum Moment {
     CheckpointedBySealedTerm,
     Checkpointed,
     Released,
+    /// By a deletion, an import or a fork.
+    Replaced,
     LayerWritten,
     LayersMerged,
     LayerDeleted,
@@ -78,6 +80,9 @@ pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
 
 fn of_entity(ledger: &Ledger, new: &EntityRecord) -> Vec<Moment> {
     let Some(old) = ledger.entities.get(&new.name) else { return vec![Moment::Claimed] };
+    if new.replaced != old.replaced {
+        return vec![Moment::Replaced];
+    }
     let (is_claim, is_held) = (new.epoch != old.epoch, new.owner.is_some());
     let is_sealed = |record: &EntityRecord| record.owner.is_some_and(|term| ledger.is_sealed(term));
     let moments = [

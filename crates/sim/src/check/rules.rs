@@ -1,6 +1,6 @@
 //! The rules that each change to the bucket must keep, given what the bucket held before it.
 
-use roost_format::{EntityRecord, Slot, TermState, keys};
+use roost_format::{EntityRecord, Slot, TermState, TxId, keys};
 use roost_protocol::log::WINDOW;
 
 use super::ledger::{Change, Ledger};
@@ -41,8 +41,16 @@ fn claims(ledger: &Ledger, change: &Change<'_>) -> Finding {
 fn checkpoints(ledger: &Ledger, change: &Change<'_>) -> Finding {
     let Change::Entity(new) = change else { return Ok(()) };
     let durable = ledger.recoverable(&new.name);
-    let is_claim = ledger.entities.get(&new.name).is_none_or(|old| old.epoch != new.epoch);
-    let holds = if is_claim { new.txid == durable } else { new.txid <= durable };
+    let old = ledger.entities.get(&new.name);
+    let is_claim = old.is_none_or(|old| old.epoch != new.epoch);
+    let is_replacement = new.replaced != old.map_or(TxId(0), |old| old.replaced);
+    let holds = match (is_claim, is_replacement) {
+        (true, false) => new.txid == durable,
+        (false, false) => new.txid <= durable,
+        // It is a transaction of its own, which follows all others of its epoch and ends it.
+        (false, true) => [new.txid, new.replaced] == [durable.next(); 2] && new.owner.is_none(),
+        (true, true) => false,
+    };
     require(holds, || format!("{} was written with {durable} durable", brief(new)))
 }
 
@@ -77,7 +85,8 @@ fn references(ledger: &Ledger, change: &Change<'_>) -> Finding {
 fn births(ledger: &Ledger, change: &Change<'_>) -> Finding {
     match change {
         Change::Birth(name) => require(ledger.entities.contains_key(name), || keys::birth(name)),
-        Change::Entity(new) if new.has_birth_mark || new.owner.is_none() => {
+        // A record of epoch zero only reserves a name, and has nothing to lose.
+        Change::Entity(new) if new.has_birth_mark || (new.owner.is_none() && new.epoch.0 > 0) => {
             require(ledger.births.contains(&new.name), || brief(new))
         }
         _ => Ok(()),

@@ -1,6 +1,7 @@
 //! Clients that behave as the documentation tells them to, and report all that they see to the checkers.
 
 mod load;
+mod pair;
 pub(crate) mod sql;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use roost_node::world::Lane;
 use roost_node::{Failure, Request};
 
 pub(crate) use self::load::Load;
+pub(crate) use self::pair::Pair;
 pub use self::sql::{Effect, State};
 use self::sql::{Reply, Write};
 use crate::check::history::{Fate, History};

@@ -137,7 +137,7 @@ pub fn read_back() -> Bytes {
 }
 
 /// Each step runs only if the one before it succeeded.
-fn body(baton: Option<&str>, steps: &[String], close: bool) -> Bytes {
+pub(super) fn body(baton: Option<&str>, steps: &[String], close: bool) -> Bytes {
     let step = |(index, sql): (usize, &String)| {
         let condition = index.checked_sub(1).map(|step| json!({"type": "ok", "step": step}));
         json!({"stmt": {"sql": sql}, "condition": condition})

@@ -100,4 +100,10 @@ impl world::Disk for Disk {
         }
         .boxed()
     }
+
+    fn another(&self) -> BoxFuture<'static, io::Result<Arc<dyn world::Disk>>> {
+        let (sim, faults) = (self.0.sim.clone(), self.0.faults.clone());
+        let another = Self(Arc::new(Shared { sim, file: Mutex::default(), faults }));
+        std::future::ready(Ok(Arc::new(another) as _)).boxed()
+    }
 }

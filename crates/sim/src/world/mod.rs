@@ -60,6 +60,12 @@ impl<T> Default for Faults<T> {
     }
 }
 
+impl<T> Clone for Faults<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
 impl<T: Send + 'static> Faults<T> {
     fn add(&self, sim: &Sim, fault: T) -> InForce {
         let (faults, id) = (self.0.clone(), sim.new_id());

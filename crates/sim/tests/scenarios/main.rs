@@ -2,9 +2,11 @@
 
 mod cost;
 mod damage;
+mod deletion;
 mod failover;
 mod garbage;
 mod partitions;
 mod ring;
 mod scans;
 mod stage;
+mod transfers;

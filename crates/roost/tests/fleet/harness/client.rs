@@ -3,8 +3,9 @@
 use std::net::SocketAddr;
 use std::sync::LazyLock;
 
+use bytes::Bytes;
 use reqwest::header::HeaderMap;
-use reqwest::{Body, Client, Method, RequestBuilder};
+use reqwest::{Body, Client, Method, RequestBuilder, Response};
 use serde_json::{Value, json};
 
 use super::{PATIENCE, until};
@@ -27,7 +28,11 @@ impl Call {
     }
 
     pub fn post(node: SocketAddr, path: &str, body: impl Into<Body>) -> Self {
-        Self(Self::new(Method::POST, node, path).0.body(body))
+        Self::new(Method::POST, node, path).body(body)
+    }
+
+    pub fn body(self, body: impl Into<Body>) -> Self {
+        Self(self.0.body(body))
     }
 
     pub fn header(self, name: &str, value: &str) -> Self {
@@ -38,10 +43,16 @@ impl Call {
         self.header("Idempotency-Key", key)
     }
 
+    /// Returns once the reply's head has come.
+    pub async fn begin(&self) -> Response {
+        self.0.try_clone().unwrap().send().await.unwrap()
+    }
+
     pub async fn send(&self) -> Reply {
-        let response = self.0.try_clone().unwrap().send().await.unwrap();
+        let response = self.begin().await;
         let (status, headers) = (response.status().as_u16(), response.headers().clone());
-        Reply { status, headers, text: response.text().await.unwrap() }
+        let bytes = response.bytes().await.unwrap();
+        Reply { status, headers, text: String::from_utf8_lossy(&bytes).into(), bytes }
     }
 
     /// Sends it again for as long as the answer is "not executed".
@@ -60,6 +71,7 @@ pub struct Reply {
     pub status: u16,
     pub headers: HeaderMap,
     pub text: String,
+    pub bytes: Bytes,
 }
 
 impl Reply {

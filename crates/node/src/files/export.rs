@@ -1,0 +1,152 @@
+//! Reading one state of an entity out of the bucket, as a SQLite file.
+//!
+//! Layers never change, and the record names each by a hash. So whatever becomes of the owner, a
+//! read gives the right bytes or none: at worst a later owner merges a layer away, and the file breaks off.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use roost_format::{Damage, EntityName, EntityRecord, PAGE_BYTES, PackedPage, TxId, keys};
+use tokio::sync::mpsc;
+
+use super::pages::StoredPages;
+use super::{ask, refused, stay, take_turn};
+use crate::fleet::whole::{Answer, Visit, Whole};
+use crate::node::{Node, Shared};
+use crate::request::{Damaged, Failure};
+use crate::store::Purpose;
+use crate::tasks::unless;
+use crate::world::Lane;
+
+/// A transfer is given up when the bucket, or its client, has not moved one stretch in this time.
+const STALLED: Duration = Duration::from_secs(60);
+/// Unpacking this many pages takes well under a millisecond.
+const PAGES_PER_CHUNK: usize = 64;
+
+pub struct Export {
+    /// The last transaction that the file holds.
+    pub txid: TxId,
+    pub len_bytes: u64,
+    /// They add up to `len_bytes`, or else end with an error.
+    pub chunks: BoxStream<'static, Result<Bytes, Failure>>,
+}
+
+/// A durable state, whose layers its owner keeps for as long as someone stays.
+pub(super) struct Snapshot {
+    node: Arc<Shared>,
+    pub record: EntityRecord,
+    pub pages: Arc<StoredPages>,
+}
+
+impl Node {
+    pub async fn export(&self, name: &EntityName) -> Result<Export, Failure> {
+        let node = &self.0;
+        let turn = take_turn(node, &node.transfers.exports).await?;
+        let snapshot = Snapshot::take(node, name).await?;
+        let txid = snapshot.record.txid;
+        let len_bytes = u64::from(snapshot.pages.page_count()) * PAGE_BYTES as u64;
+        let (sender, receiver) = mpsc::channel(4);
+        node.tasks.spawn(Lane::Background, async move {
+            let sent = snapshot.while_staying(snapshot.send_to(&sender));
+            if let Some(Err(failure)) = unless(sender.closed(), Box::pin(sent)).await {
+                let _ = sender.try_send(Err(failure));
+            }
+            drop(turn);
+        });
+        let chunks = stream::try_unfold((receiver, len_bytes), async |(mut receiver, left)| {
+            if left == 0 {
+                return Ok(None);
+            }
+            let chunk: Bytes = receiver.recv().await.ok_or_else(stalled)??;
+            let left = left - chunk.len() as u64;
+            Ok(Some((chunk, (receiver, left))))
+        });
+        Ok(Export { txid, len_bytes, chunks: chunks.boxed() })
+    }
+}
+
+impl Snapshot {
+    pub async fn take(node: &Arc<Shared>, name: &EntityName) -> Result<Self, Failure> {
+        let record = match ask(node, name, Whole::Snapshot).await? {
+            Answer::Snapshot(record) => record,
+            other => return Err(refused(name, &other)),
+        };
+        let reader = node.clone();
+        let read = Arc::new(move |key: String, range| {
+            let node = reader.clone();
+            async move { node.store.range(Purpose::Upkeep, &key, range).await }.boxed()
+        });
+        let opened = node.tasks.within(node.config.patience, StoredPages::open(&record, read));
+        match opened.await.ok_or_else(stalled)? {
+            Ok(pages) => Ok(Self { node: node.clone(), record, pages: Arc::new(pages) }),
+            Err(damaged) => Err(explain(node.clone(), name.clone(), damaged).await),
+        }
+    }
+
+    pub async fn while_staying<T>(&self, work: impl Future<Output = T>) -> T {
+        let staying = async {
+            stay(&self.node, &self.record.name, Visit::to(&self.record)).await;
+            // The layers may well outlast their owner.
+            std::future::pending::<()>().await;
+        };
+        unless(staying, work).await.expect("staying never ends")
+    }
+
+    pub fn stretches(&self) -> BoxStream<'static, Result<Vec<PackedPage>, Failure>> {
+        let (node, name) = (self.node.clone(), self.record.name.clone());
+        let start = (self.pages.clone().stretches().boxed(), node, name);
+        let next =
+            async |(mut stretches, node, name): (BoxStream<'static, _>, Arc<Shared>, _)| match node
+                .tasks
+                .within(STALLED, stretches.next())
+                .await
+                .ok_or_else(stalled)?
+            {
+                Some(Ok(stretch)) => Ok(Some((stretch, (stretches, node, name)))),
+                Some(Err(damaged)) => Err(explain(node, name, damaged).await),
+                None => Ok(None),
+            };
+        stream::try_unfold(start, next).boxed()
+    }
+
+    async fn send_to(&self, sender: &mpsc::Sender<Result<Bytes, Failure>>) -> Result<(), Failure> {
+        let (tasks, key) = (&self.node.tasks, keys::entity(&self.record.name));
+        let mut stretches = self.stretches();
+        while let Some(stretch) = stretches.try_next().await? {
+            for pages in stretch.chunks(PAGES_PER_CHUNK) {
+                let mut chunk = Vec::with_capacity(pages.len() * PAGE_BYTES);
+                for page in pages {
+                    chunk.extend_from_slice(&*page.unpack().map_err(Damaged::at(&key))?);
+                }
+                let sent = tasks.within(STALLED, sender.send(Ok(chunk.into()))).await;
+                sent.and_then(Result::ok).ok_or_else(stalled)?;
+                tasks.yield_now().await;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn stalled() -> Failure {
+    Failure::retry("Reading the database stalled")
+}
+
+/// A layer that is missing is damage only if the entity's record still names it.
+async fn explain(node: Arc<Shared>, name: EntityName, damaged: Damaged) -> Failure {
+    if damaged.damage != Damage::Missing {
+        return damaged.into();
+    }
+    let key = keys::entity(&name);
+    let reread = node.store.read::<EntityRecord>(Purpose::Upkeep, &key);
+    match node.tasks.within(node.config.patience, reread).await {
+        Some(Ok(Some((now, _))))
+            if now.layers.iter().any(|layer| keys::layer(&name, layer.id) == damaged.key) =>
+        {
+            damaged.into()
+        }
+        _ => Failure::retry("The database moved or was deleted while it was being read"),
+    }
+}

@@ -1,0 +1,121 @@
+//! Whole databases: delete, export, import and fork, at the node that took the request.
+//!
+//! The bytes go straight between this node and the bucket. The owner only names a state to be read,
+//! or swaps a new one in, so a large transfer costs it nothing and does not end with it.
+
+mod export;
+mod import;
+mod pages;
+mod spool;
+mod stage;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use roost_format::EntityName;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+pub use self::export::Export;
+pub use self::pages::{ReadRange, StoredPages};
+use crate::fleet::messages::{Outcome, Work};
+use crate::fleet::router;
+use crate::fleet::whole::{Answer, Intent, Purport, Visit, Whole};
+use crate::node::{Node, Shared};
+use crate::request::Failure;
+use crate::tasks::unless;
+use crate::world::Lane;
+
+/// Each holds a few stretches of pages.
+const EXPORTS_AT_ONCE: usize = 32;
+/// Each holds its file on the disk, and a little of it in memory.
+const IMPORTS_AT_ONCE: usize = 32;
+/// Forks, and imports whose files have arrived, so that no slow client holds one. Each has SQLite's
+/// memory for a request, and then a slice twice over.
+const COPIES_AT_ONCE: usize = 4;
+/// How long a transfer waits for its turn.
+const TURN_WAIT: Duration = Duration::from_secs(10);
+
+pub(crate) struct Transfers {
+    exports: Arc<Semaphore>,
+    imports: Arc<Semaphore>,
+    copies: Arc<Semaphore>,
+}
+
+impl Default for Transfers {
+    fn default() -> Self {
+        let turns = |count| Arc::new(Semaphore::new(count));
+        Self {
+            exports: turns(EXPORTS_AT_ONCE),
+            imports: turns(IMPORTS_AT_ONCE),
+            copies: turns(COPIES_AT_ONCE),
+        }
+    }
+}
+
+impl Node {
+    pub async fn delete(&self, name: &EntityName, key: Option<&str>) -> Result<(), Failure> {
+        let intent = Intent::new(self.0.request_key(key), Purport::Delete, b"");
+        let answer = ask(&self.0, name, Whole::Replace(intent, Arc::default())).await?;
+        conclude(name, &answer)
+    }
+}
+
+async fn take_turn(node: &Shared, turns: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit, Failure> {
+    let turn = node.tasks.within(TURN_WAIT, turns.clone().acquire_owned()).await;
+    turn.and_then(Result::ok)
+        .ok_or_else(|| Failure::overloaded("The node is moving as many files as it can"))
+}
+
+async fn ask(node: &Arc<Shared>, name: &EntityName, what: Whole) -> Result<Answer, Failure> {
+    let changes = matches!(what, Whole::Replace(..));
+    match router::route(node, name.clone(), Work::Whole(Box::new(what))).await {
+        Ok(Outcome::Whole(answer)) => Ok(*answer),
+        Ok(_) | Err(Failure::OutcomeUnknown(_)) if !changes => {
+            Err(Failure::retry("The database's owner did not answer"))
+        }
+        Ok(_) => Err(Failure::unknown("The database's owner gave a senseless answer")),
+        Err(failure) => Err(failure),
+    }
+}
+
+/// What an answer that ends a request means to its client.
+fn conclude(name: &EntityName, answer: &Answer) -> Result<(), Failure> {
+    match answer {
+        Answer::Done => Ok(()),
+        refusal => Err(refused(name, refusal)),
+    }
+}
+
+fn refused(name: &EntityName, answer: &Answer) -> Failure {
+    match answer {
+        Answer::Missing => Failure::no_database(name),
+        Answer::Exists => Failure::database_exists(name),
+        Answer::KeyReused => Failure::key_reused(),
+        _ => Failure::retry("The database kept moving"),
+    }
+}
+
+/// Returns once the visit is known to be over. While the owner cannot be asked, it may not be.
+async fn stay(node: &Arc<Shared>, name: &EntityName, visit: Visit) {
+    loop {
+        node.tasks.sleep(Visit::LASTS / 4).await;
+        if let Ok(Answer::EpochOver) = ask(node, name, Whole::Stay(visit)).await {
+            return;
+        }
+    }
+}
+
+/// Runs long computations where no request waits behind them. Dropping this drops `work`.
+async fn in_background<T: Send + 'static>(
+    node: &Shared,
+    work: impl Future<Output = Result<T, Failure>> + Send + 'static,
+) -> Result<T, Failure> {
+    let (mut send, sent) = oneshot::channel();
+    node.tasks.spawn(Lane::Background, async move {
+        if let Some(output) = unless(send.cancellation(), Box::pin(work)).await {
+            let _ = send.send(output);
+        }
+    });
+    sent.await.unwrap_or_else(|_| Err(Failure::unknown("The node is stopping")))
+}

@@ -1,0 +1,97 @@
+//! An entity's state as a stream of pages. It needs a record and a way to read the bucket, and no node.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use roost_format::{Damage, EntityRecord, LayerIndex, PackedPage, PageNo, empty_database, keys};
+use rustc_hash::FxHashMap;
+
+use crate::request::Damaged;
+use crate::world::BoxFuture;
+
+/// A stretch takes at most one read of each layer, of no more than this many pages.
+const STRETCH_PAGES: u32 = 512;
+const STRETCHES_AT_ONCE: usize = 4;
+const INDEXES_AT_ONCE: usize = 16;
+
+/// Reads part of the object with this key.
+pub type ReadRange =
+    Arc<dyn Fn(String, Range<u64>) -> BoxFuture<'static, Result<Bytes, Damaged>> + Send + Sync>;
+
+/// What a record holds, with its layers. Commits that are still only in a log are no part of it.
+pub struct StoredPages {
+    page_count: u32,
+    record_key: String,
+    inline: FxHashMap<PageNo, PackedPage>,
+    /// Newest first, each with its key.
+    layers: Vec<(String, LayerIndex)>,
+    read: ReadRange,
+}
+
+impl StoredPages {
+    /// Reads the layers' indexes. An entity that has no pages yet is given an empty database's one.
+    pub async fn open(record: &EntityRecord, read: ReadRange) -> Result<Self, Damaged> {
+        let open = |&layer: &roost_format::LayerRef| {
+            let (key, read) = (keys::layer(&record.name, layer.id), read.clone());
+            async move {
+                let head = read(key.clone(), 0..layer.index_bytes.into()).await?;
+                let index = layer.index(&head).map_err(Damaged::at(&key))?;
+                Ok::<_, Damaged>((key, index))
+            }
+        };
+        let opening: Vec<_> = record.layers.iter().map(open).collect();
+        let layers = stream::iter(opening).buffered(INDEXES_AT_ONCE).try_collect().await?;
+        let blank =
+            (record.page_count == 0).then(|| (PageNo(1), PackedPage::pack(&empty_database())));
+        Ok(Self {
+            page_count: record.page_count.max(1),
+            record_key: keys::entity(&record.name),
+            inline: record.pages.iter().cloned().chain(blank).collect(),
+            layers,
+            read,
+        })
+    }
+
+    pub fn page_count(&self) -> u32 {
+        self.page_count
+    }
+
+    /// Every page in order, a stretch at a time, each held against its checksum.
+    pub fn stretches(
+        self: Arc<Self>,
+    ) -> impl Stream<Item = Result<Vec<PackedPage>, Damaged>> + Send + use<> {
+        let firsts = (1..=self.page_count).step_by(STRETCH_PAGES as usize);
+        stream::iter(firsts)
+            .map(move |first| self.clone().stretch(first))
+            .buffered(STRETCHES_AT_ONCE)
+    }
+
+    async fn stretch(self: Arc<Self>, first: u32) -> Result<Vec<PackedPage>, Damaged> {
+        let numbers = (first..=self.page_count).take(STRETCH_PAGES as usize).map(PageNo);
+        let mut pages: Vec<_> = numbers.map(|n| (n, self.inline.get(&n).cloned())).collect();
+        for (key, index) in &self.layers {
+            let missing = pages.iter_mut().filter(|(_, page)| page.is_none());
+            let wanted: Vec<_> = missing
+                .filter_map(|(number, page)| Some((index.position(*number)?, page)))
+                .collect();
+            let (Some((lowest, _)), Some((highest, _))) = (wanted.first(), wanted.last()) else {
+                continue;
+            };
+            let span = index.place(*lowest..highest + 1);
+            let bytes = (self.read)(key.clone(), span.clone()).await?;
+            if bytes.len() as u64 != span.end - span.start {
+                return Err(Damaged::at(key)(Damage::Malformed));
+            }
+            for (position, page) in wanted {
+                let Range { start, end } = index.place(position..position + 1);
+                let packed =
+                    bytes.slice((start - span.start) as usize..(end - span.start) as usize);
+                *page = Some(index.verify(position, packed).map_err(Damaged::at(key))?);
+            }
+        }
+        let whole: Option<_> = pages.into_iter().map(|(_, page)| page).collect();
+        whole.ok_or_else(|| Damaged::at(&self.record_key)(Damage::Malformed))
+    }
+}

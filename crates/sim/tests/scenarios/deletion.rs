@@ -1,0 +1,133 @@
+//! What is deleted leaves the bucket, wherever it had got to, within the time that is promised.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_format::bundle::Index;
+use roost_format::{EntityRecord, ReceiptBlock, Stored, keys};
+use roost_hrana::Endpoint;
+use roost_node::{Config, Request};
+use roost_sim::check::Moment;
+use roost_sim::clients::Manner;
+use roost_sim::world::BucketFault;
+use serde_json::json;
+
+use crate::stage::{Stage, config, name, play, seconds};
+
+const GONE_WITHIN: Duration = Duration::from_secs(15 * 60);
+const SECRET: &str = "a-secret-of-the-deleted";
+/// Enough that some share each node, and its packs, with the one that is deleted.
+const ENTITIES: usize = 12;
+const DOOMED: usize = ENTITIES;
+
+/// Puts the secret in many pages, and in a reply.
+async fn tell(stage: &Stage, rows: usize) {
+    let insert = format!(
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {rows}) \
+         INSERT INTO told SELECT '{SECRET}', randomblob(2000) FROM n RETURNING secret"
+    );
+    let execute = |sql| json!({"type": "execute", "stmt": {"sql": sql}});
+    let create = "CREATE TABLE IF NOT EXISTS told (secret, filler)";
+    let body = json!({"requests": [execute(create), execute(&insert)]}).to_string().into();
+    let (name, endpoint) = (name(DOOMED), Endpoint::PipelineV3);
+    let request = Request { name, endpoint, body, idempotency_key: None, strict: false };
+    stage.request(stage.running()[0], request).await.unwrap();
+}
+
+async fn delete(stage: &Stage) {
+    let delete = async |node: roost_node::Node| node.delete(&name(DOOMED), None).await;
+    stage.call(stage.running()[0], delete).await.unwrap();
+}
+
+/// All that an object holds, unpacked.
+fn contents(stage: &Stage, key: &str) -> Vec<Bytes> {
+    let stored = stage.bucket.object(key);
+    let replies = |blocks: Vec<ReceiptBlock>| {
+        blocks.into_iter().flat_map(|block| block.unpack().unwrap()).map(|receipt| receipt.reply)
+    };
+    let page = |page: roost_format::Page| Bytes::copy_from_slice(&*page);
+    match key.split('/').next().unwrap() {
+        "entities" => {
+            let EntityRecord { pages, receipts, .. } = Stored::decode(&stored).unwrap();
+            pages
+                .iter()
+                .map(|(_, it)| page(it.unpack().unwrap()))
+                .chain(replies(receipts))
+                .collect()
+        }
+        "log" | "packs" => {
+            let runs = Index::decode(&stored).unwrap().runs.into_iter();
+            let records = runs.flat_map(|(run, place)| {
+                run.records(stored.slice(place.start as usize..place.end as usize)).unwrap()
+            });
+            let commits = records.map(|record| record.commit().unwrap());
+            commits.flat_map(|commit| [commit.changes, commit.receipt.reply]).collect()
+        }
+        // A layer belongs to one entity, and cannot be read without the record that named it.
+        "layers" if key.starts_with(&keys::layers(&name(DOOMED))) => vec![SECRET.into()],
+        _ => vec![stored],
+    }
+}
+
+/// The kinds of object in which the secret can be found.
+fn hiding_places(stage: &Stage) -> Vec<String> {
+    let tells = |bytes: &Bytes| bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes());
+    let mut keys = stage.bucket.keys("");
+    keys.retain(|key| contents(stage, key).iter().any(tells));
+    let mut kinds: Vec<_> = keys.iter().map(|key| key.split('/').next().unwrap().into()).collect();
+    kinds.dedup();
+    kinds
+}
+
+/// The others write once, and then never sleep or checkpoint, so their packs are needed for ever.
+async fn spread_the_secret(stage: &Stage) {
+    tell(stage, 300).await;
+    stage.until(|| stage.times(Moment::Checkpointed) > 0).await;
+    futures::future::join(stage.write_all(ENTITIES, Manner::DOGGED), tell(stage, 1)).await;
+    stage.sim.sleep(seconds(10)).await;
+    assert_eq!(hiding_places(stage), ["entities", "layers", "log", "packs"]);
+}
+
+async fn expect_it_to_go(stage: &Stage) {
+    stage.sim.sleep(GONE_WITHIN).await;
+    assert_eq!(hiding_places(stage), [""; 0]);
+    stage.read_back(ENTITIES).await;
+}
+
+fn wakeful() -> Config {
+    Config { sleep_after: Duration::MAX, cache_bytes: 32 << 20, ..config() }
+}
+
+#[test]
+fn deleted_data_leaves_the_records_layers_packs_and_log_of_an_idle_fleet() {
+    play(1, wakeful(), async |stage| {
+        spread_the_secret(&stage).await;
+        delete(&stage).await;
+        expect_it_to_go(&stage).await;
+    });
+}
+
+#[test]
+fn deleted_data_leaves_what_an_earlier_owner_left_when_it_died() {
+    play(2, wakeful(), async |stage| {
+        spread_the_secret(&stage).await;
+        stage.crash(stage.owner(DOOMED));
+        delete(&stage).await;
+        expect_it_to_go(&stage).await;
+    });
+}
+
+#[test]
+fn deleted_data_goes_although_its_owner_dies_as_the_deletion_lands() {
+    play(2, wakeful(), async |stage| {
+        spread_the_secret(&stage).await;
+        let _no_deletes =
+            stage.bucket.inject(Some(stage.owner(DOOMED)), BucketFault::StallUnder("layers/"));
+        let (replaced, other) =
+            (stage.audit.next(Moment::Replaced), stage.all_but(stage.owner(DOOMED))[0]);
+        let delete = async |node: roost_node::Node| node.delete(&name(DOOMED), None).await;
+        let crash = async { stage.crash(replaced.await) };
+        futures::future::join(stage.call(other, delete), crash).await.0.unwrap();
+        expect_it_to_go(&stage).await;
+    });
+}
