@@ -47,6 +47,11 @@ impl Handler {
         body: &mut Incoming,
         activity: &Activity,
     ) -> Result<Reply, Problem> {
+        let access = self.guard.admit_bearer(headers)?;
+        match operation {
+            Operation::Export | Operation::Fork => access.read(&name)?,
+            Operation::Delete | Operation::Import => access.write(&name)?,
+        }
         let key = idempotency_key(headers)?;
         let transfer = activity.begin_transfer();
         match operation {
@@ -56,6 +61,7 @@ impl Handler {
                 let (body, _charge) = self.memory.read(body).await?;
                 let Fork { to } = serde_json::from_slice(&body).or(Err(Problem::BadFork))?;
                 let from = std::mem::replace(&mut name, to.parse()?);
+                access.write(&name)?;
                 self.node.fork(&from, &name, key.as_deref()).await?;
             }
             Operation::Export => {

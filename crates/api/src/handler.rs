@@ -13,6 +13,7 @@ use roost_node::{Failure, Node, Request};
 use serde::Serialize;
 use serde_json::json;
 
+use crate::access::Guard;
 use crate::body::{self, Memory};
 use crate::problem::Problem;
 use crate::route::Route;
@@ -33,12 +34,13 @@ type Frames = BoxStream<'static, Result<Frame<Bytes>, Failure>>;
 
 pub struct Handler {
     pub node: Node,
+    pub guard: Guard,
     pub memory: Memory,
 }
 
 impl Handler {
-    pub fn new(node: Node) -> Self {
-        Self { node, memory: Memory::default() }
+    pub fn new(node: Node, guard: Guard) -> Self {
+        Self { node, guard, memory: Memory::default() }
     }
 
     pub async fn handle(&self, request: http::Request<Incoming>, activity: &Activity) -> Reply {
@@ -60,14 +62,21 @@ impl Handler {
         body: &mut Incoming,
         activity: &Activity,
     ) -> Result<Reply, Problem> {
+        let access = || self.guard.admit_bearer(&head.headers);
         match Route::find(&head.method, head.uri.path())? {
             Route::Hrana(name, endpoint) => self.hrana(name, endpoint, &head.headers, body).await,
             // Boxed, so that its size is not added to that of every request's task.
-            Route::Describe(name) => Box::pin(self.describe(name)).await,
+            Route::Describe(name) => {
+                access()?.read(&name)?;
+                Box::pin(self.describe(name)).await
+            }
             Route::Whole(operation, name) => {
                 Box::pin(self.whole((operation, name), &head.headers, body, activity)).await
             }
-            Route::Fleet => Ok(json_reply(&self.node.fleet())),
+            Route::Fleet => {
+                access()?.admin()?;
+                Ok(json_reply(&self.node.fleet()))
+            }
             Route::Ready if !self.node.is_ready() => Err(Problem::NotReady),
             Route::Ready | Route::Health | Route::Version => Ok(json_reply(&json!({ "ok": true }))),
         }
@@ -80,10 +89,11 @@ impl Handler {
         headers: &HeaderMap,
         body: &mut Incoming,
     ) -> Result<Reply, Problem> {
+        let caller = self.guard.admit_bearer(headers)?.sql(&name)?;
         let (idempotency_key, strict) = (idempotency_key(headers)?, is_strict(headers)?);
         let (body, _charge) = self.memory.read(body).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
-        let request = Request { name, endpoint, body, idempotency_key, strict };
+        let request = Request { name, caller, endpoint, body, idempotency_key, strict };
         let answer = self.node.request(request).await?;
         Ok(reply(content_type, self.memory.hold(answer)))
     }

@@ -1,6 +1,7 @@
 //! A node's HTTP interface. It checks a request's outside (path, headers, size) and hands the body
 //! to the node unread: it knows no SQL, no bucket and no peers. `docs/api.md` is its reference.
 
+mod access;
 mod body;
 mod files;
 mod handler;
@@ -8,4 +9,5 @@ mod problem;
 mod route;
 mod server;
 
+pub use access::{Access, Denied, Guard, Scope};
 pub use server::Server;

@@ -6,6 +6,7 @@ use roost_format::BadName;
 use roost_node::Failure;
 use serde_json::json;
 
+use crate::access::Denied;
 use crate::body::MAX_BODY_BYTES;
 use crate::handler::{MAX_KEY_BYTES, Reply, json_reply};
 
@@ -20,6 +21,8 @@ pub enum Problem {
     NoName,
     #[error("this path takes only {allowed}")]
     WrongMethod { allowed: &'static str },
+    #[error(transparent)]
+    Denied(#[from] Denied),
     #[error(transparent)]
     BadName(#[from] BadName),
     #[error("send one Idempotency-Key of 1 to {MAX_KEY_BYTES} ASCII characters, such as a UUID")]
@@ -48,6 +51,8 @@ impl Problem {
             Self::NoRoute => (StatusCode::NOT_FOUND, "NOT_FOUND"),
             Self::NoName => (StatusCode::NOT_FOUND, "MISSING_NAME"),
             Self::WrongMethod { .. } => (StatusCode::METHOD_NOT_ALLOWED, "METHOD_NOT_ALLOWED"),
+            Self::Denied(why) if why.is_unknown() => (StatusCode::UNAUTHORIZED, why.code()),
+            Self::Denied(why) => (StatusCode::FORBIDDEN, why.code()),
             Self::BadName(_) => (StatusCode::BAD_REQUEST, "BAD_NAME"),
             Self::BadKey | Self::BadReadMode => (StatusCode::BAD_REQUEST, "BAD_HEADER"),
             Self::BadFork => (StatusCode::BAD_REQUEST, "BAD_REQUEST"),

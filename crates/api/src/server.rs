@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::access::Guard;
 use crate::handler::Handler;
 
 /// A connection that starts no request in one whole such period is closed. That one rule, with no
@@ -64,9 +65,9 @@ impl Activity {
 }
 
 impl Server {
-    pub fn start(listener: Listener, node: Node) -> Self {
+    pub fn start(listener: Listener, node: Node, guard: Guard) -> Self {
         let (closing, tasks) = (CancellationToken::new(), TaskTracker::new());
-        let handler = Arc::new(Handler::new(node));
+        let handler = Arc::new(Handler::new(node, guard));
         let accept = accept(listener, handler, closing.clone(), tasks.clone());
         tasks.spawn(closing.clone().run_until_cancelled_owned(accept));
         Self { closing, tasks }

@@ -10,6 +10,7 @@
 //! - `import`: judging a file that comes from outside.
 //! - `vfs`: SQLite's C interface, and the stacks on which it can wait. All `unsafe` is there.
 
+mod caller;
 mod database;
 mod engine;
 mod error;
@@ -23,6 +24,7 @@ mod stream;
 #[allow(unsafe_code)]
 mod vfs;
 
+pub use caller::{Caller, Subject};
 pub use database::Database;
 pub use engine::{Engine, Request};
 pub use error::{BadRequest, Closed, ExecuteError};

@@ -18,3 +18,4 @@ pub use config::Config;
 pub use files::{Export, ReadRange, StoredPages};
 pub use node::{Fleet, FleetNode, Node, StartError};
 pub use request::{Damaged, Description, Failure, Request};
+pub use roost_engine::{Caller, Subject};

@@ -112,14 +112,14 @@ impl Node {
 
     /// Runs a request wherever its entity is, and returns the body of the response.
     pub async fn request(&self, request: Request) -> Result<Bytes, Failure> {
-        let Request { name, endpoint, body, idempotency_key, strict } = request;
+        let Request { name, caller, endpoint, body, idempotency_key, strict } = request;
         let key_is_clients = idempotency_key.is_some();
         let key = self.0.request_key(idempotency_key.as_deref());
         let _inside = self.0.clients.admit(body.len())?;
         match router::route(
             &self.0,
             name,
-            Work::Sql(Sql { endpoint, body, key, key_is_clients, strict }),
+            Work::Sql(Sql { caller, endpoint, body, key, key_is_clients, strict }),
         )
         .await
         {

@@ -1,6 +1,7 @@
 //! What clients ask of a node, and the ways in which that can end.
 
 use bytes::Bytes;
+use roost_engine::Caller;
 use roost_format::{Damage, EntityName, Epoch, TxId};
 use roost_hrana::Endpoint;
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug)]
 pub struct Request {
     pub name: EntityName,
+    pub caller: Caller,
     pub endpoint: Endpoint,
     pub body: Bytes,
     pub idempotency_key: Option<String>,

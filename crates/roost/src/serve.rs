@@ -111,7 +111,7 @@ async fn serve(args: Args, lanes: Lanes) -> Result<()> {
     };
     let peers = PeerServer::start(peer_listener, answer);
     let listener = client_port.listen(max_clients).context("cannot listen for clients")?;
-    let clients = roost_api::Server::start(listener, node.clone());
+    let clients = roost_api::Server::start(listener, node.clone(), roost_api::Guard::open());
     tracing::info!(name, clients = %client_address, peers = %peer_address, bucket = %args.bucket, "serving");
     writeln!(stdout(), "listening on {client_address}").ok();
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_hrana::Endpoint;
 use roost_node::world::{Lane, World};
-use roost_node::{Config, Failure, Node, Request, StartError};
+use roost_node::{Caller, Config, Failure, Node, Request, StartError};
 use roost_sim::world::{Disk, Host};
 use roost_sim::{Logs, Sim};
 use serde_json::{Value, json};
@@ -82,7 +82,14 @@ impl Drop for Rig {
 
 pub fn request(name: &str, body: impl Into<Bytes>) -> Request {
     let (name, body) = (name.parse().expect("the name is valid"), body.into());
-    Request { name, endpoint: Endpoint::PipelineV3, body, idempotency_key: None, strict: false }
+    Request {
+        name,
+        caller: Caller::ANY_WRITER,
+        endpoint: Endpoint::PipelineV3,
+        body,
+        idempotency_key: None,
+        strict: false,
+    }
 }
 
 /// The statement's rows, or `None` if the request or the statement failed. Its text is its key.

@@ -1,6 +1,7 @@
 //! What nodes say to each other. Nothing here is needed for safety.
 
 use bytes::Bytes;
+use roost_engine::Caller;
 use roost_format::{EntityName, LayerId, RequestKey, Slot, TermId};
 use roost_hrana::Endpoint;
 use serde::de::DeserializeOwned;
@@ -52,6 +53,7 @@ pub(crate) enum Work {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sql {
+    pub caller: Caller,
     pub endpoint: Endpoint,
     pub body: Bytes,
     pub key: RequestKey,

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use roost_format::{EntityName, Epoch};
 use roost_hrana::Endpoint;
 use roost_node::world::Lane;
-use roost_node::{Failure, Request};
+use roost_node::{Caller, Failure, Request};
 
 pub(crate) use self::load::Load;
 pub(crate) use self::pair::Pair;
@@ -186,6 +186,7 @@ impl Clients {
     fn request(&self, name: &EntityName, body: Bytes, manner: Manner) -> Request {
         Request {
             name: name.clone(),
+            caller: Caller::ANY_WRITER,
             endpoint: Endpoint::PipelineV3,
             body,
             idempotency_key: manner.keyed.then(|| format!("key-{}", self.sim().new_id())),

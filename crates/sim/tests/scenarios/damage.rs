@@ -4,7 +4,7 @@ use futures::future::join;
 use roost_format::bundle::Index;
 use roost_format::{EntityName, keys};
 use roost_hrana::Endpoint;
-use roost_node::{Config, Failure, Request};
+use roost_node::{Caller, Config, Failure, Request};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
@@ -40,7 +40,14 @@ fn sleepy() -> Config {
 async fn expect_damage(stage: &Stage, object: &str) {
     let body = r#"{"requests":[{"type":"execute","stmt":{"sql":"PRAGMA integrity_check"}}]}"#;
     let (name, endpoint, body) = (name(0), Endpoint::PipelineV3, body.into());
-    let request = Request { name, endpoint, body, idempotency_key: None, strict: false };
+    let request = Request {
+        name,
+        caller: Caller::ANY_WRITER,
+        endpoint,
+        body,
+        idempotency_key: None,
+        strict: false,
+    };
     match stage.request(stage.running()[0], request).await {
         Err(Unanswered::Failed(Failure::Damaged(why))) => assert!(why.contains(object), "{why}"),
         other => panic!("{object}: {other:?}"),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use roost_format::bundle::Index;
 use roost_format::{EntityRecord, ReceiptBlock, Stored, keys};
 use roost_hrana::Endpoint;
-use roost_node::{Config, Request};
+use roost_node::{Caller, Config, Request};
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::BucketFault;
@@ -30,7 +30,14 @@ async fn tell(stage: &Stage, rows: usize) {
     let create = "CREATE TABLE IF NOT EXISTS told (secret, filler)";
     let body = json!({"requests": [execute(create), execute(&insert)]}).to_string().into();
     let (name, endpoint) = (name(DOOMED), Endpoint::PipelineV3);
-    let request = Request { name, endpoint, body, idempotency_key: None, strict: false };
+    let request = Request {
+        name,
+        caller: Caller::ANY_WRITER,
+        endpoint,
+        body,
+        idempotency_key: None,
+        strict: false,
+    };
     stage.request(stage.running()[0], request).await.unwrap();
 }
 

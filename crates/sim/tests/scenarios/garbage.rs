@@ -2,7 +2,7 @@
 
 use roost_format::keys;
 use roost_hrana::Endpoint;
-use roost_node::{Config, Request};
+use roost_node::{Caller, Config, Request};
 use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
 use roost_sim::world::BucketFault;
@@ -103,7 +103,14 @@ fn a_search_spares_a_dropped_layer_that_an_old_snapshot_may_read() {
         let body =
             r#"{"requests":[{"type":"sequence","sql":"BEGIN; SELECT * FROM sqlite_schema"}]}"#;
         let (name, endpoint, body) = (name(0), Endpoint::PipelineV3, body.into());
-        let begin = Request { name, endpoint, body, idempotency_key: None, strict: false };
+        let begin = Request {
+            name,
+            caller: Caller::ANY_WRITER,
+            endpoint,
+            body,
+            idempotency_key: None,
+            strict: false,
+        };
         stage.request(stage.running()[0], begin).await.unwrap();
 
         stage.write(0, LARGE).await;

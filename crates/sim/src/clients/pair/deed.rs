@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use roost_format::EntityName;
 use roost_hrana::Endpoint;
-use roost_node::{Failure, Node, Request};
+use roost_node::{Caller, Failure, Node, Request};
 
 use crate::record::Logs;
 use crate::{Fleet, Unanswered};
@@ -61,7 +61,14 @@ impl Errand {
             Deed::Sql(body) => {
                 let (endpoint, idempotency_key) = (Endpoint::PipelineV3, Some(key));
                 return node
-                    .request(Request { name, endpoint, body, idempotency_key, strict })
+                    .request(Request {
+                        name,
+                        caller: Caller::ANY_WRITER,
+                        endpoint,
+                        body,
+                        idempotency_key,
+                        strict,
+                    })
                     .await;
             }
             Deed::Export => {

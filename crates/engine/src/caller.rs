@@ -1,0 +1,38 @@
+//! Whose request this is.
+
+use serde::{Deserialize, Serialize};
+
+/// Callers that differ share no baton and no idempotency key, so neither can take over the other's
+/// stream or be given the other's reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller {
+    pub subject: Subject,
+    /// Its statements may not write, and never take the writer's turn.
+    pub read_only: bool,
+}
+
+/// A hash of the name of whoever holds a token. It outlasts the token, so that a request repeated
+/// with a renewed one is still known for a repeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subject(u128);
+
+impl Subject {
+    pub const NOBODY: Self = Self(0);
+
+    pub fn named(name: &str) -> Self {
+        let hash = blake3::hash(name.as_bytes());
+        Self(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")))
+    }
+}
+
+impl Caller {
+    /// Everyone, in a fleet without keys.
+    pub const ANY_WRITER: Self = Self { subject: Subject::NOBODY, read_only: false };
+
+    /// Of one length, so that it can be hashed with other things unambiguously.
+    pub fn to_bytes(self) -> [u8; 17] {
+        let mut bytes = [u8::from(self.read_only); 17];
+        bytes[1..].copy_from_slice(&self.subject.0.to_le_bytes());
+        bytes
+    }
+}
