@@ -133,12 +133,20 @@ impl Budget {
 
     pub fn handle_throttled(&mut self, now: Instant) {
         self.advance(now);
-        self.claims.handle_refusal(self.full_share());
         // The 503s of requests that were in flight together are one piece of news.
         if self.throttled_at.is_none_or(|at| now - at >= BACK_OFF_EVERY) {
             self.throttled_at = Some(now);
             self.willingness = (self.willingness * BACK_OFF).max(0.02);
         }
+    }
+
+    /// Besides [`Self::handle_throttled`], when it was a claim that the bucket refused.
+    pub fn handle_claim_refused(&mut self) {
+        self.claims.handle_refusal(self.full_share());
+    }
+
+    pub fn set_claims_waiting(&mut self, claims: usize) {
+        self.claims.set_waiting(claims);
     }
 
     pub fn is_throttled(&self, now: Instant) -> bool {

@@ -3,7 +3,7 @@
 //! When many nodes have a line of claims, the last client waits for as long as the bucket takes
 //! to accept them all. So none of its limit should go unused, and no node should be left behind.
 //! Each refusal takes a little off the pace, and time draws it back to an aim above the share. All
-//! nodes meet the same rate of refusals, and so settle at the same pace.
+//! nodes meet the same rate of refusals, so their paces go as their aims, and a longer wait aims higher.
 
 use std::time::Duration;
 
@@ -11,15 +11,21 @@ use std::time::Duration;
 const AIM_WHEN_CALM: f64 = 3.0;
 /// With the step, this settles at the share when about one request in twelve is refused.
 const AIM_WHEN_REFUSED: f64 = 1.5;
+/// What the aim is multiplied by with no line, and with one that takes `LONG_WAIT_S` or more.
+const HURRY: (f64, f64) = (0.8, 1.4);
+const LONG_WAIT_S: f64 = 8.0;
 /// Requests a second that one refusal takes off the pace.
 const STEP_PER_S: f64 = 5.0;
 const DRAWN_BACK_OVER_S: f64 = 1.0;
 /// A pace that stays far below its aim shows that the limit is not what the fleet was told. The
 /// aim then follows it, slowly enough that a burst of refusals does not count.
-const AIM_FOLLOWS_OVER_S: f64 = 4.0;
-const AIM_AHEAD: f64 = 1.7;
+const AIM_FOLLOWS_OVER_S: f64 = 5.0;
+const AIM_AHEAD: f64 = 2.0;
 const LEAST: f64 = 0.02;
 const CALM_AFTER: Duration = Duration::from_millis(600);
+/// A process that has just started may be one of a whole fleet, whose first burst would have the
+/// sealers' reads refused.
+const CALM_AFTER_START: Duration = Duration::from_secs(5);
 const BURST_S: f64 = 0.3;
 
 /// The pace and its aim are multiples of the share.
@@ -28,12 +34,19 @@ pub(crate) struct ClaimPace {
     pace: f64,
     aim: f64,
     balance: f64,
-    since_refusal: Duration,
+    calm_in: Duration,
+    waiting: usize,
 }
 
 impl Default for ClaimPace {
     fn default() -> Self {
-        Self { pace: AIM_WHEN_CALM, aim: AIM_WHEN_REFUSED, balance: 1.0, since_refusal: CALM_AFTER }
+        Self {
+            pace: 1.0,
+            aim: AIM_WHEN_REFUSED,
+            balance: 1.0,
+            calm_in: CALM_AFTER_START,
+            waiting: 0,
+        }
     }
 }
 
@@ -44,6 +57,10 @@ impl ClaimPace {
         -self.balance / (share * self.pace)
     }
 
+    pub fn set_waiting(&mut self, claims: usize) {
+        self.waiting = claims;
+    }
+
     pub fn spend(&mut self, cost: f64) {
         self.balance -= cost;
     }
@@ -52,18 +69,23 @@ impl ClaimPace {
         // The refusals of one burst come together, and each says less than the one before.
         let step = STEP_PER_S / share * (self.pace / self.aim * AIM_WHEN_REFUSED).min(1.0);
         self.pace = (self.pace - step).max(self.pace * 0.8).max(LEAST);
-        self.since_refusal = Duration::ZERO;
+        self.calm_in = self.calm_in.max(CALM_AFTER);
     }
 
     pub fn advance(&mut self, elapsed: Duration, share: f64) {
         let draw = |value: f64, to: f64, over_s: f64| {
             to * (value / to).powf((-elapsed.as_secs_f64() / over_s).exp())
         };
-        self.since_refusal = self.since_refusal.saturating_add(elapsed);
-        let boost =
-            if self.since_refusal < CALM_AFTER { 1.0 } else { AIM_WHEN_CALM / AIM_WHEN_REFUSED };
+        self.calm_in = self.calm_in.saturating_sub(elapsed);
+        let boost = if self.calm_in.is_zero() {
+            AIM_WHEN_CALM / AIM_WHEN_REFUSED
+        } else {
+            let wait_s = self.waiting as f64 / (share * self.pace);
+            HURRY.0 + (HURRY.1 - HURRY.0) * (wait_s / LONG_WAIT_S).min(1.0)
+        };
         self.pace = draw(self.pace, self.aim * boost, DRAWN_BACK_OVER_S);
-        self.aim = draw(self.aim, AIM_WHEN_REFUSED.min(self.pace * AIM_AHEAD), AIM_FOLLOWS_OVER_S);
+        self.aim =
+            draw(self.aim, AIM_WHEN_REFUSED.min(self.pace * AIM_AHEAD / boost), AIM_FOLLOWS_OVER_S);
         let per_s = share * self.pace;
         self.balance = (self.balance + per_s * elapsed.as_secs_f64()).min(per_s * BURST_S);
     }
@@ -85,7 +107,7 @@ mod tests {
         let (nodes, claims) = (lines.len(), lines.iter().sum::<usize>());
         let share = LIMIT / nodes as f64;
         let mut paces: Vec<_> = lines.iter().map(|_| ClaimPace::default()).collect();
-        paces.iter_mut().for_each(|pace| pace.advance(Duration::from_secs(1), share));
+        paces.iter_mut().for_each(|pace| pace.advance(CALM_AFTER_START, share));
         let (mut tokens, mut refusals, mut sent, mut made) = (per_s, VecDeque::new(), 0, 0);
         let mut tick = 0;
         while made < claims {
@@ -96,6 +118,7 @@ mod tests {
                 lines[node] += 1;
             }
             for node in (0..nodes).map(|turn| (turn + tick * 7) % nodes) {
+                paces[node].set_waiting(lines[node]);
                 paces[node].advance(TICK, share);
                 while lines[node] > 0 && paces[node].wait_s(share) <= 0.0 {
                     paces[node].spend(1.0);

@@ -129,6 +129,10 @@ fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
 /// Every other node is sending entities to a new home too, and it must claim them all within its
 /// own budget. In a large fleet that is less than one a round, so the fraction is drawn.
 fn moves_per_home(term: &Term, nodes: usize) -> usize {
+    // A move would put an entity that is being served into a line of claims, twice.
+    if term.node.store.writes.is_throttled() {
+        return 0;
+    }
     let by_all = term.node.store.writes.share() * MOVES_OF_SHARE * ROUND.as_secs_f64();
     let fraction = (term.tasks.random() % 1024) as f64 / 1024.0;
     (by_all / (nodes.max(2) - 1) as f64 + fraction) as usize

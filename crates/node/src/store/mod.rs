@@ -129,7 +129,10 @@ impl Store {
         }
     }
 
-    pub fn share_among(&self, nodes: usize) {
+    /// Takes this node's share of the limits, from the terms that are open and being sealed.
+    pub fn share_among(&self, open: usize, being_sealed: usize) {
+        // In a restart, the terms that are being sealed stand for nodes that are about to join.
+        let nodes = open.max(being_sealed);
         self.writes.share_among(nodes);
         self.reads.share_among(nodes);
     }
@@ -211,7 +214,7 @@ impl Store {
     pub async fn write_segment(&self, key: &str, bytes: Bytes, when: Condition) -> Option<Written> {
         let cost = Cost { pacer: &self.writes, requests: 1, bytes: bytes.len() as u64 };
         self.writes.spend(Priority::Segment, 1).await;
-        self.attempt(cost, self.write_once(Lane::Log, key, &bytes, &when)).await
+        self.attempt(Priority::Segment, cost, self.write_once(Lane::Log, key, &bytes, &when)).await
     }
 
     /// A refusal may be caused by an earlier copy of our own, so the object is read to tell.
@@ -247,7 +250,8 @@ impl Store {
         if why == Purpose::Claim && cost.pacer.is_throttled() {
             slow *= PATIENCE_WHEN_THROTTLED;
         }
-        let mut copies: FuturesUnordered<_> = [self.attempt(cost, request())].into_iter().collect();
+        let mut copies: FuturesUnordered<_> =
+            [self.attempt(why.priority(), cost, request())].into_iter().collect();
         let mut hedge = None;
         let mut pause = FIRST_PAUSE;
         loop {
@@ -263,13 +267,13 @@ impl Store {
             if copies.is_empty() {
                 // At the back of a line that is seconds long, each refusal would add the whole wait again.
                 cost.pacer.spend_ahead(why.priority(), cost.requests).await;
-                copies.push(self.attempt(cost, request()));
+                copies.push(self.attempt(why.priority(), cost, request()));
             } else if copies.len() < MAX_COPIES {
                 hedge = hedge.or_else(|| self.hedges.try_acquire().ok());
                 if hedge.is_some() || why == Purpose::Lease {
                     // It joins no line, or the first copy's answer could come and not be seen.
                     cost.pacer.spend(Priority::Now, cost.requests).await;
-                    copies.push(self.attempt(cost, request()));
+                    copies.push(self.attempt(why.priority(), cost, request()));
                 }
             }
         }
@@ -292,6 +296,7 @@ impl Store {
 
     async fn attempt<T>(
         &self,
+        priority: Priority,
         cost: Cost<'_>,
         request: impl Future<Output = Result<T, BucketError>>,
     ) -> Option<T> {
@@ -301,7 +306,7 @@ impl Store {
         }
         match self.tasks.within(ATTEMPT_LIMIT + cost.transfer_time() * 20, request).await? {
             Ok(answer) => return Some(answer),
-            Err(BucketError::Throttled) => cost.pacer.handle_throttled(),
+            Err(BucketError::Throttled) => cost.pacer.handle_throttled(priority),
             Err(error) => tracing::debug!(%error, "a bucket request failed"),
         }
         timing.sent = None;

@@ -61,6 +61,9 @@ impl Pacer {
     pub async fn spend_ahead(&self, priority: Priority, requests: usize) {
         let line = &self.lines[priority as usize];
         let _first = if may_wait(priority) { Some(line.front.lock().await) } else { None };
+        if priority == Priority::Claim {
+            self.budget.lock().set_claims_waiting(self.claims_waiting());
+        }
         loop {
             let spent = self.budget.lock().spend(priority, requests as f64, self.tasks.now());
             match spent {
@@ -70,7 +73,7 @@ impl Pacer {
         }
     }
 
-    pub fn claims_waiting(&self) -> usize {
+    fn claims_waiting(&self) -> usize {
         self.lines[Priority::Claim as usize].length.load(Ordering::Relaxed)
     }
 
@@ -92,8 +95,12 @@ impl Pacer {
         self.budget.lock().segment_gap(self.tasks.now())
     }
 
-    pub fn handle_throttled(&self) {
-        self.budget.lock().handle_throttled(self.tasks.now());
+    pub fn handle_throttled(&self, priority: Priority) {
+        let mut budget = self.budget.lock();
+        budget.handle_throttled(self.tasks.now());
+        if priority == Priority::Claim {
+            budget.handle_claim_refused();
+        }
     }
 
     pub fn is_throttled(&self) -> bool {

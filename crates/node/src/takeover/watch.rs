@@ -38,7 +38,7 @@ pub(crate) async fn watch(term: Arc<Term>) {
         let peers = roster.open_terms();
         if is_round {
             next_round = term.tasks.now() + PING_EVERY;
-            node.store.share_among(peers.len());
+            node.store.share_among(peers.len(), roster.sealing_terms().len());
         }
         for peer in peers.iter().filter(|peer| peer.member.term != term.id) {
             let is_due =
