@@ -18,6 +18,7 @@ use roost_protocol::receipts::Receipts;
 
 use super::birth;
 use super::checkpoint::{is_new_to, pack_pages};
+use super::home::Home;
 use super::layer::Layer;
 use super::resident::Resident;
 use super::steps::Steps;
@@ -41,11 +42,8 @@ pub(super) async fn wake(
     may_claim: bool,
 ) -> Result<Resident, Absent> {
     let node = &term.node;
-    let was_home = may_claim && is_home(term, name);
-    // While a fleet starts, each node is for a moment the home of entities that belong elsewhere.
-    // It would keep them in a line of its own for seconds, and pay for each twice.
-    let home_moves =
-        || until(&node.roster.changed, || (was_home && !is_home(term, name)).then_some(()));
+    let home = may_claim.then(|| Home::of(term, name));
+    let home_moves = || until(&node.roster.changed, || home.as_ref()?.has_moved().then_some(()));
     loop {
         let mut steps = Steps::begin(node);
         let read = unless(home_moves(), read_record(node, Purpose::Claim, name)).await;
@@ -108,10 +106,6 @@ pub(super) async fn wake(
             }
         }
     }
-}
-
-fn is_home(term: &Term, name: &EntityName) -> bool {
-    term.node.roster.view().home(name).is_some_and(|home| home.member.term == term.id)
 }
 
 /// Whether callers should be sent to `owner`. One that does not answer is probably about to be

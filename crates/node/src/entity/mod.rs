@@ -4,6 +4,7 @@
 mod birth;
 mod checkpoint;
 mod claim;
+mod home;
 mod house;
 mod image;
 mod janitor;

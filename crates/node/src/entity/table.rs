@@ -76,7 +76,7 @@ pub(super) enum Absent {
     PerhapsAt(TermId),
     /// It is free, but this node was not asked as its home.
     Unclaimed,
-    /// Another node has become its home since the wake began.
+    /// Another node has just become its home.
     HomeMoved,
     Failed(Failure),
 }

@@ -44,6 +44,8 @@ const PATIENCE_WHEN_THROTTLED: u32 = 3;
 const SEGMENT_GAP_WHEN_SWAMPED: Duration = Duration::from_millis(250);
 const FIRST_PAUSE: Duration = Duration::from_millis(30);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// A seal waits for the unluckiest of hundreds of reads, and all of a term's claims wait for that.
+const LONGEST_PAUSE_OF_FAILOVER_READS: Duration = Duration::from_millis(120);
 /// When nobody is waiting, a slow request is given this much longer before it is sent again.
 const UNHURRIED: Duration = Duration::from_millis(1500);
 /// A request is given up after this and twenty times its transfer time, and is then sent anew.
@@ -140,7 +142,15 @@ impl Store {
     /// The time between segments. On a slow bucket, a fast pace would add many bytes and little speed.
     pub fn segment_gap(&self) -> Duration {
         let gap = self.writes.segment_gap().max(self.latency.lock().slow() / SEGMENTS_IN_FLIGHT);
-        if self.writes.is_swamped() { gap.max(SEGMENT_GAP_WHEN_SWAMPED) } else { gap }
+        if self.is_swamped() { gap.max(SEGMENT_GAP_WHEN_SWAMPED) } else { gap }
+    }
+
+    /// The bucket is at a limit, and the claims in line will need over a second of our writes.
+    fn is_swamped(&self) -> bool {
+        let (swaps, reads) = (self.writes.claims_waiting(), self.reads.claims_waiting());
+        swaps > 0
+            && (swaps + reads) as f64 > self.writes.full_share()
+            && (self.writes.is_throttled() || self.reads.is_throttled())
     }
 
     pub async fn get(&self, why: Purpose, key: &str, range: Option<Range<u64>>) -> Option<Object> {
@@ -253,6 +263,11 @@ impl Store {
         let mut copies: FuturesUnordered<_> =
             [self.attempt(why.priority(), cost, request())].into_iter().collect();
         let mut hedge = None;
+        let is_read = std::ptr::eq(cost.pacer, &raw const self.reads);
+        let longest_pause = match why {
+            Purpose::Lease | Purpose::Estate if is_read => LONGEST_PAUSE_OF_FAILOVER_READS,
+            _ => LONGEST_PAUSE,
+        };
         let mut pause = FIRST_PAUSE;
         loop {
             let patience = slow * copies.len() as u32;
@@ -260,7 +275,7 @@ impl Store {
                 Some(Some(Some(answer))) => return answer,
                 Some(_) => {
                     self.tasks.sleep_about(pause).await;
-                    pause = (pause * 2).min(LONGEST_PAUSE);
+                    pause = (pause * 2).min(longest_pause);
                 }
                 None => {}
             }

@@ -73,14 +73,12 @@ impl Pacer {
         }
     }
 
-    fn claims_waiting(&self) -> usize {
+    pub fn claims_waiting(&self) -> usize {
         self.lines[Priority::Claim as usize].length.load(Ordering::Relaxed)
     }
 
-    /// The bucket is at its limit, and claims are waiting for a second or more of it.
-    pub fn is_swamped(&self) -> bool {
-        let budget = self.budget.lock();
-        budget.is_throttled(self.tasks.now()) && self.claims_waiting() as f64 > budget.full_share()
+    pub fn full_share(&self) -> f64 {
+        self.budget.lock().full_share()
     }
 
     pub fn share_among(&self, nodes: usize) {

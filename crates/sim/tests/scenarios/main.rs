@@ -5,6 +5,7 @@ mod damage;
 mod deletion;
 mod failover;
 mod garbage;
+mod heirs;
 mod partitions;
 mod ring;
 mod scans;
