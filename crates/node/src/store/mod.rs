@@ -34,7 +34,7 @@ const MAX_COPIES: usize = 3;
 const MAX_CLAIM_REQUESTS: usize = 128;
 /// The same for reads of a dead term's packs, which are large.
 const MAX_ESTATE_REQUESTS: usize = 32;
-/// On a bucket this slow, each of them counts as two.
+/// On a bucket this slow, each of them counts as two, and a read of a pack as four.
 const SLOW_BUCKET: Duration = Duration::from_millis(450);
 /// When more than this are slow at once, the trouble is not one that more copies would get round.
 const MAX_HEDGES: usize = 48;
@@ -296,8 +296,9 @@ impl Store {
 
     /// Waits for the budget, and then for room among the requests of its kind that are in flight.
     async fn wait_for_turn(&self, why: Purpose, cost: Cost<'_>) -> Option<SemaphorePermit<'_>> {
+        let weight = |if_slow| if self.latency.lock().slow() > SLOW_BUCKET { if_slow } else { 1 };
         if why == Purpose::Estate {
-            let room = self.estate_requests.acquire().await.ok();
+            let room = self.estate_requests.acquire_many(weight(4)).await.ok();
             cost.pacer.spend_ahead(why.priority(), cost.requests).await;
             return room;
         }
@@ -305,8 +306,7 @@ impl Store {
         if why != Purpose::Claim {
             return None;
         }
-        let weight = if self.latency.lock().slow() > SLOW_BUCKET { 2 } else { 1 };
-        self.claim_requests.acquire_many(weight).await.ok()
+        self.claim_requests.acquire_many(weight(2)).await.ok()
     }
 
     async fn attempt<T>(
