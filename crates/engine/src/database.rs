@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use roost_format::{EntityName, Epoch, TxId};
 use tokio::sync::Semaphore;
 
+use crate::allowance::Allowance;
 use crate::engine::Common;
 use crate::pages::History;
 use crate::pool::{Pool, Pools};
@@ -21,6 +22,7 @@ pub(crate) struct Shared {
     pub engine: Arc<Common>,
     pub name: EntityName,
     pub epoch: Epoch,
+    pub allowance: Arc<Allowance>,
     /// One permit: the writer's turn. Waiters get it in the order in which they came.
     pub turn: Arc<Semaphore>,
     /// Never held while SQL runs or anything is awaited.
@@ -55,17 +57,19 @@ impl Database {
     ) -> Self {
         let state = State { history, streams: Streams::default(), pool: None, closed: false };
         let turn = Arc::new(Semaphore::new(1));
-        Self(Arc::new(Shared { engine, name, epoch, turn, state: Mutex::new(state) }))
+        let allowance = engine.allowances.of(&name, &engine.limits);
+        Self(Arc::new(Shared { engine, name, epoch, allowance, turn, state: Mutex::new(state) }))
     }
 
-    /// Runs a request in the caller's task, which it yields about every millisecond.
+    /// Runs a request in the caller's task, which it yields about every millisecond. A slow one
+    /// moves to a thread of its own.
     ///
     /// `key` is the same for every retry of one request. A retry does not run, and gets the first
     /// reply with no [`Write`](crate::Write), while the first is running or unpublished, or is the
     /// latest request of a transaction. Once a write is published, remembering it is up to the caller.
     ///
     /// The future may be dropped at any time. Nothing of the request is then published, and a
-    /// transaction that it was running in is lost.
+    /// transaction that it was running in is lost, unless its step ends first.
     pub async fn execute(&self, request: &Request, key: u128) -> Result<Executed, ExecuteError> {
         let shared = &self.0;
         assert_eq!(request.name, shared.name, "the request was parsed for another entity");
@@ -73,9 +77,11 @@ impl Database {
         match Ticket::admit(shared, request, key).await? {
             stream::Admitted::Repeat(answer) => Ok(answer.into()),
             stream::Admitted::Run(ticket, start) => {
-                let run = || stream::run(request, ticket, start);
-                let Common { env, limits, .. } = &*shared.engine;
-                vfs::run(&**env, limits.memory_bytes, run).await.or(Err(ExecuteError::Busy))?
+                let request = request.clone();
+                let run = move || stream::run(&request, ticket, start);
+                vfs::run(&shared.engine, &shared.allowance, run)
+                    .await
+                    .or(Err(ExecuteError::Busy))?
             }
         }
     }

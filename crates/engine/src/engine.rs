@@ -7,6 +7,7 @@ use roost_format::{EntityName, Epoch, TxId};
 use roost_hrana::{Endpoint, Pipeline, StreamRequest};
 use tokio::sync::Semaphore;
 
+use crate::allowance::Allowances;
 use crate::pages::History;
 use crate::pool::Pools;
 use crate::stream::{Baton, BatonKey, Hold};
@@ -23,6 +24,7 @@ pub(crate) struct Common {
     pub request_quota: Semaphore,
     pub held_stream_quota: Arc<Semaphore>,
     pub pools: Arc<Pools>,
+    pub allowances: Arc<Allowances>,
 }
 
 impl Engine {
@@ -36,6 +38,7 @@ impl Engine {
             request_quota: Semaphore::new(limits.requests_per_node),
             held_stream_quota: Arc::new(Semaphore::new(limits.held_streams_per_node)),
             pools: Pools::new(&limits),
+            allowances: Allowances::new(&limits),
             limits,
         }))
     }
@@ -59,7 +62,7 @@ impl Engine {
             name: name.clone(),
             endpoint,
             baton,
-            requests: pipeline.requests,
+            requests: Arc::new(pipeline.requests),
             body_hash: xxhash_rust::xxh3::xxh3_64(body),
         })
     }
@@ -83,7 +86,7 @@ pub struct Request {
     pub(crate) name: EntityName,
     pub(crate) endpoint: Endpoint,
     pub(crate) baton: Baton,
-    pub(crate) requests: Vec<StreamRequest>,
+    pub(crate) requests: Arc<Vec<StreamRequest>>,
     pub(crate) body_hash: u64,
 }
 

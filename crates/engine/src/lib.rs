@@ -10,6 +10,7 @@
 //! - `import`: judging a file that comes from outside.
 //! - `vfs`: SQLite's C interface, and the stacks on which it can wait. All `unsafe` is there.
 
+mod allowance;
 mod caller;
 mod database;
 mod engine;

@@ -14,12 +14,15 @@ pub struct Limits {
     pub transaction_bytes: usize,
     /// One text, blob or row.
     pub value_bytes: usize,
-    /// The text of one statement. Compiling cannot yield, and can take time in the square of this.
+    /// The text of one statement.
     pub statement_bytes: usize,
     /// No more rows are added to a reply of this size.
     pub reply_bytes: usize,
-    /// What SQLite allocates for one request, sorting and temporary tables included.
+    /// What one request allocates: sorting, temporary tables and its reply's rows included.
     pub memory_bytes: usize,
+    /// The same for all requests together, and the TEMP tables that streams keep, less half a MiB for each.
+    pub memory_bytes_per_database: usize,
+    pub memory_bytes_per_node: usize,
     /// The SQL that one stream has stored. It travels in the baton.
     pub stored_sql_bytes: usize,
 
@@ -39,6 +42,9 @@ pub struct Limits {
     /// Requests that are running or waiting. Each has a stack, which costs two memory mappings.
     pub requests_per_node: usize,
     pub requests_per_database: usize,
+    /// Requests that run aside at one moment, each on a thread of its own.
+    pub threads_per_node: usize,
+    pub threads_per_database: usize,
     /// Streams that keep a connection between requests, for a transaction or for TEMP objects.
     pub held_streams_per_node: usize,
     pub held_streams_per_database: usize,
@@ -67,6 +73,8 @@ impl Default for Limits {
             statement_bytes: MIB,
             reply_bytes: 32 * MIB,
             memory_bytes: 256 * MIB,
+            memory_bytes_per_database: 384 * MIB,
+            memory_bytes_per_node: 1024 * MIB,
             stored_sql_bytes: 256 * KIB,
 
             statement_time: Duration::from_secs(10),
@@ -79,6 +87,8 @@ impl Default for Limits {
 
             requests_per_node: 8192,
             requests_per_database: 1024,
+            threads_per_node: 256,
+            threads_per_database: 2,
             held_streams_per_node: 8192,
             held_streams_per_database: 128,
             pooled_connections_per_node: 12_000,

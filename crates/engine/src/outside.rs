@@ -16,6 +16,10 @@ pub trait Environment: Send + Sync {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// Lets other tasks have the thread.
     fn yield_now(&self) -> BoxFuture<'static, ()>;
+    /// Runs work that may take any time, where it holds up nothing else.
+    fn run_aside(&self, work: Box<dyn FnOnce() + Send>) {
+        work();
+    }
     fn random(&self) -> u64;
 }
 

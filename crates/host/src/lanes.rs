@@ -14,6 +14,9 @@ use tokio::sync::oneshot;
 /// Threads for disk I/O and name look-ups, started only when needed.
 const MAX_BLOCKING_THREADS: usize = 16;
 
+/// More than the engine asks for, so that nothing waits here.
+const MAX_THREADS_ASIDE: usize = 1024;
+
 /// Linux's monotonic clock stops while the machine is suspended, and would let a stale owner read.
 #[cfg(target_os = "linux")]
 const CLOCK: ClockId = ClockId::Boottime;
@@ -25,6 +28,29 @@ pub struct Runtimes {
     log: Threads,
     requests: Threads,
     background: Threads,
+    aside: Aside,
+}
+
+/// Threads for slow SQL, started when needed. Some may be stuck, so nobody waits for them to end.
+struct Aside(Option<Runtime>);
+
+impl Aside {
+    fn new() -> io::Result<Self> {
+        let mut builder = Builder::new_current_thread();
+        // A tenth of a request thread's share.
+        builder.thread_name("aside").on_thread_start(|| lower_thread_priority(10));
+        Ok(Self(Some(builder.max_blocking_threads(MAX_THREADS_ASIDE).build()?)))
+    }
+
+    fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("present until dropped").handle()
+    }
+}
+
+impl Drop for Aside {
+    fn drop(&mut self) {
+        self.0.take().expect("present until dropped").shutdown_background();
+    }
 }
 
 impl Runtimes {
@@ -33,7 +59,11 @@ impl Runtimes {
         Ok(Self {
             log: Threads::start("log", 1, || {})?,
             requests: Threads::start("requests", request_threads.get(), || {})?,
-            background: Threads::start("background", background_threads, lower_thread_priority)?,
+            // A third of a request thread's share, and no less: these take locks that requests want.
+            background: Threads::start("background", background_threads, || {
+                lower_thread_priority(5)
+            })?,
+            aside: Aside::new()?,
         })
     }
 
@@ -42,6 +72,7 @@ impl Runtimes {
             log: self.log.handle().clone(),
             requests: self.requests.handle().clone(),
             background: self.background.handle().clone(),
+            aside: self.aside.handle().clone(),
         }
     }
 
@@ -86,11 +117,10 @@ impl Threads {
     }
 }
 
-/// A third of a request thread's share, and no less: background tasks take locks that requests want.
-fn lower_thread_priority() {
+fn lower_thread_priority(by: i32) {
     // Elsewhere the priority belongs to the whole process.
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(5) {
+    if let Err(error) = rustix::process::nice(by) {
         tracing::warn!(%error, "background work runs at normal priority");
     }
 }
@@ -101,12 +131,14 @@ pub struct Lanes {
     log: Handle,
     requests: Handle,
     background: Handle,
+    aside: Handle,
 }
 
 impl Lanes {
     /// All lanes on the caller's runtime, for tests and short-lived commands.
     pub fn shared() -> Self {
-        Self { log: Handle::current(), requests: Handle::current(), background: Handle::current() }
+        let [log, requests, background, aside] = [(); 4].map(|()| Handle::current());
+        Self { log, requests, background, aside }
     }
 
     pub(crate) fn handle(&self, lane: Lane) -> &Handle {
@@ -163,6 +195,10 @@ impl Host for Lanes {
 
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
         self.handle(lane).spawn(task);
+    }
+
+    fn run_aside(&self, work: Box<dyn FnOnce() + Send>) {
+        self.aside.spawn_blocking(work);
     }
 
     fn random(&self) -> u64 {

@@ -297,6 +297,11 @@ impl Rows<'_> {
         Ok(())
     }
 
+    /// Of the whole reply so far.
+    pub fn bytes(&self) -> usize {
+        self.out.len()
+    }
+
     pub fn check_size(&self) -> Result<(), TooLarge> {
         check_size(self.out, self.max_bytes)
     }

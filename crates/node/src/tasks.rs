@@ -172,6 +172,10 @@ impl roost_engine::Environment for Tasks {
         self.host.yield_now()
     }
 
+    fn run_aside(&self, work: Box<dyn FnOnce() + Send>) {
+        self.host.run_aside(work);
+    }
+
     fn random(&self) -> u64 {
         self.host.random()
     }

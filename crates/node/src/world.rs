@@ -42,6 +42,10 @@ pub trait Host: Send + Sync {
     /// Lets the lane's other tasks, and its I/O, have a turn.
     fn yield_now(&self) -> BoxFuture<'static, ()>;
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>);
+    /// Runs SQL that may not yield for a long time. A real host gives it a thread of low priority.
+    fn run_aside(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn(Lane::Background, Box::pin(async move { work() }));
+    }
     /// Unpredictable enough for keys.
     fn random(&self) -> u64;
 }

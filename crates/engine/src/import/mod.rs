@@ -43,7 +43,7 @@ pub struct Imported<S> {
 
 impl Engine {
     /// `spare` must be empty.
-    pub async fn import<S: Spool>(
+    pub async fn import<S: Spool + 'static>(
         &self,
         mut file: S,
         mut spare: S,
@@ -55,13 +55,19 @@ impl Engine {
         // An engine of its own, so that nothing of the file can reach a pooled connection.
         let engine = Engine::new(self.0.env.clone(), [0; 32], limits);
 
-        let work = || examine(&engine, (&mut file, &mut spare), &header);
-        let examined = vfs::run(&*self.0.env, self.0.limits.memory_bytes, work).await;
+        let common = engine.0.clone();
+        let allowance = self.0.allowances.of_nobody(&self.0.limits);
+        let work = move || {
+            vfs::go_aside();
+            (examine(&engine, (&mut file, &mut spare), &header), file, spare)
+        };
+        let (examined, file, spare) =
+            vfs::run(&common, &allowance, work).await.or(Err(ImportError::Unavailable))?;
         // SQLite reports some failures to read as damage.
         if file.has_failed() || spare.has_failed() {
             return Err(ImportError::Unavailable);
         }
-        let was_rewritten = examined.or(Err(ImportError::Unavailable))??;
+        let was_rewritten = examined?;
         let mut spool = if was_rewritten { spare } else { file };
         let page_count = Header::settle(&mut spool).await?.page_count;
         Ok(Imported { spool, page_count })

@@ -2,6 +2,7 @@
 
 use roost_hrana::Error;
 
+use crate::Limits;
 use crate::vfs::{Connection, SqliteError, codes};
 
 pub const PARSE_ERROR: &str = "SQL_PARSE_ERROR";
@@ -32,10 +33,7 @@ pub fn explain(connection: &Connection, error: SqliteError) -> Error {
             "a database may hold {} bytes, and one request or transaction may change {}",
             limits.database_bytes, limits.transaction_bytes
         ),
-        codes::SQLITE_NOMEM => format!(
-            "the statement needs over {} bytes of memory, or is nested too deeply",
-            limits.memory_bytes
-        ),
+        codes::SQLITE_NOMEM => out_of_memory(limits),
         codes::SQLITE_TOOBIG => format!(
             "a value or a row may hold {} bytes, and a statement's text {}",
             limits.value_bytes, limits.statement_bytes
@@ -43,6 +41,14 @@ pub fn explain(connection: &Connection, error: SqliteError) -> Error {
         _ => format!("SQLite error: {}", error.message),
     };
     Error::new(code_name(&error), message)
+}
+
+pub fn out_of_memory(limits: &Limits) -> String {
+    format!(
+        "the statement is too complex, or memory ran out: a request may use {} bytes, those of one \
+        database {} together, and a node's {}",
+        limits.memory_bytes, limits.memory_bytes_per_database, limits.memory_bytes_per_node
+    )
 }
 
 fn code_name(error: &SqliteError) -> &'static str {

@@ -2,6 +2,7 @@
 
 mod connect;
 mod errors;
+mod hazard;
 mod pace;
 mod sandbox;
 mod schema;
@@ -10,7 +11,8 @@ mod statement;
 mod text;
 
 pub use connect::connect;
-pub use errors::{PARSE_ERROR, explain, may_end_transaction};
+pub use errors::{PARSE_ERROR, explain, may_end_transaction, out_of_memory};
+pub use hazard::Hazard;
 pub use pace::Pace;
 pub use sandbox::{Action, Verdict};
 pub use schema::Schema;
@@ -20,6 +22,7 @@ pub use statement::{
 };
 pub use text::{Kind, is_blank};
 
+use crate::allowance::Grant;
 use crate::pages::View;
 
 /// Our side of a connection: all that SQLite's callbacks need.
@@ -30,6 +33,10 @@ pub struct Context {
     pub tally: settings::Tally,
     /// What the database had when the connection was opened.
     pub schema: Schema,
+    /// The worst among its tables, indexes, views and triggers.
+    pub hazard: Hazard,
+    /// For the TEMP tables that it keeps between requests.
+    pub kept_memory: Option<Grant>,
     flags: settings::Flags,
 }
 
@@ -41,6 +48,8 @@ impl Context {
             sandbox: sandbox::Sandbox::default(),
             tally: settings::Tally::default(),
             schema: Schema::default(),
+            hazard: Hazard::None,
+            kept_memory: None,
             flags: settings::Flags::default(),
         }
     }
@@ -56,6 +65,10 @@ impl Context {
     /// Returns whether the statement, which is not running, may go on.
     pub fn tick(&mut self) -> bool {
         self.pace.tick(&mut self.view)
+    }
+
+    pub fn note(&mut self, hazard: Hazard) {
+        self.hazard = self.hazard.max(hazard);
     }
 
     pub fn random(&self) -> u64 {

@@ -1,12 +1,18 @@
-//! Makes long SQL share its thread, and stops SQL that runs too long.
+//! Makes long SQL share its thread and then leave it, and stops SQL that runs too long.
+//!
+//! SQLite calls back only at the end of a loop, so the work between two ticks is the length of a
+//! program times the cost of a step. It is short while programs and values are small and no function
+//! is [quadratic](super::Hazard). A request that breaks any of those goes aside at once.
 
 use std::ffi::c_int;
 use std::time::Duration;
 
-use crate::ExecuteError;
 use crate::pages::View;
+use crate::{ExecuteError, vfs};
 
 const SLICE: Duration = Duration::from_micros(750);
+/// Aside, a request pauses only to let the next of its database run, or to be cancelled.
+const SLICE_ASIDE: Duration = Duration::from_millis(20);
 /// Few ticks are this short. Counting each as at least this makes SQL yield and end, always at the
 /// same steps, where the clock stands still while code runs, as it does in a simulation.
 const SHORTEST_TICK: Duration = Duration::from_micros(2);
@@ -17,11 +23,15 @@ pub struct Pace {
     last_tick: Duration,
     slice_spent: Duration,
     statement_spent: Duration,
+    request_spent: Duration,
 }
 
 impl Pace {
     /// Steps of SQLite's virtual machine. One can take milliseconds, so the clock is read often.
     pub const STEPS_PER_TICK: c_int = 250;
+    /// Of a value or a program.
+    pub const LARGE_BYTES: usize = 64 << 10;
+    pub const ON_SHARED_THREAD: Duration = Duration::from_millis(10);
 
     pub fn new(view: &View) -> Self {
         Self { last_tick: running_clock(view), ..Self::default() }
@@ -40,7 +50,14 @@ impl Pace {
         self.last_tick = now;
         self.statement_spent += spent;
         self.slice_spent += spent;
-        if self.slice_spent >= SLICE {
+        self.request_spent += spent;
+        if self.request_spent >= Self::ON_SHARED_THREAD {
+            vfs::go_aside();
+        }
+        if vfs::is_cancelled() {
+            view.fail(ExecuteError::Closed);
+        }
+        if self.slice_spent >= if vfs::is_aside() { SLICE_ASIDE } else { SLICE } {
             self.slice_spent = Duration::ZERO;
             share_thread(view);
         }

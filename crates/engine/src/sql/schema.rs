@@ -10,6 +10,7 @@ use std::ops::Range;
 use roost_format::PageNo;
 use roost_hrana::ValueRef;
 
+use super::Hazard;
 use super::statement::with_own;
 use crate::pages::{SchemaCookie, View};
 use crate::vfs::{Connection, SqliteError, codes};
@@ -47,7 +48,11 @@ impl Schema {
             let mut is_exception = false;
             while rows.step()? {
                 let mut row = rows.row();
-                match (row.next(), row.next()) {
+                let (is_special, text) = (row.next(), row.next());
+                if let Some(ValueRef::Text(text)) = text {
+                    connection.context().note(Hazard::of(text));
+                }
+                match (is_special, text) {
                     (Some(ValueRef::Integer(0)), Some(ValueRef::Text(text))) => {
                         digest.update(&(text.len() as u64).to_le_bytes()).update(text);
                     }

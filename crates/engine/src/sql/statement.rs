@@ -1,10 +1,12 @@
 //! Compiling, binding and running one statement.
 
+use std::ffi::c_int;
+
 use roost_hrana::{Effect, Error, NamedArg, Rows, TooLarge, Value, ValueRef};
 
 use super::sandbox::StandIn;
-use super::{Kind, PARSE_ERROR, is_blank, settings};
-use crate::vfs::{Connection, SqliteError, Statement};
+use super::{Hazard, Kind, PARSE_ERROR, is_blank, settings};
+use crate::vfs::{self, Connection, SqliteError, Statement, codes};
 
 #[derive(Debug)]
 pub enum Failure {
@@ -144,6 +146,7 @@ pub fn run(
     out: Option<(&mut Rows<'_>, bool)>,
 ) -> Result<Effect, Failure> {
     let changes_rows = kind == Kind::Change || (kind == Kind::With && !statement.is_readonly());
+    take_care(connection, &statement, kind)?;
     connection.context().sandbox.vacuuming = kind == Kind::Vacuum;
     let first = statement.step();
     connection.context().sandbox.vacuuming = false;
@@ -153,9 +156,11 @@ pub fn run(
     if let Some((rows, want_rows)) = out {
         rows.columns(statement.columns());
         while at_row && want_rows {
-            if let Err(too_large) = rows.row(statement.row()) {
+            let bytes_before = rows.bytes();
+            let added = rows.row(statement.row()).map_err(Failure::TooLarge);
+            if added.is_err() || !vfs::reserve(rows.bytes() - bytes_before) {
                 statement.abort();
-                return Err(Failure::TooLarge(too_large));
+                return Err(added.err().unwrap_or_else(|| stopped(codes::SQLITE_NOMEM)));
             }
             at_row = statement.step()?;
         }
@@ -170,6 +175,29 @@ pub fn run(
         affected_row_count: connection.change_counts().latest as u64,
         last_insert_rowid: Some(connection.last_insert_rowid()),
     })
+}
+
+fn take_care(
+    connection: &Connection,
+    statement: &Statement<'_>,
+    kind: Kind,
+) -> Result<(), Failure> {
+    let mut context = connection.context();
+    // What it creates can be used before the schema is next read.
+    if kind == Kind::Schema {
+        context.note(statement.hazard());
+    }
+    if context.hazard.max(statement.hazard()) >= Hazard::Slow {
+        vfs::go_aside();
+    }
+    if context.hazard == Hazard::Vectors {
+        vfs::allow_overdraft();
+    }
+    if vfs::is_cancelled() { Err(stopped(codes::SQLITE_INTERRUPT)) } else { Ok(()) }
+}
+
+fn stopped(extended_code: c_int) -> Failure {
+    Failure::Sqlite(SqliteError { extended_code, message: String::new() })
 }
 
 /// Runs a statement of the engine's own, outside the sandbox. Returns its first value, if that is an integer.

@@ -10,11 +10,12 @@ use super::baton::{Baton, Hold};
 use super::runner::{Runner, Status, Trace, check_reply_size};
 use super::table::Answer;
 use super::ticket::{Destination, Ticket};
+use crate::allowance::PIECE_BYTES;
 use crate::database::State;
 use crate::pages::Turn;
 use crate::sql::{self, Settings};
-use crate::vfs::Connection;
-use crate::{Closed, ExecuteError, Request};
+use crate::vfs::{self, Connection};
+use crate::{BadRequest, Closed, ExecuteError, Request};
 
 #[derive(Debug)]
 pub struct Executed {
@@ -134,6 +135,13 @@ fn finish(
     mut baton: Baton,
     reply: Reply,
 ) -> Result<Executed, ExecuteError> {
+    if vfs::is_overdrawn() {
+        let message = sql::out_of_memory(&ticket.shared.engine.limits);
+        return Err(BadRequest { code: "OUT_OF_MEMORY", message }.into());
+    }
+    if vfs::is_cancelled() {
+        return Err(ExecuteError::Closed);
+    }
     let settings = Settings::read(&connection);
     connection.context().view.end_request();
     let writes = trace.tried_to_write || connection.context().view.has_commits();
@@ -178,11 +186,13 @@ fn destination(
     sequence: u64,
 ) -> Result<Destination, ExecuteError> {
     connection.empty_cache();
+    connection.context().kept_memory = None;
     let used_temp = connection.context().sandbox.used_temp();
     if status == Status::Open && (used_temp || !connection.is_autocommit()) {
         // A request's memory is bounded, but TEMP tables could grow with each.
-        if connection.cache_bytes() > ticket.shared.engine.limits.memory_bytes {
-            return Err(ExecuteError::Busy);
+        if let Some(bytes) = connection.cache_bytes().checked_sub(PIECE_BYTES) {
+            let kept = ticket.shared.allowance.memory(bytes).ok_or(ExecuteError::Busy)?;
+            connection.context().kept_memory = Some(kept);
         }
         ticket.reserve_stream(sequence)
     } else if used_temp || connection.has_cached_pages() {

@@ -1,19 +1,28 @@
 //! Runs blocking code on a stack of its own, so that it can await from inside SQLite.
 //!
-//! A fiber may be resumed on another thread. So code that runs on one holds nothing across
-//! [`wait`] that is tied to a thread: no lock guard, and no reference to a thread-local. SQLite
-//! holds neither when it calls a VFS or a progress handler on a connection without a mutex.
+//! A fiber begins on the thread of the task that runs it, which other requests need too. Before work
+//! that may not yield in time it [goes aside](go_aside), to a thread that the system can preempt.
+//!
+//! So a fiber may be resumed on another thread, and code that runs on one holds nothing that is tied
+//! to a thread (no lock guard, no reference to a thread-local) across [`wait`] or a call into SQLite.
+//! SQLite holds neither when it calls a VFS, a progress handler or its allocator.
 
 use std::cell::{Cell, RefCell};
-use std::pin::{Pin, pin};
+use std::future::poll_fn;
+use std::pin::pin;
 use std::ptr::{self, NonNull};
-use std::task::{Context, Poll, ready};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
 use std::{io, mem};
 
 use corosensei::stack::{DefaultStack, Stack};
 use corosensei::{Coroutine, CoroutineResult, Yielder};
+use tokio::sync::oneshot;
 
-use crate::Environment;
+use super::heap::Heap;
+use crate::allowance::Allowance;
+use crate::engine::Common;
 
 /// Address space; only the pages that are touched cost memory. Under 2 MiB, it is never backed by a
 /// huge page.
@@ -27,13 +36,15 @@ thread_local! {
 
 /// The running fiber. It lives at the bottom of its own stack.
 pub(super) struct Fiber<'a> {
-    pub env: &'a dyn Environment,
-    /// How much more SQLite may allocate.
-    pub heap_left: Cell<usize>,
+    pub engine: Arc<Common>,
+    pub heap: Heap,
     /// The address halfway up the stack.
     pub stack_middle: usize,
-    yielder: &'a Yielder<Resume, Awaited>,
-    cancelled: Cell<bool>,
+    /// When it was first asked since the fiber last paused.
+    running_since: Cell<Option<Duration>>,
+    yielder: &'a Yielder<Resume, Pause>,
+    stays_aside: Cell<bool>,
+    pub cancelled: Cell<bool>,
 }
 
 /// The future that ran the fiber was dropped. The code on it must now return without waiting.
@@ -42,31 +53,45 @@ pub struct Cancelled;
 
 type Resume = Result<(), Cancelled>;
 type Poller<'a> = dyn FnMut(&mut Context<'_>) -> Poll<()> + Send + 'a;
-/// Points into the stack of a suspended fiber.
-type Awaited = NonNull<Poller<'static>>;
 
-/// Runs `body`, which may [`wait`] and may have SQLite allocate `heap_bytes`. Fails only if there
-/// is no memory for a stack.
+enum Pause {
+    Await(Awaited),
+    GoAside,
+}
+
+/// Points into the stack of a suspended fiber.
+struct Awaited(NonNull<Poller<'static>>);
+
+// SAFETY: a poller is `Send`, and its fiber does not touch it while suspended.
+unsafe impl Send for Awaited {}
+
+/// Runs `body`, which may [`wait`]. Fails only if there is no stack or thread to be had.
+///
+/// If this is dropped while the fiber is aside, `body` goes on to its next pause or its end.
 pub async fn run<T: Send + 'static>(
-    env: &dyn Environment,
-    heap_bytes: usize,
-    body: impl FnOnce() -> T + Send,
+    engine: &Arc<Common>,
+    allowance: &Arc<Allowance>,
+    body: impl FnOnce() -> T + Send + 'static,
 ) -> io::Result<T> {
-    let stack = match take_spare_stack() {
-        Some(stack) => stack,
-        None => DefaultStack::new(STACK_BYTES)?,
-    };
-    let stack_middle = stack.base().get() - STACK_BYTES / 2;
-    let enter = move |yielder: &Yielder<Resume, Awaited>, resume: Resume| {
-        let (heap_left, cancelled) = (Cell::new(heap_bytes), Cell::new(resume.is_err()));
-        let fiber = Fiber { env, heap_left, stack_middle, yielder, cancelled };
-        swap_current(ptr::from_ref(&fiber).cast());
-        body()
-    };
-    // SAFETY: what `enter` borrows outlives this future, and the driver either finishes the
-    // coroutine before this future is gone or, if it is leaked, never resumes it.
-    let driver = Driver::new(unsafe { Coroutine::with_stack_unchecked(stack, enter) });
-    Ok(driver.await)
+    let mut suspended = Suspended::new(engine.clone(), allowance.clone(), body)?;
+    let mut stays_aside = false;
+    loop {
+        // A flood of slow requests queues behind its first two, and not in front of other databases'.
+        let outcome = if stays_aside || allowance.has_no_thread_left() {
+            let outcome;
+            (suspended, outcome) = Box::pin(suspended.resume_aside(engine, allowance)).await?;
+            outcome
+        } else {
+            suspended.resume(Ok(()))
+        };
+        match outcome {
+            CoroutineResult::Return(output) => return Ok(output),
+            CoroutineResult::Yield(Pause::GoAside) => stays_aside = true,
+            CoroutineResult::Yield(Pause::Await(mut awaited)) => {
+                poll_fn(|context| awaited.poll(context)).await;
+            }
+        }
+    }
 }
 
 /// Suspends the running fiber until `future` is ready. Off a fiber it fails at once.
@@ -75,21 +100,53 @@ pub fn wait<T: Send>(future: impl Future<Output = T> + Send) -> Result<T, Cancel
     let mut output = None;
     let mut poll =
         |context: &mut Context<'_>| future.as_mut().poll(context).map(|ready| output = Some(ready));
-    // SAFETY: this only erases a lifetime. The driver uses the pointer while we are suspended below.
-    let awaited =
-        unsafe { mem::transmute::<NonNull<Poller<'_>>, Awaited>(NonNull::from(&mut poll)) };
+    // SAFETY: this only erases a lifetime. The pointer is used while we are suspended below.
+    let poller = unsafe {
+        mem::transmute::<NonNull<Poller<'_>>, NonNull<Poller<'static>>>(NonNull::from(&mut poll))
+    };
+    with_current(|fiber| fiber.pause(Pause::Await(Awaited(poller))));
+    output.ok_or(Cancelled)
+}
+
+/// Leaves the shared threads for the rest of the request.
+pub fn go_aside() {
     with_current(|fiber| {
-        if !fiber.cancelled.get() {
-            fiber.cancelled.set(fiber.yielder.suspend(awaited).is_err());
-            swap_current(ptr::from_ref(fiber).cast());
+        if !fiber.stays_aside.replace(true) {
+            fiber.pause(Pause::GoAside);
         }
     });
-    output.ok_or(Cancelled)
+}
+
+pub fn is_aside() -> bool {
+    with_current(|fiber| fiber.stays_aside.get()).unwrap_or(false)
+}
+
+/// If so it may be on a shared thread, wherever it was before, and must begin nothing slow.
+pub fn is_cancelled() -> bool {
+    with_current(|fiber| fiber.cancelled.get()).unwrap_or(false)
 }
 
 pub(super) fn with_current<T>(visit: impl FnOnce(&Fiber<'_>) -> T) -> Option<T> {
     // SAFETY: the pointer is set only while its fiber runs, so it points into a frame beneath ours.
     unsafe { current().as_ref() }.map(visit)
+}
+
+impl Fiber<'_> {
+    /// Counted from the first call after a pause, so that most requests never read the clock for it.
+    pub fn time_without_pause(&self) -> Duration {
+        let now = self.engine.env.now();
+        let since = self.running_since.get().unwrap_or(now);
+        self.running_since.set(Some(since));
+        now.saturating_sub(since)
+    }
+
+    fn pause(&self, pause: Pause) {
+        if !self.cancelled.get() {
+            self.cancelled.set(self.yielder.suspend(pause).is_err());
+            self.running_since.set(None);
+            swap_current(ptr::from_ref(self).cast());
+        }
+    }
 }
 
 // These are never inlined, or a caller could keep one thread's address for use on the next.
@@ -103,26 +160,69 @@ fn swap_current(fiber: *const Fiber<'static>) -> *const Fiber<'static> {
     CURRENT.replace(fiber)
 }
 
+#[inline(never)]
 fn take_spare_stack() -> Option<DefaultStack> {
     SPARE_STACKS.with_borrow_mut(Vec::pop)
 }
 
-/// Polls, on the thread's own stack, whatever its fiber waits for.
-struct Driver<T> {
-    coroutine: Option<Coroutine<Resume, Awaited, T, DefaultStack>>,
-    awaited: Option<Awaited>,
+impl Awaited {
+    fn poll(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        // SAFETY: the fiber is suspended in the `wait` that lent this.
+        unsafe { self.0.as_mut()(context) }
+    }
 }
 
-// SAFETY: the body, its result and what it awaits are `Send`; the module's rule covers its locals.
-unsafe impl<T: Send> Send for Driver<T> {}
-impl<T> Unpin for Driver<T> {}
+/// Present until dropped.
+struct Suspended<T>(Option<Coroutine<Resume, Pause, T, DefaultStack>>);
 
-impl<T> Driver<T> {
-    fn new(coroutine: Coroutine<Resume, Awaited, T, DefaultStack>) -> Self {
-        Self { coroutine: Some(coroutine), awaited: None }
+// SAFETY: the body, its result and what it awaits are `Send`; the module's rule covers its locals.
+unsafe impl<T: Send> Send for Suspended<T> {}
+
+impl<T: Send + 'static> Suspended<T> {
+    fn new(
+        engine: Arc<Common>,
+        allowance: Arc<Allowance>,
+        body: impl FnOnce() -> T + Send + 'static,
+    ) -> io::Result<Self> {
+        let stack = take_spare_stack().map_or_else(|| DefaultStack::new(STACK_BYTES), Ok)?;
+        let stack_middle = stack.base().get() - STACK_BYTES / 2;
+        let enter = move |yielder: &Yielder<Resume, Pause>, resume: Resume| {
+            let fiber = Fiber {
+                heap: Heap::new(allowance, engine.limits.memory_bytes),
+                engine,
+                stack_middle,
+                running_since: Cell::new(None),
+                yielder,
+                stays_aside: Cell::new(false),
+                cancelled: Cell::new(resume.is_err()),
+            };
+            swap_current(ptr::from_ref(&fiber).cast());
+            let output = body();
+            swap_current(ptr::null());
+            output
+        };
+        Ok(Self(Some(Coroutine::with_stack(stack, enter))))
     }
 
-    fn resume(&mut self, resume: Resume) -> CoroutineResult<Awaited, T> {
+    async fn resume_aside(
+        mut self,
+        engine: &Common,
+        allowance: &Allowance,
+    ) -> io::Result<(Self, CoroutineResult<Pause, T>)> {
+        let thread = allowance.thread().await;
+        let (hand_back, handed_back) = oneshot::channel();
+        engine.env.run_aside(Box::new(move || {
+            let outcome = self.resume(Ok(()));
+            // If nobody is waiting any more, the fiber is cancelled here.
+            drop(hand_back.send((self, outcome)));
+            drop(thread);
+        }));
+        handed_back.await.map_err(io::Error::other)
+    }
+}
+
+impl<T> Suspended<T> {
+    fn resume(&mut self, resume: Resume) -> CoroutineResult<Pause, T> {
         /// Acts even if the fiber panics.
         struct Restore(*const Fiber<'static>);
         impl Drop for Restore {
@@ -131,36 +231,18 @@ impl<T> Driver<T> {
             }
         }
         let _restore = Restore(current());
-        self.awaited = None;
-        self.coroutine.as_mut().expect("present until dropped").resume(resume)
+        self.0.as_mut().expect("present until dropped").resume(resume)
     }
 }
 
-impl<T> Future for Driver<T> {
-    type Output = T;
-
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
-        loop {
-            if let Some(mut awaited) = self.awaited {
-                // SAFETY: the fiber is suspended in the `wait` that lent this.
-                ready!(unsafe { awaited.as_mut() }(context));
-            }
-            match self.resume(Ok(())) {
-                CoroutineResult::Yield(awaited) => self.awaited = Some(awaited),
-                CoroutineResult::Return(output) => return Poll::Ready(output),
-            }
-        }
-    }
-}
-
-impl<T> Drop for Driver<T> {
+impl<T> Drop for Suspended<T> {
     /// C frames cannot be unwound, so a suspended fiber is told to fail its way out of them.
     fn drop(&mut self) {
-        if self.coroutine.as_ref().is_some_and(|coroutine| !coroutine.done()) {
+        if self.0.as_ref().is_some_and(|coroutine| !coroutine.done()) {
             let finished = self.resume(Err(Cancelled)).as_return().is_some();
             assert!(finished, "a cancelled fiber never waits");
         }
-        let stack = self.coroutine.take().map(Coroutine::into_stack);
+        let stack = self.0.take().map(Coroutine::into_stack);
         // This fails only while the thread exits, and then the stack is simply freed.
         let _ = SPARE_STACKS.try_with(|spare| {
             let mut spare = spare.borrow_mut();

@@ -244,7 +244,7 @@ extern "C" fn sleep(_: *mut sqlite3_vfs, _microseconds: c_int) -> c_int {
 }
 
 unsafe extern "C" fn current_time(_: *mut sqlite3_vfs, out: *mut i64) -> c_int {
-    let Some(now) = fiber::with_current(|fiber| fiber.env.wall_clock()) else {
+    let Some(now) = fiber::with_current(|fiber| fiber.engine.env.wall_clock()) else {
         return ffi::SQLITE_ERROR;
     };
     // SAFETY: SQLite passes a place for the answer.

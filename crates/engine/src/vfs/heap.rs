@@ -2,17 +2,90 @@
 //!
 //! SQLite's own heap limit is one for the process, and needs a lock around every allocation. It
 //! does survive the failure of any allocation, so that is how one greedy statement is stopped.
+//!
+//! It is also the one place that SQLite keeps coming to while it compiles, or runs one long step.
 
 use std::alloc::{self, Layout};
+use std::cell::{Cell, RefCell};
 use std::ffi::{c_int, c_void};
 use std::ptr;
+use std::sync::Arc;
 
 use rusqlite::ffi;
 
-use super::fiber;
+use super::fiber::{self, Fiber};
+use crate::allowance::{Allowance, Grant, PIECE_BYTES};
+use crate::sql::Pace;
 
 /// Each block begins with its size. SQLite needs no more alignment than this.
 const HEADER_BYTES: usize = size_of::<u64>();
+
+const ALLOCATIONS_PER_LOOK: u32 = 512;
+/// A little more than `sqlite-vec` can ask for between compiling a search and reading its first row.
+const OVERDRAFT_BYTES: usize = 144 << 20;
+
+/// One request's account.
+pub(super) struct Heap {
+    allowance: Arc<Allowance>,
+    grants: RefCell<Vec<Grant>>,
+    /// Granted and not in use.
+    spare_bytes: Cell<usize>,
+    /// How much more may be granted.
+    credit_bytes: Cell<usize>,
+    allocations: Cell<u32>,
+    /// What is left of it, if one is allowed.
+    overdraft_bytes: Cell<Option<usize>>,
+}
+
+impl Heap {
+    pub fn new(allowance: Arc<Allowance>, limit_bytes: usize) -> Self {
+        Self {
+            allowance,
+            grants: RefCell::default(),
+            spare_bytes: Cell::new(PIECE_BYTES),
+            credit_bytes: Cell::new(limit_bytes.saturating_sub(PIECE_BYTES)),
+            allocations: Cell::new(0),
+            overdraft_bytes: Cell::new(None),
+        }
+    }
+
+    fn take(&self, bytes: usize) -> Option<()> {
+        if bytes > self.spare_bytes.get() {
+            let more = (bytes - self.spare_bytes.get()).next_multiple_of(PIECE_BYTES);
+            let credit = self.credit_bytes.get().checked_sub(more)?;
+            self.grants.borrow_mut().push(self.allowance.memory(more)?);
+            self.credit_bytes.set(credit);
+            self.spare_bytes.update(|spare| spare + more);
+        }
+        self.spare_bytes.update(|spare| spare - bytes);
+        Some(())
+    }
+}
+
+/// Counts memory that the running request uses outside SQLite. Returns whether it may.
+pub fn reserve(bytes: usize) -> bool {
+    fiber::with_current(|fiber| fiber.heap.take(bytes).is_some()).unwrap_or(true)
+}
+
+/// For code that does not survive a failed allocation. One that should fail is granted instead, and
+/// the request is cancelled, after which it can compile nothing and soon ends.
+pub fn allow_overdraft() {
+    fiber::with_current(|fiber| {
+        fiber.heap.overdraft_bytes.update(|left| left.or(Some(OVERDRAFT_BYTES)))
+    });
+}
+
+pub fn is_overdrawn() -> bool {
+    let left = fiber::with_current(|fiber| fiber.heap.overdraft_bytes.get());
+    left.flatten().is_some_and(|left| left < OVERDRAFT_BYTES)
+}
+
+fn overdraw(fiber: &Fiber<'_>, bytes: usize) -> Option<()> {
+    let left = fiber.heap.overdraft_bytes.get()?.checked_sub(bytes.max(1))?;
+    fiber.heap.overdraft_bytes.set(Some(left));
+    fiber.cancelled.set(true);
+    Some(())
+}
 
 /// Does nothing if the process has already used SQLite, which a node never has.
 pub fn install() {
@@ -32,20 +105,33 @@ pub fn install() {
 
 /// Also refuses a fiber that has used half its stack. SQLite's limits let a chain of triggers or
 /// cascades go deeper than that, but it allocates at each level, so this stops it before it overflows.
-fn charge(bytes: usize) -> bool {
-    let stack_pointer = ptr::from_ref(&bytes).addr();
-    let charged = fiber::with_current(|fiber| match fiber.heap_left.get().checked_sub(bytes) {
-        Some(left) if stack_pointer > fiber.stack_middle => {
-            fiber.heap_left.set(left);
-            true
-        }
-        _ => false,
+fn charge(block_bytes: usize, new_bytes: usize) -> bool {
+    let stack_pointer = ptr::from_ref(&new_bytes).addr();
+    let charged = fiber::with_current(|fiber| {
+        stack_pointer > fiber.stack_middle
+            && may_go_on(fiber, block_bytes)
+            && fiber.heap.take(new_bytes).is_some()
+            || overdraw(fiber, new_bytes).is_some()
     });
     charged.unwrap_or(true)
 }
 
+fn may_go_on(fiber: &Fiber<'_>, block_bytes: usize) -> bool {
+    let is_large = block_bytes > Pace::LARGE_BYTES;
+    fiber.heap.allocations.update(|count| count.wrapping_add(1));
+    if !is_large && !fiber.heap.allocations.get().is_multiple_of(ALLOCATIONS_PER_LOOK) {
+        return true;
+    }
+    let unpaused = fiber.time_without_pause();
+    if !is_large && unpaused < Pace::ON_SHARED_THREAD {
+        return true;
+    }
+    fiber::go_aside();
+    !fiber::is_cancelled() && unpaused < fiber.engine.limits.statement_time
+}
+
 fn refund(bytes: usize) {
-    fiber::with_current(|fiber| fiber.heap_left.update(|left| left.saturating_add(bytes)));
+    fiber::with_current(|fiber| fiber.heap.spare_bytes.update(|spare| spare + bytes));
 }
 
 fn layout(bytes: usize) -> Layout {
@@ -77,7 +163,7 @@ unsafe fn unlabel(memory: *mut c_void) -> (*mut u8, usize) {
 
 extern "C" fn allocate(bytes: c_int) -> *mut c_void {
     let bytes = bytes as usize;
-    if !charge(bytes) {
+    if !charge(bytes, bytes) {
         return ptr::null_mut();
     }
     // SAFETY: the layout is not empty, and is the one for `bytes`.
@@ -88,7 +174,7 @@ unsafe extern "C" fn reallocate(memory: *mut c_void, bytes: c_int) -> *mut c_voi
     // SAFETY: SQLite passes only live memory of ours, and never null.
     let (block, old_bytes) = unsafe { unlabel(memory) };
     let bytes = bytes as usize;
-    if !charge(bytes.saturating_sub(old_bytes)) {
+    if !charge(bytes, bytes.saturating_sub(old_bytes)) {
         return ptr::null_mut();
     }
     refund(old_bytes.saturating_sub(bytes));

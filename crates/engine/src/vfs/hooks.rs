@@ -3,6 +3,7 @@
 
 use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int, c_void};
+use std::{mem, ptr};
 
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
@@ -11,6 +12,13 @@ use crate::sql::{Action, Context, Pace, Verdict};
 const CONTEXT_NAME: &CStr = c"roost";
 
 type Function = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
+
+/// What `sqlite-vec`'s entry point really is. Its crate declares it with no parameters.
+type Extension = unsafe extern "C" fn(
+    *mut ffi::sqlite3,
+    *mut *mut c_char,
+    *const ffi::sqlite3_api_routines,
+) -> c_int;
 
 /// All but the first replace built-in functions, which would draw on the process's randomness or
 /// count what other streams did on a pooled connection.
@@ -41,7 +49,12 @@ pub unsafe fn install(db: *mut ffi::sqlite3, context: *const RefCell<Context>) -
                 db, name, arity, flags, data, function, None, None, None,
             )
         });
-        results.into_iter().fold(stored, c_int::max)
+        let vectors =
+            mem::transmute::<unsafe extern "C" fn(), Extension>(sqlite_vec::sqlite3_vec_init);
+        let mut message = ptr::null_mut();
+        let added = vectors(db, &mut message, ptr::null());
+        ffi::sqlite3_free(message.cast());
+        results.into_iter().chain([added]).fold(stored, c_int::max)
     }
 }
 
@@ -60,6 +73,9 @@ unsafe extern "C" fn authorize(
     schema: *const c_char,
     _trigger: *const c_char,
 ) -> c_int {
+    if super::is_cancelled() {
+        return ffi::SQLITE_DENY;
+    }
     if matches!(code, ffi::SQLITE_READ | ffi::SQLITE_SELECT) {
         return ffi::SQLITE_OK;
     }
@@ -105,7 +121,8 @@ unsafe extern "C" fn progress(db: *mut c_void) -> c_int {
             ffi::sqlite3_interrupt(db.cast());
         }
     }
-    0
+    // An interrupt would let it run on to the end of its next loop.
+    c_int::from(super::is_cancelled())
 }
 
 /// # Safety

@@ -12,7 +12,8 @@ mod statement;
 use std::sync::Once;
 
 pub use connection::{Connection, SqliteError};
-pub use fiber::{run, wait};
+pub use fiber::{go_aside, is_aside, is_cancelled, run, wait};
+pub use heap::{allow_overdraft, is_overdrawn, reserve};
 pub use rusqlite::ffi as codes;
 pub use statement::Statement;
 

@@ -201,3 +201,41 @@ async fn a_request_whose_errors_overflow_the_reply_commits_nothing() {
     );
     assert_eq!(client.entity.client().sql("SELECT count(*) FROM t").await, "0");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_streams_of_a_database_share_one_allowance_of_memory() {
+    let limits = Limits { memory_bytes_per_database: 7 << 20, ..Limits::default() };
+    let entity = entity_with(limits).await;
+    let fill = "CREATE TEMP TABLE big AS WITH n(i) AS (VALUES (1), (2), (3)) SELECT zeroblob(900000) FROM n";
+    let scan = format!("{ENDLESS} SELECT zeroblob(1000) FROM n LIMIT 4500");
+    let mut hoarder = entity.client();
+    hoarder.all_ok(&[fill]).await;
+    assert_eq!(entity.client().sql(&scan).await, "SQLITE_NOMEM");
+    hoarder.send(&[json!({"type": "close"})]).await;
+    assert_ne!(entity.client().sql(&scan).await, "SQLITE_NOMEM");
+}
+
+/// Wherever memory runs out inside the extension, the statement fails and the process goes on.
+#[tokio::test(start_paused = true)]
+async fn a_vector_search_survives_any_shortage_of_memory() {
+    let mut failures = 0;
+    for pieces in 1..24 {
+        let limits = Limits { memory_bytes: pieces << 19, ..Limits::default() };
+        let (mut client, mut key) = (Entity::with_limits(limits).client(), 100..);
+        let vector = "vec_f32(randomblob(2048))";
+        for sql in [
+            "CREATE VIRTUAL TABLE v USING vec0(a float[512], kind text, +note text)".to_owned(),
+            format!(
+                "{ENDLESS} INSERT INTO v(a, kind, note) SELECT {vector}, hex(i), i FROM n LIMIT 1100"
+            ),
+            format!("SELECT rowid, note FROM v WHERE a MATCH {vector} AND kind != '' AND k = 900"),
+        ] {
+            match client.attempt(&[&sql], key.next().unwrap()).await {
+                Ok(executed) => drop(client.accept(executed)),
+                Err(ExecuteError::BadRequest(bad)) if bad.code == "OUT_OF_MEMORY" => failures += 1,
+                Err(error) => panic!("{error}"),
+            }
+        }
+    }
+    assert!((1..40).contains(&failures), "{failures}");
+}

@@ -113,3 +113,19 @@ async fn search_and_math_are_built_in() {
         .await;
     assert_eq!(client.sql("SELECT a, sqrt(4) FROM f('hen')").await, "a hen,2.0");
 }
+
+#[tokio::test(start_paused = true)]
+async fn vectors_can_be_searched_after_a_failover_and_read_no_file() {
+    let entity = Entity::new();
+    let fill = "INSERT INTO v(rowid, a) VALUES (1, '[0, 0]'), (2, '[3, 4]'), (3, '[9, 9]')";
+    entity.client().all_ok(&["CREATE VIRTUAL TABLE v USING vec0(a float[2])", fill]).await;
+    let mut client = entity.fail_over().client();
+    assert_eq!(
+        client.sql("SELECT rowid, distance FROM v WHERE a MATCH '[3, 3]' AND k = 1").await,
+        "2,1.0"
+    );
+    assert_eq!(
+        client.sql("SELECT * FROM vec_npy_each(vec_npy_file('/etc/passwd'))").await,
+        "SQLITE_ERROR"
+    );
+}

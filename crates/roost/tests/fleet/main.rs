@@ -6,5 +6,6 @@ mod batons;
 mod commands;
 mod failover;
 mod harness;
+mod hostile_sql;
 mod idempotency;
 mod whole_databases;

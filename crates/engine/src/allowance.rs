@@ -1,0 +1,99 @@
+//! How much of a node one database's SQL may take: threads for work that may not yield, and memory.
+//!
+//! Each is drawn from the database's own share and from the node's. A database that takes all that
+//! it may holds up only its own requests.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use roost_format::EntityName;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::Limits;
+
+/// Memory is drawn in pieces of this size. A request has one to begin with, so most draw none.
+pub const PIECE_BYTES: usize = 512 << 10;
+
+pub struct Allowances {
+    /// By name and not by epoch, because a statement that is stuck outlasts its epoch.
+    by_name: Mutex<BTreeMap<EntityName, Weak<Allowance>>>,
+    node: Share,
+}
+
+pub struct Allowance {
+    name: Option<EntityName>,
+    own: Share,
+    all: Arc<Allowances>,
+}
+
+struct Share {
+    threads: Arc<Semaphore>,
+    pieces: Arc<Semaphore>,
+}
+
+/// Given back when dropped.
+pub struct Grant {
+    _permits: [OwnedSemaphorePermit; 2],
+}
+
+impl Share {
+    fn new(threads: usize, memory_bytes: usize) -> Self {
+        let [threads, pieces] = [threads, memory_bytes / PIECE_BYTES].map(Semaphore::new);
+        Self { threads: Arc::new(threads), pieces: Arc::new(pieces) }
+    }
+}
+
+impl Allowances {
+    pub fn new(limits: &Limits) -> Arc<Self> {
+        let node = Share::new(limits.threads_per_node, limits.memory_bytes_per_node);
+        Arc::new(Self { by_name: Mutex::default(), node })
+    }
+
+    pub fn of(self: &Arc<Self>, name: &EntityName, limits: &Limits) -> Arc<Allowance> {
+        let mut by_name = self.by_name.lock();
+        by_name.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let allowance = self.fresh(Some(name.clone()), limits);
+            by_name.insert(name.clone(), Arc::downgrade(&allowance));
+            allowance
+        })
+    }
+
+    /// For a file that is no database yet.
+    pub fn of_nobody(self: &Arc<Self>, limits: &Limits) -> Arc<Allowance> {
+        self.fresh(None, limits)
+    }
+
+    fn fresh(self: &Arc<Self>, name: Option<EntityName>, limits: &Limits) -> Arc<Allowance> {
+        let own = Share::new(limits.threads_per_database, limits.memory_bytes_per_database);
+        Arc::new(Allowance { name, own, all: self.clone() })
+    }
+}
+
+impl Allowance {
+    pub fn has_no_thread_left(&self) -> bool {
+        self.own.threads.available_permits() == 0
+    }
+
+    pub async fn thread(&self) -> Grant {
+        let own = self.own.threads.clone().acquire_owned().await;
+        let nodes = self.all.node.threads.clone().acquire_owned().await;
+        Grant { _permits: [own, nodes].map(|permit| permit.expect("it is never closed")) }
+    }
+
+    /// At least `bytes`, in whole pieces.
+    pub fn memory(&self, bytes: usize) -> Option<Grant> {
+        let pieces = u32::try_from(bytes.div_ceil(PIECE_BYTES)).ok()?;
+        let draw = |share: &Share| share.pieces.clone().try_acquire_many_owned(pieces).ok();
+        Some(Grant { _permits: [draw(&self.own)?, draw(&self.all.node)?] })
+    }
+}
+
+impl Drop for Allowance {
+    fn drop(&mut self) {
+        let (Some(name), mut by_name) = (&self.name, self.all.by_name.lock()) else { return };
+        if by_name.get(name).is_some_and(|listed| listed.strong_count() == 0) {
+            by_name.remove(name);
+        }
+    }
+}
