@@ -14,6 +14,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::access::Guard;
+use crate::admin::Errors;
 use crate::body::{self, Memory};
 use crate::problem::Problem;
 use crate::route::Route;
@@ -36,11 +37,12 @@ pub struct Handler {
     pub node: Node,
     pub guard: Guard,
     pub memory: Memory,
+    pub errors: Errors,
 }
 
 impl Handler {
     pub fn new(node: Node, guard: Guard) -> Self {
-        Self { node, guard, memory: Memory::default() }
+        Self { node, guard, memory: Memory::default(), errors: Errors::default() }
     }
 
     pub async fn handle(&self, request: http::Request<Incoming>, activity: &Activity) -> Reply {
@@ -53,7 +55,7 @@ impl Handler {
         if !(body.is_end_stream() || asked_first || matches!(problem, Problem::BodyTooSlow)) {
             body::discard(&mut body).await;
         }
-        problem.into_reply()
+        self.errors.count(problem.into_reply())
     }
 
     async fn answer(
@@ -75,7 +77,11 @@ impl Handler {
             }
             Route::Fleet => {
                 access()?.admin()?;
-                Ok(json_reply(&self.node.fleet()))
+                Box::pin(self.fleet(head.uri.query())).await
+            }
+            Route::Metrics => {
+                access()?.admin()?;
+                Ok(self.metrics())
             }
             Route::Ready if !self.node.is_ready() => Err(Problem::NotReady),
             Route::Ready | Route::Health | Route::Version => Ok(json_reply(&json!({ "ok": true }))),
@@ -133,7 +139,7 @@ pub fn json_reply(value: &impl Serialize) -> Reply {
     reply(JSON, serde_json::to_vec(value).expect("our replies have only string keys").into())
 }
 
-fn reply(content_type: &'static str, body: Bytes) -> Reply {
+pub fn reply(content_type: &'static str, body: Bytes) -> Reply {
     let mut reply = Response::new(Either::Left(Full::new(body)));
     reply.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
     reply

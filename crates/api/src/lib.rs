@@ -2,6 +2,7 @@
 //! to the node unread: it knows no SQL, no bucket and no peers. `docs/api.md` is its reference.
 
 mod access;
+mod admin;
 mod body;
 mod files;
 mod handler;

@@ -31,6 +31,8 @@ pub enum Problem {
     BadReadMode,
     #[error(r#"the body must name the copy, as in {{"to": "NAME"}}"#)]
     BadFork,
+    #[error("/fleet takes only the parameters load and history=SECONDS")]
+    BadSurvey,
     #[error("the body is over {} MiB; split the work into smaller requests", MAX_BODY_BYTES >> 20)]
     TooLarge,
     #[error("the body broke off, so nothing was executed; send the request again")]
@@ -55,7 +57,7 @@ impl Problem {
             Self::Denied(why) => (StatusCode::FORBIDDEN, why.code()),
             Self::BadName(_) => (StatusCode::BAD_REQUEST, "BAD_NAME"),
             Self::BadKey | Self::BadReadMode => (StatusCode::BAD_REQUEST, "BAD_HEADER"),
-            Self::BadFork => (StatusCode::BAD_REQUEST, "BAD_REQUEST"),
+            Self::BadFork | Self::BadSurvey => (StatusCode::BAD_REQUEST, "BAD_REQUEST"),
             Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "BODY_TOO_LARGE"),
             Self::BodyBroken => (StatusCode::BAD_REQUEST, "BODY_INCOMPLETE"),
             Self::BodyTooSlow => (StatusCode::REQUEST_TIMEOUT, "BODY_INCOMPLETE"),

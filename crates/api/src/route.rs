@@ -17,6 +17,7 @@ pub enum Route {
     Health,
     Ready,
     Fleet,
+    Metrics,
 }
 
 impl Route {
@@ -38,6 +39,7 @@ impl Route {
             ["health", "", "", "", ""] => Self::Health,
             ["ready", "", "", "", ""] => Self::Ready,
             ["fleet", "", "", "", ""] => Self::Fleet,
+            ["metrics", "", "", "", ""] => Self::Metrics,
             _ => return Err(Problem::NoRoute),
         };
         route.by(method)

@@ -14,6 +14,7 @@ mod name;
 mod page;
 mod receipt;
 mod ring;
+mod seal_note;
 pub mod seed;
 mod term;
 
@@ -27,4 +28,5 @@ pub use name::{BadName, EntityName};
 pub use page::{PAGE_BYTES, PackedPage, Page, PageNo, empty_database};
 pub use receipt::{Age, MAX_REPLY_BYTES, Receipt, ReceiptBlock, RequestKey};
 pub use ring::{Cell, Ring};
+pub use seal_note::{Reason, SealNote};
 pub use term::{FleetRecord, Loss, Member, PackId, PackRef, TermRecord, TermState};

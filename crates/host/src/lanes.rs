@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
-use roost_node::world::{BoxFuture, Host, Instant, Lane};
+use roost_node::world::{BoxFuture, Host, Instant, Lane, Usage};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
@@ -176,6 +176,13 @@ impl Host for Lanes {
 
     fn wall_clock(&self) -> Duration {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn usage(&self) -> Usage {
+        let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+        let pages: u64 = sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0);
+        Usage { cpu, resident_bytes: pages * rustix::param::page_size() as u64 }
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

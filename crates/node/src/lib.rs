@@ -7,6 +7,7 @@ mod entity;
 mod files;
 mod fleet;
 mod node;
+mod observe;
 mod request;
 mod store;
 mod takeover;
@@ -16,6 +17,9 @@ pub mod world;
 
 pub use config::Config;
 pub use files::{Export, ReadRange, StoredPages};
-pub use node::{Fleet, FleetNode, Node, StartError};
+pub use node::{Node, StartError};
+pub use observe::{
+    Fleet, FleetNode, Levels, Load, Point, Rates, State, Survey, SurveyedNode, Takeover,
+};
 pub use request::{Damaged, Description, Failure, Request};
 pub use roost_engine::{Caller, Subject};

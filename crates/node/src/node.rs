@@ -1,17 +1,16 @@
 //! The node: it holds one term after another, and routes requests whether or not it has one.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_engine::Engine;
 use roost_format::{
-    Cell, Damage, EntityName, FleetRecord, RequestKey, Slot, Stored, TermId, TermRecord, bundle,
-    keys,
+    Cell, Damage, EntityName, FleetRecord, Reason, RequestKey, Slot, Stored, TermId, TermRecord,
+    bundle, keys,
 };
-use serde::Serialize;
 
 use crate::admission::{self, Admission, Shedder};
 use crate::cache::Caches;
@@ -21,15 +20,17 @@ use crate::files::Transfers;
 use crate::fleet::messages::{Call, Message, Outcome, Pong, Sql, Work, decode, encode};
 use crate::fleet::roster::{Peer, Roster};
 use crate::fleet::{membership, router};
+use crate::observe::{self, History, Metrics};
 use crate::request::{Damaged, Description, Failure, Request};
 use crate::store::{Purpose, Store};
 use crate::takeover::{self, Estates};
 use crate::tasks::{Tasks, unless};
 use crate::term::Term;
-use crate::world::{CallError, Condition, Disk, HangUp, Lane, Network, Version, World};
+use crate::world::{CallError, Condition, Disk, HangUp, Instant, Lane, Network, Version, World};
 
 /// A client that ignores `Retry-After` would otherwise multiply the load that got it refused.
 const REFUSAL_HELD: Duration = Duration::from_millis(400);
+const DAMAGE_LOGGED_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Node(pub(crate) Arc<Shared>);
@@ -48,10 +49,12 @@ pub(crate) struct Shared {
     pub prefetcher: Prefetcher,
     pub shedder: Shedder,
     pub transfers: Transfers,
+    pub metrics: Arc<Metrics>,
+    pub history: History,
     /// The requests of this node's own clients.
     clients: Admission,
     term: Mutex<Option<Arc<Term>>>,
-    terms_lost: AtomicU64,
+    damage_logged: Mutex<Option<Instant>>,
     draining: AtomicBool,
 }
 
@@ -61,28 +64,12 @@ pub enum StartError {
     Damaged(#[from] Damaged),
 }
 
-/// The fleet as one node sees it.
-#[derive(Clone, Debug, Serialize)]
-pub struct Fleet {
-    pub node: String,
-    pub term: Option<String>,
-    pub nodes: Vec<FleetNode>,
-    /// How often this process has found its term sealed by a peer.
-    pub terms_lost: u64,
-}
-
-#[derive(Clone, Debug, Serialize)]
-pub struct FleetNode {
-    pub name: String,
-    pub term: String,
-    pub address: String,
-}
-
 impl Node {
     /// Returns once the node has the fleet's secret. It joins the fleet in the background.
     pub async fn start(config: Config, world: World) -> Result<Self, StartError> {
         let tasks = Tasks::new(world.host);
-        let store = Store::new(world.bucket, tasks.clone(), &config);
+        let metrics = Arc::new(Metrics::new());
+        let store = Store::new(world.bucket, tasks.clone(), metrics.clone(), &config);
         let fleet = fleet_record(&store, &tasks).await?;
         let baton_key = blake3::derive_key("roost baton", &fleet.secret);
         let node = Arc::new(Shared {
@@ -98,13 +85,16 @@ impl Node {
             prefetcher: Prefetcher::default(),
             shedder: Shedder::default(),
             transfers: Transfers::default(),
+            metrics,
+            history: History::default(),
             clients: Admission::default(),
             term: Mutex::default(),
-            terms_lost: AtomicU64::new(0),
+            damage_logged: Mutex::default(),
             draining: AtomicBool::new(false),
         });
         node.tasks.spawn(Lane::Log, admission::send_markers(node.clone()));
         node.tasks.spawn(Lane::Background, entity::prefetch(node.clone()));
+        node.tasks.spawn(Lane::Background, observe::keep_history(node.clone()));
         node.tasks.spawn(Lane::Log, membership::follow(node.clone()));
         node.tasks.spawn(Lane::Log, node.clone().hold_terms());
         Ok(Self(node))
@@ -112,6 +102,13 @@ impl Node {
 
     /// Runs a request wherever its entity is, and returns the body of the response.
     pub async fn request(&self, request: Request) -> Result<Bytes, Failure> {
+        let arrived = self.0.tasks.now();
+        let ended = self.route(request).await;
+        self.0.metrics.count_request(ended.as_ref().err(), self.0.tasks.now() - arrived);
+        ended
+    }
+
+    async fn route(&self, request: Request) -> Result<Bytes, Failure> {
         let Request { name, caller, endpoint, body, idempotency_key, strict } = request;
         let key_is_clients = idempotency_key.is_some();
         let key = self.0.request_key(idempotency_key.as_deref());
@@ -171,6 +168,7 @@ impl Node {
                     throttled: node.store.writes.is_throttled(),
                 })
             }
+            Some(Message::Report(question)) => encode(&observe::report(node, question)),
             Some(Message::Relay { address, message }) => {
                 let answer = unless(hang_up, node.relay(&address, message)).await;
                 encode(&answer.unwrap_or(Err(CallError::Broken)))
@@ -185,25 +183,11 @@ impl Node {
         self.0.term().is_some_and(is_serving)
     }
 
-    pub fn fleet(&self) -> Fleet {
-        let describe = |peer: &Arc<Peer>| FleetNode {
-            name: peer.member.name.clone(),
-            term: peer.member.term.to_string(),
-            address: peer.member.address.clone(),
-        };
-        Fleet {
-            node: self.0.config.name.clone(),
-            term: self.0.term().map(|term| term.id.to_string()),
-            nodes: self.0.roster.view().peers.iter().map(describe).collect(),
-            terms_lost: self.0.terms_lost.load(Ordering::Relaxed),
-        }
-    }
-
     /// Gives up this node's entities for good. It goes on forwarding requests.
     pub async fn drain(&self) {
         self.0.draining.store(true, Ordering::SeqCst);
         if let Some(term) = self.0.term() {
-            self.0.tasks.within(self.0.config.lease, term.resign()).await;
+            self.0.tasks.within(self.0.config.lease, term.resign(Reason::Draining)).await;
         }
     }
 }
@@ -215,6 +199,22 @@ impl Shared {
 
     pub fn set_term(&self, term: Option<Arc<Term>>) {
         *self.term.lock() = term;
+        self.metrics.entities.set(0);
+        self.metrics.uncheckpointed_bytes.set(0);
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.draining.load(Ordering::SeqCst)
+    }
+
+    /// Every request for a damaged entity comes here, so not each of them is logged.
+    pub fn report_damage(&self, damaged: &impl std::fmt::Display, consequence: &str) {
+        self.metrics.damage.inc();
+        let (now, mut logged) = (self.tasks.now(), self.damage_logged.lock());
+        if logged.is_none_or(|logged| now - logged >= DAMAGE_LOGGED_EVERY) {
+            *logged = Some(now);
+            tracing::error!(%damaged, "{consequence}");
+        }
     }
 
     /// A request that comes without a key is given one, so that our own retries apply once.
@@ -230,7 +230,7 @@ impl Shared {
         membership::refresh(&self).await;
         takeover::seal_predecessors(&self);
         membership::wait_until_reachable(&self, true).await;
-        while !self.draining.load(Ordering::SeqCst) {
+        while !self.is_draining() {
             let term = Term::begin(&self).await;
             let id = term.id;
             tracing::info!(term = %id, "joined the fleet");
@@ -250,15 +250,16 @@ impl Shared {
                 unless(listed.over.cancelled(), unless(term.tasks.ended(), look_again)).await;
             }
             term.tasks.end();
-            if self.draining.load(Ordering::SeqCst) {
+            if self.is_draining() {
                 // Peers that found no term here would seal it too, and wait out its proofs.
                 return std::future::pending().await;
             }
             self.set_term(None);
             drop(term);
-            tracing::warn!(term = %id, "this term was sealed; starting afresh");
-            self.terms_lost.fetch_add(1, Ordering::Relaxed);
-            self.read_term(id).await;
+            self.metrics.terms_lost.inc();
+            let note = self.read_term(id).await.and_then(|(record, _)| record.seal_note);
+            let (reason, by) = note.map(|note| (note.reason.label(), note.by)).unzip();
+            tracing::warn!(term = %id, reason, by, "this term was sealed; starting afresh");
             // A node that cannot write a log would be sealed again as soon as it had joined. One
             // more seal in a log that is over shows that it can, and changes nothing.
             let first_cell = keys::cell(id, Cell(0));
@@ -309,7 +310,7 @@ impl Shared {
             Ok(None) => Damaged::at(&key)(Damage::Missing),
             Err(damaged) => damaged,
         };
-        tracing::error!(%damaged);
+        self.report_damage(&damaged, "a term's record cannot be read");
         self.roster.forget(term);
         None
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use pin_project_lite::pin_project;
 use tokio_util::sync::CancellationToken;
 
-use crate::world::{BoxFuture, Host, Instant, Lane};
+use crate::world::{BoxFuture, Host, Instant, Lane, Usage};
 
 /// A group of tasks that end together. Each term has one, so nothing begun under one term can
 /// finish under the next.
@@ -56,6 +56,10 @@ impl Tasks {
 
     pub fn wall_clock(&self) -> Duration {
         self.host.wall_clock()
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.host.usage()
     }
 
     pub fn random(&self) -> u64 {

@@ -48,6 +48,17 @@ pub trait Host: Send + Sync {
     }
     /// Unpredictable enough for keys.
     fn random(&self) -> u64;
+    /// For people. A host that cannot tell says zero.
+    fn usage(&self) -> Usage {
+        Usage::default()
+    }
+}
+
+/// What the process has taken of its machine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub cpu: Duration,
+    pub resident_bytes: u64,
 }
 
 /// One attempt at each operation: an implementation never retries. Keys are relative to the fleet's prefix.

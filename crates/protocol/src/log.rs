@@ -169,8 +169,7 @@ impl<T> Log<T> {
     /// `gap` is the time between segments that the budget allows.
     pub fn poll(&mut self, now: Instant, gap: Duration) -> Step {
         let stalled_for = self.unanswered_since.map_or(Duration::ZERO, |since| now - since);
-        let (floor, published) = self.floor;
-        let room = self.ring.end(floor).0 - self.next_slot.0;
+        let (room, (_, published)) = (self.room(), self.floor);
         // A floor that is late may be as late again, and the slots that are left must last.
         let rationed = (now - published) / room.max(1) as u32;
         let gap = gap.max((stalled_for.saturating_sub(STALL) / 4).max(rationed).min(SLOWEST_GAP));
@@ -256,6 +255,11 @@ impl<T> Log<T> {
             "the floor follows what has landed"
         );
         self.floor = (floor, now);
+    }
+
+    /// The slots that may be used before the floor has to move.
+    pub fn room(&self) -> u64 {
+        self.ring.end(self.floor.0).0 - self.next_slot.0
     }
 
     pub fn landed_to(&self) -> Slot {

@@ -1,9 +1,9 @@
 //! When to take over from a peer. Sealing is always safe, so all of this is about time: soon enough
 //! for a node that is dead, and never for one that only shares our own troubles.
 
-use std::fmt;
 use std::time::Duration;
 
+pub use roost_format::Reason;
 use roost_format::{Slot, TermId};
 
 use crate::Instant;
@@ -34,32 +34,6 @@ pub enum Probe {
     Refused,
     /// Its address answers, and not for this term.
     Gone,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reason {
-    Gone,
-    Silent,
-    Unproven,
-    /// These two hold only if this node is on the larger side: see [`is_majority`].
-    Refusing,
-    Isolated,
-    Unfinished,
-    Draining,
-}
-
-impl fmt::Display for Reason {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Gone => "its process is gone",
-            Self::Silent => "it does not answer, and its log is silent",
-            Self::Unproven => "it cannot write to the bucket",
-            Self::Refusing => "it refuses connections",
-            Self::Isolated => "it is cut off from most of the fleet",
-            Self::Unfinished => "its seal was left unfinished",
-            Self::Draining => "it is shutting down",
-        })
-    }
 }
 
 /// The newest segment that a look at a log found, and when this node first saw it.

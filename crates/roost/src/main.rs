@@ -1,15 +1,13 @@
 //! The `roost` command.
 
 mod dev;
+mod logs;
 mod serve;
 mod stop;
 
-use std::io::{IsTerminal, stderr};
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -36,9 +34,15 @@ enum Command {
     Bucket(roost_bucket::Args),
 }
 
+impl Command {
+    fn log_format(&self) -> logs::Format {
+        if let Self::Serve(args) = self { args.log_format } else { logs::Format::Text }
+    }
+}
+
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    log_to_stderr();
+    logs::to_stderr(cli.command.log_format());
     if cli.exit_with_stdin {
         stop::exit_with_stdin();
     }
@@ -54,18 +58,4 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
     }
-}
-
-fn log_to_stderr() {
-    let filter = EnvFilter::builder()
-        .with_env_var("ROOST_LOG")
-        .with_default_directive(LevelFilter::INFO.into())
-        .from_env_lossy();
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(stderr)
-        // Or a log on a full disk would be reported to that same log, by a macro that panics.
-        .log_internal_errors(false)
-        .with_ansi(stderr().is_terminal())
-        .init();
 }

@@ -53,6 +53,9 @@ pub struct Args {
     /// How long a silent node keeps its databases
     #[arg(long, env = "ROOST_LEASE", value_name = "TIME", default_value = "10s", value_parser = lease)]
     lease: Duration,
+    /// How to write logs to standard error; ROOST_LOG=debug writes more
+    #[arg(long, env = "ROOST_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    pub log_format: crate::logs::Format,
     /// Memory for cached pages, in MiB
     #[arg(long, env = "ROOST_CACHE_MB", value_name = "N", default_value_t = 512)]
     cache_mb: u32,

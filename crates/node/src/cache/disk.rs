@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 
+use super::Fill;
 use crate::world::Disk;
 
 pub(crate) struct DiskCache {
@@ -40,6 +41,11 @@ impl DiskCache {
         let reserve = |end| start_after(end) + len;
         let start = start_after(self.written.update(Ordering::SeqCst, Ordering::SeqCst, reserve));
         self.disk.write(start % self.capacity, bytes).await.ok().map(|()| DiskPlace(start))
+    }
+
+    pub fn fill(&self) -> Fill {
+        let bytes = self.written.load(Ordering::SeqCst).min(self.capacity);
+        Fill { bytes, capacity_bytes: self.capacity }
     }
 
     pub fn could_hold(&self, bytes: u64) -> bool {

@@ -68,6 +68,18 @@ pub(crate) struct Caches {
     sources: AtomicU64,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct Fill {
+    pub bytes: u64,
+    pub capacity_bytes: u64,
+}
+
+pub(crate) struct CacheUsage {
+    pub pages: Fill,
+    pub blocks: Fill,
+    pub disk: Fill,
+}
+
 impl Caches {
     pub fn new(config: &Config, disk: Arc<dyn Disk>) -> Self {
         let pages = config.page_cache_bytes() / PAGE_BYTES as u64;
@@ -78,6 +90,16 @@ impl Caches {
             disk: DiskCache::new(disk, config.disk_bytes),
             scans: Arc::new(Semaphore::new(SCANS_AT_ONCE)),
             sources: AtomicU64::new(0),
+        }
+    }
+
+    pub fn usage(&self) -> CacheUsage {
+        let [bytes, capacity_bytes] =
+            [self.pages.weight(), self.pages.capacity()].map(|pages| pages * PAGE_BYTES as u64);
+        CacheUsage {
+            pages: Fill { bytes, capacity_bytes },
+            blocks: Fill { bytes: self.blocks.weight(), capacity_bytes: self.blocks.capacity() },
+            disk: self.disk.fill(),
         }
     }
 

@@ -78,7 +78,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
                     layers.drain(..absorbed).next_back().map_or(first_block, |s| s.first_block);
                 receipts = resident.receipt_blocks(first_block..end_block);
             }
-            Err(damaged) => tracing::error!(%damaged, "layers cannot be merged"),
+            Err(damaged) => node.report_damage(&damaged, "layers cannot be merged"),
         }
         let id = LayerId { epoch: record.epoch, number: record.revision };
         let (key, new) = (keys::layer(&record.name, id), NewLayer::new(id, pages, receipts));
@@ -143,7 +143,7 @@ pub(super) async fn swap(
         };
         // An heir would know better still, but there is none while this term is unsealed.
         term.log.proven(term.log.need_proof(true)).await;
-        tracing::error!(damaged = %Damaged::at(&key)(damage), "its owner is writing it again");
+        term.node.report_damage(&Damaged::at(&key)(damage), "its owner is writing it again");
     }
 }
 

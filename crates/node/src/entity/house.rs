@@ -65,6 +65,7 @@ async fn do_chores(term: &Arc<Term>) {
 fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
     let (config, view, now) = (&term.node.config, term.node.roster.view(), term.tasks.now());
     let residents = term.entities.residents();
+    term.node.metrics.entities.set(residents.len() as i64);
     let target = config.debt_target_bytes(residents.len());
     let (mut sleepers, mut movers, mut debtors) = (Vec::new(), Vec::new(), Vec::new());
     let (mut all_debt, mut unattended_debt, mut receipt_bytes) = (0, 0, 0);
@@ -102,6 +103,7 @@ fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
             debtors.push((standing.debt, resident));
         }
     }
+    term.node.metrics.uncheckpointed_bytes.set(all_debt as i64);
     term.entities.set_backlogged(
         all_debt > config.debt_limit_bytes() || receipt_bytes > config.receipt_limit_bytes(),
     );

@@ -94,6 +94,7 @@ impl Image {
 
     /// Where a page is that was not in memory. One of the record's own would be, if it were intact.
     pub fn spot(&self, number: PageNo) -> Result<Spot, SourceError> {
+        self.node.metrics.page_misses.inc();
         let damage = match self.locate(number) {
             Some(Place::InLayer(spot)) => return Ok(spot),
             Some(Place::Inline(packed)) => packed.unpack().err().unwrap_or(Damage::Malformed),

@@ -25,7 +25,7 @@ pub(crate) async fn remove(node: &Shared, name: &EntityName) -> bool {
             Ok(true) => return true,
             Ok(false) => node.tasks.sleep_about(PAUSE).await,
             Err(damaged) => {
-                tracing::error!(%damaged, "its layers are left for whoever comes to repair it");
+                node.report_damage(&damaged, "its layers are left for whoever comes to repair it");
                 return true;
             }
         }

@@ -83,6 +83,7 @@ pub(super) struct Standing {
 pub(super) struct Ungated {
     pub reply: Bytes,
     pub needs: Option<TxId>,
+    pub committed: bool,
 }
 
 impl Resident {
@@ -248,14 +249,14 @@ impl Resident {
             Some(receipt) if receipt.request != hash => return Err(reused(step.is_some())),
             Some(receipt) if receipt.reply.is_empty() => return Err(Failure::reply_deleted()),
             Some(Receipt { reply, .. }) => {
-                return Ok(Ungated { reply, needs: Some(self.database.txid()) });
+                return Ok(Ungated { reply, needs: Some(self.database.txid()), committed: false });
             }
             None => {}
         }
 
         let executed = self.database.execute(request, u128::from_le_bytes(key.0)).await?;
         let Some(write) = executed.write else {
-            return Ok(Ungated { reply: executed.reply, needs: executed.saw });
+            return Ok(Ungated { reply: executed.reply, needs: executed.saw, committed: false });
         };
         let receipt = Receipt { key, request: hash, reply: executed.reply.clone() };
         let mut state = self.state.lock();
@@ -273,7 +274,7 @@ impl Resident {
             term.log.append(record, self.gate.clone());
         });
         let txid = published.map_err(|_| ExecuteError::Closed)?;
-        Ok(Ungated { reply: executed.reply, needs: Some(txid) })
+        Ok(Ungated { reply: executed.reply, needs: Some(txid), committed: true })
     }
 
     pub fn receipt(&self, key: RequestKey) -> Result<Option<Receipt>, Failure> {

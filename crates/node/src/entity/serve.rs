@@ -38,7 +38,12 @@ pub(crate) async fn serve(term: &Arc<Term>, call: Call, hang_up: Option<HangUp>)
         Absent::OwnedBy(owner) => Outcome::OwnedBy(owner),
         Absent::PerhapsAt(term) => Outcome::PerhapsAt(term),
         Absent::Unclaimed | Absent::HomeMoved => Outcome::NotOwner,
-        Absent::Failed(failure) => Outcome::Failed(failure),
+        Absent::Failed(failure) => {
+            if let Failure::Damaged(_) = failure {
+                term.node.report_damage(&failure, &format!("a request for {} failed", call.name));
+            }
+            Outcome::Failed(failure)
+        }
     })
 }
 
@@ -48,6 +53,7 @@ async fn run(
     sql: &Sql,
     hang_up: Option<HangUp>,
 ) -> Result<Outcome, Absent> {
+    let arrived = term.tasks.now();
     let _inside = term.admission.admit(sql.body.len())?;
     // Parsed before the claim, so that bad input creates nothing.
     let request =
@@ -67,8 +73,9 @@ async fn run(
         )
     };
     drop(request);
+    let committed = ungated.as_ref().is_ok_and(|ungated| ungated.committed);
     let (outcome, needs) = match ungated {
-        Ok(Ungated { reply, needs }) => (Outcome::Reply(reply), needs),
+        Ok(Ungated { reply, needs, .. }) => (Outcome::Reply(reply), needs),
         // That a key or a baton has been used before is news of a commit too.
         Err(bad @ Failure::BadRequest { .. }) => {
             (Outcome::Failed(bad), Some(resident.database.txid()))
@@ -76,6 +83,9 @@ async fn run(
         Err(failure) => return Err(failure.into()),
     };
     pass_gate(term, &resident, needs, proof).await;
+    let metrics = &term.node.metrics;
+    let waits = if committed { &metrics.commit_waits } else { &metrics.read_waits };
+    waits.observe((term.tasks.now() - arrived).as_secs_f64());
     Ok(outcome)
 }
 

@@ -137,7 +137,7 @@ impl Table {
         self.0.lock().seats.values().filter_map(held).collect()
     }
 
-    pub(super) fn is_backlogged(&self) -> bool {
+    pub fn is_backlogged(&self) -> bool {
         self.0.lock().backlogged
     }
 
@@ -246,7 +246,11 @@ impl Seats {
         // A task of its own, because a claim must be seen through even if its client leaves.
         let (owner, name) = (term.clone(), name.clone());
         term.tasks.spawn(Lane::Requests, async move {
+            let began = owner.tasks.now();
             let woken = claim::wake(&owner, &name, addressee != Addressee::Owner).await;
+            if woken.is_ok() {
+                owner.node.metrics.wakes.observe((owner.tasks.now() - began).as_secs_f64());
+            }
             if let Err(failed @ Absent::Failed(_)) = &woken {
                 let _ = done.send(Err(failed.clone()));
                 owner.tasks.sleep(FAILURE_KEPT).await;

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::whole::{Answer, Whole};
+use crate::observe::Question;
 use crate::request::{Description, Failure};
 use crate::world::Instant;
 
@@ -23,6 +24,8 @@ pub(crate) enum Message {
     Ping,
     /// Pass this on for me. Answered with a `Result<Bytes, CallError>`.
     Relay { address: String, message: Bytes },
+    /// An operator wants to know how you are.
+    Report(Question),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 
 use parking_lot::Mutex;
-use roost_format::{EntityName, Member, Slot, TermId, TermRecord, TermState};
+use roost_format::{EntityName, Member, SealNote, Slot, TermId, TermRecord, TermState};
 use roost_protocol::peer_clock::PeerClock;
 use roost_protocol::placement::Placement;
 use tokio::sync::Notify;
@@ -150,6 +150,13 @@ impl Roster {
         let known = self.known.lock();
         let sealing = known.records.values().filter(|record| record.state.is_being_sealed());
         sealing.map(|record| record.member.term).collect()
+    }
+
+    /// The terms that are known to be over.
+    pub fn seals(&self) -> Vec<(Member, SealNote)> {
+        let seal =
+            |record: &Arc<TermRecord>| Some((record.member.clone(), record.seal_note.clone()?));
+        self.known.lock().records.values().filter_map(seal).collect()
     }
 
     pub fn suspect(&self, peer: &Peer) {

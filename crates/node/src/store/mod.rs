@@ -18,6 +18,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::pacer::Pacer;
 use crate::config::Config;
+use crate::observe::{Answer, Metrics, Trip, Verb};
 use crate::request::Damaged;
 use crate::tasks::Tasks;
 use crate::world::{Bucket, BucketError, Condition, Instant, Lane, Object, Put, Version};
@@ -102,7 +103,8 @@ pub(crate) struct Store {
     bucket: Arc<dyn Bucket>,
     tasks: Tasks,
     pub writes: Pacer,
-    reads: Pacer,
+    pub reads: Pacer,
+    metrics: Arc<Metrics>,
     latency: Mutex<Latency>,
     claim_requests: Semaphore,
     estate_requests: Semaphore,
@@ -112,18 +114,25 @@ pub(crate) struct Store {
 /// One operation's size, as the budget and the network see it.
 #[derive(Clone, Copy)]
 struct Cost<'a> {
+    trip: Trip,
     pacer: &'a Pacer,
     requests: usize,
     bytes: u64,
 }
 
 impl Store {
-    pub fn new(bucket: Arc<dyn Bucket>, tasks: Tasks, config: &Config) -> Self {
+    pub fn new(
+        bucket: Arc<dyn Bucket>,
+        tasks: Tasks,
+        metrics: Arc<Metrics>,
+        config: &Config,
+    ) -> Self {
         Self {
             bucket,
             writes: Pacer::new(config.bucket_writes_per_s, tasks.clone()),
             reads: Pacer::new(config.bucket_reads_per_s, tasks.clone()),
             tasks,
+            metrics,
             latency: Mutex::default(),
             claim_requests: Semaphore::new(MAX_CLAIM_REQUESTS),
             estate_requests: Semaphore::new(MAX_ESTATE_REQUESTS),
@@ -155,7 +164,7 @@ impl Store {
 
     pub async fn get(&self, why: Purpose, key: &str, range: Option<Range<u64>>) -> Option<Object> {
         let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
-        let cost = Cost { pacer: &self.reads, requests: 1, bytes };
+        let cost = self.cost(Trip::For(why, Verb::Get), 1, bytes);
         self.persist(why, cost, || self.bucket.get(why.lane(), key, range.clone())).await
     }
 
@@ -180,7 +189,7 @@ impl Store {
     }
 
     pub async fn list(&self, why: Purpose, prefix: &str, after: Option<&str>) -> Vec<String> {
-        let cost = Cost { pacer: &self.writes, requests: 1, bytes: 0 };
+        let cost = self.cost(Trip::For(why, Verb::List), 1, 0);
         self.persist(why, cost, || self.bucket.list(why.lane(), prefix, after)).await
     }
 
@@ -189,7 +198,7 @@ impl Store {
             let most =
                 ((self.writes.share() * DELETE_BATCH_S) as usize).clamp(MIN_DELETE_BATCH, 1000);
             let batch = keys.split_off(..most.min(keys.len())).expect("within the slice");
-            let cost = Cost { pacer: &self.writes, requests: batch.len(), bytes: 0 };
+            let cost = self.cost(Trip::For(why, Verb::Delete), batch.len(), 0);
             self.persist(why, cost, || self.bucket.delete(why.lane(), batch.to_vec())).await;
         }
     }
@@ -211,7 +220,7 @@ impl Store {
         bytes: Bytes,
         when: Condition,
     ) -> (Written, bool) {
-        let cost = Cost { pacer: &self.writes, requests: 1, bytes: bytes.len() as u64 };
+        let cost = self.cost(Trip::For(why, Verb::Put), 1, bytes.len() as u64);
         let copies = AtomicUsize::new(0);
         let send = || {
             copies.fetch_add(1, Ordering::Relaxed);
@@ -222,7 +231,7 @@ impl Store {
 
     /// One attempt at a slot of our own log, where later segments make up for a failure.
     pub async fn write_segment(&self, key: &str, bytes: Bytes, when: Condition) -> Option<Written> {
-        let cost = Cost { pacer: &self.writes, requests: 1, bytes: bytes.len() as u64 };
+        let cost = self.cost(Trip::Segment, 1, bytes.len() as u64);
         self.writes.spend(Priority::Segment, 1).await;
         self.attempt(Priority::Segment, cost, self.write_once(Lane::Log, key, &bytes, &when)).await
     }
@@ -294,6 +303,11 @@ impl Store {
         }
     }
 
+    fn cost(&self, trip: Trip, requests: usize, bytes: u64) -> Cost<'_> {
+        let is_read = matches!(trip, Trip::For(_, Verb::Get));
+        Cost { trip, pacer: if is_read { &self.reads } else { &self.writes }, requests, bytes }
+    }
+
     /// Waits for the budget, and then for room among the requests of its kind that are in flight.
     async fn wait_for_turn(&self, why: Purpose, cost: Cost<'_>) -> Option<SemaphorePermit<'_>> {
         let weight = |if_slow| if self.latency.lock().slow() > SLOW_BUCKET { if_slow } else { 1 };
@@ -315,30 +329,40 @@ impl Store {
         cost: Cost<'_>,
         request: impl Future<Output = Result<T, BucketError>>,
     ) -> Option<T> {
-        let mut timing = Timing { store: self, sent: Some(self.tasks.now()) };
-        if cost.transfer_time() > FIRST_PAUSE {
-            timing.sent = None;
-        }
-        match self.tasks.within(ATTEMPT_LIMIT + cost.transfer_time() * 20, request).await? {
-            Ok(answer) => return Some(answer),
-            Err(BucketError::Throttled) => cost.pacer.handle_throttled(priority),
-            Err(error) => tracing::debug!(%error, "a bucket request failed"),
-        }
-        timing.sent = None;
-        None
+        let mut timing =
+            Timing { store: self, cost, sent: self.tasks.now(), answer: Answer::Abandoned };
+        let result = self.tasks.within(ATTEMPT_LIMIT + cost.transfer_time() * 20, request).await?;
+        timing.answer = match &result {
+            Ok(_) => Answer::Answered,
+            Err(BucketError::Throttled) => {
+                cost.pacer.handle_throttled(priority);
+                Answer::Throttled
+            }
+            Err(error) => {
+                tracing::debug!(%error, "a bucket request failed");
+                Answer::Failed
+            }
+        };
+        result.ok()
     }
 }
 
 /// Reports a request's time when dropped, so that one that a hedge overtook still counts as slow.
 struct Timing<'a> {
     store: &'a Store,
-    sent: Option<Instant>,
+    cost: Cost<'a>,
+    sent: Instant,
+    answer: Answer,
 }
 
 impl Drop for Timing<'_> {
     fn drop(&mut self) {
-        if let Some(sent) = self.sent {
-            self.store.latency.lock().handle_sample(self.store.tasks.now() - sent);
+        let Self { store, cost, sent, answer } = *self;
+        let took = store.tasks.now() - sent;
+        store.metrics.count_trip(cost.trip, cost.requests, answer, took);
+        let is_refused = matches!(answer, Answer::Throttled | Answer::Failed);
+        if !is_refused && cost.transfer_time() <= FIRST_PAUSE {
+            store.latency.lock().handle_sample(took);
         }
     }
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::join;
 use futures::{StreamExt, stream};
 use roost_format::bundle::{self, Label};
-use roost_format::{PackId, Slot, Stored, TermId, TermRecord, TermState, keys};
+use roost_format::{PackId, SealNote, Slot, Stored, TermId, TermRecord, TermState, keys};
 use roost_protocol::log::PROOF_OUTLASTED;
 use roost_protocol::seal::Tail;
 use roost_protocol::suspicion::{Reason, Sighting};
@@ -67,9 +67,14 @@ pub(crate) async fn seal(node: &Arc<Shared>, term: TermId, reason: Reason, wait:
     while !time_left().is_zero() {
         node.tasks.sleep(time_left()).await;
     }
-    let sealed = TermRecord { state: TermState::Sealed, ..record.revised() };
+    let mut sealed = TermRecord { state: TermState::Sealed, ..record.revised() };
+    if let Some(note) = &mut sealed.seal_note {
+        note.finished_ms = Some(wall_clock_ms(node));
+    }
     if swap(node, sealed, version).await.is_some() {
-        tracing::info!(%term, took = ?(node.tasks.now() - began), "sealed");
+        let reason = record.seal_note.map_or(reason, |note| note.reason).label();
+        let took_ms = (node.tasks.now() - began).as_millis() as u64;
+        tracing::info!(%term, node = record.member.name, reason, took_ms, "sealed");
     }
 }
 
@@ -107,15 +112,23 @@ async fn swap_to_sealing(
         if record.state == TermState::Sealed {
             return None;
         }
-        tracing::warn!(%term, node = record.member.name, %reason, "sealing");
+        let holder = &record.member.name;
+        tracing::warn!(%term, node = holder, reason = reason.label(), "sealing, because {reason}");
         if record.state.is_being_sealed() {
             return Some((record, version));
         }
-        let sealing = TermRecord { state: TermState::Sealing, ..record.revised() };
+        let (by, began_ms) = (node.config.name.clone(), wall_clock_ms(node));
+        let seal_note = Some(SealNote { reason, by, began_ms, finished_ms: None });
+        let sealing = TermRecord { state: TermState::Sealing, seal_note, ..record.revised() };
         if let Some(version) = swap(node, sealing.clone(), version).await {
+            node.metrics.count_seal(reason);
             return Some((sealing, version));
         }
     }
+}
+
+fn wall_clock_ms(node: &Shared) -> u64 {
+    node.tasks.wall_clock().as_millis() as u64
 }
 
 async fn swap(node: &Arc<Shared>, record: TermRecord, version: Version) -> Option<Version> {

@@ -86,7 +86,7 @@ pub(crate) async fn sweep_own(node: Arc<Shared>, lost: TermId) {
 /// Whether it left nothing undone.
 async fn sweep(node: &Arc<Shared>, dead: TermId) -> bool {
     try_to_sweep(node, dead).await.unwrap_or_else(|damaged| {
-        tracing::error!(term = %dead, %damaged, "the sweep cannot finish");
+        node.report_damage(&damaged, &format!("the sweep of {dead} cannot finish"));
         false
     })
 }

@@ -90,18 +90,18 @@ impl Term {
     }
 
     /// Stops admitting, lets the log drain, and seals the term just as a peer would.
-    pub async fn resign(&self) {
+    pub async fn resign(&self, reason: Reason) {
         self.tasks.within(DRAIN, self.admission.close()).await;
         self.log.renounce();
         self.tasks.end();
-        takeover::seal(&self.node, self.id, Reason::Draining, Wait::Renounced).await;
+        takeover::seal(&self.node, self.id, reason, Wait::Renounced).await;
     }
 
     /// For when the bucket contradicts what this term knows. Its heirs start from the bucket alone.
     pub fn resign_in_background(self: &Arc<Self>, why: &str) {
         tracing::warn!(term = %self.id, why, "giving up this term, which has probably been sealed");
         let term = self.clone();
-        self.node.tasks.spawn(Lane::Log, async move { term.resign().await });
+        self.node.tasks.spawn(Lane::Log, async move { term.resign(Reason::Contradicted).await });
     }
 }
 

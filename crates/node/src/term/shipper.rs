@@ -103,6 +103,14 @@ impl Shipper {
         self.proof.lock().landed_to
     }
 
+    pub fn proof_age(&self) -> Option<Duration> {
+        self.proof.lock().sent.map(|sent| self.tasks.now() - sent)
+    }
+
+    pub fn room(&self) -> u64 {
+        self.state.lock().log.room()
+    }
+
     /// The records that were appended since the last call, and the floor once they are packed.
     pub(super) fn take_unpacked(&self) -> (Vec<(LogRecord, Arc<Gate>)>, Slot) {
         let mut state = self.state.lock();

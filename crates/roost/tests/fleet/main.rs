@@ -8,4 +8,5 @@ mod failover;
 mod harness;
 mod hostile_sql;
 mod idempotency;
+mod observing;
 mod whole_databases;

@@ -80,7 +80,7 @@ impl Fleet {
             .arg("serve")
             .envs(self.store_settings(&name))
             .args(["--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--name", &name])
-            .args(["--threads=2", "--exit-with-stdin", "--data"])
+            .args(["--threads=2", "--log-format=json", "--exit-with-stdin", "--data"])
             .arg(self.directory.path().join(&name))
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
@@ -138,6 +138,12 @@ impl Fleet {
         // Waiting would close the node's input, which kills it.
         let _input = process.stdin.take();
         process.wait().await.unwrap().success()
+    }
+
+    pub fn log(&self, node: usize) -> Vec<serde_json::Value> {
+        let log = fs::read_to_string(self.directory.path().join(format!("n{node}.log"))).unwrap();
+        let whole_lines = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        whole_lines.map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
     pub fn address(&self, node: usize) -> SocketAddr {

@@ -1,0 +1,72 @@
+//! Why a term was sealed. It is kept in the term's record for people, and decides nothing.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealNote {
+    pub reason: Reason,
+    /// The name of the node that began the seal.
+    pub by: String,
+    /// By the wall clocks of the nodes that began and finished it.
+    pub began_ms: u64,
+    pub finished_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Reason {
+    Gone,
+    Silent,
+    Unproven,
+    /// These two hold only if the sealer is on the larger side of the fleet.
+    Refusing,
+    Isolated,
+    Unfinished,
+    /// For these two, a node seals its own term.
+    Draining,
+    Contradicted,
+}
+
+impl Reason {
+    pub const ALL: [Self; 8] = [
+        Self::Gone,
+        Self::Silent,
+        Self::Unproven,
+        Self::Refusing,
+        Self::Isolated,
+        Self::Unfinished,
+        Self::Draining,
+        Self::Contradicted,
+    ];
+
+    /// One word, for metrics and logs.
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Gone => "gone",
+            Self::Silent => "silent",
+            Self::Unproven => "unproven",
+            Self::Refusing => "refusing",
+            Self::Isolated => "isolated",
+            Self::Unfinished => "unfinished",
+            Self::Draining => "draining",
+            Self::Contradicted => "contradicted",
+        }
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Gone => "its process is gone",
+            Self::Silent => "it does not answer, and its log is silent",
+            Self::Unproven => "it cannot write to the bucket",
+            Self::Refusing => "it refuses connections",
+            Self::Isolated => "it is cut off from most of the fleet",
+            Self::Unfinished => "its seal was left unfinished",
+            Self::Draining => "it is shutting down",
+            Self::Contradicted => "the bucket contradicted what it knew",
+        })
+    }
+}

@@ -1,0 +1,231 @@
+//! The whole fleet, as one node finds it by asking the others. Nothing is sent unless somebody looks.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use roost_format::{Member, Reason, SealNote};
+use serde::{Deserialize, Serialize};
+
+use super::history::{KEPT, Rates, TICK, Tally};
+use super::vitals::{Levels, State, VERSION};
+use crate::fleet::messages::{Message, decode, encode};
+use crate::fleet::probe;
+use crate::fleet::roster::Peer;
+use crate::node::{Node, Shared};
+
+const ANSWER_LIMIT: Duration = Duration::from_secs(1);
+/// A node's present rates are those of this many ticks.
+const RECENT_TICKS: u32 = 3;
+/// By this long after a tick, every node that is well has counted it.
+const TICK_SETTLED: Duration = Duration::from_millis(300);
+const TAKEOVERS_SHOWN: usize = 100;
+
+/// The fleet as one node sees it without asking.
+#[derive(Clone, Debug, Serialize)]
+pub struct Fleet<N = FleetNode> {
+    pub node: String,
+    pub term: Option<String>,
+    pub nodes: Vec<N>,
+    /// How often this process has found its term sealed by a peer.
+    pub terms_lost: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct FleetNode {
+    pub name: String,
+    pub term: String,
+    pub address: String,
+    pub started_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Survey {
+    #[serde(flatten)]
+    pub fleet: Fleet<SurveyedNode>,
+    pub now_ms: u64,
+    pub total: Rates,
+    /// Newest first.
+    pub takeovers: Vec<Takeover>,
+    /// Oldest first. It holds only the work of the nodes that answered.
+    pub history: Vec<Point>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct SurveyedNode {
+    #[serde(flatten)]
+    pub member: FleetNode,
+    pub state: State,
+    pub version: Option<String>,
+    pub load: Option<Load>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Load {
+    #[serde(flatten)]
+    pub rates: Rates,
+    #[serde(flatten)]
+    pub levels: Levels,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Point {
+    pub at_ms: u64,
+    #[serde(flatten)]
+    pub rates: Rates,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Takeover {
+    pub node: String,
+    pub term: String,
+    pub reason: Reason,
+    pub explanation: String,
+    pub by: String,
+    pub at_ms: u64,
+    /// `None` until the seal is finished.
+    pub took_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Question {
+    history: Duration,
+    seals: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Report {
+    state: State,
+    version: String,
+    levels: Levels,
+    /// Newest first, by age, so that it does not matter whose clock is wrong.
+    ticks: Vec<(Duration, Tally)>,
+    seals: Vec<(Member, SealNote)>,
+}
+
+impl Report {
+    fn recent(&self) -> Tally {
+        let ticks = self.ticks.iter().take(RECENT_TICKS as usize);
+        ticks.fold(Tally::default(), |sum, (_, tick)| sum.plus(*tick))
+    }
+}
+
+pub(crate) fn report(node: &Shared, question: Question) -> Report {
+    let span = question.history.clamp(TICK * (RECENT_TICKS + 1), KEPT);
+    let mut seals = if question.seals { node.roster.seals() } else { Vec::new() };
+    seals.sort_by_key(|(_, note)| Reverse(note.began_ms));
+    seals.truncate(TAKEOVERS_SHOWN);
+    Report {
+        state: State::of(node),
+        version: VERSION.into(),
+        levels: Levels::of(node),
+        ticks: node.history.last(span, node.tasks.now()),
+        seals,
+    }
+}
+
+impl Node {
+    pub fn fleet(&self) -> Fleet {
+        fleet_of(&self.0, self.0.roster.view().peers.iter().map(|peer| listed(peer)).collect())
+    }
+
+    /// Asks every node how it is, and for up to ten minutes of `history`. Takes a second at most.
+    pub async fn survey(&self, history: Duration) -> Survey {
+        let (node, view) = (&self.0, self.0.roster.view());
+        // A node knows only of the takeovers since about its own start, so the eldest is asked too.
+        let reachable = view.peers.iter().filter(|peer| peer.is_reachable());
+        let eldest = reachable.min_by_key(|peer| peer.member.started_ms).map(|p| p.member.term);
+        let question = |peer: &Peer| Question { history, seals: Some(peer.member.term) == eldest };
+        let reports = join_all(view.peers.iter().map(|peer| ask(node, peer, question(peer))));
+        let (now, mut seals) = (node.tasks.wall_clock(), node.roster.seals());
+        let reports = reports.await;
+
+        let answered = || reports.iter().flatten().map(|(report, _)| report);
+        seals.extend(answered().flat_map(|report| report.seals.iter().cloned()));
+        let total = answered().map(Report::recent).fold(Tally::default(), Tally::plus);
+        let nodes = view.peers.iter().zip(&reports);
+        let nodes = nodes.map(|(peer, answer)| surveyed(peer, answer.as_ref().map(|(it, _)| it)));
+        Survey {
+            fleet: fleet_of(node, nodes.collect()),
+            now_ms: now.as_millis() as u64,
+            total: total.rates(TICK * RECENT_TICKS),
+            takeovers: takeovers(seals),
+            history: points(reports.iter().flatten(), now, history.min(KEPT)),
+        }
+    }
+}
+
+/// The report comes with the time on our wall clock at which it arrived.
+async fn ask(node: &Shared, peer: &Peer, question: Question) -> Option<(Report, Duration)> {
+    let report = if peer.member.address == node.config.address {
+        report(node, question)
+    } else {
+        let (relay, message) = (peer.route().relay, encode(&Message::Report(question)));
+        let answer = probe::call(node, &peer.member.address, relay.as_deref(), message);
+        decode(&node.tasks.within(ANSWER_LIMIT, answer).await?.ok()?)?
+    };
+    Some((report, node.tasks.wall_clock()))
+}
+
+fn fleet_of<N>(node: &Shared, nodes: Vec<N>) -> Fleet<N> {
+    Fleet {
+        node: node.config.name.clone(),
+        term: node.term().map(|term| term.id.to_string()),
+        nodes,
+        terms_lost: node.metrics.terms_lost.get(),
+    }
+}
+
+fn listed(peer: &Peer) -> FleetNode {
+    let Member { term, name, address, started_ms } = peer.member.clone();
+    FleetNode { name, term: term.to_string(), address, started_ms }
+}
+
+fn surveyed(peer: &Peer, report: Option<&Report>) -> SurveyedNode {
+    let load = |report: &Report| Load {
+        rates: report.recent().rates(TICK * RECENT_TICKS),
+        levels: report.levels,
+    };
+    SurveyedNode {
+        member: listed(peer),
+        state: report.map_or(State::Silent, |report| report.state),
+        version: report.map(|report| report.version.clone()),
+        load: report.map(load),
+    }
+}
+
+fn takeovers(mut seals: Vec<(Member, SealNote)>) -> Vec<Takeover> {
+    seals.sort_by_key(|(member, note)| Reverse((note.began_ms, member.term, note.finished_ms)));
+    seals.dedup_by_key(|(member, _)| member.term);
+    let takeover = |(member, note): (Member, SealNote)| Takeover {
+        node: member.name,
+        term: member.term.to_string(),
+        reason: note.reason,
+        explanation: note.reason.to_string(),
+        by: note.by,
+        at_ms: note.began_ms,
+        took_ms: note.finished_ms.map(|finished| finished.saturating_sub(note.began_ms)),
+    };
+    seals.into_iter().take(TAKEOVERS_SHOWN).map(takeover).collect()
+}
+
+fn points<'a>(
+    reports: impl Iterator<Item = &'a (Report, Duration)>,
+    now: Duration,
+    span: Duration,
+) -> Vec<Point> {
+    let mut sums = BTreeMap::<u64, Tally>::new();
+    let tick_ms = TICK.as_millis() as u64;
+    for (report, arrived) in reports {
+        for (age, tick) in &report.ticks {
+            let ended_ms = arrived.saturating_sub(*age).as_millis() as u64;
+            let sum = sums.entry((ended_ms + tick_ms / 2) / tick_ms * tick_ms).or_default();
+            *sum = sum.plus(*tick);
+        }
+    }
+    // At either end, some nodes' ticks would be missing from the sum.
+    let whole = (now + TICK).saturating_sub(span)..=now.saturating_sub(TICK_SETTLED);
+    sums.retain(|&at_ms, _| whole.contains(&Duration::from_millis(at_ms)));
+    sums.into_iter().map(|(at_ms, sum)| Point { at_ms, rates: sum.rates(TICK) }).collect()
+}

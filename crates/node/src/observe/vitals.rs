@@ -1,0 +1,134 @@
+//! How a node is at this moment. These are read when somebody asks, and cost nothing otherwise.
+
+use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TextEncoder};
+use serde::{Deserialize, Serialize};
+
+use super::metrics::register;
+use crate::node::{Node, Shared};
+
+pub(super) const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Serving,
+    /// It refuses some requests.
+    Overloaded,
+    /// Its log's writes are not landing, so it answers for none of its entities.
+    NoProof,
+    Draining,
+    /// It has no term, and only forwards.
+    Joining,
+    /// It did not answer the node that asked.
+    Silent,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Levels {
+    pub entities: u64,
+    pub uncheckpointed_bytes: u64,
+    pub memory_bytes: u64,
+    pub cache_bytes: u64,
+    pub proof_age_ms: Option<u64>,
+    /// Slots that the log may still use before its floor has to move.
+    pub ring_room: u64,
+    /// The part of the entities at home here that it asks others to take.
+    pub shed: f64,
+    pub terms_lost: u64,
+}
+
+impl State {
+    pub(super) fn of(node: &Shared) -> Self {
+        match node.term() {
+            _ if node.is_draining() => Self::Draining,
+            None => Self::Joining,
+            Some(term) if !term.log.is_proven() => Self::NoProof,
+            Some(term) if term.entities.is_backlogged() => Self::Overloaded,
+            Some(_) if node.shedder.is_overloaded() => Self::Overloaded,
+            Some(_) => Self::Serving,
+        }
+    }
+}
+
+impl Levels {
+    pub(super) fn of(node: &Shared) -> Self {
+        let (term, metrics, caches) = (node.term(), &node.metrics, node.caches.usage());
+        let record = term.as_ref().and_then(|term| node.roster.record(term.id));
+        Self {
+            entities: metrics.entities.get() as u64,
+            uncheckpointed_bytes: metrics.uncheckpointed_bytes.get() as u64,
+            memory_bytes: node.tasks.usage().resident_bytes,
+            cache_bytes: caches.pages.bytes + caches.blocks.bytes,
+            proof_age_ms: (term.as_ref().and_then(|term| term.log.proof_age()))
+                .map(|age| age.as_millis() as u64),
+            ring_room: term.map_or(node.config.ring.cells(), |term| term.log.room()),
+            shed: record.map_or(0.0, |record| f64::from(record.shed) / 256.0),
+            terms_lost: metrics.terms_lost.get(),
+        }
+    }
+}
+
+impl Node {
+    /// In Prometheus's text format.
+    pub fn metrics(&self) -> String {
+        let mut families = self.0.metrics.registry.gather();
+        families.extend(gauges(&self.0).gather());
+        TextEncoder::new().encode_to_string(&families).expect("no family is empty")
+    }
+}
+
+fn gauges(node: &Shared) -> Registry {
+    let registry = Registry::new();
+    let gauge =
+        |name: &str, help: &str, value| register(&registry, Gauge::new(name, help)).set(value);
+    let gauges = |name: &str, help: &str, label, values: &[(&str, f64)]| {
+        let family = register(&registry, GaugeVec::new(Opts::new(name, help), &[label]));
+        values.iter().for_each(|(key, value)| family.with_label_values(&[key]).set(*value));
+    };
+    let (state, levels, store) = (State::of(node), Levels::of(node), &node.store);
+    let flag = |is_so| f64::from(u8::from(is_so));
+
+    gauges("roost_build_info", "Always 1.", "version", &[(VERSION, 1.0)]);
+    let is_ready = matches!(state, State::Serving | State::Overloaded);
+    gauge(
+        "roost_ready",
+        "1 if the node holds a term, has a proof and is not draining.",
+        flag(is_ready),
+    );
+    gauge("roost_overloaded", "1 while the node refuses work.", flag(state == State::Overloaded));
+    gauge("roost_shed_ratio", "The part of its entities that it asks others to take.", levels.shed);
+    let nodes = node.roster.view().peers.len();
+    gauge("roost_fleet_nodes", "Nodes with an open term, as this node sees it.", nodes as f64);
+    let sealing = node.roster.sealing_terms().len();
+    gauge("roost_terms_being_sealed", "Seals that are begun and not finished.", sealing as f64);
+
+    let proof_age = levels.proof_age_ms.map_or(f64::NAN, |ms| ms as f64 / 1e3);
+    gauge("roost_proof_age_seconds", "Since the newest landed segment was sent.", proof_age);
+    let gap = store.segment_gap().as_secs_f64();
+    gauge("roost_log_pace_per_second", "The segments that the budget allows the log.", 1.0 / gap);
+    gauge("roost_ring_free_slots", "Slots left until the floor moves.", levels.ring_room as f64);
+    gauge("roost_ring_slots", "The size of the log's ring.", node.config.ring.cells() as f64);
+    let limit = node.config.debt_limit_bytes() as f64;
+    gauge("roost_uncheckpointed_limit_bytes", "Beyond this, requests are refused.", limit);
+
+    gauges(
+        "roost_budget_share_per_second",
+        "This node's share of the bucket's limits, which shrinks while the bucket answers 503.",
+        "budget",
+        &[("writes", store.writes.share()), ("reads", store.reads.share())],
+    );
+    let waiting = store.writes.claims_waiting() + store.reads.claims_waiting();
+    gauge("roost_claims_waiting", "Requests in line for the budget.", waiting as f64);
+
+    let usage = node.caches.usage();
+    let caches = [("pages", usage.pages), ("blocks", usage.blocks), ("disk", usage.disk)];
+    let used = caches.map(|(cache, fill)| (cache, fill.bytes as f64));
+    gauges("roost_cache_bytes", "What each cache holds.", "cache", &used);
+    let capacity = caches.map(|(cache, fill)| (cache, fill.capacity_bytes as f64));
+    gauges("roost_cache_capacity_bytes", "What each cache may hold.", "cache", &capacity);
+
+    gauge("process_resident_memory_bytes", "Resident memory.", levels.memory_bytes as f64);
+    register(&registry, Counter::new("process_cpu_seconds_total", "User and system time."))
+        .inc_by(node.tasks.usage().cpu.as_secs_f64());
+    registry
+}

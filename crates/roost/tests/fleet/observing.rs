@@ -1,0 +1,82 @@
+//! What an operator is told: metrics, the state of the fleet, and why a node was taken over.
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::{Fleet, until};
+
+/// The sum over all nodes of the series that start so.
+async fn total(fleet: &Fleet, nodes: impl IntoIterator<Item = usize>, series: &str) -> f64 {
+    let mut sum = 0.0;
+    for node in nodes {
+        let text = fleet.get(node, "/metrics").await.text;
+        let lines = text.lines().filter(|line| line.starts_with(series));
+        sum +=
+            lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum::<f64>();
+    }
+    sum
+}
+
+async fn survey(fleet: &Fleet, node: usize) -> Value {
+    fleet.get(node, "/fleet?load&history=600").await.json()
+}
+
+#[tokio::test]
+async fn each_request_is_counted_once_where_it_came_in_and_once_where_it_ran() {
+    let fleet = Fleet::start(2).await;
+    fleet.db(0, "a").run(&["CREATE TABLE t (x)"]).await;
+    for node in 0..2 {
+        fleet.db(node, "a").run(&["INSERT INTO t VALUES (1)"]).await;
+        fleet.db(node, "a").run(&["SELECT * FROM t"]).await;
+    }
+    assert_eq!(fleet.db(1, "a").post("nonsense").send().await.status, 400);
+
+    let total = async |series| total(&fleet, 0..2, series).await;
+    assert_eq!(total(r#"roost_requests_total{outcome="answered"}"#).await, 5.0);
+    assert_eq!(total(r#"roost_requests_total{outcome="bad"}"#).await, 1.0);
+    assert_eq!(total(r#"roost_http_errors_total{status="400"}"#).await, 1.0);
+    assert_eq!(total("roost_commit_wait_seconds_count").await, 3.0);
+    assert_eq!(total("roost_read_wait_seconds_count").await, 2.0);
+    assert!(total("roost_wake_seconds_count").await >= 1.0);
+    assert!(total(r#"roost_bucket_requests_total{outcome="answered",purpose="log""#).await >= 3.0);
+    until("the entity to be counted", async || total("roost_entities ").await == 1.0).await;
+
+    let commits_in_history = async || {
+        let survey = survey(&fleet, 1).await;
+        let rate = |point: &Value| point["commits_per_s"].as_f64().unwrap();
+        survey["history"].as_array().unwrap().iter().map(rate).sum::<f64>() * 2.0
+    };
+    until("the history to have all commits", async || commits_in_history().await == 3.0).await;
+}
+
+#[tokio::test]
+async fn a_frozen_node_holds_up_no_survey_and_every_node_can_say_why_it_was_taken_over() {
+    let mut fleet = Fleet::start(3).await;
+    let states = |survey: Value| -> Vec<Value> {
+        survey["nodes"].as_array().unwrap().iter().map(|node| node["state"].clone()).collect()
+    };
+    until("all to serve", async || states(survey(&fleet, 0).await) == ["serving"; 3]).await;
+
+    fleet.freeze(2);
+    let frozen = states(survey(&fleet, 0).await);
+    assert!(frozen.get(2).is_none_or(|state| state == "silent"), "{frozen:?}");
+    let is_finished = async |node| survey(&fleet, node).await["takeovers"][0]["took_ms"].is_u64();
+    until("the takeover", async || is_finished(0).await && is_finished(1).await).await;
+    let takeover = survey(&fleet, 1).await["takeovers"][0].clone();
+    assert_eq!(takeover["node"], "n2");
+    let reason = takeover["reason"].as_str().unwrap();
+    assert!(["silent", "isolated"].contains(&reason), "{takeover}");
+    assert_eq!(total(&fleet, 0..2, &format!(r#"roost_seals_total{{reason="{reason}""#)).await, 1.0);
+
+    fleet.signal(2, Signal::CONT);
+    let says_why = |line: &Value| line["reason"] == reason && line["by"] == takeover["by"];
+    until("the sleeper to log why", async || fleet.log(2).iter().any(says_why)).await;
+    assert_eq!(total(&fleet, [2], "roost_terms_lost_total").await, 1.0);
+
+    fleet.signal(1, Signal::TERM);
+    assert!(fleet.exits_cleanly(1).await);
+    fleet.start_node(1).await;
+    let takeovers = survey(&fleet, 1).await["takeovers"].clone();
+    assert_eq!([&takeovers[0]["reason"], &takeovers[0]["by"]], ["draining", "n1"]);
+    assert_eq!(takeovers[1], takeover);
+}
