@@ -1,0 +1,77 @@
+# From the seal to the first reply
+
+Each figure is one run on 32 cores that other work shared; where that mattered it says so.
+With `ROOST_LOG=info,roost_node::entity::claim=debug` a node logs each claim's steps in milliseconds.
+
+## One node dies
+
+`peak-kill` (`edc5241`) had a longest wait of 8.2 s. The seal took 3.0 s. From the bucket's counts, second by second:
+
+| after the kill | what heirs did | everyone's median commit |
+|---|---|---|
+| 2 to 4 s | 3,500 reads of packs and 3,900 of records, 900 MB | 408 ms, from 155 |
+| 4 to 7 s | the last pack, 2,700 swaps, layers' heads, misses, and 1 GB read, prefetch included | 445 ms |
+
+We had suspected 503s and the claims' use of the budget. Nothing was throttled, and the logs' pace fell by a sixth. The machine
+went from 25 cores to 30 in those seconds, so we take the cause to be CPU, spent on moving bytes. Four changes:
+
+- **An heir reads its own piece of a pack**, and not the 512 KB blocks around it. The index shows where pieces end
+  (`protocol/src/shares.rs`).
+- **All is done at *fenced* but the swap**: the last pack, the replay, the layers' heads. After *sealed* there were five round trips
+  in a row (the term's record, the last pack's index, its block, the swap, a segment). There are three.
+- **Prefetch that can wait does**, until 2 s or more after the last claim of a failover.
+- A claim that finds its entity's owner unreachable waits a second for the seal to begin, and does not read the record again.
+
+On a fifth of the fleet and of the bucket's limits (16 nodes, 400 large entities on the victim, light other load), side by side:
+
+| | the seal | longest wait | bystanders' p99 | read in the second of the kill, and two later |
+|---|---|---|---|---|
+| before | 2.4 s | 3.8 s | 263 ms | 58 MB, 103 MB |
+| after, with the log's ring as well | 2.2 s | 3.2 s | 220 ms | 42 MB, 41 MB |
+
+There, a claim's steps took (median, longest): the record 101, 426 ms; until *fenced* 445, 813; the last pack 83, 477; the replay 0, 49; **idle
+until *sealed* 959, 1,212**; the swap 143, 302. Nearly all claims were made within half a second of the seal. What is left of the longest
+wait is the seal, then a miss or two and a segment. The one full `peak-kill` that we ran afterwards collapsed in its warm-up, beside 20 cores of other work.
+
+## A narrow bucket
+
+`storm` shares its bandwidth by request, so what bystanders feel is the number of large requests in flight.
+
+| in flight on a slow bucket: claims and misses, packs | bystanders' p99 | longest wait |
+|---|---|---|
+| 64, 32, on a machine with a load of 100 | 1,021 ms | 19.4 s before the kill, with the victim short of CPU; 11.8 s after it |
+| 64, 32 | 1,291 ms | 12.1 s |
+| 44, 8, with a load of 50 | 1,477 ms | 42.6 s before the kill, and 15 unanswered |
+| **64, 8**, with a load of 30 to 60 | 1,124 ms | 10.1 s |
+
+The third row repeats a mistake of [carried-log.md](carried-log.md): the victim needs about 64 misses in flight merely to warm up.
+
+## The whole fleet restarts
+
+In `tests/faults/restart.toml` 53,800 entities are asked for within 17 s. A client's attempt lasts 3 s, so P5 needs them
+all claimed by 20 s. At 3,400 claims a second, with a second's burst, that takes seals that end by about 4.5 s and no waste at all.
+
+A quarter of it (6 nodes, a quarter of the limits) fits beside other work, so each step was measured there:
+
+| | longest wait | entities that broke P5, of 15,000 |
+|---|---|---|
+| A refused claim keeps its place; each refusal takes a little off the pace; packs go ahead of the line; few hedges; a slow log | 22.0 s | 944 |
+| A wake is given up when its home moves | 22.2 s | 1,111 |
+| The pace is drawn back within a second; a node announces itself twice; a process seals its predecessor | 21.2 s | 379 |
+| No entity moves while the bucket refuses writes | 15.8 s | 459 |
+| A longer line aims higher; a process starts at its share; a wake is sent back if its home has just joined; failover reads pause 120 ms at most | 10.5 s | 55 |
+
+- Before, a 503 sent a claim to the back of the line, and cut the pace to three quarters of a share that each 503 shrank.
+- We expected the total rate to be the difficulty. It was at the limit from the first row on. The long waits came from **unfairness**: with a slow return to the
+  aim, nodes whose first claims were refused ran at a quarter of the others' pace for ten seconds.
+- The 21 s waits were entities claimed by a node that was briefly their home. Moving them meant two more turns in lines of 6 s.
+- Slowing reads whenever many terms were being sealed did nothing: a node that has just started does not know of the other seals yet.
+
+At full size, just before the last row's last two changes, the longest wait was 18.4 s and 1,844 entities broke P5. The bucket took 3,380 claims a second from
+6 s to 21 s. The seals ended between 4 and 6 s. The fleet needs 14 cores meanwhile. Three runs that got far fewer (load 35 to 65; one of the first row, two of the last)
+took 52, 25 and 35 s.
+
+## What is left
+
+Sealers read about 6,000 cells after a restart, a second of the whole read limit, and a seal cannot end until 2 s after a new process has looked.
+Letting the swap go at *fenced*, and holding back only the replies, would gain about 4,000 claims. A second heir would then have to know to wait too.
