@@ -1,8 +1,9 @@
-//! Hrana, libSQL's protocol, over HTTP and in JSON: requests to read, and replies to write.
-//! It knows no SQL and no HTTP.
+//! Hrana, libSQL's protocol, in JSON: requests to read, and replies to write.
+//! It knows no SQL, and does no I/O.
 
 mod reply;
 mod request;
+pub mod socket;
 mod text;
 mod value;
 

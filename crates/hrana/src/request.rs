@@ -150,7 +150,7 @@ impl TryFrom<WireRequest> for StreamRequest {
     }
 }
 
-fn one_sql(text: Option<String>, id: Option<i32>) -> Result<Sql, &'static str> {
+pub(crate) fn one_sql(text: Option<String>, id: Option<i32>) -> Result<Sql, &'static str> {
     match (text, id) {
         (Some(text), None) => Ok(Sql::Text(text)),
         (None, Some(id)) => Ok(Sql::Stored(id)),

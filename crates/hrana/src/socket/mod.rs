@@ -1,0 +1,61 @@
+//! Hrana over WebSocket, as a client of Hrana over HTTP.
+//!
+//! A socket's streams are batons, and its requests travel as pipelines. So whatever is promised of
+//! a pipeline is promised of a socket, and a database's owner never learns that sockets exist.
+
+mod answers;
+mod message;
+mod session;
+mod stream;
+mod writer;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use answers::hello_answer;
+pub use message::{ClientMessage, Request};
+pub use session::Session;
+
+use crate::Endpoint;
+
+/// The subprotocols, best first. Each only adds to the one before, so all are served alike.
+pub const SUBPROTOCOLS: [&str; 3] = ["hrana3", "hrana2", "hrana1"];
+
+/// One message, also once its stored SQL has been written out.
+pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct RequestId(pub i32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub struct StreamId(pub i32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct CursorId(pub i32);
+
+/// A body to post. Its stream waits until [`Session::handle_outcome`] is told how that ended.
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub stream: StreamId,
+    pub endpoint: Endpoint,
+    pub body: Bytes,
+    /// It only lets go of what its stream holds, so it needs no permission.
+    pub is_release: bool,
+}
+
+/// Why a request has no result. Its code says whether it may have been executed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Refusal {
+    pub message: String,
+    pub code: String,
+}
+
+impl Refusal {
+    pub fn new(code: &str, message: impl Into<String>) -> Self {
+        Self { message: message.into(), code: code.into() }
+    }
+}
+
+/// The client has broken the protocol, and its socket must close.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Violation(pub &'static str);
