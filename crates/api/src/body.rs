@@ -33,12 +33,16 @@ pub struct Charge {
 }
 
 impl Memory {
+    pub fn charge(&self) -> Charge {
+        Charge { memory: self.clone(), bytes: 0 }
+    }
+
     /// A body is charged as it arrives, not as it is announced, so promising one reserves nothing.
     pub async fn read(&self, body: &mut impl Chunks) -> Result<(Bytes, Charge), Problem> {
         if body.size_hint().lower() > MAX_BODY_BYTES as u64 {
             return Err(Problem::TooLarge);
         }
-        let mut charge = Charge { memory: self.clone(), bytes: 0 };
+        let mut charge = self.charge();
         charge.try_add(REQUEST_BYTES)?;
         let bytes = timeout(BODY_TIMEOUT, collect(body, &mut charge)).await;
         Ok((bytes.map_err(|_| Problem::BodyTooSlow)??, charge))
@@ -67,6 +71,15 @@ impl Memory {
 }
 
 impl Charge {
+    /// Fails if it has grown and there is no room, but the bytes are counted either way.
+    pub fn resize(&mut self, bytes: usize) -> Result<(), Problem> {
+        if bytes > self.bytes {
+            return self.try_add(bytes - self.bytes);
+        }
+        self.memory.0.fetch_sub(std::mem::replace(&mut self.bytes, bytes) - bytes, Relaxed);
+        Ok(())
+    }
+
     fn try_add(&mut self, bytes: usize) -> Result<(), Problem> {
         self.bytes += bytes;
         let limit =

@@ -19,6 +19,7 @@ use crate::body::{self, Memory};
 use crate::problem::Problem;
 use crate::route::Route;
 use crate::server::Activity;
+use crate::socket;
 
 pub const MAX_KEY_BYTES: usize = 128;
 
@@ -67,6 +68,9 @@ impl Handler {
         let access = || self.guard.admit_bearer(&head.headers);
         match Route::find(&head.method, head.uri.path())? {
             Route::Hrana(name, endpoint) => self.hrana(name, endpoint, &head.headers, body).await,
+            Route::Describe(name) if socket::is_asked_for(&head) => {
+                socket::accept(name, head, activity)
+            }
             // Boxed, so that its size is not added to that of every request's task.
             Route::Describe(name) => {
                 access()?.read(&name)?;
@@ -127,7 +131,7 @@ pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
 }
 
 /// A misspelt value is refused, since ignoring it would silently give a weaker read.
-fn is_strict(headers: &HeaderMap) -> Result<bool, Problem> {
+pub fn is_strict(headers: &HeaderMap) -> Result<bool, Problem> {
     match headers.get(&ROOST_READ) {
         None => Ok(false),
         Some(mode) if mode.as_bytes().eq_ignore_ascii_case(b"strict") => Ok(true),

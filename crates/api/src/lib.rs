@@ -9,6 +9,7 @@ mod handler;
 mod problem;
 mod route;
 mod server;
+mod socket;
 
 pub use access::{Access, Denied, Guard, Scope};
 pub use server::Server;

@@ -3,6 +3,7 @@
 use http::header::{ALLOW, RETRY_AFTER};
 use http::{HeaderValue, StatusCode};
 use roost_format::BadName;
+use roost_hrana::socket::Refusal;
 use roost_node::Failure;
 use serde_json::json;
 
@@ -33,6 +34,8 @@ pub enum Problem {
     BadFork,
     #[error("/fleet takes only the parameters load and history=SECONDS")]
     BadSurvey,
+    #[error("this is no WebSocket that can be served: {0}")]
+    BadHandshake(&'static str),
     #[error("the body is over {} MiB; split the work into smaller requests", MAX_BODY_BYTES >> 20)]
     TooLarge,
     #[error("the body broke off, so nothing was executed; send the request again")]
@@ -56,8 +59,10 @@ impl Problem {
             Self::Denied(why) if why.is_unknown() => (StatusCode::UNAUTHORIZED, why.code()),
             Self::Denied(why) => (StatusCode::FORBIDDEN, why.code()),
             Self::BadName(_) => (StatusCode::BAD_REQUEST, "BAD_NAME"),
-            Self::BadKey | Self::BadReadMode => (StatusCode::BAD_REQUEST, "BAD_HEADER"),
             Self::BadFork | Self::BadSurvey => (StatusCode::BAD_REQUEST, "BAD_REQUEST"),
+            Self::BadKey | Self::BadReadMode | Self::BadHandshake(_) => {
+                (StatusCode::BAD_REQUEST, "BAD_HEADER")
+            }
             Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "BODY_TOO_LARGE"),
             Self::BodyBroken => (StatusCode::BAD_REQUEST, "BODY_INCOMPLETE"),
             Self::BodyTooSlow => (StatusCode::REQUEST_TIMEOUT, "BODY_INCOMPLETE"),
@@ -73,6 +78,11 @@ impl Problem {
             }
             Self::Node(Failure::Damaged(_)) => (StatusCode::INTERNAL_SERVER_ERROR, "DAMAGED"),
         }
+    }
+
+    /// As a socket reports it, with the same code.
+    pub fn into_refusal(self) -> Refusal {
+        Refusal::new(self.status_and_code().1, self.to_string())
     }
 
     pub fn into_reply(self) -> Reply {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
+use parking_lot::Mutex;
 use roost_host::Listener;
 use roost_node::Node;
 use tokio::net::TcpStream;
@@ -18,6 +19,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::access::Guard;
 use crate::handler::Handler;
+use crate::socket::Upgrade;
 
 /// A connection that starts no request in one whole such period is closed. That one rule, with no
 /// timer for each request, ends idle clients, those that dribble headers and those that never read.
@@ -46,6 +48,8 @@ struct Signs {
     was_used: AtomicBool,
     /// Shared with each transfer that is under way.
     transfers: Arc<()>,
+    /// What the connection is to become, once HTTP has finished with it.
+    upgrade: Mutex<Option<Upgrade>>,
 }
 
 impl Activity {
@@ -56,6 +60,10 @@ impl Activity {
     /// For work that may take many minutes, and has time limits of its own.
     pub fn begin_transfer(&self) -> impl Send + use<> {
         self.0.transfers.clone()
+    }
+
+    pub fn become_socket(&self, upgrade: Upgrade) {
+        *self.0.upgrade.lock() = Some(upgrade);
     }
 
     /// Whether there has been any since the last call.
@@ -100,6 +108,19 @@ async fn accept(
 
 async fn serve(stream: TcpStream, handler: Arc<Handler>, closing: CancellationToken) {
     let activity = Activity::default();
+    serve_http(stream, &handler, &activity, &closing).await;
+    let upgrade = activity.0.upgrade.lock().take();
+    if let Some(upgrade) = upgrade {
+        Box::pin(upgrade.serve(&handler, &closing)).await;
+    }
+}
+
+async fn serve_http(
+    stream: TcpStream,
+    handler: &Arc<Handler>,
+    activity: &Activity,
+    closing: &CancellationToken,
+) {
     let service = service_fn(|request| {
         activity.note();
         let (handler, activity) = (handler.clone(), activity.clone());
@@ -113,7 +134,8 @@ async fn serve(stream: TcpStream, handler: Arc<Handler>, closing: CancellationTo
     };
 
     let protocols = protocols();
-    let mut connection = pin!(protocols.serve_connection(TokioIo::new(stream), service));
+    let mut connection =
+        pin!(protocols.serve_connection_with_upgrades(TokioIo::new(stream), service));
     tokio::select! {
         biased;
         ended = &mut connection => {

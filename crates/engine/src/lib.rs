@@ -33,4 +33,4 @@ pub use import::{ImportError, Imported};
 pub use limits::Limits;
 pub use outside::{Environment, PageReader, PageSource, SourceError, Spool};
 pub use pages::Cut;
-pub use stream::{Executed, Write};
+pub use stream::{Executed, Write, baton_holds_connection};

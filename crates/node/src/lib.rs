@@ -22,4 +22,4 @@ pub use observe::{
     Fleet, FleetNode, Levels, Load, Point, Rates, State, Survey, SurveyedNode, Takeover,
 };
 pub use request::{Damaged, Description, Failure, Request};
-pub use roost_engine::{Caller, Subject};
+pub use roost_engine::{Caller, Subject, baton_holds_connection};

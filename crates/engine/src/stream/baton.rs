@@ -41,6 +41,14 @@ pub enum Hold {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StreamId(pub u64);
 
+/// Whether an owner keeps a connection for the stream, which should then be closed and not just
+/// forgotten. The signature is not checked, so this is only for a baton straight from a reply.
+pub fn baton_holds_connection(text: &str) -> bool {
+    let bytes = URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
+    let baton = bytes.strip_prefix(&[FORMAT_VERSION]).map(postcard::from_bytes::<Baton>);
+    !matches!(baton, Some(Ok(Baton { hold: Hold::Nothing | Hold::LostTransaction, .. })))
+}
+
 pub struct BatonKey([u8; 32]);
 
 impl BatonKey {

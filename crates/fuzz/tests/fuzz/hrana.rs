@@ -13,12 +13,12 @@ use roost_node::{Failure, Node, Request};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
-const NAME: &str = "a";
+pub const NAME: &str = "a";
 const REQUESTS_PER_NODE: u64 = 50;
 const MAC_BYTES: usize = 16;
 
 /// A body with every kind of request, condition and value.
-fn body(endpoint: Endpoint) -> Value {
+pub fn body(endpoint: Endpoint) -> Value {
     let insert = json!({
         "sql": "INSERT INTO t VALUES (?1), (?2), (?3), (?4), (:text) RETURNING *",
         "args": [
@@ -77,7 +77,7 @@ fn nesting_without_end_is_refused() {
     assert!(Pipeline::parse(Endpoint::Cursor, body.as_bytes()).is_err());
 }
 
-async fn start(rig: &Rig) -> Node {
+pub async fn start(rig: &Rig) -> Node {
     let node = rig.start("n0").await.unwrap();
     rows(&node, NAME, "CREATE TABLE t (value)").await.unwrap();
     node

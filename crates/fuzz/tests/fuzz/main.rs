@@ -5,4 +5,5 @@ mod frames;
 mod hrana;
 mod objects;
 mod peers;
+mod socket;
 mod specimen;

@@ -43,7 +43,8 @@ impl Answers {
     }
 
     fn push(&mut self, head: &str, request: RequestId, field: &str, pieces: &[&[u8]]) {
-        let mut out = Vec::with_capacity(64 + pieces.iter().map(|piece| piece.len()).sum::<usize>());
+        let mut out =
+            Vec::with_capacity(64 + pieces.iter().map(|piece| piece.len()).sum::<usize>());
         out.extend(head.as_bytes());
         write_integer(&mut out, request.0);
         out.extend(field.as_bytes());

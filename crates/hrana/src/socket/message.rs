@@ -27,10 +27,18 @@ pub enum Request {
     /// One that a pipeline can carry.
     Run(StreamId, StreamRequest),
     OpenCursor(StreamId, CursorId, Batch),
-    FetchCursor { cursor: CursorId, max_count: u32 },
+    FetchCursor {
+        cursor: CursorId,
+        max_count: u32,
+    },
     CloseCursor(CursorId),
-    StoreSql { id: i32, sql: String },
-    CloseSql { id: i32 },
+    StoreSql {
+        id: i32,
+        sql: String,
+    },
+    CloseSql {
+        id: i32,
+    },
 }
 
 #[derive(Deserialize)]

@@ -4,6 +4,7 @@
 //! a pipeline is promised of a socket, and a database's owner never learns that sockets exist.
 
 mod answers;
+mod frames;
 mod message;
 mod session;
 mod stream;
@@ -13,6 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use answers::hello_answer;
+pub use frames::{CloseCode, Decoder, Farewell, Frame, write_message};
 pub use message::{ClientMessage, Request};
 pub use session::Session;
 
@@ -55,7 +57,3 @@ impl Refusal {
         Self { message: message.into(), code: code.into() }
     }
 }
-
-/// The client has broken the protocol, and its socket must close.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Violation(pub &'static str);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::answers::Answers;
 use super::stream::{Job, Load, Progress, Stream, no_cursor};
 use super::writer::Writer;
-use super::{Call, CursorId, Refusal, Request, RequestId, StreamId, Violation};
+use super::{Call, CloseCode, CursorId, Farewell, Refusal, Request, RequestId, StreamId};
 use crate::Endpoint;
 
 const MAX_STREAMS: usize = 256;
@@ -58,7 +58,8 @@ impl Session {
         self.streams.values().all(|entry| entry.stream.is_quiet())
     }
 
-    pub fn handle_request(&mut self, id: RequestId, request: Request) -> Result<(), Violation> {
+    /// Fails if the client has broken the protocol.
+    pub fn handle_request(&mut self, id: RequestId, request: Request) -> Result<(), Farewell> {
         match request {
             Request::OpenStream(stream) => self.open_stream(id, stream)?,
             Request::CloseStream(stream) => match self.open_entry(stream) {
@@ -84,7 +85,8 @@ impl Session {
                 let is_taken = self.stream_of(cursor).is_some();
                 let entry = self.open_entry(stream).expect("seen above");
                 if entry.cursor.replace(cursor).is_some() || is_taken {
-                    return Err(Violation("that cursor is open already, or its stream has one"));
+                    return Err(CloseCode::Protocol
+                        .because("that cursor is open already, or its stream has one"));
                 }
                 let mut writer = Writer::new(&self.stored);
                 writer.batch(&batch);
@@ -164,9 +166,9 @@ impl Session {
         self.answers.pop()
     }
 
-    fn open_stream(&mut self, id: RequestId, stream: StreamId) -> Result<(), Violation> {
+    fn open_stream(&mut self, id: RequestId, stream: StreamId) -> Result<(), Farewell> {
         if self.streams.contains_key(&stream) {
-            return Err(Violation("that stream is open already"));
+            return Err(CloseCode::Protocol.because("that stream is open already"));
         }
         if self.streams.len() < MAX_STREAMS {
             self.streams.insert(stream, Entry::default());
@@ -178,9 +180,9 @@ impl Session {
         Ok(())
     }
 
-    fn store_sql(&mut self, id: RequestId, sql_id: i32, sql: String) -> Result<(), Violation> {
+    fn store_sql(&mut self, id: RequestId, sql_id: i32, sql: String) -> Result<(), Farewell> {
         if self.stored.contains_key(&sql_id) {
-            return Err(Violation("SQL is stored under that id already"));
+            return Err(CloseCode::Protocol.because("SQL is stored under that id already"));
         }
         let bytes = self.stored_bytes + sql.len() + OVERHEAD_BYTES;
         if bytes <= MAX_STORED_BYTES {

@@ -25,7 +25,9 @@ pub enum Job {
     Run(Vec<u8>),
     /// With the JSON of a batch.
     OpenCursor(Vec<u8>),
-    FetchCursor { max_count: u32 },
+    FetchCursor {
+        max_count: u32,
+    },
     CloseCursor,
     Close,
 }
@@ -247,7 +249,8 @@ impl Stream {
         let Reply { baton, results } = serde_json::from_slice(&reply).ok()?;
         let results = results.get(..running.requests.len())?.iter();
         let results = results.map(|result| result.response.map(Ok).or(result.error.map(Err)));
-        for (&request, result) in running.requests.iter().zip(results.collect::<Option<Vec<_>>>()?) {
+        for (&request, result) in running.requests.iter().zip(results.collect::<Option<Vec<_>>>()?)
+        {
             match result {
                 Ok(response) => answers.ok(request, &[response.get().as_bytes()]),
                 Err(error) => answers.error(request, error.get().as_bytes()),
@@ -283,5 +286,8 @@ fn broken() -> Refusal {
 }
 
 pub fn no_cursor() -> Refusal {
-    Refusal::new("CURSOR_CLOSED", "this cursor did not open, was closed, or was left unread too long")
+    Refusal::new(
+        "CURSOR_CLOSED",
+        "this cursor did not open, was closed, or was left unread too long",
+    )
 }

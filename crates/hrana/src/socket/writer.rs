@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{MAX_MESSAGE_BYTES, Violation};
+use super::{CloseCode, Farewell, MAX_MESSAGE_BYTES};
 use crate::text::write_text;
 use crate::value::{write_integer, write_json};
 use crate::{Batch, Condition, Sql, Statement, StreamRequest, Value, ValueRef};
@@ -17,9 +17,10 @@ impl<'a> Writer<'a> {
         Self { out: Vec::with_capacity(256), stored }
     }
 
-    pub fn finish(self) -> Result<Vec<u8>, Violation> {
+    pub fn finish(self) -> Result<Vec<u8>, Farewell> {
         if self.is_full() {
-            return Err(Violation("a request is too large once its stored SQL is written out"));
+            return Err(CloseCode::TooLarge
+                .because("a request is too large once its stored SQL is written out"));
         }
         Ok(self.out)
     }

@@ -9,4 +9,5 @@ mod harness;
 mod hostile_sql;
 mod idempotency;
 mod observing;
+mod sockets;
 mod whole_databases;

@@ -1,6 +1,7 @@
 //! A fleet of node processes to test against.
 
 mod client;
+mod socket;
 
 use std::env;
 use std::fs::{self, File};
@@ -15,6 +16,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
 pub use self::client::{Call, Db, Reply};
+pub use self::socket::{Socket, execute};
 
 /// Long enough for a failover on a small, busy machine. Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(90);

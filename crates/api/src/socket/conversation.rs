@@ -1,0 +1,188 @@
+//! One socket's life: listening, answering, and when and how it ends.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
+use roost_hrana::socket::{
+    ClientMessage, CloseCode, Farewell, Frame, MAX_MESSAGE_BYTES, hello_answer,
+};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::wire::Wire;
+use super::work::Work;
+use crate::body::Charge;
+use crate::problem::Problem;
+
+/// Shorter than load balancers' idle timeouts. Tokens and cursors are looked at this often too.
+const PING_PERIOD: Duration = Duration::from_secs(30);
+/// One rule ends clients that have vanished, that dribble a message, and that do not read.
+const MAX_UNANSWERED_PINGS: u32 = 2;
+/// In a drain, how long a socket may wait for a moment when closing it would lose nothing.
+const DRAIN_GRACE: Duration = Duration::from_secs(3);
+/// All that a stranger can make us hold.
+const MAX_HELLO_BYTES: usize = 16 << 10;
+
+pub struct Conversation<'a, S> {
+    wire: Wire<S>,
+    work: Work<'a>,
+    charge: Charge,
+    unanswered_pings: u32,
+}
+
+enum Ending {
+    Broken,
+    Theirs(Farewell),
+    Ours(Farewell),
+}
+
+impl From<Farewell> for Ending {
+    fn from(farewell: Farewell) -> Self {
+        Self::Ours(farewell)
+    }
+}
+
+impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
+    pub fn new(wire: Wire<S>, work: Work<'a>, charge: Charge) -> Self {
+        Self { wire, work, charge, unanswered_pings: 0 }
+    }
+
+    pub async fn run(mut self, draining: &CancellationToken) {
+        let Err(ending) = self.converse(draining).await;
+        self.work.session.abandon();
+        let farewell = match ending {
+            Ending::Broken => None,
+            Ending::Theirs(farewell) => Some(farewell),
+            Ending::Ours(farewell) => {
+                tracing::debug!(?farewell, "closing a socket");
+                self.answer_the_rest().await.ok().map(|()| farewell)
+            }
+        };
+        let part = async {
+            let wire = self.wire;
+            if let Some(farewell) = farewell {
+                wire.part(farewell).await;
+            }
+        };
+        tokio::join!(part, self.work.finish());
+    }
+
+    async fn converse(&mut self, draining: &CancellationToken) -> Result<Infallible, Ending> {
+        let mut pings = interval_at(Instant::now() + PING_PERIOD, PING_PERIOD);
+        pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let going_away = || CloseCode::GoingAway.because("this node is stopping; use another");
+        let (mut drain_began, mut grace) = (pin!(draining.cancelled()), pin!(sleep(DRAIN_GRACE)));
+        let mut is_draining = false;
+        loop {
+            self.listen()?;
+            if !self.wire.is_backlogged() {
+                self.work.begin_calls();
+            }
+            self.speak();
+            if self.wire.has_input() && self.has_room() {
+                continue;
+            }
+            if is_draining && self.work.session.is_quiet() && self.wire.is_between_messages() {
+                return Err(going_away().into());
+            }
+            tokio::select! {
+                moved = self.wire.transfer() => moved.or(Err(Ending::Broken))?,
+                () = self.work.end_call() => {}
+                _ = pings.tick() => self.tick()?,
+                () = &mut drain_began, if !is_draining => {
+                    is_draining = true;
+                    grace.as_mut().reset(Instant::now() + DRAIN_GRACE);
+                }
+                () = &mut grace, if is_draining => return Err(going_away().into()),
+            }
+        }
+    }
+
+    /// So a client that is sent a farewell knows that what has no answer was not executed.
+    async fn answer_the_rest(&mut self) -> std::io::Result<()> {
+        loop {
+            self.work.begin_calls();
+            self.speak();
+            if !self.work.has_calls() {
+                return Ok(());
+            }
+            tokio::select! {
+                moved = self.wire.transfer() => moved?,
+                () = self.work.end_call() => {}
+            }
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.work.session.has_room() && !self.wire.is_backlogged()
+    }
+
+    /// Takes all that has arrived before any of it is begun, so that it can share calls.
+    fn listen(&mut self) -> Result<(), Ending> {
+        if !self.wire.has_input() {
+            return Ok(());
+        }
+        while self.has_room() {
+            let max_bytes =
+                if self.work.token.is_some() { MAX_MESSAGE_BYTES } else { MAX_HELLO_BYTES };
+            let Some(frame) = self.wire.next_frame(max_bytes)? else { break };
+            if self.wire.is_between_messages() {
+                self.unanswered_pings = 0;
+            }
+            match frame {
+                Frame::Text(text) => self.handle_message(&text)?,
+                Frame::Ping(payload) => self.wire.send(&Frame::Pong(payload)),
+                Frame::Pong(_) => {}
+                Frame::Close(farewell) => return Err(Ending::Theirs(farewell)),
+            }
+        }
+        self.count_memory().map_err(|full| CloseCode::TryLater.because(full).into())
+    }
+
+    fn handle_message(&mut self, text: &str) -> Result<(), Farewell> {
+        match ClientMessage::parse(text).map_err(|error| CloseCode::Malformed.because(error))? {
+            ClientMessage::Hello { token } => {
+                self.work.token = Some(token);
+                let admitted = self.work.caller().map(drop);
+                let admitted = admitted.map_err(|denied| Problem::from(denied).into_refusal());
+                self.wire.send_message(&hello_answer(admitted.as_ref().copied()));
+                admitted.map_err(|refusal| CloseCode::Policy.because(refusal.message))
+            }
+            ClientMessage::Request(..) if self.work.token.is_none() => {
+                Err(CloseCode::Protocol.because("the first message must be a hello"))
+            }
+            ClientMessage::Request(id, request) => self.work.session.handle_request(id, request),
+        }
+    }
+
+    fn speak(&mut self) {
+        while let Some(answer) = self.work.session.poll_answer() {
+            self.wire.send_message(&answer);
+        }
+        // It is too late to refuse these, but they now hold back others.
+        self.count_memory().ok();
+    }
+
+    fn count_memory(&mut self) -> Result<(), Problem> {
+        self.charge.resize(self.wire.memory_bytes() + self.work.session.memory_bytes())
+    }
+
+    fn tick(&mut self) -> Result<(), Farewell> {
+        if self.work.token.is_none() {
+            return Err(CloseCode::Policy.because("no hello came"));
+        }
+        self.work.caller().map_err(|denied| CloseCode::Policy.because(denied))?;
+        if self.unanswered_pings == MAX_UNANSWERED_PINGS {
+            return Err(CloseCode::Policy.because("the client has stopped reading or writing"));
+        }
+        // While its requests keep us from reading, a client's silence is not its fault.
+        if self.work.session.has_room() || !self.work.has_calls() {
+            self.unanswered_pings += 1;
+        }
+        self.wire.send(&Frame::Ping(Vec::new()));
+        self.work.session.expire_cursors();
+        Ok(())
+    }
+}

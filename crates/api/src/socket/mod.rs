@@ -1,0 +1,90 @@
+//! Hrana over WebSocket: the opening handshake. [`roost_hrana::socket`] has the protocol.
+
+mod conversation;
+mod wire;
+mod work;
+
+use base64::Engine as _;
+use base64::engine::general_purpose::STANDARD;
+use http::header::{
+    CONNECTION, SEC_WEBSOCKET_ACCEPT, SEC_WEBSOCKET_KEY, SEC_WEBSOCKET_PROTOCOL,
+    SEC_WEBSOCKET_VERSION, UPGRADE,
+};
+use http::request::Parts;
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, StatusCode};
+use http_body_util::{Either, Full};
+use hyper::upgrade::OnUpgrade;
+use hyper_util::rt::TokioIo;
+use roost_format::EntityName;
+use roost_hrana::socket::SUBPROTOCOLS;
+use sha1::{Digest, Sha1};
+use tokio_util::sync::CancellationToken;
+
+use self::conversation::Conversation;
+use self::wire::Wire;
+use self::work::Work;
+use crate::handler::{Handler, Reply, idempotency_key, is_strict};
+use crate::problem::Problem;
+use crate::server::Activity;
+
+/// Fixed by RFC 6455.
+const KEY_SUFFIX: &str = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
+
+/// A handshake that has been accepted.
+pub struct Upgrade {
+    connection: OnUpgrade,
+    name: EntityName,
+    strict: bool,
+}
+
+impl Upgrade {
+    pub async fn serve(self, handler: &Handler, draining: &CancellationToken) {
+        let Ok(connection) = self.connection.await else { return };
+        let wire = Wire::new(TokioIo::new(connection));
+        let work = Work::new(handler, self.name, self.strict);
+        Conversation::new(wire, work, handler.memory.charge()).run(draining).await;
+    }
+}
+
+pub fn is_asked_for(head: &Parts) -> bool {
+    head.method == Method::GET
+        && words(&head.headers, &UPGRADE).any(|word| word.eq_ignore_ascii_case("websocket"))
+}
+
+/// It needs no token, since a browser can send none here. Nothing is served before a hello that has one.
+pub fn accept(name: EntityName, mut head: Parts, activity: &Activity) -> Result<Reply, Problem> {
+    let (headers, bad) = (&head.headers, Problem::BadHandshake);
+    let key = headers.get(SEC_WEBSOCKET_KEY).ok_or(bad("it lacks a Sec-WebSocket-Key"))?;
+    if !words(headers, &SEC_WEBSOCKET_VERSION).eq(["13"]) {
+        return Err(bad("Sec-WebSocket-Version must be 13"));
+    }
+    if idempotency_key(headers)?.is_some() {
+        return Err(bad("an Idempotency-Key works only over HTTP"));
+    }
+    let offered: Vec<&str> = words(headers, &SEC_WEBSOCKET_PROTOCOL).collect();
+    let chosen = SUBPROTOCOLS.into_iter().find(|ours| offered.contains(ours));
+    // The first clients named none.
+    if chosen.is_none() && !offered.is_empty() {
+        return Err(bad("offer the subprotocol hrana3, hrana2 or hrana1"));
+    }
+    let strict = is_strict(headers)?;
+    let connection = head.extensions.remove().ok_or(bad("use HTTP/1.1"))?;
+    activity.become_socket(Upgrade { connection, name, strict });
+
+    let proof = STANDARD.encode(Sha1::new_with_prefix(key).chain_update(KEY_SUFFIX).finalize());
+    let mut reply = Response::new(Either::Left(Full::default()));
+    *reply.status_mut() = StatusCode::SWITCHING_PROTOCOLS;
+    reply.headers_mut().extend([
+        (CONNECTION, HeaderValue::from_static("Upgrade")),
+        (UPGRADE, HeaderValue::from_static("websocket")),
+        (SEC_WEBSOCKET_ACCEPT, proof.try_into().expect("base64 is printable")),
+    ]);
+    let chosen = chosen.map(|name| (SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(name)));
+    reply.headers_mut().extend(chosen);
+    Ok(reply)
+}
+
+fn words<'a>(headers: &'a HeaderMap, name: &HeaderName) -> impl Iterator<Item = &'a str> {
+    let values = headers.get_all(name).iter().filter_map(|value| value.to_str().ok());
+    values.flat_map(|value| value.split(',')).map(str::trim)
+}

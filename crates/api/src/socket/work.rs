@@ -1,0 +1,96 @@
+//! A socket's calls to the node. They outlast its connection, to let go of its transactions.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use roost_format::EntityName;
+use roost_hrana::socket::{Call, Session, StreamId};
+use roost_node::{Caller, Failure, Request, baton_holds_connection};
+use tokio::task::JoinSet;
+
+use crate::access::Denied;
+use crate::handler::Handler;
+use crate::problem::Problem;
+
+pub struct Work<'a> {
+    handler: &'a Handler,
+    name: EntityName,
+    strict: bool,
+    /// From the latest hello, once there has been one.
+    pub token: Option<Option<String>>,
+    pub session: Session,
+    /// Each is a task, since SQL runs in its caller's and streams should run side by side.
+    calls: JoinSet<Ended>,
+    /// Only a baton's own caller can close its stream, and a hello may since have named another.
+    holders: BTreeMap<StreamId, Caller>,
+}
+
+struct Ended {
+    stream: StreamId,
+    caller: Caller,
+    outcome: Result<Bytes, Failure>,
+}
+
+impl<'a> Work<'a> {
+    pub fn new(handler: &'a Handler, name: EntityName, strict: bool) -> Self {
+        let (session, calls, holders) = Default::default();
+        Self { handler, name, strict, token: None, session, calls, holders }
+    }
+
+    pub fn has_calls(&self) -> bool {
+        !self.calls.is_empty()
+    }
+
+    /// Asked afresh for each call, since tokens expire.
+    pub fn caller(&self) -> Result<Caller, Denied> {
+        self.handler.guard.admit(self.token.as_ref().and_then(Option::as_deref))?.sql(&self.name)
+    }
+
+    pub fn begin_calls(&mut self) {
+        while let Some(Call { stream, endpoint, body, is_release }) = self.session.poll_call() {
+            let holder = is_release.then(|| self.holders.remove(&stream)).flatten();
+            match holder.map_or_else(|| self.caller(), Ok) {
+                Ok(caller) => {
+                    let (node, name, strict) =
+                        (self.handler.node.clone(), self.name.clone(), self.strict);
+                    let request =
+                        Request { name, caller, endpoint, body, idempotency_key: None, strict };
+                    self.calls.spawn(async move {
+                        Ended { stream, caller, outcome: node.request(request).await }
+                    });
+                }
+                Err(denied) => {
+                    let refusal = Problem::from(denied).into_refusal();
+                    self.session.handle_outcome(stream, Err(refusal), |_| false);
+                }
+            }
+        }
+    }
+
+    /// Never returns if there is none.
+    pub async fn end_call(&mut self) {
+        // A task is cancelled only when the runtime stops.
+        let Some(Ok(Ended { stream, caller, outcome })) = self.calls.join_next().await else {
+            return std::future::pending().await;
+        };
+        if outcome.is_ok() {
+            self.holders.remove(&stream);
+        }
+        let outcome = outcome.map_err(|failure| Problem::from(failure).into_refusal());
+        self.session.handle_outcome(stream, outcome, |baton| {
+            let holds = baton_holds_connection(baton);
+            self.holders.extend(holds.then_some((stream, caller)));
+            holds
+        });
+    }
+
+    /// A call is waited for and not dropped, because only its baton can end what it has begun.
+    pub async fn finish(mut self) {
+        self.begin_calls();
+        while self.has_calls() {
+            self.end_call().await;
+            self.begin_calls();
+            while self.session.poll_answer().is_some() {}
+        }
+    }
+}
