@@ -31,8 +31,8 @@ class Fleet:
     nodes: list[Node]
     first_query: str
 
-    def describe(self, database):
-        with urllib.request.urlopen(f"{self.nodes[0].url}/db/{database}") as reply:
+    def describe(self, database, node=None):
+        with urllib.request.urlopen(f"{(node or self.nodes[0]).url}/db/{database}") as reply:
             return json.load(reply)
 
     def owner_and_other(self, database):

@@ -25,7 +25,7 @@ export async function startFleet() {
 
   return {
     nodes,
-    url: (database, node = nodes[0]) => `${node.url}/db/${database}/`,
+    url: (database, node = nodes[0], scheme = "http") => `${node.url.replace("http", scheme)}/db/${database}/`,
     /** The database's owner, and another node. */
     async ownerAndOther(database) {
       const { owner } = await (await fetch(`${nodes[0].url}/db/${database}`)).json();

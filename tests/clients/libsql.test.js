@@ -5,7 +5,7 @@ import { randomUUID } from "node:crypto";
 import { after, test } from "node:test";
 
 import { createClient } from "@libsql/client";
-import { openHttp } from "@libsql/hrana-client";
+import { openHttp, openWs } from "@libsql/hrana-client";
 import { eq } from "drizzle-orm";
 import { drizzle } from "drizzle-orm/libsql";
 import { integer, sqliteTable, text } from "drizzle-orm/sqlite-core";
@@ -14,22 +14,35 @@ import { startFleet } from "./fleet.js";
 import { checkEndpoints } from "./node_modules/@libsql/hrana-client/lib-esm/http/client.js";
 
 const shared = await startFleet();
-after(() => shared.stop());
+const connected = [];
+after(() => {
+  for (const client of connected) client.close();
+  return shared.stop();
+});
+
+function connect(options) {
+  connected.push(createClient(options));
+  return connected.at(-1);
+}
+
+function testBoth(name, body) {
+  for (const scheme of ["http", "ws"]) test(`${name} (${scheme})`, (t) => body(scheme, t));
+}
 
 const insert = (body) => ({ sql: "INSERT INTO notes (body) VALUES (?)", args: [body] });
 const notes = async (db) =>
   (await db.execute("SELECT body FROM notes ORDER BY id")).rows.map((row) => row.body);
 
 /** A new database with an empty table, and a client for it on each node. */
-async function database(fleet = shared, options = {}) {
+async function database(scheme, fleet = shared, options = {}) {
   const name = randomUUID();
-  const clients = fleet.nodes.map((node) => createClient({ url: fleet.url(name, node), ...options }));
+  const clients = fleet.nodes.map((node) => connect({ url: fleet.url(name, node, scheme), ...options }));
   await clients[0].execute("CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT UNIQUE)");
   return Object.assign(clients, { name });
 }
 
-test("every kind of value comes back as it went in", async () => {
-  const [db] = await database(shared, { intMode: "bigint" });
+testBoth("every kind of value comes back as it went in", async (scheme) => {
+  const [db] = await database(scheme, shared, { intMode: "bigint" });
   const args = [null, -(2n ** 63n), 2n ** 63n - 1n, 0.1, "", 'ü"\\\n🐦', new Uint8Array([0, 255]).buffer];
   const { rows } = await db.execute(`SELECT ${args.map(() => "?")}`, args);
   assert.deepEqual(Array.from(rows[0]), args);
@@ -37,28 +50,28 @@ test("every kind of value comes back as it went in", async () => {
   assert.deepEqual(Array.from(named.rows[0]), ["x", "y", "z"]);
 });
 
-test("infinity is a number", async () => {
-  const [db] = await database();
+testBoth("infinity is a number", async (scheme) => {
+  const [db] = await database(scheme);
   const { rows } = await db.execute("SELECT 9e999, -9e999");
   assert.deepEqual(Array.from(rows[0]), [Infinity, -Infinity]);
 });
 
-test("a write reports its effect, and is read through every node", async () => {
-  const clients = await database();
+testBoth("a write reports its effect, and is read through every node", async (scheme) => {
+  const clients = await database(scheme);
   const { rowsAffected, lastInsertRowid } = await clients[0].execute(insert("a"));
   assert.deepEqual([rowsAffected, lastInsertRowid], [1, 1n]);
   for (const db of clients) assert.deepEqual(await notes(db), ["a"]);
 });
 
-test("a batch that fails leaves nothing, and keeps SQLite's code", async () => {
-  const [db] = await database();
+testBoth("a batch that fails leaves nothing, and keeps SQLite's code", async (scheme) => {
+  const [db] = await database(scheme);
   await assert.rejects(db.batch([insert("a"), insert("a")], "write"), { code: /^SQLITE_CONSTRAINT/ });
   await db.batch([insert("b"), insert("c")], "write");
   assert.deepEqual(await notes(db), ["b", "c"]);
 });
 
-test("scripts, migrations and read transactions work", async () => {
-  const [db] = await database();
+testBoth("scripts, migrations and read transactions work", async (scheme) => {
+  const [db] = await database(scheme);
   await db.executeMultiple("INSERT INTO notes (body) VALUES ('a'); CREATE TABLE more (x);");
   await db.migrate(["ALTER TABLE more ADD COLUMN y"]);
   const [{ rows }] = await db.batch(["SELECT count(*) AS n FROM notes"], "read");
@@ -66,8 +79,8 @@ test("scripts, migrations and read transactions work", async () => {
   await assert.rejects(db.batch([insert("b")], "read"), { code: /^SQLITE_READONLY/ });
 });
 
-test("the pragmas that libraries set by habit are accepted", async () => {
-  const [db] = await database();
+testBoth("the pragmas that libraries set by habit are accepted", async (scheme) => {
+  const [db] = await database(scheme);
   for (const pragma of ["journal_mode=WAL", "synchronous=NORMAL", "busy_timeout=5000", "read_uncommitted=1"]) {
     await db.execute(`PRAGMA ${pragma}`);
   }
@@ -75,8 +88,8 @@ test("the pragmas that libraries set by habit are accepted", async () => {
   assert.deepEqual(await notes(db), ["a"]);
 });
 
-test("a reader keeps its snapshot beside a writer, and a second writer waits its turn", async () => {
-  const [one, two, three] = await database();
+testBoth("a reader keeps its snapshot beside a writer, and a second writer waits its turn", async (scheme) => {
+  const [one, two, three] = await database(scheme);
   const reader = await three.transaction("read");
   assert.deepEqual(await notes(reader), []);
   const first = await one.transaction("write");
@@ -91,8 +104,8 @@ test("a reader keeps its snapshot beside a writer, and a second writer waits its
   assert.deepEqual(await notes(three), ["first", "first again", "second"]);
 });
 
-test("a transaction that is rolled back or closed leaves nothing", async () => {
-  const [db] = await database();
+testBoth("a transaction that is rolled back or closed leaves nothing", async (scheme) => {
+  const [db] = await database(scheme);
   for (const end of ["rollback", "close"]) {
     const transaction = await db.transaction("write");
     await transaction.execute(insert(end));
@@ -102,12 +115,45 @@ test("a transaction that is rolled back or closed leaves nothing", async () => {
   assert.deepEqual(await notes(db), ["kept"]);
 });
 
-test("a cursor has only the entries that the client knows", async () => {
-  const { name } = await database();
+testBoth("drizzle works unchanged", async (scheme) => {
+  const [client] = await database(scheme);
+  const table = sqliteTable("notes", { id: integer().primaryKey(), body: text() });
+  const db = drizzle(client);
+  const [{ id }] = await db.insert(table).values({ body: "a" }).returning();
+  await db.transaction(async (tx) => {
+    await tx.update(table).set({ body: "b" }).where(eq(table.id, id));
+    await assert.rejects(tx.transaction(async (inner) => {
+      await inner.delete(table);
+      inner.rollback();
+    }));
+  });
+  assert.deepEqual(await db.select().from(table), [{ id, body: "b" }]);
+});
+
+testBoth("a failover delays a statement, and fails an open transaction", async (scheme, t) => {
+  const fleet = await startFleet();
+  t.after(() => fleet.stop());
+  const { name } = await database(scheme, fleet);
+  const [owner, other] = await fleet.ownerAndOther(name);
+  const db = connect({ url: fleet.url(name, other, scheme) });
+  await db.execute(insert("before"));
+  const transaction = await db.transaction("write");
+  await transaction.execute(insert("lost"));
+
+  process.kill(owner.pid, "SIGKILL");
+  await db.execute(insert("after"));
+  await assert.rejects(transaction.execute(insert("not in autocommit")), { code: "TRANSACTION_LOST" });
+  await assert.rejects(transaction.commit());
+  assert.deepEqual(await notes(db), ["before", "after"]);
+});
+
+testBoth("a cursor has only the entries that the client knows", async (scheme) => {
+  const { name } = await database("http");
   // The client can parse JSON cursors, strictly, but as shipped it looks only for Protobuf ones.
   const paths = { versionPath: "v3", pipelinePath: "v3/pipeline", cursorPath: "v3/cursor" };
   checkEndpoints.push({ ...paths, version: 3, encoding: "json" });
-  const client = openHttp(shared.url(name), undefined, undefined, undefined, 3);
+  const url = shared.url(name, undefined, scheme);
+  const client = scheme === "ws" ? openWs(url, undefined, 3) : openHttp(url, undefined, undefined, undefined, 3);
   assert.equal(await client.getVersion(), 3);
   const stream = client.openStream();
   const batch = stream.batch(true);
@@ -125,7 +171,7 @@ test("a URL without its last slash gets a hint, with its code", async () => {
 });
 
 test("an idempotency key can be set through fetch", async () => {
-  const { name, 0: plain } = await database();
+  const { name, 0: plain } = await database("http");
   const withKey = (request) => {
     request.headers.set("Idempotency-Key", "once");
     return fetch(request);
@@ -135,36 +181,4 @@ test("an idempotency key can be set through fetch", async () => {
     await db.execute("INSERT INTO notes (body) VALUES (random())");
   }
   assert.equal((await notes(plain)).length, 1);
-});
-
-test("drizzle works unchanged", async () => {
-  const [client] = await database();
-  const table = sqliteTable("notes", { id: integer().primaryKey(), body: text() });
-  const db = drizzle(client);
-  const [{ id }] = await db.insert(table).values({ body: "a" }).returning();
-  await db.transaction(async (tx) => {
-    await tx.update(table).set({ body: "b" }).where(eq(table.id, id));
-    await assert.rejects(tx.transaction(async (inner) => {
-      await inner.delete(table);
-      inner.rollback();
-    }));
-  });
-  assert.deepEqual(await db.select().from(table), [{ id, body: "b" }]);
-});
-
-test("a failover delays a statement, and fails an open transaction", async (t) => {
-  const fleet = await startFleet();
-  t.after(() => fleet.stop());
-  const { name } = await database(fleet);
-  const [owner, other] = await fleet.ownerAndOther(name);
-  const db = createClient({ url: fleet.url(name, other) });
-  await db.execute(insert("before"));
-  const transaction = await db.transaction("write");
-  await transaction.execute(insert("lost"));
-
-  process.kill(owner.pid, "SIGKILL");
-  await db.execute(insert("after"));
-  await assert.rejects(transaction.execute(insert("not in autocommit")), { code: "TRANSACTION_LOST" });
-  await assert.rejects(transaction.commit());
-  assert.deepEqual(await notes(db), ["before", "after"]);
 });
