@@ -8,19 +8,19 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 
-const ROOST =
+export const ROOST =
   process.env.ROOST_BIN ?? fileURLToPath(new URL("../../target/release/roost", import.meta.url));
 
-export async function startFleet() {
+export async function startFleet({ size = 3, flags = [] } = {}) {
   const data = mkdtempSync(join(tmpdir(), "roost-"));
-  const flags = ["dev", "--port=0", "--data", data, "--exit-with-stdin"];
-  const dev = spawn(ROOST, flags, { stdio: ["pipe", "pipe", "inherit"] });
+  const command = ["dev", "--port=0", `--nodes=${size}`, "--data", data, "--exit-with-stdin"];
+  const dev = spawn(ROOST, [...command, ...flags], { stdio: ["pipe", "pipe", "inherit"] });
   const nodes = [];
   for await (const line of createInterface(dev.stdout)) {
     const [, name, url, pid] = line.match(/(n\d+) +(\S+) +pid (\d+)/) ?? [];
-    if (name && nodes.push({ name, url, pid: Number(pid) }) === 3) break;
+    if (name && nodes.push({ name, url, pid: Number(pid) }) === size) break;
   }
-  if (nodes.length < 3) throw new Error("roost dev did not start");
+  if (nodes.length < size) throw new Error("roost dev did not start");
   dev.stdout.resume();
 
   return {

@@ -87,6 +87,7 @@ impl Handler {
                 access()?.admin()?;
                 Ok(self.metrics())
             }
+            Route::Console(file) => Ok(file.reply()),
             Route::Ready if !self.node.is_ready() => Err(Problem::NotReady),
             Route::Ready | Route::Health | Route::Version => Ok(json_reply(&json!({ "ok": true }))),
         }

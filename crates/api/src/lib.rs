@@ -4,6 +4,7 @@
 mod access;
 mod admin;
 mod body;
+mod console;
 mod files;
 mod handler;
 mod problem;

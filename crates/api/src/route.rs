@@ -4,6 +4,7 @@ use http::Method;
 use roost_format::EntityName;
 use roost_hrana::Endpoint;
 
+use crate::console::{self, File};
 use crate::files::Operation;
 use crate::problem::Problem;
 
@@ -18,6 +19,7 @@ pub enum Route {
     Ready,
     Fleet,
     Metrics,
+    Console(&'static File),
 }
 
 impl Route {
@@ -40,6 +42,10 @@ impl Route {
             ["ready", "", "", "", ""] => Self::Ready,
             ["fleet", "", "", "", ""] => Self::Fleet,
             ["metrics", "", "", "", ""] => Self::Metrics,
+            ["", ..] => Self::Console(&console::PAGE),
+            ["console", name, "", "", ""] => {
+                Self::Console(File::named(name).ok_or(Problem::NoRoute)?)
+            }
             _ => return Err(Problem::NoRoute),
         };
         route.by(method)

@@ -1,0 +1,13 @@
+// The machine's own Chromium, or the one that CHROMIUM names.
+
+import { existsSync } from "node:fs";
+import { delimiter, join } from "node:path";
+
+import { chromium } from "playwright-core";
+
+export function launch() {
+  const candidates = process.env.PATH.split(delimiter).map((directory) => join(directory, "chromium"));
+  const executablePath = process.env.CHROMIUM ?? candidates.find(existsSync);
+  if (!executablePath) throw new Error("install chromium, or set CHROMIUM to a browser's path");
+  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+}

@@ -1,0 +1,91 @@
+// The console, in a real browser, on a real fleet.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import { startFleet } from "../clients/fleet.js";
+import { launch } from "./browser.js";
+
+const HOSTILE = `<img src=x onerror="document.title='owned'">`;
+
+let browser, fleet;
+before(async () => ([browser, fleet] = await Promise.all([launch(), startFleet()])));
+after(() => Promise.all([browser.close(), fleet.stop()]));
+
+/** The test fails if the page throws, breaks its policy, or asks anything of another host. */
+async function open(t, url, prepare = () => {}) {
+  const page = await browser.newPage();
+  const complaints = [];
+  page.setDefaultTimeout(60_000);
+  page.on("pageerror", (error) => complaints.push(error.message));
+  page.on("console", (line) => /Security Policy|Trusted/.test(line.text()) && complaints.push(line.text()));
+  page.on("request", (sent) => sent.url().startsWith(new URL(url).origin) || complaints.push(sent.url()));
+  t.after(() => page.close().then(() => assert.deepEqual(complaints, [])));
+  await prepare(page);
+  await page.goto(url);
+  return page;
+}
+
+const sees = (page, where, text) => page.locator(where).getByText(text).first().waitFor();
+
+async function run(page, sql, outcome) {
+  await page.getByLabel("SQL").fill(sql);
+  await page.keyboard.press("Control+Enter");
+  await sees(page, "#outcome", outcome);
+}
+
+test("opening a database creates nothing, and SQL then does", async (t) => {
+  const page = await open(t, fleet.nodes[0].url);
+  await page.getByRole("link", { name: "Database" }).click();
+  await page.getByLabel("Database").fill("notes");
+  await page.keyboard.press("Enter");
+  await sees(page, "#run", "Create and run");
+  assert.equal((await fetch(`${fleet.nodes[0].url}/db/notes`)).status, 404);
+
+  await run(page, "CREATE TABLE t (x); INSERT INTO t VALUES (9007199254740993)", "The statements ran");
+  await run(page, "SELECT x, NULL, x'0102' FROM t", "1 row");
+  assert.deepEqual(await page.locator("#rows td").allTextContents(), ["9007199254740993", "NULL", "blob of 2 B"]);
+  await run(page, "SELECT * FROM nowhere", "no such table");
+  await run(page, "BEGIN; DELETE FROM t", "rolled back");
+
+  const [owner] = await fleet.ownerAndOther("notes");
+  await sees(page, "#details", owner.name);
+});
+
+test("hostile results, errors and names stay text", async (t) => {
+  const page = await open(t, `${fleet.nodes[0].url}/#db/hostile`, (page) =>
+    page.route("**/fleet?*", async (route) => {
+      const json = await (await route.fetch()).json();
+      json.node = json.nodes[0].name = HOSTILE;
+      json.takeovers = [{ node: HOSTILE, by: HOSTILE, reason: HOSTILE, explanation: HOSTILE, at_ms: json.now_ms }];
+      await route.fulfill({ json });
+    }),
+  );
+  await run(page, `SELECT '${HOSTILE.replaceAll("'", "''")}' AS [${HOSTILE}]`, "1 row");
+  assert.deepEqual(await page.locator("#rows :is(th, td)").allTextContents(), [HOSTILE, HOSTILE]);
+  await run(page, `SELECT * FROM [${HOSTILE}]`, HOSTILE);
+  await page.getByRole("link", { name: "Fleet" }).click();
+  await sees(page, "#nodes", HOSTILE);
+  await sees(page, "#takeovers", HOSTILE);
+  assert.equal(await page.locator("main img").count(), 0);
+
+  const other = await browser.newPage();
+  await other.goto(fleet.nodes[0].url);
+  await assert.rejects(other.evaluate(() => (document.body.innerHTML = "<b>")), /TrustedHTML/);
+  await other.close();
+});
+
+test("a takeover appears with its reason, and a node that has gone says so", async (t) => {
+  const [first, second, third] = fleet.nodes;
+  const [page, orphan] = await Promise.all([open(t, first.url), open(t, third.url)]);
+  await sees(page, "#health", "3 nodes serving");
+  await sees(orphan, "#nodes", second.name);
+  await page.locator('#charts path.limit[d*="L"]').waitFor({ state: "attached" });
+
+  process.kill(third.pid, "SIGKILL");
+  await sees(page, "#takeovers", /refuses connections|does not answer/);
+  await sees(page, "#takeovers", /sealed by n\d in/);
+  await sees(page, "#charts", third.name);
+  await sees(page, "#health", "2 nodes serving");
+  await sees(orphan, "#trouble", "does not answer");
+});

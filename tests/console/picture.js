@@ -1,0 +1,41 @@
+// Makes docs/console.png: a fleet under load, one of whose nodes is killed and another stopped.
+// Usage: node picture.js FILE
+
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { startFleet } from "../clients/fleet.js";
+import { launch } from "./browser.js";
+
+const SESSIONS = 1500;
+const CREATE = "CREATE TABLE turns (body BLOB)";
+const WRITE = "INSERT INTO turns VALUES (randomblob(600))";
+const READ = "SELECT max(rowid) FROM turns";
+
+const fleet = await startFleet({ size: 14, flags: ["--latency=cloud"] });
+const [killed, stopped, ...others] = fleet.nodes.toReversed();
+let isOver = false;
+
+async function session(number) {
+  const url = `${fleet.url(`session-${number}`, others[number % others.length])}v3/pipeline`;
+  await sleep(Math.random() * 15_000);
+  for (let sql = CREATE; !isOver; sql = Math.random() < 0.7 ? WRITE : READ) {
+    const body = JSON.stringify({ requests: [{ type: "execute", stmt: { sql } }, { type: "close" }] });
+    await (await fetch(url, { method: "POST", body })).arrayBuffer();
+    await sleep(Math.random() * 1500);
+  }
+}
+
+const sessions = Array.from({ length: SESSIONS }, (_, number) => session(number));
+const browser = await launch();
+const page = await browser.newPage({ viewport: { width: 1400, height: 800 }, deviceScaleFactor: 1.5 });
+await page.goto(fleet.nodes[0].url);
+await sleep(45_000);
+process.kill(stopped.pid, "SIGTERM");
+await sleep(30_000);
+process.kill(killed.pid, "SIGKILL");
+await sleep(30_000);
+await page.screenshot({ path: process.argv[2] });
+
+isOver = true;
+await Promise.all([...sessions, browser.close()]);
+await fleet.stop();
