@@ -1,5 +1,7 @@
 //! What an operator is told: metrics, the state of the fleet, and why a node was taken over.
 
+use std::collections::BTreeSet;
+
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -79,4 +81,41 @@ async fn a_frozen_node_holds_up_no_survey_and_every_node_can_say_why_it_was_take
     let takeovers = survey(&fleet, 1).await["takeovers"].clone();
     assert_eq!([&takeovers[0]["reason"], &takeovers[0]["by"]], ["draining", "n1"]);
     assert_eq!(takeovers[1], takeover);
+}
+
+const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
+const MANUAL: &str = include_str!("../../../../docs/operating.md");
+
+fn metrics_named_in(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    let names = words.filter(|word| word.starts_with("roost_") || word.starts_with("process_"));
+    let family = |name| {
+        let parts = ["_bucket", "_count", "_sum"];
+        parts.into_iter().find_map(|part| str::strip_suffix(name, part)).unwrap_or(name)
+    };
+    names.map(family).collect()
+}
+
+#[tokio::test]
+async fn the_alarms_and_the_manual_name_the_metrics_that_a_new_node_has() {
+    let served = Fleet::start(1).await.get(0, "/metrics").await.text;
+    assert_eq!(metrics_named_in(MANUAL), metrics_named_in(&served));
+    assert!(metrics_named_in(ALERTS).is_subset(&metrics_named_in(&served)));
+
+    let values = |field| ALERTS.lines().filter_map(move |line| line.trim().strip_prefix(field));
+    assert!(values("expr: ").count() > 0);
+    for said in values("- alert: ").chain(values("expr: ")) {
+        assert!(MANUAL.contains(said), "the manual lacks {said}");
+    }
+    for (selector, _) in MANUAL.split("roost_").filter_map(|rest| rest.split_once("\"}")) {
+        let ours = selector.split_once('{').filter(|(name, _)| !name.contains(' '));
+        let Some((name, matcher)) = ours else { continue };
+        let (label, values) = matcher.split_once('"').unwrap();
+        let label = label.trim_end_matches(['=', '~', '!']);
+        for value in values.split('|') {
+            let (name, pair) = (format!("roost_{name}"), format!(r#"{label}="{value}""#));
+            let has = |line: &str| line.starts_with(&name) && line.contains(&pair);
+            assert!(served.lines().any(has), "no {name} has {pair}");
+        }
+    }
 }
