@@ -16,6 +16,7 @@ use serde_json::json;
 use crate::access::Guard;
 use crate::admin::Errors;
 use crate::body::{self, Memory};
+use crate::listing;
 use crate::problem::Problem;
 use crate::route::Route;
 use crate::server::Activity;
@@ -78,6 +79,15 @@ impl Handler {
             }
             Route::Whole(operation, name) => {
                 Box::pin(self.whole((operation, name), &head.headers, body, activity)).await
+            }
+            Route::List => {
+                access()?.admin()?;
+                let query = listing::query(head.uri.query().unwrap_or_default())?;
+                Ok(json_reply(&Box::pin(self.node.list(&query)).await?))
+            }
+            Route::Record(name) => {
+                access()?.admin()?;
+                Ok(json_reply(&Box::pin(self.node.outline(&name)).await?))
             }
             Route::Fleet => {
                 access()?.admin()?;

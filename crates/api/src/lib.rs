@@ -7,6 +7,7 @@ mod body;
 mod console;
 mod files;
 mod handler;
+mod listing;
 mod problem;
 mod route;
 mod server;

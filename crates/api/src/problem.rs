@@ -36,6 +36,11 @@ pub enum Problem {
     BadSurvey,
     #[error("this is no WebSocket that can be served: {0}")]
     BadHandshake(&'static str),
+    #[error(
+        "a listing takes prefix=START_OF_A_NAME, after=NAME, limit=1..{} and deleted=true",
+        roost_node::ListingQuery::MAX_LIMIT
+    )]
+    BadListing,
     #[error("the body is over {} MiB; split the work into smaller requests", MAX_BODY_BYTES >> 20)]
     TooLarge,
     #[error("the body broke off, so nothing was executed; send the request again")]
@@ -59,7 +64,9 @@ impl Problem {
             Self::Denied(why) if why.is_unknown() => (StatusCode::UNAUTHORIZED, why.code()),
             Self::Denied(why) => (StatusCode::FORBIDDEN, why.code()),
             Self::BadName(_) => (StatusCode::BAD_REQUEST, "BAD_NAME"),
-            Self::BadFork | Self::BadSurvey => (StatusCode::BAD_REQUEST, "BAD_REQUEST"),
+            Self::BadFork | Self::BadListing | Self::BadSurvey => {
+                (StatusCode::BAD_REQUEST, "BAD_REQUEST")
+            }
             Self::BadKey | Self::BadReadMode | Self::BadHandshake(_) => {
                 (StatusCode::BAD_REQUEST, "BAD_HEADER")
             }

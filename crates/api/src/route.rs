@@ -15,6 +15,8 @@ pub enum Route {
     Version,
     Describe(EntityName),
     Whole(Operation, EntityName),
+    List,
+    Record(EntityName),
     Health,
     Ready,
     Fleet,
@@ -36,6 +38,8 @@ impl Route {
             ["db", "v2" | "v3", "pipeline" | "cursor", "", ""]
             | ["v2" | "v3", "pipeline" | "cursor", "", "", ""] => return Err(Problem::NoName),
             ["db", name, "", "", ""] if !name.is_empty() => Self::Describe(name.parse()?),
+            ["db", "", "", "", ""] => Self::List,
+            ["db", name, "record", "", ""] => Self::Record(name.parse()?),
             ["db", name, "file", "", ""] => Self::Whole(Operation::Export, name.parse()?),
             ["db", name, "fork", "", ""] => Self::Whole(Operation::Fork, name.parse()?),
             ["health", "", "", "", ""] => Self::Health,

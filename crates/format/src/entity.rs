@@ -95,3 +95,60 @@ impl EntityRecord {
 impl Stored for EntityRecord {
     const KIND: [u8; 4] = *b"enty";
 }
+
+/// The first fields of an [`EntityRecord`]. No checksum covers them alone, so they are good only
+/// for a listing, which cannot afford to read every record whole.
+#[derive(Debug, Deserialize)]
+pub struct RecordHead {
+    _name: EntityName,
+    _epoch: Epoch,
+    pub owner: Option<TermId>,
+    _revision: u64,
+    _has_birth_mark: bool,
+    _txid: TxId,
+    _replaced: TxId,
+    _age: Age,
+    is_void_if_empty: bool,
+    page_count: u32,
+}
+
+impl RecordHead {
+    /// This much of a record holds them.
+    pub const BYTES: u64 = 256;
+
+    pub fn of(record: &[u8]) -> Option<Self> {
+        crate::envelope::peek(EntityRecord::KIND, record)
+    }
+
+    pub fn is_void(&self) -> bool {
+        self.is_void_if_empty && self.page_count == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longest_head_is_read_from_a_records_first_bytes() {
+        let large = 1 << 62;
+        for (is_void_if_empty, page_count) in [(true, 0), (false, 0), (true, 1 << 24)] {
+            let record = EntityRecord {
+                epoch: Epoch(large),
+                owner: Some(TermId(u64::MAX)),
+                revision: large,
+                txid: TxId(large),
+                replaced: TxId(large),
+                age: Age(std::time::Duration::MAX),
+                is_void_if_empty,
+                page_count,
+                ..EntityRecord::unused("x".repeat(128).parse().unwrap())
+            };
+            let bytes = record.encode();
+            let head =
+                RecordHead::of(&bytes[..bytes.len().min(RecordHead::BYTES as usize)]).unwrap();
+            assert_eq!(head.owner, record.owner);
+            assert_eq!(head.is_void(), !record.exists_with(page_count));
+        }
+    }
+}

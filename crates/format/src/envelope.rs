@@ -52,6 +52,11 @@ pub trait Stored: Serialize + DeserializeOwned {
     }
 }
 
+/// The first fields of a structure, unchecked.
+pub(crate) fn peek<T: DeserializeOwned>(kind: [u8; 4], start: &[u8]) -> Option<T> {
+    postcard::from_bytes(start.strip_prefix(&kind)?.strip_prefix(&[VERSION])?).ok()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

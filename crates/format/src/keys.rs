@@ -4,9 +4,16 @@ use crate::{Cell, EntityName, Epoch, LayerId, PackId, TermId};
 
 pub const FLEET: &str = "fleet";
 pub const MEMBERS: &str = "members/";
+pub const TERMS: &str = "terms/";
+pub const ENTITIES: &str = "entities/";
+pub const BIRTHS: &str = "births/";
 
 pub fn term(term: TermId) -> String {
-    format!("terms/{term}")
+    format!("{TERMS}{term}")
+}
+
+pub fn term_of(key: &str) -> Option<TermId> {
+    u64::from_str_radix(key.strip_prefix(TERMS)?, 16).ok().map(TermId)
 }
 
 /// An empty marker, there from a term's start until it has been swept.
@@ -35,12 +42,18 @@ pub fn pack(PackId { term, writer, number }: PackId) -> String {
 }
 
 pub fn entity(name: &EntityName) -> String {
-    format!("entities/{:04x}/{name}", name.spread() >> 48)
+    format!("{ENTITIES}{:04x}/{name}", name.spread() >> 48)
 }
 
 /// An empty marker, which says that the entity has had a record.
 pub fn birth(name: &EntityName) -> String {
-    format!("births/{:04x}/{name}", name.spread() >> 48)
+    format!("{BIRTHS}{:04x}/{name}", name.spread() >> 48)
+}
+
+/// Of a record's key, or a birth mark's.
+pub fn name_of(key: &str) -> Option<EntityName> {
+    let name = key.rsplit('/').next()?.parse().ok()?;
+    (key == entity(&name) || key == birth(&name)).then_some(name)
 }
 
 pub fn layers(name: &EntityName) -> String {

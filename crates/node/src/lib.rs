@@ -6,6 +6,7 @@ mod config;
 mod entity;
 mod files;
 mod fleet;
+mod inspector;
 mod node;
 mod observe;
 mod request;
@@ -17,6 +18,9 @@ pub mod world;
 
 pub use config::Config;
 pub use files::{Export, ReadRange, StoredPages};
+pub use inspector::{
+    Holder, Inspector, LayerOutline, Listing, ListingQuery, Names, Outline, StoredState, Verdict,
+};
 pub use node::{Node, StartError};
 pub use observe::{
     Fleet, FleetNode, Levels, Load, Point, Rates, State, Survey, SurveyedNode, Takeover,

@@ -113,7 +113,10 @@ impl Damaged {
 
 impl From<Damaged> for Failure {
     fn from(damaged: Damaged) -> Self {
-        Self::Damaged(format!("{damaged}. Restore that object from a backup."))
+        Self::Damaged(match damaged.damage {
+            Damage::Newer(_) => format!("{damaged}."),
+            _ => format!("{damaged}. Restore that object from a backup."),
+        })
     }
 }
 

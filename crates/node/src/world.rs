@@ -81,6 +81,18 @@ pub trait Bucket: Send + Sync {
         after: Option<&str>,
     ) -> BoxFuture<'static, Result<Vec<String>, BucketError>>;
 
+    /// The first `limit` of those. A bucket that may hold millions must not gather them all.
+    fn list_page(
+        &self,
+        lane: Lane,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
+        let all = self.list(lane, prefix, after);
+        Box::pin(async move { Ok(all.await?.into_iter().take(limit).collect()) })
+    }
+
     /// Succeeds if all the keys (at most 1,000) are gone, whether or not they were there.
     fn delete(&self, lane: Lane, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>>;
 }

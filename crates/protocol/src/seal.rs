@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use roost_format::bundle::{Index, Label, Run};
-use roost_format::{EntityName, Epoch, LogRecord, Loss, Ring, Slot, TermId, TxId};
+use roost_format::{Damage, EntityName, Epoch, LogRecord, Loss, Ring, Slot, TermId, TxId};
 
 use crate::log::WINDOW;
 
@@ -22,7 +22,7 @@ pub struct Tail {
     used_to: Slot,
     records: BTreeMap<(EntityName, Epoch, TxId), LogRecord>,
     /// `None` where not even the segment's index could be read.
-    damaged: Vec<(Slot, Option<Run>)>,
+    damaged: Vec<(Slot, Damage, Option<Run>)>,
 }
 
 impl Tail {
@@ -53,16 +53,18 @@ impl Tail {
 
     /// Takes note of what a slot holds for good.
     pub fn handle_content(&mut self, slot: Slot, content: &Bytes) {
-        let index = Index::decode(content).ok();
-        if index.as_ref().is_some_and(|index| index.label == Label::Seal) {
+        let index = Index::decode(content);
+        if index.as_ref().is_ok_and(|index| index.label == Label::Seal) {
             self.seals.insert(slot);
             return;
         }
         self.segments.insert(slot);
         self.used_to = self.used_to.max(slot.next());
-        let Some(index) = index.filter(|index| index.label == Label::Segment(self.term, slot))
-        else {
-            return self.damaged.push((slot, None));
+        let index = match index {
+            Ok(index) if index.label == Label::Segment(self.term, slot) => index,
+            other => {
+                return self.damaged.push((slot, other.err().unwrap_or(Damage::Misplaced), None));
+            }
         };
         self.witnessed.extend(index.witnessed);
         for (run, place) in index.runs {
@@ -71,7 +73,7 @@ impl Tail {
                 Ok(records) => self
                     .records
                     .extend(records.into_iter().map(|r| ((r.name.clone(), r.epoch, r.txid), r))),
-                Err(_) => self.damaged.push((slot, Some(run))),
+                Err(damage) => self.damaged.push((slot, damage, Some(run))),
             }
         }
     }
@@ -90,14 +92,24 @@ impl Tail {
         self.records.values()
     }
 
+    pub fn records_of(&self, name: &EntityName, epoch: Epoch) -> impl Iterator<Item = &LogRecord> {
+        let key = |txid| (name.clone(), epoch, TxId(txid));
+        self.records.range(key(0)..=key(u64::MAX)).map(|(_, record)| record)
+    }
+
+    /// Every slot whose segment cannot be read whole, be that a loss or not.
+    pub fn damage(&self) -> impl Iterator<Item = (Slot, Damage)> {
+        self.damaged.iter().map(|&(slot, damage, _)| (slot, damage))
+    }
+
     /// Damage that no carried copy makes good, and segments that had landed and were not there.
     pub fn losses(&self) -> Vec<Loss> {
         let is_whole = |run: &Run| {
             let key = |txid| (run.name.clone(), run.epoch, TxId(txid));
             (run.first.0..=run.last.0).all(|txid| self.records.contains_key(&key(txid)))
         };
-        let lost = self.damaged.iter().filter(|(_, run)| !run.as_ref().is_some_and(is_whole));
-        let lost = lost.map(|(slot, run)| (*slot, run.as_ref().map(|run| run.name.clone())));
+        let lost = self.damaged.iter().filter(|(_, _, run)| !run.as_ref().is_some_and(is_whole));
+        let lost = lost.map(|(slot, _, run)| (*slot, run.as_ref().map(|run| run.name.clone())));
         let removed = self.witnessed.intersection(&self.seals).map(|&slot| (slot, None));
         lost.chain(removed).map(|(slot, entity)| Loss { slot, entity }).collect()
     }

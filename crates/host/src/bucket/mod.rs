@@ -4,7 +4,7 @@ mod aws_profile;
 mod client;
 mod location;
 mod outcome;
-mod probe;
+pub mod probe;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -101,6 +101,16 @@ impl Bucket for CloudBucket {
         prefix: &str,
         after: Option<&str>,
     ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
+        self.list_page(lane, prefix, after, usize::MAX)
+    }
+
+    fn list_page(
+        &self,
+        lane: Lane,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
         let (store, prefix) = (self.store(lane), self.path(prefix));
         let after = after.map(|key| self.path(key));
         let fleet_prefix_bytes = self.location.prefix.len();
@@ -109,13 +119,22 @@ impl Bucket for CloudBucket {
                 Some(after) => store.list_with_offset(Some(&prefix), after),
                 None => store.list(Some(&prefix)),
             };
-            let mut keys: Vec<String> = listing
+            let mut listing = listing
                 .map_ok(|meta| meta.location.as_ref()[fleet_prefix_bytes..].to_owned())
-                .map_err(|error| outcome::failure(&error))
-                .try_collect()
-                .await?;
-            // Not every store lists in order.
+                .map_err(|error| outcome::failure(&error));
+            let mut keys: Vec<String> = listing.by_ref().take(limit).try_collect().await?;
+            // Not every store lists in order, and then the first keys may come anywhere.
+            if keys.len() == limit && !keys.is_sorted() {
+                while let Some(key) = listing.try_next().await? {
+                    keys.push(key);
+                    if keys.len() / 2 == limit {
+                        keys.select_nth_unstable(limit);
+                        keys.truncate(limit);
+                    }
+                }
+            }
             keys.sort_unstable();
+            keys.truncate(limit);
             Ok(keys)
         })
     }

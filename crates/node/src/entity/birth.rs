@@ -7,12 +7,12 @@ use bytes::Bytes;
 use roost_format::{EntityName, EntityRecord, keys};
 
 use crate::node::Shared;
-use crate::store::Purpose;
+use crate::store::{Purpose, Store};
 use crate::term::Term;
 use crate::world::{Condition, Lane};
 
-pub(super) async fn is_marked(node: &Shared, why: Purpose, name: &EntityName) -> bool {
-    node.store.get(why, &keys::birth(name), None).await.is_some()
+pub(crate) async fn is_marked(store: &Store, why: Purpose, name: &EntityName) -> bool {
+    store.get(why, &keys::birth(name), None).await.is_some()
 }
 
 /// For a claim that has won. No commit waits for this.
@@ -33,7 +33,7 @@ pub(super) async fn make_sure(node: &Shared, record: &mut EntityRecord) {
 
 /// It looks first, because reads are cheaper than writes.
 async fn mark(node: &Shared, name: &EntityName) {
-    if !is_marked(node, Purpose::Upkeep, name).await {
+    if !is_marked(&node.store, Purpose::Upkeep, name).await {
         let key = keys::birth(name);
         node.store.write(Purpose::Upkeep, &key, Bytes::new(), Condition::Absent).await;
     }

@@ -25,9 +25,9 @@ use super::steps::Steps;
 use super::table::Absent;
 use crate::node::Shared;
 use crate::request::Damaged;
-use crate::store::{Purpose, Written};
+use crate::store::{Purpose, Store, Written};
 use crate::takeover::Unreadable;
-use crate::tasks::{unless, until};
+use crate::tasks::{Tasks, unless, until};
 use crate::term::Term;
 use crate::world::{Condition, Version};
 
@@ -46,7 +46,7 @@ pub(super) async fn wake(
     let home_moves = || until(&node.roster.changed, || home.as_ref()?.has_moved().then_some(()));
     loop {
         let mut steps = Steps::begin(node);
-        let read = unless(home_moves(), read_record(node, Purpose::Claim, name)).await;
+        let read = unless(home_moves(), read_record(&node.store, Purpose::Claim, name)).await;
         let (mut record, when) = read.ok_or(Absent::HomeMoved)??;
         steps.end("record");
         let previous = record.owner;
@@ -100,7 +100,9 @@ pub(super) async fn wake(
             }
             // Unless the record is still ours, the next owner may have merged the layer away.
             (Ok(Some((version, _))), Err(damaged)) => {
-                if read_record(node, Purpose::Claim, name).await?.1 == Condition::Matches(version) {
+                if read_record(&node.store, Purpose::Claim, name).await?.1
+                    == Condition::Matches(version)
+                {
                     return Err(damaged.into());
                 }
             }
@@ -122,7 +124,7 @@ async fn is_in_office(node: &Shared, owner: TermId) -> bool {
 /// Makes sure that an entity needs nothing from the packs of `dead`, by a claim that releases it at once.
 pub(crate) async fn settle(node: &Shared, name: &EntityName, dead: TermId) -> Result<(), Damaged> {
     loop {
-        let (mut record, when) = read_record(node, Purpose::Cleanup, name).await?;
+        let (mut record, when) = read_record(&node.store, Purpose::Cleanup, name).await?;
         if record.owner != Some(dead) {
             return Ok(());
         }
@@ -162,16 +164,16 @@ async fn swap_to_released(node: &Shared, mut record: EntityRecord, when: Conditi
     swap(node, Purpose::Upkeep, &mut record, when).await.is_some()
 }
 
-pub(super) async fn read_record(
-    node: &Shared,
+pub(crate) async fn read_record(
+    store: &Store,
     why: Purpose,
     name: &EntityName,
 ) -> Result<(EntityRecord, Condition), Damaged> {
     let key = keys::entity(name);
-    let mut found = node.store.read::<EntityRecord>(why, &key).await?;
-    if found.is_none() && birth::is_marked(node, why, name).await {
+    let mut found = store.read::<EntityRecord>(why, &key).await?;
+    if found.is_none() && birth::is_marked(store, why, name).await {
         // Someone may have created both since the first read. A record is older than its mark.
-        let again = node.store.read(why, &key).await?;
+        let again = store.read(why, &key).await?;
         found = Some(again.ok_or_else(|| Damaged::at(&key)(Damage::Missing))?);
     }
     match found {
@@ -227,7 +229,7 @@ async fn inherit(
     };
     let commits = unless(read_ahead, read).await.expect("reading ahead never ends")?;
     steps.end("packs");
-    let replayed = replay(node, record, &commits).await;
+    let replayed = replay(&node.tasks, record, &commits).await;
     steps.end("replay");
     replayed.map_err(|damage| Unreadable::Damaged(Damaged { key: keys::packs(dead), damage }))?;
     let count = commits.len();
@@ -251,7 +253,11 @@ async fn reached(
 }
 
 /// The first change to a page after a checkpoint is logged whole, so this reads no layer.
-async fn replay(node: &Shared, record: &mut EntityRecord, log: &[LogRecord]) -> Result<(), Damage> {
+pub(crate) async fn replay(
+    tasks: &Tasks,
+    record: &mut EntityRecord,
+    log: &[LogRecord],
+) -> Result<(), Damage> {
     let (mut pages, mut receipts) = (BTreeMap::new(), Receipts::default());
     for (count, logged) in (1..).zip(log) {
         let commit = logged.commit()?;
@@ -260,12 +266,12 @@ async fn replay(node: &Shared, record: &mut EntityRecord, log: &[LogRecord]) -> 
         (record.txid, record.age) = (logged.txid, commit.age);
         receipts.insert(commit.receipt, commit.age);
         if count % COMMITS_PER_TURN == 0 {
-            node.tasks.yield_now().await;
+            tasks.yield_now().await;
         }
     }
     receipts.close_block();
     record.receipts.extend(receipts.blocks_from(0).map(|(_, block)| block.clone()));
-    let mut inline = pack_pages(&node.tasks, pages.into_iter().rev().collect()).await;
+    let mut inline = pack_pages(tasks, pages.into_iter().rev().collect()).await;
     inline.append(&mut record.pages);
     let mut is_new = is_new_to(record.page_count);
     inline.retain(|(number, _)| is_new(*number));

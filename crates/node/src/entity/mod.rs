@@ -21,7 +21,8 @@ mod table;
 mod visits;
 mod whole;
 
-pub(crate) use claim::settle;
+pub(crate) use birth::is_marked;
+pub(crate) use claim::{read_record, replay, settle};
 pub(crate) use house::keep_house;
 pub(crate) use janitor::{Janitor, run_errands};
 pub(crate) use prefetch::{Prefetcher, prefetch};

@@ -35,7 +35,7 @@ pub(crate) async fn remove(node: &Shared, name: &EntityName) -> bool {
 
 async fn try_to_remove(node: &Shared, name: &EntityName) -> Result<bool, Damaged> {
     let listed = node.store.list(Purpose::Cleanup, &keys::layers(name), None).await;
-    let (record, when) = read_record(node, Purpose::Cleanup, name).await?;
+    let (record, when) = read_record(&node.store, Purpose::Cleanup, name).await?;
     let mut strays: Vec<_> = listed.iter().filter_map(|key| keys::layer_of(key)).collect();
     // One of a later epoch means that this record is an older copy, which is no reason to lose more.
     strays.retain(|&id| id.epoch <= record.epoch && !record.names(id));

@@ -129,7 +129,7 @@ async fn describe(
 ) -> Result<Outcome, Absent> {
     let size_bytes = |page_count| u64::from(page_count) * PAGE_BYTES as u64;
     if term.entities.resident(name).is_none() {
-        let (record, when) = read_record(&term.node, Purpose::Claim, name).await?;
+        let (record, when) = read_record(&term.node.store, Purpose::Claim, name).await?;
         let is_void = record.owner.is_none() && !record.exists_with(record.page_count);
         if when == Condition::Absent || is_void {
             return Ok(Outcome::Described(None));

@@ -71,7 +71,7 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &Whole) -> Result
 }
 
 async fn is_unused(term: &Term, name: &EntityName) -> Result<bool, Failure> {
-    Ok(read_record(&term.node, Purpose::Claim, name).await?.1 == Condition::Absent)
+    Ok(read_record(&term.node.store, Purpose::Claim, name).await?.1 == Condition::Absent)
 }
 
 /// Gives a name a record that stands for no database. If someone else is first, theirs will do.

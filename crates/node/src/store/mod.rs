@@ -27,6 +27,9 @@ use crate::world::{Bucket, BucketError, Condition, Instant, Lane, Object, Put, V
 /// an object that nothing deletes, and does no other harm.
 pub(crate) const LATE_WRITES: Duration = Duration::from_secs(360);
 
+/// What every store gives in one reply to a listing.
+pub(crate) const PAGE_KEYS: usize = 1000;
+
 /// At most this many segments are sent in the time that a slow request takes.
 const SEGMENTS_IN_FLIGHT: u32 = 12;
 /// Copies of one request that may be in flight at once.
@@ -191,6 +194,13 @@ impl Store {
     pub async fn list(&self, why: Purpose, prefix: &str, after: Option<&str>) -> Vec<String> {
         let cost = self.cost(Trip::For(why, Verb::List), 1, 0);
         self.persist(why, cost, || self.bucket.list(why.lane(), prefix, after)).await
+    }
+
+    /// At most [`PAGE_KEYS`]; fewer only at the end.
+    pub async fn list_page(&self, why: Purpose, prefix: &str, after: Option<&str>) -> Vec<String> {
+        let cost = self.cost(Trip::For(why, Verb::List), 1, 0);
+        self.persist(why, cost, || self.bucket.list_page(why.lane(), prefix, after, PAGE_KEYS))
+            .await
     }
 
     pub async fn delete(&self, why: Purpose, mut keys: &[String]) {

@@ -13,10 +13,10 @@ use roost_format::{
 };
 use roost_protocol::shares::{Share, Shares};
 
-use crate::cache::{self, BlockKey};
+use crate::cache::{self, BlockKey, Caches};
 use crate::node::Shared;
 use crate::request::Damaged;
-use crate::store::Purpose;
+use crate::store::{Purpose, Store};
 
 /// A larger piece is read in parts of this size.
 const BLOCK_BYTES: u64 = 512 << 10;
@@ -39,8 +39,7 @@ impl Default for Estates {
 }
 
 impl Estates {
-    /// The commits that follow `entity` in `dead`'s packs, in order, up to the first that is missing.
-    /// Nothing after a gap was ever durable.
+    /// The commits that follow `entity` in `dead`'s packs.
     pub async fn commits(
         &self,
         node: &Shared,
@@ -48,92 +47,112 @@ impl Estates {
         dead: &TermRecord,
         entity: &EntityRecord,
     ) -> Result<Vec<LogRecord>, Unreadable> {
-        let term = dead.member.term;
-        let is_ours = |name: &Option<EntityName>| name.as_ref().is_none_or(|n| *n == entity.name);
-        if let Some(loss) = dead.losses.iter().find(|loss| is_ours(&loss.entity)) {
-            return Err(Unreadable::Damaged(Damaged::at(&dead.key_of(loss.slot))(
-                Damage::Checksum,
-            )));
-        }
-        let reads = dead.packs.iter().map(|pack| self.records(node, why, pack, entity));
-        let found = match try_join_all(reads).await {
-            Ok(found) => found,
+        // A sweep wants a few entities from all over the pack, and no client should queue behind it.
+        let blocks = (why == Purpose::Estate).then_some(&node.caches);
+        match self.packed(&node.store, blocks, why, dead, entity).await {
+            Ok(records) => Ok(following(entity, records)),
             Err(damaged) => {
                 let is_stale = damaged.damage == Damage::Missing
-                    && node.read_term(term).await.is_some_and(|(now, _)| now.packs != dead.packs);
-                return Err(if is_stale {
-                    Unreadable::Stale
-                } else {
-                    Unreadable::Damaged(damaged)
-                });
+                    && (node.read_term(dead.member.term).await)
+                        .is_some_and(|(now, _)| now.packs != dead.packs);
+                Err(if is_stale { Unreadable::Stale } else { Unreadable::Damaged(damaged) })
             }
-        };
-        let mut by_txid: BTreeMap<_, _> =
-            found.into_iter().flatten().map(|r| (r.txid, r)).collect();
-        let mut last = entity.txid;
-        let following = std::iter::from_fn(|| {
-            last = last.next();
-            by_txid.remove(&last)
-        });
-        Ok(following.collect())
+        }
+    }
+
+    /// The runs in `term`'s packs that `entity` may need. With `blocks`, neighbours share reads.
+    pub async fn packed(
+        &self,
+        store: &Store,
+        blocks: Option<&Caches>,
+        why: Purpose,
+        term: &TermRecord,
+        entity: &EntityRecord,
+    ) -> Result<Vec<LogRecord>, Damaged> {
+        let is_ours = |name: &Option<EntityName>| name.as_ref().is_none_or(|n| *n == entity.name);
+        if let Some(loss) = term.losses.iter().find(|loss| is_ours(&loss.entity)) {
+            return Err(Damaged::at(&term.key_of(loss.slot))(Damage::Checksum));
+        }
+        let reads = term.packs.iter().map(|pack| self.records(store, blocks, why, pack, entity));
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 
     pub(super) async fn index(
         &self,
-        node: &Shared,
+        store: &Store,
         why: Purpose,
         pack: &PackRef,
     ) -> Result<Arc<Shares>, Damaged> {
-        let fetch = async {
-            let key = keys::pack(pack.id);
-            let head = node.store.range(why, &key, 0..pack.head_bytes).await?;
-            let index = Index::decode(&head).map_err(Damaged::at(&key))?;
-            if index.label != Label::Pack(pack.id) {
-                return Err(Damaged::at(&key)(Damage::Misplaced));
-            }
-            Ok(Arc::new(Shares::new(index.runs)))
-        };
+        let fetch = async { Ok(Arc::new(Shares::new(index_of(store, why, pack).await?.runs))) };
         self.0.get_or_insert_async(&pack.id, fetch).await
     }
 
     async fn records(
         &self,
-        node: &Shared,
+        store: &Store,
+        blocks: Option<&Caches>,
         why: Purpose,
         pack: &PackRef,
         entity: &EntityRecord,
     ) -> Result<Vec<LogRecord>, Damaged> {
-        let index = self.index(node, why, pack).await?;
+        let index = self.index(store, why, pack).await?;
         let is_needed = |run: &Run| run.epoch == entity.epoch && run.last > entity.txid;
         let mut records = Vec::new();
         for Share { run, place, piece } in index.of(&entity.name) {
             if !is_needed(run) {
                 continue;
             }
-            let bytes = read(node, why, pack.id, place, &piece).await?;
-            records.extend(run.records(bytes).map_err(Damaged::at(&keys::pack(pack.id)))?);
+            let key = keys::pack(pack.id);
+            let bytes = match blocks {
+                Some(blocks) => read_shared(store, blocks, why, pack.id, place, &piece).await?,
+                None => store.range(why, &key, place.clone()).await?,
+            };
+            records.extend(run.records(bytes).map_err(Damaged::at(&key))?);
         }
         Ok(records)
     }
 }
 
+/// Those of `records` that follow `entity`, in order, up to the first that is missing. Nothing
+/// after a gap was ever durable.
+pub(crate) fn following(entity: &EntityRecord, records: Vec<LogRecord>) -> Vec<LogRecord> {
+    let mut by_txid: BTreeMap<_, _> = records.into_iter().map(|r| (r.txid, r)).collect();
+    let mut last = entity.txid;
+    let next = || {
+        last = last.next();
+        by_txid.remove(&last)
+    };
+    std::iter::from_fn(next).collect()
+}
+
+pub(crate) async fn index_of(
+    store: &Store,
+    why: Purpose,
+    pack: &PackRef,
+) -> Result<Index, Damaged> {
+    let key = keys::pack(pack.id);
+    let head = store.range(why, &key, 0..pack.head_bytes).await?;
+    let index = Index::decode(&head).map_err(Damaged::at(&key))?;
+    if index.label != Label::Pack(pack.id) {
+        return Err(Damaged::at(&key)(Damage::Misplaced));
+    }
+    Ok(index)
+}
+
 /// The bytes at `place`. The rest of `piece` is wanted by this heir's other claims, so they share reads.
-async fn read(
-    node: &Shared,
+async fn read_shared(
+    store: &Store,
+    blocks: &Caches,
     why: Purpose,
     pack: PackId,
     place: &Range<u64>,
     piece: &Range<u64>,
 ) -> Result<Bytes, Damaged> {
     let key = keys::pack(pack);
-    // A sweep wants a few entities from all over the pack, and no client should queue behind it.
-    if why != Purpose::Estate {
-        return node.store.range(why, &key, place.clone()).await;
-    }
     let part_of = async |block: u64| {
         let start = piece.start + block * BLOCK_BYTES;
-        let fetch = node.store.range(why, &key, start..piece.end.min(start + BLOCK_BYTES));
-        let bytes = node.caches.block(BlockKey::Pack(pack, start), fetch).await?;
+        let fetch = store.range(why, &key, start..piece.end.min(start + BLOCK_BYTES));
+        let bytes = blocks.block(BlockKey::Pack(pack, start), fetch).await?;
         let within = |offset: u64| (offset.saturating_sub(start) as usize).min(bytes.len());
         Ok::<_, Damaged>(bytes.slice(within(place.start)..within(place.end)))
     };

@@ -7,7 +7,7 @@ mod seal;
 mod sweep;
 mod watch;
 
-pub(crate) use estate::{Estates, Unreadable};
-pub(crate) use seal::{Wait, seal, seal_predecessors};
+pub(crate) use estate::{Estates, Unreadable, following, index_of};
+pub(crate) use seal::{Wait, is_free, seal, seal_predecessors};
 pub(crate) use sweep::{Sweeps, sweep_own};
 pub(crate) use watch::watch;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::join;
 use futures::{StreamExt, stream};
 use roost_format::bundle::{self, Label};
-use roost_format::{PackId, SealNote, Slot, Stored, TermId, TermRecord, TermState, keys};
+use roost_format::{Damage, PackId, SealNote, Slot, Stored, TermId, TermRecord, TermState, keys};
 use roost_protocol::log::PROOF_OUTLASTED;
 use roost_protocol::seal::Tail;
 use roost_protocol::suspicion::{Reason, Sighting};
@@ -18,6 +18,7 @@ use super::look::look;
 use crate::fleet::membership::announce;
 use crate::fleet::roster::Peer;
 use crate::node::Shared;
+use crate::request::Damaged;
 use crate::store::{Purpose, Written};
 use crate::term::write_pack;
 use crate::world::{Condition, Instant, Lane, Object, Version};
@@ -25,6 +26,7 @@ use crate::world::{Condition, Instant, Lane, Object, Version};
 const SLOTS_AT_ONCE: usize = 256;
 /// With less of the wait left than this, telling heirs early would only delay the last swap.
 const HEAD_START: Duration = Duration::from_millis(300);
+const NEWER_NODE_EXPECTED: Duration = Duration::from_secs(30);
 
 /// How the sealer knows that the holder's last proof has run out, so that it answers no more reads.
 #[derive(Clone, Copy)]
@@ -91,6 +93,15 @@ pub(crate) fn seal_predecessors(node: &Arc<Shared>) {
 
 /// Packs what the seal has found, and returns the record that names all of the log.
 async fn with_tail(node: &Shared, sealing: TermRecord, tail: &Tail) -> Option<TermRecord> {
+    // It is no loss, though we cannot read it. A newer node will finish the seal.
+    if let Some((slot, damage)) = tail.damage().find(|(_, it)| matches!(it, Damage::Newer(_))) {
+        node.report_damage(
+            &Damaged::at(&sealing.key_of(slot))(damage),
+            "its term cannot be sealed",
+        );
+        node.tasks.sleep(NEWER_NODE_EXPECTED).await;
+        return None;
+    }
     let mut record = TermRecord { seals: tail.seals(), losses: tail.losses(), ..sealing };
     // A name that nobody else, and no other attempt of ours, will use.
     let id = PackId { term: record.member.term, writer: TermId(node.tasks.random()), number: 0 };
@@ -176,10 +187,7 @@ async fn take_every_slot(
 /// Puts a seal in the slot unless it is full, and returns what it holds for good.
 async fn take(node: &Shared, sealing: &TermRecord, slot: Slot, is_likely_full: bool) -> Bytes {
     let (store, key) = (&node.store, sealing.key_of(slot));
-    let is_free = |found: &Option<Object>| {
-        let gives_way = |label: Label| label.gives_way_to(sealing.member.term, slot);
-        found.as_ref().is_none_or(|found| Label::of(&found.bytes).is_ok_and(gives_way))
-    };
+    let is_free = |found: &Option<Object>| is_free(sealing.member.term, slot, found.as_ref());
     let mut found =
         store.get(Purpose::Lease, &key, (!is_likely_full).then_some(0..Label::BYTES)).await;
     if !is_likely_full && !is_free(&found) {
@@ -194,4 +202,10 @@ async fn take(node: &Shared, sealing: &TermRecord, slot: Slot, is_likely_full: b
         }
     }
     found.expect("an empty cell is free").bytes
+}
+
+/// Whether a slot whose cell holds this has yet to be written.
+pub(crate) fn is_free(term: TermId, slot: Slot, found: Option<&Object>) -> bool {
+    let gives_way = |label: Label| label.gives_way_to(term, slot);
+    found.is_none_or(|found| Label::of(&found.bytes).is_ok_and(gives_way))
 }

@@ -98,7 +98,9 @@ async fn try_to_sweep(node: &Arc<Shared>, dead: TermId) -> Result<bool, Damaged>
     }
     let mut names = BTreeSet::new();
     for pack in &record.packs {
-        names.extend(node.estates.index(node, Purpose::Cleanup, pack).await?.names().cloned());
+        names.extend(
+            node.estates.index(&node.store, Purpose::Cleanup, pack).await?.names().cloned(),
+        );
     }
     let settlements: Vec<_> = names.iter().map(|name| entity::settle(node, name, dead)).collect();
     let settled: Vec<_> =

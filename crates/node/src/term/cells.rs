@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use roost_format::bundle::{Label, Segment};
-use roost_format::{Cell, Ring, Slot, TermId, TermRecord, TermState, keys};
+use roost_format::{Cell, Damage, Ring, Slot, TermId, TermRecord, TermState, keys};
 
 use crate::store::{Purpose, Store, Written};
 use crate::world::Condition;
@@ -56,7 +56,8 @@ impl Cells {
                     Ok(Label::Segment(term, _)) if term == self.term => return Fate::Failed,
                     Ok(Label::Seal) => return Fate::Sealed,
                     // Damage. A sealer could not tell that it was to a needless segment.
-                    _ => match self.open_floor(store).await {
+                    other => match self.open_floor(store).await {
+                        Some(_) if matches!(other, Err(Damage::Newer(_))) => return Fate::Failed,
                         Some(floor) if slot >= floor => Condition::Matches(found.version),
                         Some(_) => return Fate::Failed,
                         None => return Fate::Sealed,

@@ -37,7 +37,7 @@ fn sleepy() -> Config {
 }
 
 /// Reads every page of the first entity, which must fail and name `object`.
-async fn expect_damage(stage: &Stage, object: &str) {
+pub async fn expect_damage(stage: &Stage, object: &str) {
     let body = r#"{"requests":[{"type":"execute","stmt":{"sql":"PRAGMA integrity_check"}}]}"#;
     let (name, endpoint, body) = (name(0), Endpoint::PipelineV3, body.into());
     let request = Request {
@@ -64,7 +64,7 @@ async fn expect_only_the_first_to_stop(stage: &Stage, object: &str) {
     }
 }
 
-async fn replace_the_node(stage: &Stage, meanwhile: impl FnOnce()) {
+pub async fn replace_the_node(stage: &Stage, meanwhile: impl FnOnce()) {
     stage.crash(stage.owner(0));
     stage.sim.sleep(seconds(1)).await;
     meanwhile();

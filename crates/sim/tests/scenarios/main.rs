@@ -6,6 +6,7 @@ mod deletion;
 mod failover;
 mod garbage;
 mod heirs;
+mod newer;
 mod partitions;
 mod ring;
 mod scans;

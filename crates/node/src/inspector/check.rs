@@ -1,0 +1,139 @@
+//! Reading every byte that a record names, and holding it against its checksum.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use roost_format::{
+    Damage, EntityName, EntityRecord, FleetRecord, LayerRef, PackRef, ReceiptBlock, TermId, keys,
+};
+
+use super::{Inspector, StoredState, WHY};
+use crate::entity::{is_marked, read_record};
+use crate::request::Damaged;
+use crate::takeover::index_of;
+
+const PAGES_PER_READ: usize = 512;
+const RUNS_PER_READ: usize = 256;
+const READS_AT_ONCE: usize = 4;
+
+pub struct Verdict {
+    /// `None` if it cannot be worked out, or the name has never been used.
+    pub state: Option<StoredState>,
+    pub damaged: Vec<Damaged>,
+}
+
+impl Inspector {
+    /// False if no node has ever run here.
+    pub async fn check_fleet(&self) -> Result<bool, Damaged> {
+        // In this order, because the first node writes them in the other.
+        let has_terms = !self.terms(None).await.is_empty();
+        match self.store.read::<FleetRecord>(WHY, keys::FLEET).await? {
+            None if has_terms => Err(Damaged::at(keys::FLEET)(Damage::Missing)),
+            fleet => Ok(fleet.is_some()),
+        }
+    }
+
+    /// The term's record, its packs, and its segments from the floor on.
+    pub async fn check_term(&self, term: TermId) -> Vec<Damaged> {
+        self.try_to_check_term(term).await.unwrap_or_else(|its_record| vec![its_record])
+    }
+
+    async fn try_to_check_term(&self, term: TermId) -> Result<Vec<Damaged>, Damaged> {
+        let log = self.log(term).await?;
+        let in_cell = |(slot, damage)| Damaged { key: log.record.key_of(slot), damage };
+        let mut found: Vec<_> = log.damage().into_iter().map(in_cell).collect();
+        for pack in &log.record.packs {
+            if let Err(damaged) = self.check_pack(pack).await
+                && !self.is_stale(&log, &damaged).await?
+            {
+                found.push(damaged);
+            }
+        }
+        Ok(found)
+    }
+
+    async fn check_pack(&self, pack: &PackRef) -> Result<(), Damaged> {
+        let (index, key) = (index_of(&self.store, WHY, pack).await?, keys::pack(pack.id));
+        for runs in index.runs.chunks(RUNS_PER_READ) {
+            let span = runs[0].1.start..runs[runs.len() - 1].1.end;
+            let part = self.span(&key, span).await?;
+            for (run, place) in runs {
+                let records = run.records(part(place.clone())).map_err(Damaged::at(&key))?;
+                let unpacked = records.iter().try_for_each(|record| record.commit().map(drop));
+                unpacked.map_err(Damaged::at(&key))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The entity's record, its birth mark, its layers, and its commits in its owner's log.
+    pub async fn check_entity(&self, name: &EntityName) -> Verdict {
+        let (state, mut damaged) = match self.state(name).await {
+            Ok(None) => return Verdict { state: None, damaged: Vec::new() },
+            Ok(state) => (state, Vec::new()),
+            Err(damaged) => (None, vec![damaged]),
+        };
+        // The layers can be checked even if the log cannot be read.
+        let record = match &state {
+            Some(state) => Some(state.record.clone()),
+            None => read_record(&self.store, WHY, name).await.ok().map(|(record, _)| record),
+        };
+        if let Some(record) = record {
+            damaged.extend(self.check_parts(&record).await);
+        }
+        Verdict { state, damaged }
+    }
+
+    async fn check_parts(&self, record: &EntityRecord) -> Vec<Damaged> {
+        let name = &record.name;
+        let mut found = Vec::new();
+        found.extend(
+            check_receipts(&record.receipts).map_err(Damaged::at(&keys::entity(name))).err(),
+        );
+        if record.has_birth_mark && !is_marked(&self.store, WHY, name).await {
+            found.push(Damaged::at(&keys::birth(name))(Damage::Missing));
+        }
+        for layer in &record.layers {
+            if let Err(damaged) = self.check_layer(name, layer).await
+                && !self.has_dropped(name, layer.id).await
+            {
+                found.push(damaged);
+            }
+        }
+        found
+    }
+
+    async fn check_layer(&self, name: &EntityName, layer: &LayerRef) -> Result<(), Damaged> {
+        let key = keys::layer(name, layer.id);
+        let head = self.store.range(WHY, &key, 0..layer.head_bytes()).await?;
+        let index = layer.index(&head).map_err(Damaged::at(&key))?;
+        layer.receipts(&head).and_then(|it| check_receipts(&it)).map_err(Damaged::at(&key))?;
+        let check = async |first: usize| {
+            let positions = first..index.page_count().min(first + PAGES_PER_READ);
+            let part = self.span(&key, index.place(positions.clone())).await?;
+            let verify = |at: usize| index.verify(at, part(index.place(at..at + 1))).map(drop);
+            positions.into_iter().try_for_each(verify).map_err(Damaged::at(&key))
+        };
+        let firsts = (0..index.page_count()).step_by(PAGES_PER_READ);
+        stream::iter(firsts).map(&check).buffered(READS_AT_ONCE).try_collect().await
+    }
+
+    /// Reads `span` of an object, and gives out places within it.
+    async fn span(
+        &self,
+        key: &str,
+        span: Range<u64>,
+    ) -> Result<impl Fn(Range<u64>) -> Bytes + use<>, Damaged> {
+        let bytes = self.store.range(WHY, key, span.clone()).await?;
+        if bytes.len() as u64 != span.end - span.start {
+            return Err(Damaged::at(key)(Damage::Malformed));
+        }
+        let within = move |offset: u64| (offset - span.start) as usize;
+        Ok(move |place: Range<u64>| bytes.slice(within(place.start)..within(place.end)))
+    }
+}
+
+fn check_receipts(blocks: &[ReceiptBlock]) -> Result<(), Damage> {
+    blocks.iter().try_for_each(|block| block.unpack().map(drop))
+}

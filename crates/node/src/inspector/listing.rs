@@ -1,0 +1,150 @@
+//! The names of the entities. Keys begin with a hash, so they come in no useful order, and finding
+//! those with a prefix means going through them all.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use roost_format::{EntityName, RecordHead, TermId, keys};
+use serde::{Deserialize, Serialize};
+
+use super::{Inspector, WHY};
+use crate::node::Node;
+use crate::request::Failure;
+use crate::store::{PAGE_KEYS, Store};
+use crate::tasks::Tasks;
+
+/// A listing returns what it has after this long.
+const PAGE_TIME: Duration = Duration::from_secs(5);
+const HEADS_AT_ONCE: usize = 64;
+
+#[derive(Clone, Debug)]
+pub struct ListingQuery {
+    pub prefix: String,
+    /// The `next` of the listing before.
+    pub after: Option<EntityName>,
+    pub limit: usize,
+    /// With those that are deleted, which saves a read for each name.
+    pub deleted: bool,
+}
+
+impl ListingQuery {
+    pub const MAX_LIMIT: usize = 1000;
+}
+
+impl Default for ListingQuery {
+    fn default() -> Self {
+        Self { prefix: String::new(), after: None, limit: Self::MAX_LIMIT, deleted: false }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Listing {
+    pub databases: Vec<EntityName>,
+    /// The last name that was looked at, unless there are no more.
+    pub next: Option<EntityName>,
+}
+
+/// Some of the names that have a record or a birth mark.
+pub struct Names {
+    pub names: Vec<EntityName>,
+    pub is_last: bool,
+}
+
+impl Node {
+    pub async fn list(&self, query: &ListingQuery) -> Result<Listing, Failure> {
+        // One that cannot be asked is better listed than hidden.
+        let exists = |name| async move { !matches!(self.describe(&name).await, Ok(None)) };
+        list(&self.0.store, &self.0.tasks, query, exists).await
+    }
+}
+
+impl Inspector {
+    pub async fn list(&self, query: &ListingQuery) -> Result<Listing, Failure> {
+        let exists = |name| async move {
+            self.state(&name).await.map_or(true, |state| state.is_some_and(|state| state.exists()))
+        };
+        list(&self.store, &self.tasks, query, exists).await
+    }
+
+    /// Birth marks are listed too, since one may be all that is left of a record.
+    pub async fn names(&self, after: Option<&EntityName>) -> Names {
+        let (records, marks) = futures::future::join(
+            page(&self.store, keys::ENTITIES, after.map(keys::entity)),
+            page(&self.store, keys::BIRTHS, after.map(keys::birth)),
+        )
+        .await;
+        let end_of = |page: &Names| page.names.last().filter(|_| !page.is_last).map(keys::entity);
+        let end = [&records, &marks].into_iter().filter_map(end_of).min();
+        let mut names = [records.names, marks.names].concat();
+        names.sort_by_cached_key(keys::entity);
+        names.dedup();
+        names.retain(|name| end.as_ref().is_none_or(|end| keys::entity(name) <= *end));
+        Names { names, is_last: end.is_none() }
+    }
+
+    /// Empty at the end.
+    pub async fn terms(&self, after: Option<TermId>) -> Vec<TermId> {
+        let after = after.map(keys::term);
+        let listed = self.store.list_page(WHY, keys::TERMS, after.as_deref()).await;
+        listed.iter().filter_map(|key| keys::term_of(key)).collect()
+    }
+}
+
+/// `exists` is asked about an entity that was deleted, and may have been made again in its owner's log.
+async fn list<F: Future<Output = bool>>(
+    store: &Store,
+    tasks: &Tasks,
+    query: &ListingQuery,
+    exists: impl Fn(EntityName) -> F,
+) -> Result<Listing, Failure> {
+    let exists = &exists;
+    let judge = |name: EntityName| async move {
+        let is_listed = query.deleted || {
+            let head = store.get(WHY, &keys::entity(&name), Some(0..RecordHead::BYTES)).await;
+            match head.and_then(|head| RecordHead::of(&head.bytes)) {
+                Some(head) if head.is_void() => head.owner.is_some() && exists(name.clone()).await,
+                _ => true,
+            }
+        };
+        (name, is_listed)
+    };
+    let mut listing = Listing { databases: Vec::new(), next: query.after.clone() };
+    let fill = async {
+        loop {
+            let after = listing.next.as_ref().map(keys::entity);
+            let Names { mut names, is_last } = page(store, keys::ENTITIES, after).await;
+            let end = names.last().filter(|_| !is_last).cloned();
+            names.retain(|name| name.as_str().starts_with(&query.prefix));
+            let at_once = HEADS_AT_ONCE.min(query.limit);
+            let mut judged = stream::iter(names).map(judge).buffered(at_once);
+            while let Some((name, is_listed)) = judged.next().await {
+                listing.databases.extend(is_listed.then(|| name.clone()));
+                listing.next = Some(name);
+                if listing.databases.len() == query.limit {
+                    return;
+                }
+            }
+            listing.next = end;
+            if is_last {
+                return;
+            }
+        }
+    };
+    if tasks.within(PAGE_TIME, fill).await.is_none() && listing.next == query.after {
+        return Err(Failure::retry("The bucket is too slow or too busy to be listed"));
+    }
+    Ok(listing)
+}
+
+/// Keys that are not ours are passed over.
+async fn page(store: &Store, prefix: &str, mut after: Option<String>) -> Names {
+    loop {
+        let mut listed = store.list_page(WHY, prefix, after.as_deref()).await;
+        let names: Vec<_> = listed.iter().filter_map(|key| keys::name_of(key)).collect();
+        let is_last = listed.len() < PAGE_KEYS;
+        if is_last || !names.is_empty() {
+            return Names { names, is_last };
+        }
+        after = listed.pop();
+    }
+}

@@ -1,0 +1,140 @@
+//! Reading a term's log as a sealer would, but writing no seal: a free slot is only taken for one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use roost_format::{
+    Damage, EntityRecord, LogRecord, Slot, TermId, TermRecord, TermState, bundle, keys,
+};
+use roost_protocol::seal::Tail;
+
+use super::{Inspector, WHY};
+use crate::request::Damaged;
+use crate::store::Store;
+use crate::takeover::{following, is_free};
+
+const SLOTS_AT_ONCE: usize = 64;
+
+pub(super) struct Log {
+    /// With the losses that a sealer would find.
+    pub record: TermRecord,
+    /// `None` once a sealer has put it in a pack.
+    pub tail: Option<Tail>,
+}
+
+impl Log {
+    /// The segments that are damaged or gone.
+    pub fn damage(&self) -> BTreeMap<Slot, Damage> {
+        let lost = if self.tail.is_some() { Damage::Missing } else { Damage::Checksum };
+        let losses = self.record.losses.iter().map(|loss| (loss.slot, lost));
+        losses.chain(self.tail.iter().flat_map(Tail::damage)).collect()
+    }
+}
+
+impl Inspector {
+    /// The commits that follow `entity` in its owner's log.
+    pub(super) async fn commits(
+        &self,
+        owner: TermId,
+        entity: &EntityRecord,
+    ) -> Result<Vec<LogRecord>, Damaged> {
+        loop {
+            let log = self.log(owner).await?;
+            match self.estates.packed(&self.store, None, WHY, &log.record, entity).await {
+                Ok(mut records) => {
+                    let tail = log.tail.iter();
+                    records.extend(
+                        tail.flat_map(|t| t.records_of(&entity.name, entity.epoch)).cloned(),
+                    );
+                    return Ok(following(entity, records));
+                }
+                Err(damaged) if self.is_stale(&log, &damaged).await? => {}
+                Err(damaged) => {
+                    // An estate knows only that a segment is lost, and the tail knows how.
+                    let is_it = |(slot, _): &(Slot, _)| log.record.key_of(*slot) == damaged.key;
+                    let damage = log.damage().into_iter().find(is_it).map(|(_, damage)| damage);
+                    return Err(Damaged { damage: damage.unwrap_or(damaged.damage), ..damaged });
+                }
+            }
+        }
+    }
+
+    /// Whether `damaged` is only a pack that the term has dropped since. If so the log is read anew.
+    pub(super) async fn is_stale(&self, log: &Log, damaged: &Damaged) -> Result<bool, Damaged> {
+        let names_it = |record: &TermRecord| {
+            record.packs.iter().any(|pack| keys::pack(pack.id) == damaged.key)
+        };
+        let term = log.record.member.term;
+        let is_stale = damaged.damage == Damage::Missing
+            && names_it(&log.record)
+            && !names_it(&read_term(&self.store, term).await?);
+        if is_stale {
+            self.logs.remove(&term);
+        }
+        Ok(is_stale)
+    }
+
+    pub(super) async fn log(&self, term: TermId) -> Result<Arc<Log>, Damaged> {
+        self.logs
+            .get_or_insert_async(&term, async { self.read_log(term).await.map(Arc::new) })
+            .await
+    }
+
+    async fn read_log(&self, term: TermId) -> Result<Log, Damaged> {
+        let mut record = read_term(&self.store, term).await?;
+        loop {
+            if record.state >= TermState::Fenced {
+                return Ok(Log { record, tail: None });
+            }
+            let tail = self.read_tail(&record).await;
+            let log =
+                Log { record: TermRecord { losses: tail.losses(), ..record }, tail: Some(tail) };
+            // Meanwhile the ring may have come round over the old floor, or a sweep emptied it.
+            record = read_term(&self.store, term).await?;
+            let is_reusable = |slot: &Slot| *slot < record.floor;
+            if record.state < TermState::Fenced && !log.damage().keys().any(is_reusable) {
+                return Ok(log);
+            }
+        }
+    }
+
+    async fn read_tail(&self, record: &TermRecord) -> Tail {
+        let term = record.member.term;
+        let read = async |slot| {
+            let found = self.store.get(WHY, &record.key_of(slot), None).await;
+            let held = found.filter(|found| !is_free(term, slot, Some(found)));
+            (slot, held.map_or_else(bundle::seal, |held| held.bytes))
+        };
+        let (mut contents, mut read_twice) = (BTreeMap::new(), BTreeSet::new());
+        loop {
+            let mut tail = Tail::new(term, record.ring, record.floor, None);
+            contents.iter().for_each(|(&slot, content)| tail.handle_content(slot, content));
+            while let open @ [_, ..] = &tail.open_slots()[..] {
+                let mut reads =
+                    stream::iter(open.to_vec()).map(&read).buffer_unordered(SLOTS_AT_ONCE);
+                while let Some((slot, content)) = reads.next().await {
+                    tail.handle_content(slot, &content);
+                    contents.insert(slot, content);
+                }
+            }
+            // In a living log, a slot that was free may have been filled before the one that names it was read.
+            let lost = tail.losses().into_iter().map(|loss| loss.slot);
+            let doubted: Vec<_> = lost.filter(|&slot| read_twice.insert(slot)).collect();
+            if doubted.is_empty() {
+                return tail;
+            }
+            contents.retain(|slot, _| !doubted.contains(slot));
+        }
+    }
+}
+
+/// A term's record is written before anything names the term, and is never deleted.
+pub(super) async fn read_term(store: &Store, term: TermId) -> Result<TermRecord, Damaged> {
+    let key = keys::term(term);
+    match store.read::<TermRecord>(WHY, &key).await? {
+        Some((record, _)) if record.member.term == term => Ok(record),
+        Some(_) => Err(Damaged::at(&key)(Damage::Misplaced)),
+        None => Err(Damaged::at(&key)(Damage::Missing)),
+    }
+}

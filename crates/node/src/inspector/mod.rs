@@ -1,0 +1,144 @@
+//! Looking at what the bucket holds, and changing none of it: listings, outlines, checks, and an
+//! entity's state as its heir would find it. An [`Inspector`] needs no node.
+//!
+//! A fleet may be running meanwhile. Objects then come and go, but only after a swap of the record
+//! that names them. So whatever seems wrong counts only if that record still says the same afterwards.
+
+mod check;
+mod listing;
+mod log;
+mod outline;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use quick_cache::UnitWeighter;
+use roost_format::{EntityName, EntityRecord, LayerId, PAGE_BYTES, PackedPage, TermId, keys};
+
+pub use self::check::Verdict;
+pub use self::listing::{Listing, ListingQuery, Names};
+use self::log::Log;
+pub use self::outline::{Holder, LayerOutline, Outline};
+use crate::cache;
+use crate::config::Config;
+use crate::entity::{read_record, replay};
+use crate::files::StoredPages;
+use crate::observe::Metrics;
+use crate::request::Damaged;
+use crate::store::{Purpose, Store};
+use crate::takeover::Estates;
+use crate::tasks::Tasks;
+use crate::world::{Bucket, Condition, Host};
+
+/// Nothing here is as pressing as a client's request.
+const WHY: Purpose = Purpose::Cleanup;
+const LOGS_KEPT: usize = 512;
+
+/// It sees every commit that was acknowledged before it was made, and only durable ones.
+/// As a node does, it tries each request until the bucket answers.
+pub struct Inspector {
+    tasks: Tasks,
+    store: Arc<Store>,
+    estates: Estates,
+    logs: cache::Memory<TermId, Arc<Log>, UnitWeighter>,
+}
+
+/// An entity at one transaction.
+pub struct StoredState {
+    /// With the commits of its owner's log replayed into it. It is never written.
+    pub record: EntityRecord,
+    /// How many those were.
+    pub commits_in_log: usize,
+}
+
+impl StoredState {
+    pub fn exists(&self) -> bool {
+        self.record.exists_with(self.record.page_count)
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        u64::from(self.record.page_count.max(1)) * PAGE_BYTES as u64
+    }
+}
+
+impl Inspector {
+    pub fn new(host: Arc<dyn Host>, bucket: Arc<dyn Bucket>, requests_per_s: f64) -> Self {
+        let config = Config {
+            bucket_reads_per_s: requests_per_s,
+            bucket_writes_per_s: requests_per_s,
+            ..Config::new("", "")
+        };
+        let tasks = Tasks::new(host);
+        Self {
+            store: Arc::new(Store::new(bucket, tasks.clone(), Arc::new(Metrics::new()), &config)),
+            tasks,
+            estates: Estates::default(),
+            logs: cache::new(LOGS_KEPT, LOGS_KEPT as u64, UnitWeighter),
+        }
+    }
+
+    /// `None` if the name has never been used.
+    pub async fn state(&self, name: &EntityName) -> Result<Option<StoredState>, Damaged> {
+        loop {
+            let (record, when) = read_record(&self.store, WHY, name).await?;
+            let Condition::Matches(version) = when else { return Ok(None) };
+            let Some(owner) = record.owner else {
+                return Ok(Some(StoredState { record, commits_in_log: 0 }));
+            };
+            let state = self.replayed(record, owner).await;
+            // A checkpoint since then may have let the log drop commits that our record lacks.
+            let now = self.store.get(WHY, &keys::entity(name), Some(0..1)).await;
+            if now.is_some_and(|now| now.version == version) {
+                return state.map(Some);
+            }
+        }
+    }
+
+    async fn replayed(
+        &self,
+        mut record: EntityRecord,
+        owner: TermId,
+    ) -> Result<StoredState, Damaged> {
+        let commits = self.commits(owner, &record).await?;
+        let replayed = replay(&self.tasks, &mut record, &commits).await;
+        replayed.map_err(Damaged::at(&keys::packs(owner)))?;
+        Ok(StoredState { record, commits_in_log: commits.len() })
+    }
+
+    /// The state as a SQLite file. After an error, ask whether it [has moved on](Self::has_moved_on).
+    pub async fn file(
+        &self,
+        state: &StoredState,
+    ) -> Result<BoxStream<'static, Result<Bytes, Damaged>>, Damaged> {
+        let store = self.store.clone();
+        let read = Arc::new(move |key: String, range| {
+            let store = store.clone();
+            async move { store.range(WHY, &key, range).await }.boxed()
+        });
+        let key = keys::entity(&state.record.name);
+        let unpack = move |pages: Vec<PackedPage>| {
+            let mut bytes = Vec::with_capacity(pages.len() * PAGE_BYTES);
+            for page in pages {
+                bytes.extend_from_slice(&*page.unpack().map_err(Damaged::at(&key))?);
+            }
+            Ok(bytes.into())
+        };
+        let pages = Arc::new(StoredPages::open(&state.record, read).await?);
+        Ok(pages.stretches().and_then(move |pages| std::future::ready(unpack(pages))).boxed())
+    }
+
+    /// Whether `damaged` is only a layer that the entity has dropped since it was in `state`.
+    pub async fn has_moved_on(&self, state: &StoredState, damaged: &Damaged) -> bool {
+        let EntityRecord { name, layers, .. } = &state.record;
+        match layers.iter().find(|layer| keys::layer(name, layer.id) == damaged.key) {
+            Some(layer) => self.has_dropped(name, layer.id).await,
+            None => false,
+        }
+    }
+
+    async fn has_dropped(&self, name: &EntityName, layer: LayerId) -> bool {
+        read_record(&self.store, WHY, name).await.is_ok_and(|(now, _)| !now.names(layer))
+    }
+}

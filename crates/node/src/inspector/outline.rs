@@ -1,0 +1,127 @@
+//! An entity's record, its owner and its layers, for a person to read.
+
+use futures::{StreamExt, stream};
+use roost_format::{EntityName, Epoch, LayerRef, PAGE_BYTES, TxId, keys};
+use serde::{Deserialize, Serialize};
+
+use super::log::read_term;
+use super::{Inspector, WHY};
+use crate::entity::read_record;
+use crate::node::Node;
+use crate::request::{Damaged, Failure};
+use crate::store::Store;
+use crate::world::Condition;
+
+const LAYERS_AT_ONCE: usize = 16;
+
+/// All of it is as of the last checkpoint. Later commits are in the owner's log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Outline {
+    pub name: EntityName,
+    pub key: String,
+    pub deleted: bool,
+    pub owner: Option<Holder>,
+    pub epoch: Epoch,
+    pub revision: u64,
+    pub txid: TxId,
+    /// The last transaction that was a deletion, an import or a fork, or zero.
+    pub replaced: TxId,
+    pub awake_s: u64,
+    pub size_bytes: u64,
+    pub has_birth_mark: bool,
+    pub inline_pages: usize,
+    pub inline_receipts: usize,
+    pub inline_bytes: usize,
+    /// Newest first.
+    pub layers: Vec<LayerOutline>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Holder {
+    pub term: String,
+    /// `None` if the term's record cannot be read.
+    pub node: Option<String>,
+    /// `open`, `sealing`, `fenced`, `sealed`, or what is wrong with its record.
+    pub state: String,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct LayerOutline {
+    pub key: String,
+    pub is_slice: bool,
+    pub pages: usize,
+    pub stored_bytes: u64,
+    /// Why its index cannot be read.
+    pub damage: Option<String>,
+}
+
+impl Node {
+    /// It asks no owner and wakes nothing.
+    pub async fn outline(&self, name: &EntityName) -> Result<Outline, Failure> {
+        let found = self.0.tasks.within(self.0.config.patience, outline(&self.0.store, name));
+        found.await.ok_or_else(|| Failure::retry("The bucket did not answer"))?
+    }
+}
+
+impl Inspector {
+    pub async fn outline(&self, name: &EntityName) -> Result<Outline, Failure> {
+        outline(&self.store, name).await
+    }
+}
+
+async fn outline(store: &Store, name: &EntityName) -> Result<Outline, Failure> {
+    let (mut record, mut when) = read_record(store, WHY, name).await?;
+    if when == Condition::Absent {
+        return Err(Failure::no_database(name));
+    }
+    let layers = loop {
+        let reads = stream::iter(record.layers.clone()).map(|it| layer(store, name, it));
+        let layers: Vec<_> = reads.buffered(LAYERS_AT_ONCE).collect().await;
+        if layers.iter().all(|layer| layer.damage.is_none()) {
+            break layers;
+        }
+        match read_record(store, WHY, name).await? {
+            (_, same) if same == when => break layers,
+            newer => (record, when) = newer,
+        }
+    };
+    let mut owner = None;
+    if let Some(term) = record.owner {
+        let (node, state) = match read_term(store, term).await {
+            Ok(held) => (Some(held.member.name), format!("{:?}", held.state).to_lowercase()),
+            Err(damaged) => (None, damaged.to_string()),
+        };
+        owner = Some(Holder { term: term.to_string(), node, state });
+    }
+    Ok(Outline {
+        name: name.clone(),
+        key: keys::entity(name),
+        deleted: !record.exists_with(record.page_count),
+        owner,
+        epoch: record.epoch,
+        revision: record.revision,
+        txid: record.txid,
+        replaced: record.replaced,
+        awake_s: record.age.0.as_secs(),
+        size_bytes: u64::from(record.page_count) * PAGE_BYTES as u64,
+        has_birth_mark: record.has_birth_mark,
+        inline_pages: record.pages.len(),
+        inline_receipts: record.receipts.iter().map(|block| block.fingerprints.len()).sum(),
+        inline_bytes: record.inline_bytes(),
+        layers,
+    })
+}
+
+async fn layer(store: &Store, name: &EntityName, layer: LayerRef) -> LayerOutline {
+    let key = keys::layer(name, layer.id);
+    let head = store.range(WHY, &key, 0..layer.index_bytes.into()).await;
+    let index = head.and_then(|head| layer.index(&head).map_err(Damaged::at(&key)));
+    let known = LayerOutline { key, is_slice: layer.is_slice, ..LayerOutline::default() };
+    match index {
+        Ok(index) => {
+            let pages = index.page_count();
+            LayerOutline { pages, stored_bytes: index.place(0..pages).end, ..known }
+        }
+        Err(damaged) => LayerOutline { damage: Some(damaged.damage.to_string()), ..known },
+    }
+}
