@@ -29,6 +29,8 @@ enum Command {
     Dev(dev::Args),
     /// Run one node of a fleet
     Serve(serve::Args),
+    #[command(flatten)]
+    Client(roost_cli::Command),
     /// The test bucket, as `dev` runs it
     #[command(hide = true)]
     Bucket(roost_bucket::Args),
@@ -42,13 +44,17 @@ impl Command {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    logs::to_stderr(cli.command.log_format());
+    // The client commands say what went wrong in their own words.
+    if !matches!(cli.command, Command::Client(_)) {
+        logs::to_stderr(cli.command.log_format());
+    }
     if cli.exit_with_stdin {
         stop::exit_with_stdin();
     }
     let result = match cli.command {
         Command::Dev(args) => dev::run(args),
         Command::Serve(args) => serve::run(args),
+        Command::Client(command) => return command.run(),
         Command::Bucket(args) => roost_bucket::run(args),
     };
     match result {

@@ -36,8 +36,8 @@ pub enum ProbeError {
 pub async fn probe(bucket: Arc<dyn Bucket>) -> Result<(), ProbeError> {
     let key = format!("probes/{:032x}", rand::random::<u128>());
     let verdict = async {
-        let created = race(&*bucket, &key, Condition::Absent, "create one key").await?;
-        race(&*bucket, &key, Condition::Matches(created), "swap one version").await
+        let created = race(&*bucket, &key, RACERS, Condition::Absent).await?;
+        race(&*bucket, &key, RACERS, Condition::Matches(created)).await
     };
     let verdict = verdict.await.map(drop);
 
@@ -52,22 +52,15 @@ pub async fn probe(bucket: Arc<dyn Bucket>) -> Result<(), ProbeError> {
 }
 
 /// Returns the winner's version.
-async fn race(
+pub async fn race(
     bucket: &dyn Bucket,
     key: &str,
+    racers: usize,
     when: Condition,
-    goal: &'static str,
 ) -> Result<Version, ProbeError> {
-    let entries: Vec<Bytes> = (0..RACERS).map(|racer| format!("{goal} {racer}").into()).collect();
-    let racers = entries.iter().map(|entry| {
-        persist(|| async {
-            match bucket.put(Lane::Log, key, entry.clone(), when.clone()).await {
-                Put::Won(version) => Ok(Some(version)),
-                Put::Lost => Ok(None),
-                Put::TryAgain(error) | Put::Unknown(error) => Err(error),
-            }
-        })
-    });
+    let goal = if when == Condition::Absent { "create one key" } else { "swap one version" };
+    let entries: Vec<Bytes> = (0..racers).map(|racer| format!("{goal} {racer}").into()).collect();
+    let racers = entries.iter().map(|entry| try_write(bucket, key, entry, &when));
     let mut winners = try_join_all(racers).await?.into_iter().flatten();
     match (winners.next(), winners.next()) {
         (Some(version), None) => Ok(version),
@@ -80,8 +73,25 @@ async fn race(
     }
 }
 
+/// `None` if it lost, perhaps to an earlier copy of itself.
+pub async fn try_write(
+    bucket: &dyn Bucket,
+    key: &str,
+    bytes: &Bytes,
+    when: &Condition,
+) -> Result<Option<Version>, ProbeError> {
+    let attempt = || async {
+        match bucket.put(Lane::Log, key, bytes.clone(), when.clone()).await {
+            Put::Won(version) => Ok(Some(version)),
+            Put::Lost => Ok(None),
+            Put::TryAgain(error) | Put::Unknown(error) => Err(error),
+        }
+    };
+    persist(attempt).await
+}
+
 /// Sends a request again, when it fails or is slow, until it gets a definite answer.
-async fn persist<T, F>(request: impl Fn() -> F) -> Result<T, ProbeError>
+pub async fn persist<T, F>(request: impl Fn() -> F) -> Result<T, ProbeError>
 where
     F: Future<Output = Result<T, BucketError>>,
 {
@@ -101,7 +111,7 @@ where
         }
         failures += 1;
         if failures == QUIET_FAILURES {
-            tracing::warn!(%error, "the bucket is failing the start-up probe; still trying");
+            tracing::warn!(%error, "the bucket is failing the probe; still trying");
         }
         sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
         pause = LONGEST_PAUSE.min(pause * 2);

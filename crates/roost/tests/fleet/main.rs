@@ -3,6 +3,7 @@
 mod any_node;
 mod bad_input;
 mod batons;
+mod client_commands;
 mod commands;
 mod failover;
 mod harness;
@@ -10,4 +11,5 @@ mod hostile_sql;
 mod idempotency;
 mod observing;
 mod sockets;
+mod stored_data;
 mod whole_databases;

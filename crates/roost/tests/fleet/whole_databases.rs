@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::harness::{Call, Fleet};
 
 /// A file with `rows` notes, each beside 4 KB that do not compress.
-fn file_of_notes(settings: &str, rows: usize) -> Vec<u8> {
+pub fn file_of_notes(settings: &str, rows: usize) -> Vec<u8> {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("file");
     let fill = format!(
@@ -20,7 +20,7 @@ fn file_of_notes(settings: &str, rows: usize) -> Vec<u8> {
 }
 
 /// The notes in a file that stock SQLite finds intact.
-fn notes_in(file: &[u8]) -> Vec<String> {
+pub fn notes_in(file: &[u8]) -> Vec<String> {
     let mut stock = Connection::open_in_memory().unwrap();
     stock.deserialize_read_exact(MAIN_DB, file, file.len(), true).unwrap();
     let column = |sql| -> Vec<String> {

@@ -1,6 +1,7 @@
 //! A fleet of node processes to test against.
 
 mod client;
+mod command;
 mod socket;
 
 use std::env;
@@ -16,6 +17,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
 pub use self::client::{Call, Db, Reply};
+pub use self::command::{Ran, run};
 pub use self::socket::{Socket, execute};
 
 /// Long enough for a failover on a small, busy machine. Only a failing test waits this long.

@@ -1,0 +1,193 @@
+//! The bucket, for commands that go to it themselves.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use roost_host::{CloudBucket, Lanes, Location};
+use roost_node::Inspector;
+use roost_node::world::{BoxFuture, Bucket, BucketError, Condition, Lane, Object, Put};
+use tokio::time::{Instant, sleep};
+
+use crate::error::{Error, Exit, Result};
+use crate::unless_interrupted;
+
+/// A command ends when a request has met nothing but failures for this long.
+const FIRST_PATIENCE: Duration = Duration::from_secs(5);
+/// Once the bucket has answered at all, it is not a matter of a wrong name or key.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct Place {
+    /// The fleet's bucket: s3://NAME[/PREFIX], gs://... or az://...
+    #[arg(long, env = "ROOST_BUCKET", value_name = "URL")]
+    pub bucket: Location,
+    /// The store's address, if it is not the cloud's own
+    #[arg(long, env = "ROOST_ENDPOINT", value_name = "URL", value_parser = endpoint)]
+    endpoint: Option<String>,
+}
+
+/// For commands that ask a node unless told otherwise.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Without a fleet")]
+pub struct Direct {
+    /// Read this bucket, and ask no node. ROOST_BUCKET does not imply it
+    #[arg(long, value_name = "URL")]
+    bucket: Option<Location>,
+    /// The store's address, if it is not the cloud's own
+    #[arg(long, env = "ROOST_ENDPOINT", value_name = "URL", value_parser = endpoint)]
+    endpoint: Option<String>,
+    #[command(flatten)]
+    pace: Pace,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Pace {
+    /// The most that is asked of the bucket. A running fleet has that much less
+    #[arg(long, env = "ROOST_REQUESTS_PER_S", value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(10..))]
+    requests_per_s: u32,
+}
+
+impl Direct {
+    pub fn chosen(self) -> Option<(Place, Pace)> {
+        Some((Place { bucket: self.bucket?, endpoint: self.endpoint }, self.pace))
+    }
+}
+
+impl Place {
+    pub fn open(&self, may_write: bool) -> Result<Arc<Watched>> {
+        let inner =
+            CloudBucket::new(self.bucket.clone(), self.endpoint.as_deref(), Lanes::shared());
+        let inner = inner.map_err(|error| unusable(&self.bucket, &error.to_string()))?;
+        Ok(Arc::new(Watched {
+            inner,
+            location: self.bucket.clone(),
+            may_write,
+            health: Arc::default(),
+        }))
+    }
+
+    pub async fn inspect<T>(
+        &self,
+        pace: Pace,
+        work: impl AsyncFnOnce(&Inspector) -> Result<T>,
+    ) -> Result<T> {
+        let bucket = self.open(false)?;
+        let inspector =
+            Inspector::new(Arc::new(Lanes::shared()), bucket.clone(), pace.requests_per_s.into());
+        bucket.unless_failing(work(&inspector)).await
+    }
+
+    pub fn no_fleet(&self) -> Error {
+        Error::failed(format!(
+            "no fleet has ever run in {}; check the name and the prefix",
+            self.bucket
+        ))
+    }
+}
+
+/// A node waits for its bucket for ever. A person should be told what is wrong.
+pub struct Watched {
+    inner: CloudBucket,
+    location: Location,
+    may_write: bool,
+    health: Arc<Mutex<Health>>,
+}
+
+#[derive(Default)]
+struct Health {
+    has_answered: bool,
+    /// When the first request was sent that no answer has followed.
+    waiting_since: Option<Instant>,
+    last_error: Option<BucketError>,
+}
+
+impl Watched {
+    pub async fn unless_failing<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            result = unless_interrupted(work) => result,
+            why = self.failure() => Err(unusable(&self.location, &why)),
+        }
+    }
+
+    pub fn has_answered(&self) -> bool {
+        self.health.lock().has_answered
+    }
+
+    async fn failure(&self) -> String {
+        loop {
+            sleep(FIRST_PATIENCE / 20).await;
+            let health = self.health.lock();
+            let is_misconfigured = !health.has_answered && health.last_error.is_some();
+            let patience = if is_misconfigured { FIRST_PATIENCE } else { PATIENCE };
+            if health.waiting_since.is_some_and(|since| since.elapsed() > patience) {
+                return health
+                    .last_error
+                    .as_ref()
+                    .map_or("it does not answer".into(), ToString::to_string);
+            }
+        }
+    }
+
+    fn watch<T: 'static>(
+        &self,
+        request: BoxFuture<'static, T>,
+        error_in: fn(&T) -> Option<&BucketError>,
+    ) -> BoxFuture<'static, T> {
+        let health = self.health.clone();
+        health.lock().waiting_since.get_or_insert_with(Instant::now);
+        let note = move |outcome: &T| match error_in(outcome) {
+            Some(error) => health.lock().last_error = Some(error.clone()),
+            None => *health.lock() = Health { has_answered: true, ..Health::default() },
+        };
+        request.inspect(note).boxed()
+    }
+}
+
+type Answer<T> = BoxFuture<'static, std::result::Result<T, BucketError>>;
+
+impl Bucket for Watched {
+    fn get(&self, lane: Lane, key: &str, range: Option<Range<u64>>) -> Answer<Option<Object>> {
+        self.watch(self.inner.get(lane, key, range), |got| got.as_ref().err())
+    }
+
+    fn put(&self, lane: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
+        assert!(self.may_write, "this command only reads");
+        self.watch(self.inner.put(lane, key, bytes, when), |put| match put {
+            Put::TryAgain(error) | Put::Unknown(error) => Some(error),
+            Put::Won(_) | Put::Lost => None,
+        })
+    }
+
+    fn list(&self, lane: Lane, prefix: &str, after: Option<&str>) -> Answer<Vec<String>> {
+        self.list_page(lane, prefix, after, usize::MAX)
+    }
+
+    fn list_page(
+        &self,
+        lane: Lane,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Answer<Vec<String>> {
+        self.watch(self.inner.list_page(lane, prefix, after, limit), |keys| keys.as_ref().err())
+    }
+
+    fn delete(&self, lane: Lane, keys: Vec<String>) -> Answer<()> {
+        assert!(self.may_write, "this command only reads");
+        self.watch(self.inner.delete(lane, keys), |done| done.as_ref().err())
+    }
+}
+
+fn unusable(bucket: &Location, why: &str) -> Error {
+    let advice = "Check its name, --endpoint, and the credentials in the environment";
+    Error::new(Exit::Unavailable, format!("cannot use the bucket {bucket}: {why}. {advice}."))
+}
+
+fn endpoint(text: &str) -> std::result::Result<String, &'static str> {
+    let is_url = text.starts_with("http://") || text.starts_with("https://");
+    is_url.then(|| text.to_owned()).ok_or("it must start with http:// or https://")
+}

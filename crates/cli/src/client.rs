@@ -1,0 +1,296 @@
+//! Requests to a fleet. Each bears one idempotency key, and is sent until it has an answer.
+
+use std::cell::Cell;
+use std::io::{IsTerminal, Write, stderr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use indicatif::ProgressBar;
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use reqwest::redirect::Policy;
+use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::error::{Error, Exit, Result, root_cause};
+use crate::output::one_line;
+
+const CONNECT_TIME: Duration = Duration::from_secs(5);
+/// A node holds a request for 20 s at most.
+const ANSWER_TIME: Duration = Duration::from_secs(30);
+/// For the checking or copying of a whole database.
+const COPY_TIME: Duration = Duration::from_secs(300);
+/// With [`COPY_TIME`], less than the ten minutes for which a key is remembered.
+const MAX_PATIENCE: Duration = Duration::from_secs(240);
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+/// The fourth. By then a person wonders.
+const NOTICED_PAUSE: Duration = FIRST_PAUSE.saturating_mul(8);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Reaching the fleet")]
+pub struct Connection {
+    /// Any node, or a load balancer. Several, with commas between, are tried in turn
+    #[arg(long, env = "ROOST_URL", default_value = "http://127.0.0.1:8080", value_delimiter = ',', value_parser = url)]
+    url: Vec<Url>,
+    /// From `roost token create`, if the fleet has keys
+    #[arg(long, env = "ROOST_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Trust the certificates in this PEM file, in place of the system's
+    #[arg(long, env = "ROOST_CA", value_name = "FILE")]
+    ca: Option<PathBuf>,
+    /// How long to go on sending a request that gets no answer
+    #[arg(long, env = "ROOST_PATIENCE", value_name = "TIME", default_value = "60s", value_parser = patience)]
+    patience: Duration,
+}
+
+pub struct Client {
+    http: reqwest::Client,
+    urls: Vec<Url>,
+    has_token: bool,
+    patience: Duration,
+    /// Counts through the URLs.
+    turn: Cell<usize>,
+    has_connected: Cell<bool>,
+}
+
+/// How an attempt failed.
+pub enum Miss {
+    NotSent(String),
+    NotExecuted(String),
+    InDoubt(String),
+    Final(Error),
+}
+
+impl Connection {
+    pub fn open(self) -> Result<Client> {
+        let mut builder =
+            reqwest::Client::builder().connect_timeout(CONNECT_TIME).redirect(Policy::none());
+        let token = self.token.as_deref().map(str::trim).filter(|token| !token.is_empty());
+        if let Some(token) = token {
+            let bad =
+                |_| Error::new(Exit::Usage, "that is no token; `roost token create` makes one");
+            let mut value = HeaderValue::try_from(format!("Bearer {token}")).map_err(bad)?;
+            value.set_sensitive(true);
+            builder = builder.default_headers(HeaderMap::from_iter([(AUTHORIZATION, value)]));
+        }
+        if let Some(path) = &self.ca {
+            let pem = std::fs::read(path)
+                .map_err(Error::io(format!("cannot read {}", path.display())))?;
+            let roots = Certificate::from_pem_bundle(&pem).ok().filter(|roots| !roots.is_empty());
+            let bad =
+                || Error::new(Exit::Usage, format!("{} holds no PEM certificate", path.display()));
+            builder = builder.tls_certs_only(roots.ok_or_else(bad)?);
+        } else if self.url.iter().all(|url| url.scheme() == "http") {
+            // So that a machine without root certificates will do.
+            builder = builder.tls_certs_only([]);
+        }
+        if self
+            .url
+            .iter()
+            .all(|url| matches!(url.host_str(), Some("127.0.0.1" | "localhost" | "[::1]")))
+        {
+            builder = builder.no_proxy();
+        }
+        let unusable =
+            |error| Error::failed(format!("cannot set up TLS: {}; pass --ca", root_cause(&error)));
+        Ok(Client {
+            http: builder.build().map_err(unusable)?,
+            has_token: token.is_some(),
+            urls: self.url,
+            patience: self.patience,
+            turn: Cell::new(0),
+            has_connected: Cell::new(false),
+        })
+    }
+}
+
+impl Client {
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.call(Method::GET, path, String::new()).await
+    }
+
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: String,
+    ) -> Result<T> {
+        let attempt = async |request: RequestBuilder| {
+            self.json(self.send(request.body(body.clone()).timeout(ANSWER_TIME)).await?).await
+        };
+        self.persist(method, path, attempt).await
+    }
+
+    /// Makes attempts at one request, through one node after another.
+    pub async fn persist<T>(
+        &self,
+        method: Method,
+        path: &str,
+        attempt: impl AsyncFn(RequestBuilder) -> std::result::Result<T, Miss>,
+    ) -> Result<T> {
+        let key = format!("{:032x}", rand::random::<u128>());
+        let (mut deadline, mut pause, mut may_have_applied) = (None, FIRST_PAUSE, false);
+        loop {
+            let url = format!("{}/{path}", self.url());
+            let request = self.http.request(method.clone(), url).header("Idempotency-Key", &key);
+            let why = match attempt(request).await {
+                Ok(answer) => return Ok(answer),
+                // The token may have expired since a copy was executed.
+                Err(Miss::Final(error)) if may_have_applied && error.exit == Exit::Denied => {
+                    return Err(in_doubt(&error.message));
+                }
+                Err(Miss::Final(error)) => return Err(error),
+                // A wrong address is likelier than a failover, and should not take a minute to say so.
+                Err(Miss::NotSent(why))
+                    if !self.has_connected.get() && self.turn.get() + 1 == self.urls.len() =>
+                {
+                    return Err(self.unreachable(&why));
+                }
+                Err(Miss::NotSent(why)) => format!("cannot connect to {}: {why}", self.url()),
+                Err(Miss::NotExecuted(why)) => why,
+                Err(Miss::InDoubt(why)) => {
+                    may_have_applied |= method != Method::GET;
+                    why
+                }
+            };
+            self.turn.update(|turn| turn + 1);
+            let is_late = Instant::now() >= *deadline.get_or_insert(Instant::now() + self.patience);
+            if is_late && self.has_connected.get() {
+                return Err(if may_have_applied { in_doubt(&why) } else { not_done(&why) });
+            }
+            if pause == NOTICED_PAUSE && stderr().is_terminal() {
+                writeln!(stderr(), "still trying: {}", one_line(&why)).ok();
+            }
+            sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+    }
+
+    /// Only a 200 is returned.
+    pub async fn send(&self, request: RequestBuilder) -> std::result::Result<Response, Miss> {
+        let response = request.send().await;
+        if let Err(error) = &response
+            && error.is_connect()
+        {
+            return Err(Miss::NotSent(root_cause(error)));
+        }
+        self.has_connected.set(true);
+        let response = response.map_err(|error| self.broken(&error))?;
+        let status = response.status();
+        if status == StatusCode::OK {
+            return Ok(response);
+        }
+        let body = response.bytes().await.map_err(|error| self.broken(&error))?;
+        let Ok(mut error) = serde_json::from_slice::<Error>(&body) else {
+            // From a load balancer, which may have passed the request on.
+            let may_pass = matches!(status.as_u16(), 408 | 429 | 500 | 502..=504);
+            let why = format!("{} answered {status}", self.url());
+            return Err(if may_pass { Miss::InDoubt(why) } else { self.stranger(&why) });
+        };
+        error.exit = match (status.as_u16(), error.code.as_str()) {
+            (_, "RETRY" | "OVERLOADED" | "BODY_INCOMPLETE") => {
+                return Err(Miss::NotExecuted(error.message));
+            }
+            (_, "OUTCOME_UNKNOWN") => return Err(Miss::InDoubt(error.message)),
+            (_, "NO_SUCH_DATABASE") => Exit::NoSuchDatabase,
+            (_, "DAMAGED") => Exit::Damaged,
+            (401 | 403, _) => Exit::Denied,
+            _ => Exit::Failed,
+        };
+        if status == StatusCode::UNAUTHORIZED && !self.has_token {
+            error.message = "this fleet needs a token; pass --token, or set ROOST_TOKEN".into();
+        }
+        Err(Miss::Final(error))
+    }
+
+    /// For a request that takes as long as a database is large. It is given up only if `progress` stands still.
+    pub async fn send_long<T: DeserializeOwned>(
+        &self,
+        request: RequestBuilder,
+        progress: &ProgressBar,
+    ) -> std::result::Result<T, Miss> {
+        let mut answer = std::pin::pin!(async { self.json(self.send(request).await?).await });
+        let (mut position, mut moved) = (progress.position(), Instant::now());
+        while moved.elapsed() < COPY_TIME {
+            match timeout(Duration::from_secs(1), &mut answer).await {
+                Ok(answer) => return answer,
+                Err(_) if progress.position() == position => {}
+                Err(_) => (position, moved) = (progress.position(), Instant::now()),
+            }
+        }
+        Err(self.silent())
+    }
+
+    /// Part of a reply, which a node that is well sends soon.
+    pub async fn in_time<T>(&self, part: impl Future<Output = T>) -> std::result::Result<T, Miss> {
+        timeout(ANSWER_TIME * 2, part).await.map_err(|_| self.silent())
+    }
+
+    pub fn broken(&self, error: &reqwest::Error) -> Miss {
+        Miss::InDoubt(format!("no whole answer from {}: {}", self.url(), root_cause(error)))
+    }
+
+    pub fn url(&self) -> &str {
+        self.urls[self.turn.get() % self.urls.len()].as_str().trim_end_matches('/')
+    }
+
+    async fn json<T: DeserializeOwned>(&self, response: Response) -> std::result::Result<T, Miss> {
+        let body = response.bytes().await.map_err(|error| self.broken(&error))?;
+        let senseless =
+            |error| self.stranger(&format!("{} gave a senseless answer ({error})", self.url()));
+        serde_json::from_slice(&body).map_err(senseless)
+    }
+
+    fn silent(&self) -> Miss {
+        self.has_connected.set(true);
+        Miss::InDoubt(format!("{} has stopped answering", self.url()))
+    }
+
+    pub fn stranger(&self, why: &str) -> Miss {
+        Miss::Final(Error::failed(format!("{why}. Is --url the address of a Roost node?")))
+    }
+
+    fn unreachable(&self, why: &str) -> Error {
+        let advice = if why.contains("certificate") {
+            "Pass --ca with the certificate that signed the node's, and use a host name that it covers"
+        } else if self.url().starts_with("https") {
+            "Check --url; https:// needs a node that was started with --tls-cert"
+        } else {
+            "Pass --url or set ROOST_URL; `roost dev` starts a fleet on this machine"
+        };
+        Error::new(Exit::Unavailable, format!("cannot connect to {}: {why}. {advice}.", self.url()))
+    }
+}
+
+fn in_doubt(why: &str) -> Error {
+    let message =
+        format!("the request may or may not have applied; look before you repeat it ({why})");
+    Error::new(Exit::OutcomeUnknown, message)
+}
+
+fn not_done(why: &str) -> Error {
+    Error::new(
+        Exit::Unavailable,
+        format!("nothing was changed; try again, or see `roost status` ({why})"),
+    )
+}
+
+fn url(text: &str) -> std::result::Result<Url, &'static str> {
+    let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    match url.ok_or("it must start with http:// or https://")? {
+        url if url.path().contains("/db/") => {
+            Err("leave out /db/NAME/, and give the name as an argument")
+        }
+        url => Ok(url),
+    }
+}
+
+fn patience(text: &str) -> std::result::Result<Duration, String> {
+    match humantime::parse_duration(text).map_err(|error| error.to_string())? {
+        time if time <= MAX_PATIENCE => Ok(time),
+        _ => {
+            Err("it may be 4m at most, or a request's key could expire before its last copy".into())
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Commands on a whole database.
+
+pub mod export;
+pub mod import;
+
+use std::path::{Path, PathBuf};
+
+use reqwest::Method;
+use roost_format::EntityName;
+use serde_json::{Value, json};
+
+use crate::client::{Client, Connection};
+use crate::error::{Exit, Result};
+use crate::output::Output;
+
+const TRANSFER: &str = "[{bar:30}] {bytes} of {total_bytes}, {bytes_per_sec} {msg}";
+
+#[derive(clap::Args)]
+#[command(after_help = "The copy is of one moment, and the two share nothing afterwards.
+
+Example:
+  roost fork agent-7 agent-7-retry")]
+pub struct Fork {
+    /// The database to copy
+    from: EntityName,
+    /// A name that no database has
+    to: EntityName,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "It cannot be undone. The data leaves the bucket within 15 minutes.
+
+Example:
+  roost export agent-7 agent-7.sqlite && roost delete agent-7 --yes")]
+pub struct Delete {
+    /// The database
+    db: EntityName,
+    /// Do not ask first. It asks only on a terminal
+    #[arg(long, short)]
+    yes: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn fork(Fork { from, to, connection }: Fork, output: Output) -> Result<()> {
+    let (client, progress) = (connection.open()?, output.progress("{spinner} copying, {elapsed}"));
+    let body = json!({"to": to}).to_string();
+    let attempt = async |request: reqwest::RequestBuilder| {
+        client.send_long(request.body(body.clone()), &progress).await
+    };
+    let reply: Value = client.persist(Method::POST, &format!("db/{from}/fork"), attempt).await?;
+    progress.finish_and_clear();
+    output.show(&reply, || format!("Copied {from} to {to}."))
+}
+
+pub async fn delete(Delete { db, yes, connection }: Delete, output: Output) -> Result<()> {
+    let client = connection.open()?;
+    if !yes {
+        confirm_loss(&client, &db, "Delete", output).await?;
+    }
+    let reply: Value = client.call(Method::DELETE, &format!("db/{db}"), String::new()).await?;
+    output.show(&reply, || format!("Deleted {db}."))
+}
+
+async fn confirm_loss(client: &Client, db: &EntityName, verb: &str, output: Output) -> Result<()> {
+    if !output.is_attended() {
+        return Ok(());
+    }
+    match client.get::<Value>(&format!("db/{db}")).await {
+        Ok(found) => {
+            let size = indicatif::HumanBytes(found["size_bytes"].as_u64().unwrap_or_default());
+            output
+                .confirm(format!("{verb} {db} ({size}) at {}? It cannot be undone.", client.url()))
+        }
+        Err(error) if error.exit == Exit::NoSuchDatabase => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+/// A log that SQLite keeps beside `file`, and counts as part of it.
+fn log_beside(file: &Path) -> Option<PathBuf> {
+    let beside = |suffix| {
+        let mut path = file.as_os_str().to_owned();
+        path.push(suffix);
+        PathBuf::from(path)
+    };
+    // SQLite itself ignores one that is empty, or whose start has been cleared.
+    let is_in_use = |path: &PathBuf| {
+        let first = std::fs::File::open(path).and_then(|mut log| {
+            let mut first = [0];
+            std::io::Read::read_exact(&mut log, &mut first).map(|()| first)
+        });
+        first.is_ok_and(|first| first != [0])
+    };
+    ["-wal", "-journal"].map(beside).into_iter().find(is_in_use)
+}

@@ -1,0 +1,97 @@
+//! The commands for a fleet's users and operators. Most speak to a node over HTTP, and some read
+//! the bucket itself. `docs/commands.md` is their reference.
+
+mod bucket;
+mod client;
+mod doctor;
+mod error;
+mod files;
+mod inspect;
+mod list;
+mod output;
+mod sql;
+mod status;
+mod table;
+mod verify;
+
+use std::process::ExitCode;
+
+use self::error::{Error, Exit, Result};
+use self::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Type SQL at a database, or pipe a script to it
+    Shell(Args<sql::shell::Args>),
+    /// Run SQL as one request, and print its results
+    Sql(Args<sql::Args>),
+    /// Make a SQLite file a database, in place of any that has the name
+    Import(Args<files::import::Args>),
+    /// Save a database as a SQLite file
+    Export(Args<files::export::Args>),
+    /// Copy a database to a new name
+    Fork(Args<files::Fork>),
+    /// Delete a database
+    Delete(Args<files::Delete>),
+    /// Print the names of the databases
+    List(Args<list::Args>),
+    /// Show a database's record, owner and layers
+    Inspect(Args<inspect::Args>),
+    /// Show the nodes, their load and recent takeovers
+    Status(Args<status::Args>),
+    /// Test whether a bucket is fit for a fleet, and how fast it is
+    Doctor(Args<doctor::Args>),
+    /// Check the data in a bucket, with or without a fleet running
+    Verify(Args<verify::Args>),
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args<A: clap::Args> {
+    #[command(flatten)]
+    own: A,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Command {
+    pub fn run(self) -> ExitCode {
+        match self {
+            Self::Shell(args) => args.run(sql::shell::run),
+            Self::Sql(args) => args.run(sql::run),
+            Self::Import(args) => args.run(files::import::run),
+            Self::Export(args) => args.run(files::export::run),
+            Self::Fork(args) => args.run(files::fork),
+            Self::Delete(args) => args.run(files::delete),
+            Self::List(args) => args.run(list::run),
+            Self::Inspect(args) => args.run(inspect::run),
+            Self::Status(args) => args.run(status::run),
+            Self::Doctor(args) => args.run(doctor::run),
+            Self::Verify(args) => args.run(verify::run),
+        }
+    }
+}
+
+impl<A: clap::Args> Args<A> {
+    /// The command has this thread to itself, and may block it to wait for a person.
+    fn run(self, command: impl AsyncFnOnce(A, Output) -> Result<()>) -> ExitCode {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+        let result = runtime.map_err(Error::io("cannot start")).and_then(|runtime| {
+            let result = runtime.block_on(command(self.own, self.output));
+            runtime.shutdown_background();
+            result
+        });
+        let Err(error) = result else { return ExitCode::SUCCESS };
+        self.output.error(&error);
+        ExitCode::from(error.exit as u8)
+    }
+}
+
+/// For work that has something to clear away. Ctrl-C drops it, where it would have killed the process.
+async fn unless_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        result = work => result,
+        Ok(()) = tokio::signal::ctrl_c() => Err(Error::new(Exit::Interrupted, "interrupted")),
+    }
+}

@@ -1,0 +1,88 @@
+//! `roost list`. It holds one page of names at a time.
+
+use roost_format::EntityName;
+use roost_node::{Inspector, Listing, ListingQuery};
+use serde_json::json;
+
+use crate::bucket::Direct;
+use crate::client::Connection;
+use crate::error::{Exit, Result};
+use crate::output::Output;
+
+const EXAMPLES: &str = "Names come in no useful order. It takes an admin token, and one read of the bucket for each name
+that matches. A node makes those only as its budget allows, so for millions use --bucket.
+
+Examples:
+  roost list | sort
+  roost list --prefix agent- --limit 20";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// Only the names that start with this
+    #[arg(long, short)]
+    prefix: Option<EntityName>,
+    /// Stop after this many
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    limit: Option<u64>,
+    /// Go on from this name, the last that an earlier listing printed
+    #[arg(long, value_name = "NAME")]
+    after: Option<EntityName>,
+    /// With the deleted ones, which saves the reads
+    #[arg(long)]
+    deleted: bool,
+    #[command(flatten)]
+    connection: Connection,
+    #[command(flatten)]
+    direct: Direct,
+}
+
+pub async fn run(args: Args, output: Output) -> Result<()> {
+    let prefix = args.prefix.map(|prefix| prefix.to_string()).unwrap_or_default();
+    let limit = args.limit.map_or(usize::MAX, |limit| limit as usize);
+    let query = ListingQuery { prefix, after: args.after, limit, deleted: args.deleted };
+    if let Some((place, pace)) = args.direct.chosen() {
+        let list = async |inspector: &Inspector| {
+            if inspector.check_fleet().await == Ok(false) {
+                return Err(place.no_fleet());
+            }
+            let page = async |query: &ListingQuery| loop {
+                match inspector.list(query).await.map_err(crate::Error::from) {
+                    // A bucket that stays so ends the command.
+                    Err(slow) if slow.exit == Exit::Unavailable => {}
+                    listing => return listing,
+                }
+            };
+            print(query, page, output).await
+        };
+        return place.inspect(pace, list).await;
+    }
+    let client = args.connection.open()?;
+    let page = async |ListingQuery { prefix, after, limit, deleted }: &ListingQuery| {
+        let after = after.as_ref().map_or("", EntityName::as_str);
+        client
+            .get(&format!("db?prefix={prefix}&after={after}&limit={limit}&deleted={deleted}"))
+            .await
+    };
+    print(query, page, output).await
+}
+
+async fn print(
+    mut query: ListingQuery,
+    page: impl AsyncFn(&ListingQuery) -> Result<Listing>,
+    output: Output,
+) -> Result<()> {
+    let mut left = query.limit;
+    loop {
+        query.limit = left.min(ListingQuery::MAX_LIMIT);
+        let Listing { databases, next } = page(&query).await?;
+        databases
+            .iter()
+            .try_for_each(|name| output.show(&json!({"name": name}), || name.to_string()))?;
+        left = left.saturating_sub(databases.len());
+        if left == 0 || next.is_none() {
+            return Ok(());
+        }
+        query.after = next;
+    }
+}

@@ -1,0 +1,125 @@
+//! `roost status`: the fleet as one node sees it.
+
+use std::time::Duration;
+
+use indicatif::HumanBytes;
+use serde_json::Value;
+
+use crate::client::Connection;
+use crate::error::Result;
+use crate::output::{Output, count, one_line};
+use crate::table::{Cell, number, table, text};
+
+const TAKEOVERS_SHOWN: usize = 10;
+
+#[derive(clap::Args)]
+#[command(after_help = "Rates are over the last few seconds. It takes an admin token.
+
+Examples:
+  roost status
+  roost status --json | jq '.nodes[] | select(.state != \"serving\")'")]
+pub struct Args {
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(args: Args, output: Output) -> Result<()> {
+    // Taken loosely, so that it can show a fleet of another version.
+    let fleet: Value = args.connection.open()?.get("fleet?load").await?;
+    output.show(&fleet, || [summary(&fleet), nodes(&fleet), takeovers(&fleet)].join("\n\n"))
+}
+
+fn summary(fleet: &Value) -> String {
+    let (nodes, total) = (items(&fleet["nodes"]), &fleet["total"]);
+    let serving = nodes.iter().filter(|node| node["state"] == "serving").count();
+    let (seen_by, nodes) = (one_line(word(&fleet["node"])), count(nodes.len(), "node"));
+    let [commits, reads, failures, writes, bucket_reads] =
+        ["commits", "reads", "failures", "bucket_writes", "bucket_reads"]
+            .map(|rate| figure(&total[format!("{rate}_per_s")]));
+    format!(
+        "{serving} of {nodes} serving, as {seen_by} sees it.\n\
+         Each second: {commits} commits, {reads} reads, {failures} failures; \
+         {writes} writes and {bucket_reads} reads of the bucket."
+    )
+}
+
+fn nodes(fleet: &Value) -> String {
+    let titles = [
+        "node",
+        "state",
+        "address",
+        "term for",
+        "awake",
+        "commits/s",
+        "reads/s",
+        "commit p99 ms",
+        "cores",
+        "memory",
+    ];
+    let row = |node: &Value| {
+        let load = &node["load"];
+        let mut row: Vec<_> =
+            ["name", "state", "address"].map(|field| text(word(&node[field]))).into();
+        row.push(age(fleet, &node["started_ms"]));
+        row.extend(
+            ["entities", "commits_per_s", "reads_per_s", "commit_p99_ms"]
+                .map(|field| number(figure(&load[field]))),
+        );
+        row.push(number(
+            load["cpu_cores"].as_f64().map_or("-".into(), |cores| format!("{cores:.2}")),
+        ));
+        row.push(number(
+            load["memory_bytes"].as_u64().map_or("-".into(), |bytes| HumanBytes(bytes).to_string()),
+        ));
+        row
+    };
+    let mut nodes: Vec<_> = items(&fleet["nodes"]).iter().collect();
+    nodes.sort_by_key(|node| (word(&node["name"]).len(), word(&node["name"])));
+    table(&titles, nodes.into_iter().map(row))
+}
+
+fn takeovers(fleet: &Value) -> String {
+    let row = |it: &Value| {
+        let took = number(figure(&it["took_ms"]));
+        vec![
+            text(word(&it["node"])),
+            age(fleet, &it["at_ms"]),
+            text(word(&it["by"])),
+            took,
+            text(word(&it["explanation"])),
+        ]
+    };
+    match items(&fleet["takeovers"]) {
+        [] => "No recent takeovers.".into(),
+        all => table(
+            &["taken over", "ago", "sealed by", "took ms", "why"],
+            all.iter().take(TAKEOVERS_SHOWN).map(row),
+        ),
+    }
+}
+
+/// In its two largest units.
+fn age(fleet: &Value, at_ms: &Value) -> Cell {
+    let (Some(now), Some(at)) = (fleet["now_ms"].as_u64(), at_ms.as_u64()) else {
+        return number("-");
+    };
+    let age =
+        humantime::format_duration(Duration::from_secs(now.saturating_sub(at) / 1000)).to_string();
+    number(age.split(' ').take(2).collect::<Vec<_>>().join(" "))
+}
+
+fn items(list: &Value) -> &[Value] {
+    list.as_array().map_or(&[], Vec::as_slice)
+}
+
+fn word(value: &Value) -> &str {
+    value.as_str().unwrap_or("-")
+}
+
+fn figure(value: &Value) -> String {
+    match value.as_f64() {
+        Some(small) if small < 10.0 && small.fract() != 0.0 => format!("{small:.1}"),
+        Some(figure) => format!("{figure:.0}"),
+        None => "-".into(),
+    }
+}

@@ -1,0 +1,269 @@
+//! `roost verify`: every object that a record names, and then each database as SQLite sees it.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use futures::{StreamExt, stream};
+use indicatif::{HumanBytes, ProgressBar};
+use roost_format::EntityName;
+use roost_node::{Damaged, Failure, Inspector, Names, StoredState, Verdict};
+use rusqlite::{Connection, ErrorCode};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::bucket::{Pace, Place};
+use crate::error::{Error, Exit, Result};
+use crate::files::export::Draft;
+use crate::output::{Output, count, one_line};
+
+/// An object that many databases need is counted once, as long as there are no more of them than this.
+const OBJECTS_REMEMBERED: usize = 100_000;
+
+const EXAMPLES: &str = "It writes nothing to the bucket, and prints a line for each thing that is wrong. Each database is
+rebuilt in TMPDIR, with the commits that are still in a log, for SQLite's integrity check.
+
+Examples:
+  roost verify --bucket s3://my-bucket/fleet
+  roost verify --bucket s3://my-bucket/fleet notes --json";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// Only this database, and what it needs
+    db: Option<EntityName>,
+    #[command(flatten)]
+    place: Place,
+    /// Check the checksums only, which reads half as much and needs no disk
+    #[arg(long)]
+    quick: bool,
+    /// How many databases to check at once
+    #[arg(long, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    jobs: u16,
+    #[command(flatten)]
+    pace: Pace,
+}
+
+#[derive(Serialize)]
+struct Finding {
+    /// Otherwise it only could not be checked.
+    damaged: bool,
+    database: Option<EntityName>,
+    object: Option<String>,
+    problem: String,
+}
+
+#[derive(Default, Serialize)]
+struct Totals {
+    databases: u64,
+    size_bytes: u64,
+    /// Acknowledged or not, they are durable, and no checkpoint has taken them yet.
+    commits_in_logs: usize,
+    terms: u64,
+    damaged_objects: u64,
+    damaged_databases: u64,
+    /// Databases, and objects that are no one database's.
+    unchecked: u64,
+}
+
+struct Report {
+    output: Output,
+    progress: ProgressBar,
+    totals: Totals,
+    objects: BTreeSet<String>,
+}
+
+pub async fn run(args: Args, output: Output) -> Result<()> {
+    let progress = output.progress("{spinner} {human_pos} checked, {elapsed}");
+    let mut report =
+        Report { output, progress, totals: Totals::default(), objects: BTreeSet::new() };
+    args.place
+        .inspect(args.pace, async |inspector: &Inspector| {
+            check(&args, inspector, &mut report).await
+        })
+        .await?;
+    report.finish()
+}
+
+async fn check(args: &Args, inspector: &Inspector, report: &mut Report) -> Result<()> {
+    match inspector.check_fleet().await {
+        Ok(false) if inspector.names(None).await.names.is_empty() => {
+            return Err(args.place.no_fleet());
+        }
+        Ok(_) => {}
+        Err(damaged) => report.add(&Finding::of(damaged, None))?,
+    }
+    if let Some(name) = &args.db {
+        let (state, findings) = check_database(inspector, name.clone(), args.quick).await?;
+        if findings.is_empty() && !state.as_ref().is_some_and(StoredState::exists) {
+            return Err(Failure::no_database(name).into());
+        }
+        return report.add_database(state, &findings);
+    }
+    let mut terms = inspector.terms(None).await;
+    while let Some(&last) = terms.last() {
+        let mut checks =
+            stream::iter(terms).map(|term| inspector.check_term(term)).buffered(args.jobs.into());
+        while let Some(found) = checks.next().await {
+            report.totals.terms += 1;
+            found.into_iter().try_for_each(|damaged| report.add(&Finding::of(damaged, None)))?;
+        }
+        terms = inspector.terms(Some(last)).await;
+    }
+    let pages = stream::unfold(Some(None), async |after: Option<Option<EntityName>>| {
+        let Names { names, is_last } = inspector.names(after?.as_ref()).await;
+        let next = (!is_last).then(|| names.last().cloned());
+        Some((stream::iter(names), next))
+    });
+    let checks = pages.flatten().map(|name| check_database(inspector, name, args.quick));
+    let mut checks = std::pin::pin!(checks.buffer_unordered(args.jobs.into()));
+    while let Some(checked) = checks.next().await {
+        let (state, findings) = checked?;
+        report.add_database(state, &findings)?;
+    }
+    Ok(())
+}
+
+async fn check_database(
+    inspector: &Inspector,
+    name: EntityName,
+    quick: bool,
+) -> Result<(Option<StoredState>, Vec<Finding>)> {
+    let Verdict { state, damaged } = inspector.check_entity(&name).await;
+    let state = match state {
+        Some(state) if state.exists() && damaged.is_empty() && !quick => state,
+        state => {
+            return Ok((
+                state,
+                damaged.into_iter().map(|it| Finding::of(it, Some(&name))).collect(),
+            ));
+        }
+    };
+    let no_room = Error::io("cannot make a temporary file; set TMPDIR");
+    let copy = tempfile::Builder::new().prefix("roost-verify-").tempfile().map_err(no_room)?;
+    let draft = Draft { file: copy.as_file(), path: copy.path(), progress: ProgressBar::hidden() };
+    let finding =
+        |damaged, problem| Finding { damaged, database: Some(name.clone()), object: None, problem };
+    let state = match draft.fill_from_bucket(inspector, state).await {
+        Ok(Ok(state)) => state,
+        Ok(Err(damaged)) => return Ok((None, vec![Finding::of(damaged, Some(&name))])),
+        Err(deleted) if deleted.exit == Exit::NoSuchDatabase => return Ok((None, Vec::new())),
+        Err(busy) if busy.exit == Exit::Unavailable => {
+            return Ok((None, vec![finding(false, busy.message)]));
+        }
+        Err(error) => return Err(error),
+    };
+    let path = PathBuf::from(copy.path());
+    let checked =
+        tokio::task::spawn_blocking(move || integrity(&path)).await.map_err(Error::failed)?;
+    let findings = match checked {
+        Ok(None) => Vec::new(),
+        Ok(Some(fault)) => {
+            vec![finding(true, format!("it fails SQLite's integrity check: {fault}"))]
+        }
+        Err(error) => {
+            let is_damage = matches!(
+                error.sqlite_error_code(),
+                Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase)
+            );
+            vec![finding(is_damage, format!("SQLite cannot check it: {error}"))]
+        }
+    };
+    Ok((Some(state), findings))
+}
+
+/// The first fault that SQLite finds.
+fn integrity(file: &Path) -> rusqlite::Result<Option<String>> {
+    let sqlite = Connection::open(file)?;
+    // A client can have rows that break a CHECK.
+    sqlite.execute_batch("PRAGMA ignore_check_constraints = ON; PRAGMA cell_size_check = ON")?;
+    // If the first table is a view or a virtual one, only the second check looks at the free pages.
+    for scope in ["1", "sqlite_schema"] {
+        let verdict: String =
+            sqlite.query_row(&format!("PRAGMA integrity_check({scope})"), [], |row| row.get(0))?;
+        if verdict != "ok" {
+            return Ok(Some(verdict));
+        }
+    }
+    Ok(None)
+}
+
+impl Finding {
+    fn of(Damaged { key, damage }: Damaged, database: Option<&EntityName>) -> Self {
+        let damaged = !matches!(damage, roost_format::Damage::Newer(_));
+        Self {
+            damaged,
+            database: database.cloned(),
+            object: Some(key),
+            problem: damage.to_string(),
+        }
+    }
+
+    fn line(&self) -> String {
+        let label = if self.damaged { "DAMAGED" } else { "UNCHECKED" };
+        let subject = match (&self.object, &self.database) {
+            (Some(object), Some(database)) => format!("{object} (database {database})"),
+            (Some(object), None) => object.clone(),
+            (None, database) => {
+                format!("database {}", database.as_ref().map_or("", EntityName::as_str))
+            }
+        };
+        format!("{label} {subject}: {}", one_line(&self.problem))
+    }
+}
+
+impl Report {
+    fn add(&mut self, finding: &Finding) -> Result<()> {
+        if let Some(object) =
+            finding.object.as_ref().filter(|it| finding.damaged && !self.objects.contains(*it))
+        {
+            self.totals.damaged_objects += 1;
+            if self.objects.len() < OBJECTS_REMEMBERED {
+                self.objects.insert(object.clone());
+            }
+        }
+        self.totals.unchecked += u64::from(!finding.damaged && finding.database.is_none());
+        self.progress.suspend(|| self.output.show(finding, || finding.line()))
+    }
+
+    fn add_database(&mut self, state: Option<StoredState>, findings: &[Finding]) -> Result<()> {
+        let (totals, state) = (&mut self.totals, state.filter(StoredState::exists));
+        totals.databases += u64::from(state.is_some() || !findings.is_empty());
+        totals.size_bytes += state.as_ref().map_or(0, StoredState::file_bytes);
+        totals.commits_in_logs += state.map_or(0, |state| state.commits_in_log);
+        if findings.iter().any(|finding| finding.damaged) {
+            totals.damaged_databases += 1;
+        } else if !findings.is_empty() {
+            totals.unchecked += 1;
+        }
+        self.progress.set_position(totals.databases);
+        findings.iter().try_for_each(|finding| self.add(finding))
+    }
+
+    fn finish(self) -> Result<()> {
+        self.progress.finish_and_clear();
+        let totals = &self.totals;
+        let (databases, size) =
+            (count(totals.databases, "database"), HumanBytes(totals.size_bytes));
+        let in_logs = count(totals.commits_in_logs, "commit");
+        let is_sound = totals.damaged_objects + totals.damaged_databases == 0;
+        let verdict = if is_sound { " No damage was found." } else { "" };
+        let text =
+            || format!("Checked {databases} ({size}), with {in_logs} still in logs.{verdict}");
+        self.output.show(&json!({"totals": totals}), text)?;
+        if !is_sound {
+            let (objects, databases) = (
+                count(totals.damaged_objects, "object"),
+                count(totals.damaged_databases, "database"),
+            );
+            let advice = "restore the objects from the bucket's versions or a backup";
+            return Err(Error::new(
+                Exit::Damaged,
+                format!("found damage to {objects} and {databases}; {advice}"),
+            ));
+        }
+        match totals.unchecked {
+            0 => Ok(()),
+            some => Err(Error::failed(format!("{} could not be checked", count(some, "item")))),
+        }
+    }
+}

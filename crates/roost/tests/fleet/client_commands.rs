@@ -1,0 +1,220 @@
+//! The commands that speak to a running fleet.
+
+use std::fs;
+use std::process::Stdio;
+
+use futures::{StreamExt, stream};
+use roost_format::{EntityRecord, Stored, keys};
+use serde_json::json;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::harness::{Fleet, roost, run};
+use crate::whole_databases::{file_of_notes, notes_in};
+
+#[tokio::test]
+async fn sql_prints_tables_or_json_and_stops_at_the_first_error() {
+    let fleet = Fleet::start(1).await;
+    let script = "CREATE TABLE notes (body, n); INSERT INTO notes VALUES ('a;b', 10), (NULL, 2); SELECT * FROM notes";
+    assert_eq!(
+        fleet.roost(&["sql", "a", script]).await.ok(),
+        "body  n\n----  --\na;b   10\nNULL   2\n"
+    );
+    let values = fleet.roost(&[
+        "sql",
+        "a",
+        "SELECT ? AS t, 9007199254740993 AS i, -9e999 AS f, x'00ff' AS b",
+        "--arg",
+        "it's",
+        "--json",
+    ]);
+    let expected = r#"{"columns":["t","i","f","b"],"rows":[["it's",9007199254740993,-1e999,{"base64":"AP8="}]],"changes":0}"#;
+    assert_eq!(values.await.ok().trim(), expected);
+
+    let failing =
+        "DELETE FROM notes WHERE n = 2; BEGIN; DELETE FROM notes; SELECT nonsense; COMMIT";
+    fleet.roost(&["sql", "a", failing]).await.fails(1, "no such column: nonsense");
+    fleet.roost(&["sql", "a", "BEGIN; DELETE FROM notes"]).await.fails(1, "rolled back");
+    assert_eq!(fleet.db(0, "a").notes().await, ["a;b"]);
+}
+
+#[tokio::test]
+async fn nothing_in_a_database_can_send_the_terminal_an_order() {
+    let fleet = Fleet::start(1).await;
+    let evil = "\x1b]0;x\x07\u{9b}2J\r\u{202e}";
+    let script = format!(
+        "CREATE TABLE \"{evil}\" (\"{evil}\" DEFAULT '{evil}'); INSERT INTO \"{evil}\" DEFAULT VALUES;\n\
+         .tables\n.schema\nSELECT * FROM \"{evil}\"; SELECT * FROM \"no {evil}\";"
+    );
+    for args in [&["shell", "a"][..], &["shell", "a", "--json"]] {
+        let ran = run(&mut fleet.command(args), &script).await.fails(1, "no such table");
+        assert!(ran.out.matches("2J").count() >= 6, "{ran:?}");
+        assert!((ran.out + &ran.err).chars().all(|c| c == '\n' || matches!(c, ' '..='~')));
+        fleet.roost(&["delete", "a"]).await.ok();
+    }
+}
+
+#[tokio::test]
+async fn a_piped_script_keeps_its_transactions_and_stops_at_its_first_error() {
+    let fleet = Fleet::start(2).await;
+    let script = "CREATE TABLE notes (\n  body\n);\n-- a comment\n\
+        CREATE TRIGGER twice AFTER INSERT ON notes WHEN new.body = 'a' BEGIN\n INSERT INTO notes VALUES ('b');\nEND;\n\
+        BEGIN;\nINSERT INTO notes VALUES ('a');\nCOMMIT;\n.tables\nBEGIN; DELETE FROM notes; ROLLBACK;\n\
+        SELECT count(*) AS n FROM notes";
+    assert_eq!(run(&mut fleet.command(&["shell", "a"]), script).await.ok(), "notes\nn\n-\n2\n");
+    let failing = "BEGIN;\nDELETE FROM notes;\nnonsense;\nCOMMIT;\n";
+    run(&mut fleet.command(&["shell", "a"]), failing).await.fails(1, "line 3");
+    run(&mut fleet.command(&["shell", "a"]), "BEGIN; DELETE FROM notes;")
+        .await
+        .fails(1, "rolled back");
+    assert_eq!(fleet.db(1, "a").notes().await, ["a", "b"]);
+}
+
+#[tokio::test]
+async fn a_shell_carries_on_when_its_node_and_its_databases_owner_is_killed() {
+    let mut fleet = Fleet::start(3).await;
+    fleet.db(0, "a").create_notes().await;
+    let (owner, other) = fleet.owner_and_other("a").await;
+    let urls = format!("--url=http://{},http://{}", fleet.address(owner), fleet.address(other));
+    let mut shell = fleet.command(&["shell", "a", "--json", &urls]);
+    let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut input, output) = (shell.stdin.take().unwrap(), shell.stdout.take().unwrap());
+    let mut results = BufReader::new(output).lines();
+    input.write_all(b"INSERT INTO notes VALUES ('before');\n").await.unwrap();
+    results.next_line().await.unwrap().unwrap();
+    fleet.kill_and_wipe(owner).await;
+    input.write_all(b"INSERT INTO notes VALUES ('after');\n").await.unwrap();
+    drop(input);
+    assert!(shell.wait().await.unwrap().success());
+    assert_eq!(fleet.db(other, "a").notes().await, ["before", "after"]);
+}
+
+/// The URL of a proxy that passes on only the first `bytes` of a reply, and then hangs up.
+async fn cutting_proxy(fleet: &Fleet, bytes: u64) -> String {
+    let (listener, node) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), fleet.address(0));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let mut node = TcpStream::connect(node).await.unwrap();
+            let ((mut request, mut to_client), (reply, mut to_node)) =
+                (client.split(), node.split());
+            let mut start = reply.take(bytes);
+            tokio::select! {
+                _ = copy(&mut request, &mut to_node) => {}
+                _ = copy(&mut start, &mut to_client) => {}
+            }
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn a_request_whose_reply_is_lost_is_sent_again_and_applies_once() {
+    let fleet = Fleet::start(1).await;
+    fleet.db(0, "a").create_notes().await;
+    let proxy = cutting_proxy(&fleet, 1).await;
+    let both = format!("--url={proxy},http://{}", fleet.address(0));
+    fleet.roost(&["sql", "a", "INSERT INTO notes VALUES ('once')", &both]).await.ok();
+    fleet.roost(&["fork", "a", "b", &both]).await.ok();
+    fleet.roost(&["delete", "a", &both]).await.ok();
+    let in_doubt =
+        ["sql", "b", "INSERT INTO notes VALUES ('doubt')", "--url", &proxy, "--patience=300ms"];
+    fleet.roost(&in_doubt).await.fails(6, "may or may not");
+    assert_eq!(fleet.db(0, "b").notes().await, ["once", "doubt"]);
+}
+
+#[tokio::test]
+async fn files_go_in_and_out_and_an_export_that_breaks_off_leaves_the_old_file() {
+    let fleet = Fleet::start(2).await;
+    let file = file_of_notes("", 300);
+    fs::write(fleet.file("in"), &file).unwrap();
+    fs::write(fleet.file("out"), "old").unwrap();
+    assert_eq!(
+        fleet.roost(&["import", "a", "in", "--json"]).await.json()["size_bytes"],
+        file.len()
+    );
+    fleet.roost(&["import", "a", "out"]).await.fails(1, "nothing changed");
+    fs::write(fleet.file("in-wal"), "frames").unwrap();
+    fleet.roost(&["import", "a", "in"]).await.fails(1, "VACUUM INTO");
+    fleet.roost(&["fork", "a", "b"]).await.ok();
+    fleet.roost(&["fork", "a", "b"]).await.fails(1, "There is a database named b");
+    fleet.roost(&["delete", "a"]).await.ok();
+
+    let files = || fs::read_dir(fleet.file("")).unwrap().count();
+    let (before, proxy) = (files(), cutting_proxy(&fleet, 100_000).await);
+    fleet.roost(&["export", "a", "out", "--json"]).await.fails(3, r#""code":"NO_SUCH_DATABASE""#);
+    fleet
+        .roost(&["export", "b", "out", "--url", &proxy, "--patience=300ms"])
+        .await
+        .fails(5, "no whole answer");
+    assert_eq!((files(), fs::read(fleet.file("out")).unwrap()), (before, b"old".to_vec()));
+    fleet
+        .roost(&["export", "b", "out", &format!("--url={proxy},http://{}", fleet.address(1))])
+        .await
+        .ok();
+    assert_eq!(notes_in(&fs::read(fleet.file("out")).unwrap()), notes_in(&file));
+
+    let outline = fleet.roost(&["inspect", "b", "--json"]).await.json();
+    assert_eq!(outline["size_bytes"], file.len());
+    let layer = outline["layers"][0]["key"].as_str().unwrap();
+    assert_eq!(
+        outline["layers"][0]["stored_bytes"],
+        fleet.objects().get(layer).await.unwrap().len()
+    );
+    assert!(fleet.roost(&["inspect", "b"]).await.ok().contains(layer));
+    assert_eq!(fleet.roost(&["inspect", "a", "--json"]).await.json()["deleted"], true);
+    fleet.roost(&["inspect", "c"]).await.fails(3, "no database named c");
+    assert!(fleet.roost(&["status"]).await.ok().contains("of 2 nodes serving"));
+}
+
+#[tokio::test]
+async fn a_listing_goes_through_many_pages_and_leaves_out_what_is_deleted() {
+    let fleet = Fleet::start(2).await;
+    let objects = fleet.objects();
+    let mut expected: Vec<_> = (0..1100).map(|number| format!("old-{number}")).collect();
+    let store = async |name: &String| {
+        let record = EntityRecord::unused(name.parse().unwrap());
+        objects.set(&keys::entity(&record.name), Some(record.encode().into())).await;
+    };
+    stream::iter(&expected).for_each_concurrent(16, &store).await;
+    objects.set("entities/0000/not ours", Some(Vec::new())).await;
+    for name in ["new-gone", "new-read", "new-back"] {
+        fleet.db(0, name).create_notes().await;
+        fleet.roost(&["delete", name]).await.ok();
+    }
+    fleet.db(0, "new-read").run(&["SELECT 1"]).await;
+    fleet.db(0, "new-back").create_notes().await;
+    expected.push("new-back".into());
+    expected.sort();
+
+    let list = async |args: &[&str]| -> Vec<String> {
+        fleet.roost(&[&["list"], args].concat()).await.ok().lines().map(String::from).collect()
+    };
+    let all = list(&[]).await;
+    assert_eq!(
+        all.iter()
+            .cloned()
+            .collect::<std::collections::BTreeSet<_>>()
+            .into_iter()
+            .collect::<Vec<_>>(),
+        expected
+    );
+    assert_eq!(list(&["--after", &all[9], "--limit=3"]).await, all[10..13]);
+    let bucket = format!("--bucket={}", fleet.setting("ROOST_BUCKET").unwrap());
+    assert_eq!(list(&["--prefix=new", &bucket]).await, ["new-back"]);
+    assert_eq!(list(&["--prefix=new", "--deleted"]).await.len(), 3);
+    assert_eq!(
+        fleet.get(0, "/db?prefix=new").await.json(),
+        json!({"databases": ["new-back"], "next": null})
+    );
+    for query in ["after=../x", "limit=0", "limit=1001", "prefix=a/b", "what=1"] {
+        assert_eq!(fleet.get(0, &format!("/db?{query}")).await.refusal().0, 400);
+    }
+}
+
+#[tokio::test]
+async fn a_wrong_address_says_what_to_do_at_once() {
+    run(roost().args(["status", "--url=http://127.0.0.1:1"]), "").await.fails(5, "roost dev");
+    run(roost().args(["status", "--url=http://127.0.0.1:1/db/a/"]), "").await.fails(2, "leave out");
+    run(roost().args(["sql", "a/b", "SELECT 1"]), "").await.fails(2, "a database name is");
+}

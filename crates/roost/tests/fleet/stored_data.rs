@@ -1,0 +1,214 @@
+//! The commands that go to the bucket itself, and what a node makes of a newer format there.
+
+use std::cell::Cell;
+use std::fs;
+
+use roost_format::{Stored, TermRecord, TermState, keys};
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::{Fleet, Ran, run, until};
+use crate::whole_databases::{file_of_notes, notes_in};
+
+impl Fleet {
+    async fn import_notes(&self, name: &str, rows: usize) {
+        fs::write(self.file("in"), file_of_notes("", rows)).unwrap();
+        self.roost(&["import", name, "in"]).await.ok();
+    }
+
+    async fn export_from_bucket(&self, name: &str) -> Ran {
+        self.roost(&["export", name, "out", "--bucket", &self.setting("ROOST_BUCKET").unwrap()])
+            .await
+    }
+
+    async fn notes_in_bucket(&self, name: &str) -> Vec<String> {
+        self.export_from_bucket(name).await.ok();
+        notes_in(&fs::read(self.file("out")).unwrap())
+    }
+
+    async fn add_note(&self, name: &str, body: &str) {
+        self.db(0, name).run(&[&format!("INSERT INTO notes (body) VALUES ('{body}')")]).await;
+    }
+
+    /// The record of the one term that there has been.
+    async fn term(&self) -> TermRecord {
+        let key = self.objects().keys("terms/").await.remove(0);
+        TermRecord::decode(&self.objects().get(&key).await.unwrap()).unwrap()
+    }
+
+    async fn damaged_objects(&self) -> Vec<String> {
+        let ran = self.roost(&["verify", "--json"]).await.fails(7, "DAMAGED");
+        let object = |line: &Value| Some(line["object"].as_str()?.to_owned());
+        let mut objects: Vec<_> = ran.json_lines().iter().filter_map(object).collect();
+        objects.dedup();
+        objects
+    }
+}
+
+#[tokio::test]
+async fn with_every_node_killed_the_bucket_alone_gives_all_that_was_acknowledged() {
+    let mut fleet = Fleet::start(3).await;
+    let names = ["a", "b", "c", "d"];
+    for name in names {
+        fleet.import_notes(name, 60).await;
+        fleet.add_note(name, "in a pack").await;
+    }
+    let objects = fleet.objects();
+    until("a pack", async || !objects.keys("packs/").await.is_empty()).await;
+    fleet.roost(&["delete", "d"]).await.ok();
+    fleet.db(0, "d").create_notes().await;
+    fleet.db(0, "new").create_notes().await;
+    let mut expected = Vec::new();
+    for name in names.into_iter().chain(["new"]) {
+        fleet.add_note(name, "in a segment").await;
+        expected.push((name, fleet.db(0, name).notes().await));
+    }
+    // All at once, so that none is left to seal another.
+    (0..3).for_each(|node| fleet.signal(node, Signal::KILL));
+    for node in 0..3 {
+        fleet.kill_and_wipe(node).await;
+    }
+
+    for (name, notes) in &expected {
+        assert_eq!(fleet.notes_in_bucket(name).await, *notes);
+    }
+    let before = objects.all().await;
+    let totals = &fleet.roost(&["verify", "--json"]).await.json()["totals"];
+    assert!(totals["databases"] == 5 && totals["commits_in_logs"].as_u64() >= Some(5), "{totals}");
+    fleet.export_from_bucket("none").await.fails(3, "no database named none");
+    fleet.export_from_bucket("a").await.ok();
+    assert!(objects.all().await == before, "something was written");
+    assert_eq!(fleet.term().await.state, TermState::Open);
+}
+
+#[tokio::test]
+async fn verify_and_export_raise_no_false_alarm_beside_a_busy_fleet_and_a_failover() {
+    let mut fleet = Fleet::start(3).await;
+    fleet.import_notes("replaced", 200).await;
+    fleet.db(0, "a").create_notes().await;
+    fleet.db(0, "large").run(&["CREATE TABLE blobs AS SELECT 0 AS bytes"]).await;
+    let (owner, other) = fleet.owner_and_other("a").await;
+    let (acknowledged, is_done) = (Cell::new(0), Cell::new(false));
+    let write = async {
+        while !is_done.get() {
+            fleet.db(other, "a").run(&["INSERT INTO notes VALUES ('x')"]).await;
+            acknowledged.update(|count| count + 1);
+        }
+    };
+    // Each drops layers, and the large commits bring checkpoints.
+    let churn = async {
+        let url = format!("--url=http://{}", fleet.address(other));
+        while !is_done.get() {
+            fleet.roost(&["import", "replaced", "in", &url]).await.ok();
+            fleet.db(other, "large").run(&["UPDATE blobs SET bytes = randomblob(2000000)"]).await;
+        }
+    };
+    let check = async {
+        for round in 0..8 {
+            if round == 4 {
+                fleet.signal(owner, Signal::KILL);
+            }
+            let verified = fleet.roost(&["verify"]).await;
+            // One that cannot be read in five tries is said to be unchecked, and no more.
+            assert!(
+                matches!(verified.exit, 0 | 1) && !verified.out.contains("DAMAGED"),
+                "{verified:?}"
+            );
+            let at_least = acknowledged.get();
+            assert!(fleet.notes_in_bucket("a").await.len() >= at_least);
+        }
+        is_done.set(true);
+    };
+    tokio::join!(write, churn, check);
+    fleet.kill_and_wipe(owner).await;
+    fleet.roost(&["verify"]).await.ok();
+}
+
+#[tokio::test]
+async fn verify_names_each_object_that_is_damaged_or_missing() {
+    let mut fleet = Fleet::start(1).await;
+    fleet.import_notes("a", 60).await;
+    fleet.add_note("a", "in a pack").await;
+    until("a pack", async || !fleet.term().await.packs.is_empty()).await;
+    fleet.add_note("a", "in a segment").await;
+    fleet.kill_and_wipe(0).await;
+
+    let (objects, term, name) = (fleet.objects(), fleet.term().await, "a".parse().unwrap());
+    let layer = objects.keys("layers/").await.remove(0);
+    let (record, pack) = (keys::entity(&name), keys::pack(term.packs[0].id));
+    for key in [keys::FLEET, &keys::term(term.member.term), &record, &layer, &pack] {
+        let intact = objects.get(key).await.unwrap();
+        let mut flipped = intact.clone();
+        flipped[intact.len() - 5] ^= 1;
+        for harmed in [Some(flipped), Some(intact[..intact.len() / 2].to_vec()), None] {
+            objects.set(key, harmed).await;
+            assert_eq!(fleet.damaged_objects().await, [key]);
+        }
+        if key != keys::FLEET {
+            fleet.export_from_bucket("a").await.fails(7, key);
+        }
+        objects.set(key, Some(intact)).await;
+    }
+    fleet.roost(&["verify", "a"]).await.ok();
+    let segment = term.key_of(term.floor);
+    objects.set(&segment, Some(b"nonsense".to_vec())).await;
+    objects.set(&keys::birth(&name), None).await;
+    assert_eq!(fleet.damaged_objects().await, [segment, keys::birth(&name)]);
+}
+
+#[tokio::test]
+async fn verify_finds_a_database_that_only_sqlite_can_tell_is_damaged() {
+    let mut fleet = Fleet::start(1).await;
+    let schema = "CREATE VIRTUAL TABLE texts USING fts5(body); INSERT INTO texts VALUES ('hello'); \
+        CREATE VIRTUAL TABLE points USING vec0(at float[2]); INSERT INTO points (at) VALUES ('[1,2]')";
+    fleet.roost(&["sql", "sound", schema]).await.ok();
+    fleet.kill_and_wipe(0).await;
+    let mut file = file_of_notes("", 20);
+    file[4096..8192].fill(0xff);
+    for (key, bytes) in roost_format::seed::objects(&"broken".parse().unwrap(), &file) {
+        fleet.objects().set(&key, Some(bytes.into())).await;
+    }
+    fleet.roost(&["verify", "--quick"]).await.ok();
+    let ran = fleet.roost(&["verify"]).await.fails(7, "1 database");
+    assert!(
+        ran.out.starts_with("DAMAGED database broken") && !ran.out.contains("sound"),
+        "{ran:?}"
+    );
+}
+
+#[tokio::test]
+async fn doctor_passes_a_sound_bucket_and_leaves_nothing_in_it() {
+    let fleet = Fleet::start(0).await;
+    let report = fleet.roost(&["doctor", "--samples=20", "--json"]).await.json();
+    assert!(report["fit"] == true && report["timing"]["write_ms"]["p99"].is_number(), "{report}");
+    assert_eq!(fleet.objects().keys("").await, [""; 0]);
+    fleet.roost(&["verify"]).await.fails(1, "no fleet has ever run");
+}
+
+/// The record as the next version of the format would have it.
+fn newer_record(mut record: Vec<u8>) -> Vec<u8> {
+    let (covered, checksum) = record.split_last_chunk_mut::<4>().unwrap();
+    covered[4] += 1;
+    *checksum = crc32fast::hash(covered).to_le_bytes();
+    record
+}
+
+#[tokio::test]
+async fn a_node_does_not_start_in_a_fleet_of_a_newer_format() {
+    let mut fleet = Fleet::start(1).await;
+    fleet.kill_and_wipe(0).await;
+    let objects = fleet.objects();
+    objects.set(keys::FLEET, objects.get(keys::FLEET).await.map(newer_record)).await;
+    let (before, terms) = (objects.get(keys::FLEET).await, objects.keys("terms/").await);
+    let serve = ["serve", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--data=n0"];
+    run(&mut fleet.command(&serve), "").await.fails(1, "upgrade the node");
+    assert!(
+        fleet
+            .roost(&["verify"])
+            .await
+            .fails(1, "could not be checked")
+            .out
+            .contains("UNCHECKED fleet")
+    );
+    assert_eq!((objects.get(keys::FLEET).await, objects.keys("terms/").await), (before, terms));
+}
