@@ -1,23 +1,43 @@
 //! Who may do what. `docs/security.md` is the reference.
 
+use std::sync::Arc;
+
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
+use http::request::Parts;
 use roost_format::EntityName;
 use roost_node::{Caller, Subject};
 
+use crate::browser;
+use crate::token::{BadToken, Scope, UnixTime, Verifier};
+
 /// Turns tokens into [`Access`].
-pub struct Guard(());
+pub enum Guard {
+    Tokens(Arc<Verifier>),
+    /// Programs on this machine may do everything.
+    Loopback,
+    /// Any program that can connect may do everything.
+    Open,
+}
 
 impl Guard {
-    /// Lets everyone do everything.
-    pub fn open() -> Self {
-        Self(())
+    /// For every request, before it is routed.
+    pub fn check_sender(&self, head: &Parts) -> Result<(), Denied> {
+        match self {
+            Self::Tokens(_) => Ok(()),
+            Self::Loopback => browser::check_host(head).and_then(|()| browser::check_origin(head)),
+            Self::Open => browser::check_origin(head),
+        }
     }
 
     /// Cheap for a token that has been seen before. A connection that outlasts its request asks
     /// again for each piece of work, because tokens expire and keys are removed.
-    pub fn admit(&self, _token: Option<&str>) -> Result<Access, Denied> {
-        Ok(Access { scope: Scope::Admin, read_only: false, subject: Subject::NOBODY })
+    pub fn admit(&self, token: Option<&str>) -> Result<Access, Denied> {
+        let Self::Tokens(verifier) = self else {
+            return Ok(Access::new(Scope::Admin, false, Subject::NOBODY));
+        };
+        let token = token.filter(|token| !token.is_empty()).ok_or(Denied::NoToken)?;
+        Ok(verifier.verify(token, UnixTime::now())?)
     }
 
     /// By the `Authorization` header.
@@ -37,20 +57,19 @@ pub struct Access {
     subject: Subject,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Scope {
-    Database(EntityName),
-    /// Every database whose name starts so.
-    Prefix(std::sync::Arc<str>),
-    /// Every database, and the routes about the fleet.
-    Admin,
-}
-
 impl Access {
+    pub(crate) fn new(scope: Scope, read_only: bool, subject: Subject) -> Self {
+        Self { scope, read_only, subject }
+    }
+
+    pub fn caller(&self) -> Caller {
+        Caller { subject: self.subject, read_only: self.read_only }
+    }
+
     pub fn read(&self, name: &EntityName) -> Result<(), Denied> {
         let is_covered = match &self.scope {
             Scope::Database(only) => only == name,
-            Scope::Prefix(prefix) => name.as_str().starts_with(&**prefix),
+            Scope::Prefix(prefix) => name.as_str().starts_with(prefix.as_str()),
             Scope::Admin => true,
         };
         if is_covered { Ok(()) } else { Err(Denied::OtherDatabase(name.clone())) }
@@ -64,7 +83,7 @@ impl Access {
     /// Whether SQL writes is known only as it runs, so the engine is told who is asking.
     pub fn sql(&self, name: &EntityName) -> Result<Caller, Denied> {
         self.read(name)?;
-        Ok(Caller { subject: self.subject, read_only: self.read_only })
+        Ok(self.caller())
     }
 
     /// For looking at the fleet, which a read-only admin token may do too.
@@ -75,21 +94,38 @@ impl Access {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Denied {
+    #[error(
+        "this fleet takes a token, as `Authorization: Bearer TOKEN`; `roost token create` makes one"
+    )]
+    NoToken,
+    #[error(transparent)]
+    BadToken(#[from] BadToken),
     #[error("this token does not cover the database {0}")]
     OtherDatabase(EntityName),
     #[error("this token is read-only")]
     ReadOnly,
     #[error("this path takes an admin token; `roost token create --admin` makes one")]
     NotAdmin,
+    #[error(
+        "a node without keys answers only to localhost or an IP address; use one, or give it --keys"
+    )]
+    ForeignHost,
+    #[error("a node without keys takes no requests from other web sites; give it --keys")]
+    ForeignOrigin,
 }
 
 impl Denied {
     /// Whether the token is missing or bad (401), and not just too weak (403).
     pub fn is_unknown(&self) -> bool {
-        false
+        matches!(self, Self::NoToken | Self::BadToken(_))
     }
 
     pub fn code(&self) -> &'static str {
-        "FORBIDDEN"
+        match self {
+            Self::NoToken => "TOKEN_MISSING",
+            Self::BadToken(BadToken::Expired) => "TOKEN_EXPIRED",
+            Self::BadToken(_) => "TOKEN_INVALID",
+            _ => "FORBIDDEN",
+        }
     }
 }

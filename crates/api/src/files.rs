@@ -52,7 +52,7 @@ impl Handler {
             Operation::Export | Operation::Fork => access.read(&name)?,
             Operation::Delete | Operation::Import => access.write(&name)?,
         }
-        let key = idempotency_key(headers)?;
+        let key = idempotency_key(headers, access.caller())?;
         let transfer = activity.begin_transfer();
         match operation {
             Operation::Delete => self.node.delete(&name, key.as_deref()).await?,

@@ -9,7 +9,7 @@ use http_body_util::{Either, Full, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
 use roost_format::EntityName;
 use roost_hrana::Endpoint;
-use roost_node::{Failure, Node, Request};
+use roost_node::{Caller, Failure, Node, Request};
 use serde::Serialize;
 use serde_json::json;
 
@@ -24,7 +24,7 @@ use crate::socket;
 
 pub const MAX_KEY_BYTES: usize = 128;
 
-static IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+pub static IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 static ROOST_READ: HeaderName = HeaderName::from_static("roost-read");
 
 /// Exactly this, with no charset, or the JavaScript client drops an error's code.
@@ -66,6 +66,7 @@ impl Handler {
         body: &mut Incoming,
         activity: &Activity,
     ) -> Result<Reply, Problem> {
+        self.guard.check_sender(&head)?;
         let access = || self.guard.admit_bearer(&head.headers);
         match Route::find(&head.method, head.uri.path())? {
             Route::Hrana(name, endpoint) => self.hrana(name, endpoint, &head.headers, body).await,
@@ -111,7 +112,7 @@ impl Handler {
         body: &mut Incoming,
     ) -> Result<Reply, Problem> {
         let caller = self.guard.admit_bearer(headers)?.sql(&name)?;
-        let (idempotency_key, strict) = (idempotency_key(headers)?, is_strict(headers)?);
+        let (idempotency_key, strict) = (idempotency_key(headers, caller)?, is_strict(headers)?);
         let (body, _charge) = self.memory.read(body).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
         let request = Request { name, caller, endpoint, body, idempotency_key, strict };
@@ -132,11 +133,14 @@ impl Handler {
     }
 }
 
-pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
+/// Each caller has keys of its own, so guessing another's gets it no reply and spoils no request.
+pub fn idempotency_key(headers: &HeaderMap, caller: Caller) -> Result<Option<String>, Problem> {
     let mut values = headers.get_all(&IDEMPOTENCY_KEY).iter();
     match (values.next().map(HeaderValue::to_str), values.next()) {
         (None, _) => Ok(None),
-        (Some(Ok(key)), None) if (1..=MAX_KEY_BYTES).contains(&key.len()) => Ok(Some(key.into())),
+        (Some(Ok(key)), None) if (1..=MAX_KEY_BYTES).contains(&key.len()) => {
+            Ok(Some(format!("{caller}/{key}")))
+        }
         _ => Err(Problem::BadKey),
     }
 }

@@ -4,6 +4,7 @@
 mod access;
 mod admin;
 mod body;
+mod browser;
 mod console;
 mod files;
 mod handler;
@@ -12,6 +13,9 @@ mod problem;
 mod route;
 mod server;
 mod socket;
+mod tls;
+pub mod token;
 
-pub use access::{Access, Denied, Guard, Scope};
+pub use access::{Access, Denied, Guard};
 pub use server::Server;
+pub use tls::{BadCertificate, Tls};

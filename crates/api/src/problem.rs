@@ -1,6 +1,6 @@
 //! Every way in which a request can go unanswered, with its status, code and advice.
 
-use http::header::{ALLOW, RETRY_AFTER};
+use http::header::{ALLOW, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode};
 use roost_format::BadName;
 use roost_hrana::socket::Refusal;
@@ -98,6 +98,9 @@ impl Problem {
         *reply.status_mut() = status;
         if matches!(status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS) {
             reply.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        if status == StatusCode::UNAUTHORIZED {
+            reply.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
         if let Self::WrongMethod { allowed } = self {
             reply.headers_mut().insert(ALLOW, HeaderValue::from_static(allowed));

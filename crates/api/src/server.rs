@@ -1,4 +1,4 @@
-//! Client connections: HTTP/1.1, or cleartext HTTP/2 for a client that starts with its preface.
+//! Client connections: HTTP/1.1, or HTTP/2 for a client that starts with its preface.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -12,6 +12,7 @@ use hyper_util::server::conn::auto::Builder;
 use parking_lot::Mutex;
 use roost_host::Listener;
 use roost_node::Node;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -20,6 +21,7 @@ use tokio_util::task::TaskTracker;
 use crate::access::Guard;
 use crate::handler::Handler;
 use crate::socket::Upgrade;
+use crate::tls::Tls;
 
 /// A connection that starts no request in one whole such period is closed. That one rule, with no
 /// timer for each request, ends idle clients, those that dribble headers and those that never read.
@@ -33,6 +35,10 @@ const MAX_HEAD_BYTES: u32 = 64 << 10;
 const MAX_STREAMS: u32 = 1 << 17;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+
+/// A client's connection, plain or TLS.
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Stream for T {}
 
 pub struct Server {
     closing: CancellationToken,
@@ -73,10 +79,10 @@ impl Activity {
 }
 
 impl Server {
-    pub fn start(listener: Listener, node: Node, guard: Guard) -> Self {
+    pub fn start(listener: Listener, node: Node, guard: Guard, tls: Option<Tls>) -> Self {
         let (closing, tasks) = (CancellationToken::new(), TaskTracker::new());
         let handler = Arc::new(Handler::new(node, guard));
-        let accept = accept(listener, handler, closing.clone(), tasks.clone());
+        let accept = accept(listener, tls, handler, closing.clone(), tasks.clone());
         tasks.spawn(closing.clone().run_until_cancelled_owned(accept));
         Self { closing, tasks }
     }
@@ -91,6 +97,7 @@ impl Server {
 
 async fn accept(
     listener: Listener,
+    tls: Option<Tls>,
     handler: Arc<Handler>,
     closing: CancellationToken,
     tasks: TaskTracker,
@@ -98,15 +105,32 @@ async fn accept(
     loop {
         let (stream, permit) = listener.accept().await;
         // A token of its own, because every poll of a token takes that token's lock.
-        let connection = serve(stream, handler.clone(), closing.child_token());
+        let (tls, handler, closing) = (tls.clone(), handler.clone(), closing.child_token());
         tasks.spawn(async move {
-            connection.await;
+            match tls {
+                None => serve(stream, handler, closing).await,
+                // Boxed, so that its size is not added to that of plain connections.
+                Some(tls) => Box::pin(serve_tls(&tls, stream, handler, closing)).await,
+            }
             drop(permit);
         });
     }
 }
 
-async fn serve(stream: TcpStream, handler: Arc<Handler>, closing: CancellationToken) {
+async fn serve_tls(
+    tls: &Tls,
+    stream: TcpStream,
+    handler: Arc<Handler>,
+    closing: CancellationToken,
+) {
+    match closing.run_until_cancelled(tls.accept(stream)).await {
+        Some(Ok(stream)) => serve(stream, handler, closing).await,
+        Some(Err(error)) => tracing::debug!(%error, "a client's TLS handshake failed"),
+        None => {}
+    }
+}
+
+async fn serve(stream: impl Stream, handler: Arc<Handler>, closing: CancellationToken) {
     let activity = Activity::default();
     serve_http(stream, &handler, &activity, &closing).await;
     let upgrade = activity.0.upgrade.lock().take();
@@ -116,7 +140,7 @@ async fn serve(stream: TcpStream, handler: Arc<Handler>, closing: CancellationTo
 }
 
 async fn serve_http(
-    stream: TcpStream,
+    stream: impl Stream,
     handler: &Arc<Handler>,
     activity: &Activity,
     closing: &CancellationToken,

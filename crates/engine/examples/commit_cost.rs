@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, pending, ready};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use roost_engine::{Database, Engine, Environment, Limits, PageReader, PageSource};
+use roost_engine::{Caller, Database, Engine, Environment, Limits, PageReader, PageSource};
 use roost_format::{Changes, ChangesBuilder, EntityName, Epoch, PAGE_BYTES, Page, PageNo, TxId};
 use roost_hrana::Endpoint;
 use serde_json::{Value, json};
@@ -94,7 +94,8 @@ impl Bench {
     }
 
     fn run(&self, db: &Database, body: &Bytes) -> Option<Changes> {
-        let request = self.engine.parse(&self.name, Endpoint::PipelineV3, body).unwrap();
+        let request =
+            self.engine.parse(&self.name, Caller::ANY_WRITER, Endpoint::PipelineV3, body).unwrap();
         let executed = db.execute(&request, 0).now_or_never().expect("nothing waits").unwrap();
         let mut logged = None;
         black_box(executed).write?.publish(|_, changes| logged = Some(changes)).unwrap();

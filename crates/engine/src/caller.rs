@@ -1,5 +1,7 @@
 //! Whose request this is.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 /// Callers that differ share no baton and no idempotency key, so neither can take over the other's
@@ -34,5 +36,11 @@ impl Caller {
         let mut bytes = [u8::from(self.read_only); 17];
         bytes[1..].copy_from_slice(&self.subject.0.to_le_bytes());
         bytes
+    }
+}
+
+impl fmt::Display for Caller {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{:x}", if self.read_only { "reader" } else { "writer" }, self.subject.0)
     }
 }

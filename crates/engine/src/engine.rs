@@ -11,7 +11,7 @@ use crate::allowance::Allowances;
 use crate::pages::History;
 use crate::pool::Pools;
 use crate::stream::{Baton, BatonKey, Hold};
-use crate::{BadRequest, Database, Environment, Limits, PageSource, vfs};
+use crate::{BadRequest, Caller, Database, Environment, Limits, PageSource, vfs};
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -47,6 +47,7 @@ impl Engine {
     pub fn parse(
         &self,
         name: &EntityName,
+        caller: Caller,
         endpoint: Endpoint,
         body: &Bytes,
     ) -> Result<Request, BadRequest> {
@@ -55,11 +56,12 @@ impl Engine {
             message: format!("the body is not a Hrana request: {error}"),
         })?;
         let baton = match &pipeline.baton {
-            Some(text) => self.0.baton_key.verify(name, text)?,
+            Some(text) => self.0.baton_key.verify(name, caller, text)?,
             None => Baton::default(),
         };
         Ok(Request {
             name: name.clone(),
+            caller,
             endpoint,
             baton,
             requests: Arc::new(pipeline.requests),
@@ -84,6 +86,7 @@ impl Engine {
 #[derive(Clone, Debug)]
 pub struct Request {
     pub(crate) name: EntityName,
+    pub(crate) caller: Caller,
     pub(crate) endpoint: Endpoint,
     pub(crate) baton: Baton,
     pub(crate) requests: Arc<Vec<StreamRequest>>,

@@ -2,8 +2,10 @@
 
 mod dev;
 mod logs;
+mod security;
 mod serve;
 mod stop;
+mod token;
 
 use std::process::ExitCode;
 
@@ -31,6 +33,8 @@ enum Command {
     Serve(serve::Args),
     #[command(flatten)]
     Client(roost_cli::Command),
+    /// Make keys and tokens
+    Token(token::Args),
     /// The test bucket, as `dev` runs it
     #[command(hide = true)]
     Bucket(roost_bucket::Args),
@@ -55,6 +59,7 @@ fn main() -> ExitCode {
         Command::Dev(args) => dev::run(args),
         Command::Serve(args) => serve::run(args),
         Command::Client(command) => return command.run(),
+        Command::Token(args) => token::run(args),
         Command::Bucket(args) => roost_bucket::run(args),
     };
     match result {

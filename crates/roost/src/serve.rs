@@ -9,7 +9,7 @@ use std::thread::available_parallelism;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
+use clap::builder::NonEmptyStringValueParser;
 use roost_host::{
     CloudBucket, Lanes, Location, PeerServer, Port, Runtimes, ScratchFile, TcpNetwork, probe,
 };
@@ -18,6 +18,7 @@ use roost_node::{Config, Node};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::time::timeout;
 
+use crate::security::{self, Security};
 use crate::stop::StopSignals;
 
 const MAX_DEFAULT_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
@@ -71,22 +72,22 @@ pub struct Args {
     /// Threads for requests and their SQL [default: the cores, up to 8]
     #[arg(long, env = "ROOST_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// Listen beyond loopback, although anyone who can connect may read and write everything
-    #[arg(long, env = "ROOST_INSECURE", value_parser = BoolishValueParser::new())]
-    insecure: bool,
+    #[command(flatten)]
+    security: security::Args,
 }
 
 pub fn run(args: Args) -> Result<()> {
+    let security = args.security.load(args.listen, args.peer_listen)?;
     args.check_addresses()?;
     let cores = available_parallelism().unwrap_or(NonZeroUsize::MIN);
     let runtimes = Runtimes::start(args.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS)))?;
-    let result = runtimes.block_on(serve(args, runtimes.lanes()));
+    let result = runtimes.block_on(serve(args, security, runtimes.lanes()));
     // Nothing is left to save, and dropping them would wait for whatever SQL is still running.
     std::mem::forget(runtimes);
     result
 }
 
-async fn serve(args: Args, lanes: Lanes) -> Result<()> {
+async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
     let mut stop = StopSignals::catch()?;
     let max_clients = raise_file_limit();
     let bind = |address| Port::bind(address).with_context(|| format!("cannot listen on {address}"));
@@ -114,7 +115,7 @@ async fn serve(args: Args, lanes: Lanes) -> Result<()> {
     };
     let peers = PeerServer::start(peer_listener, answer);
     let listener = client_port.listen(max_clients).context("cannot listen for clients")?;
-    let clients = roost_api::Server::start(listener, node.clone(), roost_api::Guard::open());
+    let clients = roost_api::Server::start(listener, node.clone(), security.guard, security.tls);
     tracing::info!(name, clients = %client_address, peers = %peer_address, bucket = %args.bucket, "serving");
     writeln!(stdout(), "listening on {client_address}").ok();
 
@@ -160,13 +161,6 @@ fn raise_file_limit() -> usize {
 
 impl Args {
     fn check_addresses(&self) -> Result<()> {
-        for address in [self.listen, self.peer_listen] {
-            ensure!(
-                self.insecure || address.ip().is_loopback(),
-                "{address} is not a loopback address, and anyone who can reach it could read and \
-                 write every database; pass --insecure if the network is trusted"
-            );
-        }
         ensure!(
             self.advertise.is_some() || !self.peer_listen.ip().is_unspecified(),
             "other nodes cannot dial {}; pass --advertise with this machine's address",

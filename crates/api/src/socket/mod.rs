@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use self::conversation::Conversation;
 use self::wire::Wire;
 use self::work::Work;
-use crate::handler::{Handler, Reply, idempotency_key, is_strict};
+use crate::handler::{Handler, IDEMPOTENCY_KEY, Reply, is_strict};
 use crate::problem::Problem;
 use crate::server::Activity;
 
@@ -58,7 +58,7 @@ pub fn accept(name: EntityName, mut head: Parts, activity: &Activity) -> Result<
     if !words(headers, &SEC_WEBSOCKET_VERSION).eq(["13"]) {
         return Err(bad("Sec-WebSocket-Version must be 13"));
     }
-    if idempotency_key(headers)?.is_some() {
+    if headers.contains_key(&IDEMPOTENCY_KEY) {
         return Err(bad("an Idempotency-Key works only over HTTP"));
     }
     let offered: Vec<&str> = words(headers, &SEC_WEBSOCKET_PROTOCOL).collect();

@@ -39,6 +39,8 @@ pub struct View {
     in_write_transaction: bool,
     /// The open transaction was begun as one that only reads.
     pub read_only: bool,
+    /// No transaction may write, however it was begun.
+    pub caller_is_read_only: bool,
     own_changes: ChangeCounter,
     seen: TxId,
     waited: Duration,
@@ -57,6 +59,7 @@ impl View {
             turn: None,
             in_write_transaction: false,
             read_only: false,
+            caller_is_read_only: false,
             own_changes: ChangeCounter::default(),
             seen,
             waited: Duration::ZERO,
@@ -137,12 +140,16 @@ impl View {
         Ok(())
     }
 
+    pub fn may_write(&self) -> bool {
+        !self.read_only && !self.caller_is_read_only
+    }
+
     /// The turn is kept even if the snapshot proves stale, so that a second try cannot fail.
     pub fn begin_write(&mut self) -> Result<(), Refusal> {
         if self.in_write_transaction {
             return Ok(());
         }
-        if self.read_only {
+        if !self.may_write() {
             return Err(Refusal::ReadOnly);
         }
         self.take_turn()?;

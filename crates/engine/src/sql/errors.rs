@@ -26,6 +26,9 @@ pub fn explain(connection: &Connection, error: SqliteError) -> Error {
             "database is locked: other streams have been writing for {:?}; try again",
             limits.turn_wait
         ),
+        codes::SQLITE_READONLY if context.view.caller_is_read_only => {
+            "this token is read-only".to_owned()
+        }
         codes::SQLITE_INTERRUPT => {
             format!("the statement was stopped after running for {:?}", limits.statement_time)
         }

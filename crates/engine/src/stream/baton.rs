@@ -7,8 +7,8 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use roost_format::{EntityName, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::BadRequest;
 use crate::sql::Settings;
+use crate::{BadRequest, Caller};
 
 const FORMAT_VERSION: u8 = 1;
 const MAC_BYTES: usize = 16;
@@ -56,34 +56,41 @@ impl BatonKey {
         Self(key)
     }
 
-    pub fn sign(&self, name: &EntityName, baton: &Baton) -> String {
+    pub fn sign(&self, name: &EntityName, caller: Caller, baton: &Baton) -> String {
         let mut bytes = Vec::with_capacity(64);
         bytes.push(FORMAT_VERSION);
         let mut bytes = postcard::to_extend(baton, bytes).expect("plain data, written to memory");
-        bytes.extend(self.mac(name, &bytes).to_le_bytes());
+        bytes.extend(self.mac(name, caller, &bytes).to_le_bytes());
         URL_SAFE_NO_PAD.encode(bytes)
     }
 
-    pub fn verify(&self, name: &EntityName, text: &str) -> Result<Baton, BadRequest> {
+    pub fn verify(
+        &self,
+        name: &EntityName,
+        caller: Caller,
+        text: &str,
+    ) -> Result<Baton, BadRequest> {
         let verify = || {
             let bytes = URL_SAFE_NO_PAD.decode(text).ok()?;
             let (signed, mac) = bytes.split_last_chunk::<MAC_BYTES>()?;
             // As integers they compare in the same time wherever they differ.
-            if u128::from_le_bytes(*mac) != self.mac(name, signed) {
+            if u128::from_le_bytes(*mac) != self.mac(name, caller, signed) {
                 return None;
             }
             postcard::from_bytes(signed.strip_prefix(&[FORMAT_VERSION])?).ok()
         };
         verify().ok_or_else(|| BadRequest {
             code: "BATON_INVALID",
-            message: "this baton was not issued for this database; start a new stream".to_owned(),
+            message: "this baton is not for this database and caller; start a new stream"
+                .to_owned(),
         })
     }
 
-    fn mac(&self, name: &EntityName, signed: &[u8]) -> u128 {
+    fn mac(&self, name: &EntityName, caller: Caller, signed: &[u8]) -> u128 {
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
         // No name has a slash, so no other name and baton give these bytes.
-        hasher.update(name.as_str().as_bytes()).update(b"/").update(signed);
+        hasher.update(name.as_str().as_bytes()).update(b"/");
+        hasher.update(&caller.to_bytes()).update(signed);
         u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("32 bytes"))
     }
 }

@@ -15,7 +15,7 @@ use crate::database::State;
 use crate::pages::Turn;
 use crate::sql::{self, Settings};
 use crate::vfs::{self, Connection};
-use crate::{BadRequest, Closed, ExecuteError, Request};
+use crate::{BadRequest, Caller, Closed, ExecuteError, Request};
 
 #[derive(Debug)]
 pub struct Executed {
@@ -112,6 +112,7 @@ pub fn run(
             }
             None => sql::connect(&ticket.shared, &request.baton.settings)?,
         };
+        connection.context().view.caller_is_read_only = request.caller.read_only;
         if let Some(turn) = turn.take() {
             connection.context().view.give_turn(turn);
         }
@@ -121,7 +122,7 @@ pub fn run(
         let runner = Runner::new(&connection, status, is_fresh);
         let trace = runner.run(&request.requests, &mut baton.stored_sql, &mut reply);
         if !trace.overtaken {
-            return finish(ticket, connection, trace, baton, reply);
+            return finish(ticket, request.caller, connection, trace, baton, reply);
         }
         // Nothing can overtake a run that has the turn from its start.
         turn = connection.context().view.seize_turn();
@@ -130,6 +131,7 @@ pub fn run(
 
 fn finish(
     ticket: Ticket,
+    caller: Caller,
     connection: Connection,
     trace: Trace,
     mut baton: Baton,
@@ -164,7 +166,7 @@ fn finish(
         _ => Hold::Nothing,
     };
     let baton = (trace.status != Status::Closed)
-        .then(|| shared.engine.baton_key.sign(&shared.name, &baton));
+        .then(|| shared.engine.baton_key.sign(&shared.name, caller, &baton));
     // Replies are kept for repeats, so none should carry spare capacity.
     let reply = Bytes::from(reply.finish(baton.as_deref()).into_boxed_slice());
     check_reply_size(&connection, reply.len())?;
@@ -194,7 +196,7 @@ fn destination(
             let kept = ticket.shared.allowance.memory(bytes).ok_or(ExecuteError::Busy)?;
             connection.context().kept_memory = Some(kept);
         }
-        ticket.reserve_stream(sequence)
+        ticket.reserve_stream(sequence, connection.context().view.caller_is_read_only)
     } else if used_temp || connection.has_cached_pages() {
         Ok(Destination::Nowhere)
     } else {

@@ -228,7 +228,7 @@ impl<'a> Runner<'a> {
             writes &= error.code != sql::PARSE_ERROR;
             error
         });
-        self.wrote_in_transaction |= writes && !self.connection.context().view.read_only;
+        self.wrote_in_transaction |= writes && self.connection.context().view.may_write();
         if self.connection.is_autocommit() {
             self.trace.tried_to_write |= std::mem::take(&mut self.wrote_in_transaction);
         }

@@ -77,14 +77,20 @@ impl Ticket {
     }
 
     /// Makes room for the stream to keep its connection until the baton with `sequence` comes back.
-    pub fn reserve_stream(&self, sequence: u64) -> Result<Destination, ExecuteError> {
+    pub fn reserve_stream(
+        &self,
+        sequence: u64,
+        read_only: bool,
+    ) -> Result<Destination, ExecuteError> {
         if let Some(id) = self.resumed {
             return Ok(Destination::Stream { id, sequence, slot: None });
         }
         let engine = &self.shared.engine;
         let held = self.shared.state.lock().streams.held_count();
+        // Readers leave half the room, or they could keep writers from opening a transaction.
+        let room = engine.limits.held_streams_per_database.div_ceil(if read_only { 2 } else { 1 });
         match engine.held_stream_quota.clone().try_acquire_owned() {
-            Ok(slot) if held < engine.limits.held_streams_per_database => {
+            Ok(slot) if held < room => {
                 let id = StreamId(engine.env.random());
                 Ok(Destination::Stream { id, sequence, slot: Some(slot) })
             }

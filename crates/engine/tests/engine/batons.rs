@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::poll;
-use roost_engine::{ExecuteError, Limits};
+use roost_engine::{Caller, ExecuteError, Limits};
 use roost_format::TxId;
 use roost_hrana::Endpoint;
 use serde_json::json;
@@ -36,7 +36,11 @@ async fn a_baton_that_is_altered_or_for_another_entity_is_refused() {
     let baton = client.baton.as_str().unwrap();
     let parse = |name, baton: &str| {
         let body = json!({"baton": baton, "requests": []}).to_string().into();
-        entity.engine.parse(&name, Endpoint::PipelineV2, &body).map(drop).map_err(|bad| bad.code)
+        entity
+            .engine
+            .parse(&name, Caller::ANY_WRITER, Endpoint::PipelineV2, &body)
+            .map(drop)
+            .map_err(|bad| bad.code)
     };
 
     assert_eq!(parse(name(), baton), Ok(()));

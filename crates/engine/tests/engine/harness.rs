@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use roost_engine::{
-    Database, Engine, Environment, ExecuteError, Executed, Limits, PageReader, PageSource, Request,
-    SourceError,
+    Caller, Database, Engine, Environment, ExecuteError, Executed, Limits, PageReader, PageSource,
+    Request, SourceError,
 };
 use roost_format::{Changes, EntityName, Epoch, Page, PageNo, TxId};
 use roost_hrana::Endpoint;
@@ -192,7 +192,9 @@ impl Entity {
     }
 
     pub fn parse(&self, endpoint: Endpoint, body: &Value) -> Request {
-        self.engine.parse(&self.name, endpoint, &Bytes::from(body.to_string())).unwrap()
+        self.engine
+            .parse(&self.name, Caller::ANY_WRITER, endpoint, &Bytes::from(body.to_string()))
+            .unwrap()
     }
 
     pub fn new_key(&self) -> u128 {

@@ -1,6 +1,7 @@
 //! The JSON of each kind of request and reply.
 
 use bytes::Bytes;
+use roost_engine::Caller;
 use roost_hrana::Endpoint;
 use serde_json::{Value, json};
 
@@ -166,7 +167,12 @@ async fn malformed_requests_are_refused() {
         with_arg(r#"{"type":"text"}"#),
         with_arg(r#"{"type":"blob","base64":"!"}"#),
     ] {
-        let parsed = entity.engine.parse(&name(), Endpoint::PipelineV3, &Bytes::from(body));
+        let parsed = entity.engine.parse(
+            &name(),
+            Caller::ANY_WRITER,
+            Endpoint::PipelineV3,
+            &Bytes::from(body),
+        );
         assert_eq!(parsed.unwrap_err().code, "BAD_REQUEST");
     }
 }

@@ -9,7 +9,7 @@ use roost_fuzz::bytes::mutate;
 use roost_fuzz::rig::{Objects, Rig, request, rows};
 use roost_fuzz::{Dice, fuzz, tree, within_memory};
 use roost_hrana::{Endpoint, Pipeline};
-use roost_node::{Failure, Node, Request};
+use roost_node::{Caller, Failure, Node, Request};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
@@ -131,7 +131,9 @@ fn a_damaged_baton_is_refused_and_one_forged_with_the_key_harms_no_node() {
             let fleet = FleetRecord::decode(&rig.bucket.objects()[keys::FLEET]).unwrap();
             let key = blake3::derive_key("roost baton", &fleet.secret);
             let sign = |signed: &[u8]| {
-                let mac = blake3::keyed_hash(&key, &[NAME.as_bytes(), b"/", signed].concat());
+                let caller = Caller::ANY_WRITER.to_bytes();
+                let mac =
+                    blake3::keyed_hash(&key, &[NAME.as_bytes(), b"/", &caller, signed].concat());
                 URL_SAFE_NO_PAD.encode([signed, &mac.as_bytes()[..MAC_BYTES]].concat())
             };
             for _ in 0..REQUESTS_PER_NODE {

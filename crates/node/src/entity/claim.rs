@@ -58,6 +58,9 @@ pub(super) async fn wake(
         if !may_claim && previous != Some(term.id) {
             return Err(Absent::Unclaimed);
         }
+        if when == Condition::Absent && !term.entities.may_create(name) {
+            return Err(Absent::Unused);
+        }
         let is_failover = (previous.and_then(|owner| node.roster.record(owner)))
             .is_some_and(|owner| owner.state.is_being_sealed());
         let age_at_checkpoint = record.age;

@@ -8,7 +8,7 @@ use roost_format::{EntityName, EntityRecord, PAGE_BYTES, TxId};
 
 use super::claim::read_record;
 use super::resident::{Resident, Ungated};
-use super::table::Absent;
+use super::table::{Absent, IfUnused};
 use super::whole;
 use crate::fleet::messages::{Addressee, Call, Outcome, Sql, Work};
 use crate::request::{Description, Failure};
@@ -44,6 +44,7 @@ pub(crate) async fn serve(term: &Arc<Term>, call: Call, hang_up: Option<HangUp>)
             }
             Outcome::Failed(failure)
         }
+        Absent::Unused => Outcome::Failed(Failure::no_database(&call.name)),
     })
 }
 
@@ -56,12 +57,16 @@ async fn run(
     let arrived = term.tasks.now();
     let _inside = term.admission.admit(sql.body.len())?;
     // Parsed before the claim, so that bad input creates nothing.
-    let request =
-        term.node.engine.parse(&call.name, sql.endpoint, &sql.body).map_err(Failure::from)?;
+    let request = term
+        .node
+        .engine
+        .parse(&call.name, sql.caller, sql.endpoint, &sql.body)
+        .map_err(Failure::from)?;
     admit(term, request.in_transaction(), call.deadline).await?;
     let proof = term.log.need_proof(sql.strict);
     let (resident, ungated) = {
-        let in_use = term.entities.enter(term, &call.name, call.addressee).await?;
+        let if_unused = if sql.caller.read_only { IfUnused::Refuse } else { IfUnused::Create };
+        let in_use = term.entities.enter(term, &call.name, call.addressee, if_unused).await?;
         // A transaction whose baton nobody gets would hold the writer's turn until it was evicted.
         // Any other request runs on, so that its repeat finds the work done.
         let hang_up = hang_up.filter(|_| request.may_open_transaction());
@@ -144,7 +149,8 @@ async fn describe(
             })));
         }
     }
-    let resident = Arc::clone(&*term.entities.enter(term, name, addressee).await?);
+    let resident =
+        Arc::clone(&*term.entities.enter(term, name, addressee, IfUnused::Refuse).await?);
     // The size is read first, so that the gate covers the commit that it comes from.
     let (page_count, txid) = (resident.database.page_count(), resident.database.txid());
     pass_gate(term, &resident, Some(txid), term.log.need_proof(false)).await;

@@ -9,7 +9,7 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use roost_format::{EntityName, TermId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::claim;
 use super::resident::Resident;
@@ -33,6 +33,9 @@ struct Seats {
     seats: FxHashMap<EntityName, Seat>,
     /// Entities at home here that were last seen with another term.
     elsewhere: FxHashMap<EntityName, TermId>,
+    /// The wakes for which only readers wait. A writer that joins one makes it its own, since it
+    /// might never get to begin the next before they did.
+    not_to_create: FxHashSet<EntityName>,
     /// Checkpoints have fallen so far behind that no more work can be taken.
     backlogged: bool,
 }
@@ -69,6 +72,13 @@ impl Deref for InUse {
     }
 }
 
+/// What to do about a name that has no record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum IfUnused {
+    Create,
+    Refuse,
+}
+
 /// Why an entity cannot be served here.
 #[derive(Clone, Debug)]
 pub(super) enum Absent {
@@ -76,6 +86,8 @@ pub(super) enum Absent {
     PerhapsAt(TermId),
     /// It is free, but this node was not asked as its home.
     Unclaimed,
+    /// It has no record, and was not to be given one.
+    Unused,
     /// Another node has just become its home.
     HomeMoved,
     Failed(Failure),
@@ -100,26 +112,44 @@ impl Table {
         term: &Arc<Term>,
         name: &EntityName,
         addressee: Addressee,
+        if_unused: IfUnused,
     ) -> Result<InUse, Absent> {
+        // Whether the change that is waited for began after this call did.
+        let mut is_news = false;
         loop {
             let change = {
                 let mut table = self.0.lock();
-                match table.seats.get(name) {
+                let (change, is_ours) = match table.seats.get(name) {
                     Some(Seat::Held(held)) => return Ok(InUse(held.clone())),
-                    Some(Seat::Changing(change)) => change.clone(),
-                    None => table.begin_wake(term, name, addressee)?,
+                    Some(Seat::Changing(change)) => (change.clone(), false),
+                    None => (table.begin_wake(term, name, addressee)?, true),
+                };
+                match if_unused {
+                    IfUnused::Create => _ = table.not_to_create.remove(name),
+                    IfUnused::Refuse if is_ours => _ = table.not_to_create.insert(name.clone()),
+                    IfUnused::Refuse => {}
                 }
+                is_news |= is_ours;
+                change
             };
             match change.await {
                 Ok(Ok(())) => {}
                 // Someone who might not claim began that wake. We may.
                 Ok(Err(Absent::Unclaimed)) if addressee != Addressee::Owner => {}
+                // We may create it, or someone may have done so since that wake looked.
+                Ok(Err(Absent::Unused)) if if_unused == IfUnused::Create || !is_news => {}
                 Ok(Err(absent)) => return Err(absent),
                 Err(oneshot::Canceled) => {
                     return Err(Failure::retry("The node lost its lease").into());
                 }
             }
+            is_news = true;
         }
+    }
+
+    /// For a wake that has found no record.
+    pub(super) fn may_create(&self, name: &EntityName) -> bool {
+        !self.0.lock().not_to_create.contains(name)
     }
 
     pub(super) fn resident(&self, name: &EntityName) -> Option<Arc<Resident>> {
@@ -189,6 +219,7 @@ impl Table {
     fn finish_wake(&self, name: EntityName, woken: Result<Resident, Absent>) -> Result<(), Absent> {
         let mut table = self.0.lock();
         table.seats.remove(&name);
+        table.not_to_create.remove(&name);
         if let Err(Absent::OwnedBy(owner)) = woken {
             if table.elsewhere.len() >= MAX_HINTS {
                 table.elsewhere.clear();

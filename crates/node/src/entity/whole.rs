@@ -12,7 +12,7 @@ use super::janitor::Errand;
 use super::replace::{recall, replace};
 use super::resident::{Chore, Resident};
 use super::serve::{admit, pass_gate};
-use super::table::Absent;
+use super::table::{Absent, IfUnused};
 use crate::fleet::messages::Call;
 use crate::fleet::whole::{Answer, Intent, Purport, Visit, Whole};
 use crate::request::Failure;
@@ -32,7 +32,7 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &Whole) -> Result
             _ => reserve(term, &call.name).await,
         }
     }
-    let resident = term.entities.enter(term, &call.name, call.addressee).await?;
+    let resident = term.entities.enter(term, &call.name, call.addressee, IfUnused::Refuse).await?;
     let answer = match what {
         Whole::Snapshot if !resident.exists() => Answer::Missing,
         Whole::Snapshot => Answer::Snapshot(snapshot(term, &resident).await?),

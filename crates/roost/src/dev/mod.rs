@@ -20,6 +20,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(90);
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 const READY_POLL: Duration = Duration::from_millis(25);
 
+const WITH_TOKEN: &str = r#"-H "Authorization: Bearer $(roost token create --db hello)" "#;
 const FIRST_QUERY: &str = r#"{"requests": [
   {"type": "execute", "stmt": {"sql": "CREATE TABLE IF NOT EXISTS notes (body TEXT)"}},
   {"type": "execute", "stmt": {"sql": "INSERT INTO notes VALUES (?)", "args": [{"type": "text", "value": "hello"}]}},
@@ -42,6 +43,9 @@ pub struct Args {
     /// How slowly the bucket answers
     #[arg(long, env = "ROOST_LATENCY", default_value = "none", value_parser = ["none", "cloud", "harsh"])]
     latency: String,
+    /// Take only tokens signed by these public keys, from `roost token keygen`
+    #[arg(long, env = "ROOST_KEYS", value_name = "FILE")]
+    keys: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -86,7 +90,8 @@ async fn start(args: &Args) -> Result<(Child, Vec<Child>)> {
         println!("  {child}");
     }
     println!("\nData and logs are kept in {}. Try:\n", args.data.display());
-    println!("curl http://{}/db/hello/v3/pipeline -d '{FIRST_QUERY}'\n", nodes[0].address);
+    let token = args.keys.as_ref().map_or("", |_| WITH_TOKEN);
+    println!("curl http://{}/db/hello/v3/pipeline {token}-d '{FIRST_QUERY}'\n", nodes[0].address);
     Ok((bucket, nodes))
 }
 
@@ -101,6 +106,8 @@ async fn start_node(args: &Args, index: u16, bucket: SocketAddr) -> Result<Child
         "--peer-listen=127.0.0.1:0",
         &format!("--name={name}"),
     ];
+    let keys = args.keys.as_ref().map(|file| format!("--keys={}", file.display()));
+    let flags: Vec<&str> = flags.into_iter().chain(keys.as_deref()).collect();
     let mut node = Child::start(&name, &flags, &args.data).await?;
     while !is_ready(node.address).await.unwrap_or(false) {
         if let Ok(error) = timeout(READY_POLL, node.failure()).await {

@@ -9,7 +9,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Child;
 
-use crate::harness::{Db, roost, signal, until};
+use crate::harness::{Db, Issuer, roost, signal, until};
 
 /// What `serve` says as it fails. Its settings come from the environment, and `flags` override them.
 async fn refusal(flags: &[&str]) -> String {
@@ -27,6 +27,9 @@ async fn serve_refuses_unsafe_settings_and_says_what_to_do() {
     assert!(refusal(&["--listen=0.0.0.0:0"]).await.contains("--insecure"));
     assert!(refusal(&["--peer-listen=0.0.0.0:0"]).await.contains("--insecure"));
     assert!(refusal(&["--peer-listen=0.0.0.0:0", "--insecure"]).await.contains("--advertise"));
+    assert!(refusal(&["--keys=/dev/null"]).await.contains("roost token keygen"));
+    assert!(refusal(&["--tls-cert=/dev/null"]).await.contains("--tls-key"));
+    assert!(refusal(&["--tls-cert=/dev/null", "--tls-key=/dev/null"]).await.contains("PEM"));
     assert!(refusal(&["--bucket=roost"]).await.contains("s3://NAME"));
 }
 
@@ -48,9 +51,12 @@ async fn serve_refuses_a_store_that_ignores_conditions() {
 }
 
 /// Returns the addresses of the two nodes, and then of the bucket.
-async fn dev(data: &Path) -> (Child, Vec<SocketAddr>) {
+async fn dev(data: &Path, flags: &[&str]) -> (Child, Vec<SocketAddr>) {
     let mut dev = roost();
-    dev.args(["dev", "--nodes=2", "--port=0", "--data"]).arg(data).stdout(Stdio::piped());
+    dev.args(["dev", "--nodes=2", "--port=0", "--data"])
+        .arg(data)
+        .args(flags)
+        .stdout(Stdio::piped());
     let mut dev = dev.spawn().unwrap();
     let mut lines = BufReader::new(dev.stdout.as_mut().unwrap()).lines();
     let mut addresses = Vec::new();
@@ -71,14 +77,24 @@ async fn all_close(addresses: &[SocketAddr]) {
 #[tokio::test]
 async fn dev_keeps_its_data_and_leaves_no_process_behind_however_it_ends() {
     let data = tempfile::tempdir().unwrap();
-    let (mut first, addresses) = dev(data.path()).await;
+    let (mut first, addresses) = dev(data.path(), &[]).await;
     Db::new(addresses[0], "a").run(&["CREATE TABLE notes AS SELECT 'kept' AS body"]).await;
     signal(&first, Signal::INT);
     assert!(first.wait().await.unwrap().success());
     all_close(&addresses).await;
 
-    let (mut second, addresses) = dev(data.path()).await;
+    let (mut second, addresses) = dev(data.path(), &[]).await;
     assert_eq!(Db::new(addresses[1], "a").notes().await, ["kept"]);
     second.kill().await.unwrap();
     all_close(&addresses).await;
+}
+
+#[tokio::test]
+async fn dev_takes_keys() {
+    let issuer = Issuer::new().await;
+    let keys = format!("--keys={}", issuer.keys_file().display());
+    let (_dev, addresses) = dev(&issuer.directory().join("data"), &[&keys]).await;
+    let call = Db::new(addresses[1], "a").call(&["SELECT 1"]);
+    assert_eq!(call.send().await.status, 401);
+    assert_eq!(call.token(&issuer.token("--db a").await).executed().await.column(), ["1"]);
 }

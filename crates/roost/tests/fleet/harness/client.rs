@@ -39,6 +39,10 @@ impl Call {
         Self(self.0.header(name, value))
     }
 
+    pub fn token(self, token: &str) -> Self {
+        self.header("Authorization", &format!("Bearer {token}"))
+    }
+
     pub fn key(self, key: &str) -> Self {
         self.header("Idempotency-Key", key)
     }

@@ -2,11 +2,13 @@
 
 mod client;
 mod command;
+mod issuer;
 mod socket;
 
 use std::env;
 use std::fs::{self, File};
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -18,6 +20,7 @@ use tokio::process::{Child, Command};
 
 pub use self::client::{Call, Db, Reply};
 pub use self::command::{Ran, run};
+pub use self::issuer::Issuer;
 pub use self::socket::{Socket, execute};
 
 /// Long enough for a failover on a small, busy machine. Only a failing test waits this long.
@@ -50,6 +53,13 @@ pub struct Fleet {
     nodes: Vec<Option<Node>>,
     pub bucket: Server,
     directory: TempDir,
+    /// Present if the fleet has keys.
+    keys: Option<Keys>,
+}
+
+struct Keys {
+    file: PathBuf,
+    admin_token: String,
 }
 
 struct Node {
@@ -59,10 +69,20 @@ struct Node {
 
 impl Fleet {
     pub async fn start(size: usize) -> Self {
+        Self::start_with(size, None).await
+    }
+
+    /// Only [`Self::get`] sends a token by itself.
+    pub async fn start_with_keys(size: usize, issuer: &Issuer) -> Self {
+        let keys = Keys { file: issuer.keys_file(), admin_token: issuer.token("--admin").await };
+        Self::start_with(size, Some(keys)).await
+    }
+
+    async fn start_with(size: usize, keys: Option<Keys>) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let (any_port, data) = ("127.0.0.1:0".parse().unwrap(), directory.path().join("bucket"));
         let bucket = Server::start(any_port, &data, BucketConfig::inject_nothing()).await.unwrap();
-        let mut fleet = Self { nodes: (0..size).map(|_| None).collect(), bucket, directory };
+        let mut fleet = Self { nodes: (0..size).map(|_| None).collect(), bucket, directory, keys };
         for node in 0..size {
             fleet.start_node(node).await;
         }
@@ -83,6 +103,7 @@ impl Fleet {
         let mut process = roost()
             .arg("serve")
             .envs(self.store_settings(&name))
+            .envs(self.keys.as_ref().map(|keys| ("ROOST_KEYS", &keys.file)))
             .args(["--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--name", &name])
             .args(["--threads=2", "--log-format=json", "--exit-with-stdin", "--data"])
             .arg(self.directory.path().join(&name))
@@ -159,7 +180,11 @@ impl Fleet {
     }
 
     pub async fn get(&self, node: usize, path: &str) -> Reply {
-        Call::get(self.address(node), path).send().await
+        let call = Call::get(self.address(node), path);
+        match &self.keys {
+            Some(keys) => call.token(&keys.admin_token).send().await,
+            None => call.send().await,
+        }
     }
 
     /// The database's owner, and the node after it. All nodes must be up.

@@ -1,0 +1,157 @@
+//! What a token says.
+
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use roost_format::EntityName;
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use super::BadToken;
+
+/// The clock of whoever makes tokens may be this far ahead of ours. Expiry has no such slack.
+const EARLY_SLACK_S: u64 = 60;
+
+/// In seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct UnixTime(pub u64);
+
+impl UnixTime {
+    pub fn now() -> Self {
+        Self(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
+    }
+}
+
+impl<'de> Deserialize<'de> for UnixTime {
+    /// A JWT's times may have fractions.
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        f64::deserialize(deserializer).map(|seconds| Self(seconds as u64))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Scope {
+    Database(EntityName),
+    /// Every database whose name starts with this. It is never empty, so a program that fails to
+    /// fill in a tenant's prefix does not give away every tenant.
+    Prefix(EntityName),
+    /// Every database, and the routes about the fleet.
+    Admin,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(into = "Wire")]
+pub struct Claims {
+    pub scope: Scope,
+    pub read_only: bool,
+    pub subject: Option<Arc<str>>,
+    pub not_before: Option<UnixTime>,
+    pub expires: UnixTime,
+}
+
+impl Claims {
+    /// What a token says of itself, which anyone could have written.
+    pub fn unverified(token: &str) -> Result<Self, BadToken> {
+        let json = jsonwebtoken::dangerous::insecure_decode(token).or(Err(BadToken::Malformed))?;
+        Self::from_json(json.claims)
+    }
+
+    pub(super) fn from_json(json: serde_json::Value) -> Result<Self, BadToken> {
+        let wrong = |why: &str| BadToken::BadClaims(why.to_owned());
+        let wire: Wire = serde_json::from_value(json).map_err(|why| wrong(&why.to_string()))?;
+        if wire.aud.is_some() {
+            return Err(wrong("it has an `aud`, so it was made for another service"));
+        }
+        let scope = match (wire.db, wire.prefix, wire.admin) {
+            (Some(name), None, false) => Scope::Database(name),
+            (None, Some(prefix), false) => Scope::Prefix(prefix),
+            (None, None, true) => Scope::Admin,
+            _ => return Err(wrong("it must have exactly one of `db`, `prefix` and `admin`")),
+        };
+        let read_only = matches!(wire.access, Mode::Ro);
+        Ok(Self { scope, read_only, subject: wire.sub, not_before: wire.nbf, expires: wire.exp })
+    }
+
+    pub fn check_time(&self, now: UnixTime) -> Result<(), BadToken> {
+        if now >= self.expires {
+            Err(BadToken::Expired)
+        } else if self.not_before.is_some_and(|start| start.0 > now.0 + EARLY_SLACK_S) {
+            Err(BadToken::Early)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Nothing that grants has a default, so a misspelt claim makes a token useless and not stronger.
+#[derive(Serialize, Deserialize)]
+struct Wire {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    db: Option<EntityName>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    prefix: Option<EntityName>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    admin: bool,
+    access: Mode,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sub: Option<Arc<str>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    nbf: Option<UnixTime>,
+    exp: UnixTime,
+    #[serde(skip_serializing)]
+    aud: Option<IgnoredAny>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Mode {
+    Ro,
+    Rw,
+}
+
+impl From<Claims> for Wire {
+    fn from(Claims { scope, read_only, subject, not_before, expires }: Claims) -> Self {
+        let (db, prefix, admin) = match scope {
+            Scope::Database(name) => (Some(name), None, false),
+            Scope::Prefix(prefix) => (None, Some(prefix), false),
+            Scope::Admin => (None, None, true),
+        };
+        let access = if read_only { Mode::Ro } else { Mode::Rw };
+        Self { db, prefix, admin, access, sub: subject, nbf: not_before, exp: expires, aud: None }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn claims_that_leave_any_doubt_grant_nothing() {
+        for json in [
+            json!({ "access": "rw", "exp": 9 }),
+            json!({ "db": "a", "exp": 9 }),
+            json!({ "db": "a", "access": "rw" }),
+            json!({ "db": "a", "access": "readonly", "exp": 9 }),
+            json!({ "db": "a", "access": "rw", "exp": "9" }),
+            json!({ "db": "a", "access": "rw", "exp": 9, "aud": "billing" }),
+            json!({ "db": "a", "prefix": "b", "access": "rw", "exp": 9 }),
+            json!({ "db": "a", "admin": true, "access": "rw", "exp": 9 }),
+            json!({ "db": "*", "access": "rw", "exp": 9 }),
+            json!({ "prefix": "", "access": "rw", "exp": 9 }),
+            json!({ "admin": "false", "access": "rw", "exp": 9 }),
+            json!({ "admin": false, "access": "rw", "exp": 9 }),
+        ] {
+            assert!(Claims::from_json(json.clone()).is_err(), "{json}");
+        }
+    }
+
+    #[test]
+    fn a_token_is_good_from_a_little_before_its_start_until_its_expiry() {
+        let json = json!({ "db": "a", "access": "ro", "nbf": 100, "exp": 200.5, "iss": "anyone" });
+        let claims = Claims::from_json(json).unwrap();
+        let verdicts = [39, 40, 199, 200].map(|now| claims.check_time(UnixTime(now)));
+        assert_eq!(verdicts, [Err(BadToken::Early), Ok(()), Ok(()), Err(BadToken::Expired)]);
+    }
+}

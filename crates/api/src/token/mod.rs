@@ -1,0 +1,26 @@
+//! Tokens: JWTs signed with Ed25519. A node holds only public keys, so it can make none.
+
+mod claims;
+mod keys;
+mod verifier;
+
+pub use claims::{Claims, Scope, UnixTime};
+pub use keys::{BadKey, KeyId, PublicKeys, SigningKey};
+pub use verifier::Verifier;
+
+/// Why a token is not accepted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadToken {
+    #[error("the token is not a JWT; `roost token create` makes one")]
+    Malformed,
+    #[error("the token's algorithm is not EdDSA, and no other is accepted")]
+    WrongAlgorithm,
+    #[error("the token is not signed by any of the fleet's keys; get a new one")]
+    UnknownSigner,
+    #[error("the token's claims are wrong: {0}")]
+    BadClaims(String),
+    #[error("the token has expired; get a new one")]
+    Expired,
+    #[error("the token is not valid yet; check the clock of the machine that made it")]
+    Early,
+}

@@ -1,0 +1,82 @@
+//! Checking a token's signature once, and its key and its times on every use.
+
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use quick_cache::sync::Cache;
+use roost_node::Subject;
+
+use super::{BadToken, Claims, KeyId, PublicKeys, UnixTime};
+use crate::access::Access;
+
+/// Any node may see all of a fleet's live tokens, and their successors while they are renewed.
+const MAX_REMEMBERED: usize = 200_000;
+
+pub struct Verifier {
+    keys: RwLock<Arc<PublicKeys>>,
+    /// By a hash, so that memory holds no token and a lookup's time tells nothing of one. Only
+    /// signed tokens get in, so a stranger cannot push the others out.
+    signed: Cache<blake3::Hash, Arc<Signed>>,
+}
+
+struct Signed {
+    key: KeyId,
+    claims: Claims,
+    subject: Subject,
+}
+
+impl Verifier {
+    pub fn new(keys: PublicKeys) -> Self {
+        Self { keys: RwLock::new(Arc::new(keys)), signed: Cache::new(MAX_REMEMBERED) }
+    }
+
+    /// The tokens of keys that stay are not verified again, so a rotation causes no rush.
+    pub fn set_keys(&self, keys: PublicKeys) {
+        *self.keys.write() = Arc::new(keys);
+    }
+
+    pub fn verify(&self, token: &str, now: UnixTime) -> Result<Access, BadToken> {
+        let hash = blake3::hash(token.as_bytes());
+        let signed = match self.signed.get(&hash) {
+            Some(signed) => signed,
+            None => {
+                let keys = self.keys.read().clone();
+                let (key, claims) = keys.verify(token)?;
+                let subject = claims.subject.as_deref().map_or(Subject::NOBODY, Subject::named);
+                let signed = Arc::new(Signed { key, claims, subject });
+                self.signed.insert(hash, signed.clone());
+                signed
+            }
+        };
+        let Signed { key, claims, subject } = &*signed;
+        if !self.keys.read().ids().contains(key) {
+            return Err(BadToken::UnknownSigner);
+        }
+        claims.check_time(now)?;
+        Ok(Access::new(claims.scope.clone(), claims.read_only, *subject))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::token::{Scope, SigningKey};
+
+    #[test]
+    fn a_remembered_token_still_expires_and_still_goes_with_its_key() {
+        let key = SigningKey::generate();
+        let verifier = Verifier::new(PublicKeys::from_pem(key.public_pem().as_bytes()).unwrap());
+        let token = key.sign(&Claims {
+            scope: Scope::Admin,
+            read_only: false,
+            subject: None,
+            not_before: None,
+            expires: UnixTime(10),
+        });
+        let refusal = |now| verifier.verify(&token, UnixTime(now)).err();
+        assert_eq!((refusal(9), verifier.signed.len()), (None, 1));
+        assert_eq!(refusal(10), Some(BadToken::Expired));
+        verifier.set_keys(PublicKeys::default());
+        assert_eq!(refusal(9), Some(BadToken::UnknownSigner));
+    }
+}

@@ -1,0 +1,127 @@
+//! `serve`'s keys and certificate, which follow their files while the node runs.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::builder::BoolishValueParser;
+use roost_api::token::{PublicKeys, Verifier};
+use roost_api::{Guard, Tls};
+
+/// Files are read again rather than watched, which also works for a mounted secret or over NFS.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+#[group(id = "security")]
+#[command(next_help_heading = "Security")]
+pub struct Args {
+    /// The public keys whose tokens are accepted, from `roost token keygen`; changes to the file
+    /// apply within two seconds
+    #[arg(long, env = "ROOST_KEYS", value_name = "FILE")]
+    keys: Option<PathBuf>,
+    /// Serve clients over TLS with this certificate chain, in PEM; it is read again when it changes
+    #[arg(long, env = "ROOST_TLS_CERT", value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's private key, in PEM
+    #[arg(long, env = "ROOST_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// Listen beyond loopback without keys, so that anyone who can connect may do everything
+    #[arg(long, env = "ROOST_INSECURE", value_parser = BoolishValueParser::new())]
+    insecure: bool,
+}
+
+pub struct Security {
+    pub guard: Guard,
+    pub tls: Option<Tls>,
+}
+
+impl Args {
+    pub fn load(&self, clients: SocketAddr, peers: SocketAddr) -> Result<Security> {
+        let exposed = [clients, peers].into_iter().find(|address| !address.ip().is_loopback());
+        let guard = match (&self.keys, exposed) {
+            (Some(file), _) => follow_keys(file)?,
+            (None, _) if self.insecure => Guard::Open,
+            (None, None) => Guard::Loopback,
+            (None, Some(address)) => bail!(
+                "{address} is not a loopback address, and without keys anyone who can reach the \
+                 fleet could read and write every database; run `roost token keygen` and pass \
+                 --keys roost.pub, or pass --insecure if the network is trusted"
+            ),
+        };
+        let files = self.tls_cert.clone().zip(self.tls_key.clone());
+        let tls = files.map(|(chain, key)| follow_certificate(chain, key)).transpose()?;
+        if self.keys.is_some() && tls.is_none() && !clients.ip().is_loopback() {
+            tracing::warn!("tokens and data reach this node unencrypted; see --tls-cert");
+        }
+        Ok(Security { guard, tls })
+    }
+}
+
+pub fn read(file: &Path) -> Result<Vec<u8>> {
+    fs::read(file).with_context(|| format!("cannot read {}", file.display()))
+}
+
+pub fn parse_keys(file: &Path, pem: &[u8]) -> Result<PublicKeys> {
+    PublicKeys::from_pem(pem).with_context(|| format!("cannot take keys from {}", file.display()))
+}
+
+fn follow_keys(file: &Path) -> Result<Guard> {
+    let pem = read(file)?;
+    let keys = parse_keys(file, &pem)?;
+    // Later on, emptying the file is the way to stop every token at once.
+    let is_empty = keys.ids().is_empty();
+    ensure!(!is_empty, "{} holds no public key; `roost token keygen` makes one", file.display());
+    let verifier = Arc::new(Verifier::new(keys));
+    let (guard, file) = (Guard::Tokens(verifier.clone()), file.to_owned());
+    follow("keys", vec![file.clone()], vec![pem], move |contents| {
+        let keys = parse_keys(&file, &contents[0])?;
+        let ids: Vec<String> = keys.ids().iter().map(ToString::to_string).collect();
+        verifier.set_keys(keys);
+        tracing::info!(?ids, "tokens are now accepted from these keys");
+        Ok(())
+    })?;
+    Ok(guard)
+}
+
+fn follow_certificate(chain: PathBuf, key: PathBuf) -> Result<Tls> {
+    let contents = vec![read(&chain)?, read(&key)?];
+    let tls = Tls::new(&contents[0], &contents[1])
+        .with_context(|| format!("cannot use {} with {}", chain.display(), key.display()))?;
+    let following = tls.clone();
+    follow("certificate", vec![chain, key], contents, move |contents| {
+        following.replace(&contents[0], &contents[1])?;
+        tracing::info!("the certificate has been replaced");
+        Ok(())
+    })?;
+    Ok(tls)
+}
+
+/// Calls `apply` when the files have changed and then stayed the same for one more look, so that
+/// it is not given a file that is half written. A thread, because a file system can hang.
+fn follow(
+    what: &'static str,
+    files: Vec<PathBuf>,
+    contents: Vec<Vec<u8>>,
+    apply: impl Fn(&[Vec<u8>]) -> Result<()> + Send + 'static,
+) -> Result<()> {
+    let explain = |error: anyhow::Error| format!("{error:#}");
+    let (mut handled, mut last) = (Ok(contents.clone()), Ok(contents));
+    let look_for_ever = move || {
+        loop {
+            std::thread::sleep(LOOK_EVERY);
+            let found: Result<Vec<_>, _> = files.iter().map(|f| read(f).map_err(explain)).collect();
+            if found == last && found != handled {
+                handled = found.clone();
+                if let Err(why) = found.clone().and_then(|new| apply(&new).map_err(explain)) {
+                    tracing::error!(why, "still using the old {what}");
+                }
+            }
+            last = found;
+        }
+    };
+    std::thread::Builder::new().name(what.to_owned()).spawn(look_for_ever)?;
+    Ok(())
+}

@@ -1,0 +1,180 @@
+//! `roost token`: keys and tokens. It talks to no node and no bucket.
+
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use roost_api::token::{Claims, KeyId, Scope, SigningKey, UnixTime};
+use roost_format::EntityName;
+use serde_json::json;
+
+use crate::security::{parse_keys, read};
+
+/// The end of the year 9999, after which a time cannot be written in the usual way.
+const LAST_TIME: UnixTime = UnixTime(253_402_300_799);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make a key that signs tokens, and add its public half to the file that nodes are given
+    Keygen {
+        /// Where to write the private key; an existing file is never replaced
+        #[arg(long, env = "ROOST_KEY", value_name = "FILE", default_value = "roost.key")]
+        key: PathBuf,
+        /// The file of public keys to make or add to
+        #[arg(long, env = "ROOST_KEYS", value_name = "FILE", default_value = "roost.pub")]
+        keys: PathBuf,
+    },
+    /// Make a token, and print it
+    Create(Create),
+    /// Show what a token allows, and with --keys check that a fleet would accept it
+    Decode {
+        #[arg(env = "ROOST_TOKEN", hide_env_values = true)]
+        token: String,
+        /// The fleet's public keys
+        #[arg(long, env = "ROOST_KEYS", value_name = "FILE")]
+        keys: Option<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+struct Create {
+    #[command(flatten)]
+    scope: ScopeArgs,
+    /// It may change nothing
+    #[arg(long)]
+    read_only: bool,
+    /// How long it is good for, as in 15m, 12h or 30d
+    #[arg(long, env = "ROOST_EXPIRES_IN", value_name = "TIME", default_value = "1h")]
+    expires_in: humantime::Duration,
+    /// Who it is for. Subjects share no streams and no idempotency keys, so keep it when you renew
+    #[arg(long, env = "ROOST_SUBJECT", value_name = "NAME")]
+    subject: Option<String>,
+    /// The private key to sign with
+    #[arg(long, env = "ROOST_KEY", value_name = "FILE", default_value = "roost.key")]
+    key: PathBuf,
+}
+
+/// What a token covers has no variable, so that it is always plain from the command.
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct ScopeArgs {
+    /// For this one database
+    #[arg(long, value_name = "NAME")]
+    db: Option<EntityName>,
+    /// For every database whose name starts with this; end it with a separator, as in acme.
+    #[arg(long)]
+    prefix: Option<EntityName>,
+    /// For every database, and for /fleet, /metrics and the console
+    #[arg(long)]
+    admin: bool,
+}
+
+pub fn run(Args { command, json }: Args) -> Result<()> {
+    match command {
+        Command::Keygen { key, keys } => keygen(&key, &keys, json),
+        Command::Create(args) => create(args, json),
+        Command::Decode { token, keys } => decode(token.trim(), keys.as_deref(), json),
+    }
+}
+
+fn keygen(key_file: &Path, keys_file: &Path, as_json: bool) -> Result<()> {
+    let (private, public) = (key_file.display(), keys_file.display());
+    ensure!(!key_file.exists(), "{private} exists; name another file with --key");
+    ensure!(key_file != keys_file, "--key and --keys must be different files");
+    let key = SigningKey::generate();
+    let old = if keys_file.exists() { read(keys_file)? } else { Vec::new() };
+    let gap = if old.is_empty() { "" } else { "\n" };
+    let entry =
+        format!("{gap}# {}, made {}\n{}", key.id(), date(UnixTime::now()), key.public_pem());
+    parse_keys(keys_file, &[&old, entry.as_bytes()].concat())?;
+
+    (File::options().write(true).create_new(true).mode(0o600).open(key_file))
+        .and_then(|mut file| file.write_all(key.private_pem().as_bytes()))
+        .with_context(|| format!("cannot write {private}"))?;
+    (File::options().append(true).create(true).open(keys_file))
+        .and_then(|mut file| file.write_all(entry.as_bytes()))
+        .with_context(|| format!("cannot write {public}"))?;
+    if as_json {
+        let (key, keys, id) = (private.to_string(), public.to_string(), key.id().to_string());
+        println!("{}", json!({ "id": id, "key": key, "keys": keys }));
+    } else {
+        println!("Made the key {}.", key.id());
+        println!("{private} signs tokens. Keep it secret, and off the nodes:");
+        println!("  roost token create --key {private} --db NAME");
+        println!("{public} checks them. Give it to every node:");
+        println!("  roost serve --keys {public} ...");
+    }
+    Ok(())
+}
+
+fn create(args: Create, as_json: bool) -> Result<()> {
+    let pem = read(&args.key).context("run `roost token keygen`, or name a key with --key")?;
+    let key = SigningKey::from_pem(&pem)
+        .with_context(|| format!("cannot sign with {}", args.key.display()))?;
+    let scope = match args.scope {
+        ScopeArgs { db: Some(name), .. } => Scope::Database(name),
+        ScopeArgs { prefix: Some(prefix), .. } => Scope::Prefix(prefix),
+        ScopeArgs { admin, .. } => {
+            assert!(admin, "one of the three is required");
+            Scope::Admin
+        }
+    };
+    ensure!(args.expires_in.as_secs() > 0, "--expires-in must be at least a second");
+    let claims = Claims {
+        scope,
+        read_only: args.read_only,
+        subject: args.subject.map(Into::into),
+        not_before: None,
+        expires: UnixTime(UnixTime::now().0.saturating_add(args.expires_in.as_secs())),
+    };
+    let token = key.sign(&claims);
+    if as_json {
+        println!("{}", json!({ "token": token, "claims": claims }));
+    } else {
+        println!("{token}");
+    }
+    Ok(())
+}
+
+/// Fails, after it has shown the claims, if the token is known to be no good.
+fn decode(token: &str, keys_file: Option<&Path>, as_json: bool) -> Result<()> {
+    let claims = Claims::unverified(token)?;
+    let keys = keys_file.map(|file| parse_keys(file, &read(file)?)).transpose()?;
+    let signer = keys.map(|keys| keys.verify(token).map(|(key, _)| key)).transpose();
+    let verdict = signer.clone().and(claims.check_time(UnixTime::now()));
+    let signer = signer.ok().flatten().as_ref().map(KeyId::to_string);
+    if as_json {
+        let problem = verdict.as_ref().err().map(ToString::to_string);
+        println!("{}", json!({ "claims": claims, "signed_by": signer, "problem": problem }));
+    } else {
+        let covers = match &claims.scope {
+            Scope::Database(name) => format!("the database {name}"),
+            Scope::Prefix(prefix) => format!("databases whose names start with {prefix}"),
+            Scope::Admin => "every database, and the fleet".to_owned(),
+        };
+        let unsigned =
+            if keys_file.is_some() { "no key there" } else { "not checked; pass --keys" };
+        println!("covers     {covers}");
+        println!("access     {}", if claims.read_only { "read-only" } else { "read-write" });
+        println!("subject    {}", claims.subject.as_deref().unwrap_or("none").escape_debug());
+        println!("expires    {}", date(claims.expires));
+        println!("signed by  {}", signer.as_deref().unwrap_or(unsigned));
+    }
+    Ok(verdict?)
+}
+
+fn date(time: UnixTime) -> humantime::Rfc3339Timestamp {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time.min(LAST_TIME).0))
+}
