@@ -47,7 +47,8 @@ async fn no_route_serves_a_stranger_or_a_token_for_something_else() {
     let notes = |sql| fleet.db(0, "victim").call(&[sql]).token(&own);
     notes("CREATE TABLE notes AS SELECT 'private' AS body").executed().await.column();
 
-    let about_fleet = || [Call::get(fleet.address(0), "/fleet")];
+    let about_fleet =
+        || ["/fleet", "/fleet?load", "/metrics"].map(|path| Call::get(fleet.address(0), path));
     for call in routes_of(&fleet, "victim").into_iter().chain(about_fleet()) {
         let reply = call.send().await;
         assert_eq!(reply.refusal(), (401, "TOKEN_MISSING".into()));
@@ -61,7 +62,7 @@ async fn no_route_serves_a_stranger_or_a_token_for_something_else() {
             assert_eq!(call.token(&token).send().await.refusal(), (403, "FORBIDDEN".into()));
         }
     }
-    for path in ["/health", "/ready"] {
+    for path in ["/health", "/ready", "/"] {
         assert_eq!(Call::get(fleet.address(0), path).send().await.status, 200);
     }
     assert_eq!(notes("SELECT body FROM notes").executed().await.column(), ["private"]);
