@@ -10,5 +10,5 @@ mod port;
 pub use bucket::{BadLocation, CloudBucket, Location, ProbeError, probe};
 pub use disk::ScratchFile;
 pub use lanes::{Lanes, Runtimes};
-pub use network::{MAX_MESSAGE_BYTES, PeerServer, TcpNetwork};
+pub use network::{MAX_MESSAGE_BYTES, PeerKey, PeerServer, PeerStream, TcpNetwork};
 pub use port::{Listener, Port};

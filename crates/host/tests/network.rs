@@ -7,16 +7,27 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
-use roost_host::{Lanes, MAX_MESSAGE_BYTES, PeerServer, Port, TcpNetwork};
+use roost_host::{Lanes, MAX_MESSAGE_BYTES, PeerKey, PeerServer, PeerStream, Port, TcpNetwork};
 use roost_node::world::{CallError, Network};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, mpsc};
 
-const HELLO: &[u8; 8] = b"roost\r\n\x02";
+const HELLO: &[u8; 8] = b"roost\r\n\x03";
+const SEED: &[u8; 32] = &[7; 32];
+
+fn key() -> PeerKey {
+    PeerKey::new(SEED)
+}
 
 fn network() -> TcpNetwork {
-    TcpNetwork::new(Ipv4Addr::LOCALHOST.into(), &Lanes::shared())
+    network_with(SEED)
+}
+
+fn network_with(seed: &[u8; 32]) -> TcpNetwork {
+    let network = TcpNetwork::new(Ipv4Addr::LOCALHOST.into(), &Lanes::shared());
+    network.set_key(seed);
+    network
 }
 
 fn port() -> (Port, String) {
@@ -31,7 +42,9 @@ where
 {
     let (port, address) = port();
     (
-        PeerServer::start(PeerServer::listen(port).unwrap(), move |message, _| answer(message)),
+        PeerServer::start(PeerServer::listen(port).unwrap(), key(), move |message, _| {
+            answer(message)
+        }),
         address,
     )
 }
@@ -47,8 +60,8 @@ async fn impostor() -> (TcpListener, String) {
     (listener, address)
 }
 
-async fn greet(listener: &TcpListener) -> TcpStream {
-    let (mut stream, _) = listener.accept().await.unwrap();
+async fn greet(listener: &TcpListener) -> PeerStream {
+    let mut stream = key().accept(listener.accept().await.unwrap().0).await.unwrap();
     stream.write_all(HELLO).await.unwrap();
     stream.read_exact(&mut [0; 8]).await.unwrap();
     stream
@@ -100,7 +113,7 @@ async fn what_is_too_large_fails_alone() {
 async fn a_peer_refuses_until_it_listens() {
     let (network, (port, address)) = (network(), port());
     assert_eq!(network.call(&address, "hi".into()).await, Err(CallError::Refused));
-    PeerServer::start(PeerServer::listen(port).unwrap(), async |message, _| message);
+    PeerServer::start(PeerServer::listen(port).unwrap(), key(), async |message, _| message);
     assert_eq!(network.call(&address, "hi".into()).await.unwrap(), "hi");
 }
 
@@ -149,7 +162,7 @@ async fn a_slow_answer_outlives_a_silent_peer() {
 #[tokio::test]
 async fn a_peer_hears_when_a_call_is_dropped_and_when_its_connection_ends() {
     let ((port, address), (arrived, mut arrivals)) = (port(), mpsc::unbounded_channel());
-    let _server = PeerServer::start(PeerServer::listen(port).unwrap(), move |_, hang_up| {
+    let _server = PeerServer::start(PeerServer::listen(port).unwrap(), key(), move |_, hang_up| {
         arrived.send(hang_up).unwrap();
         pending()
     });
@@ -172,15 +185,64 @@ async fn a_peer_hears_when_a_call_is_dropped_and_when_its_connection_ends() {
 #[tokio::test]
 async fn garbage_costs_only_its_own_connection() {
     let address = echo();
-    let huge_frame = [&HELLO[..], &[1; 9], &[0xff; 8]].concat();
-    let unknown_kind = [&HELLO[..], &[0; 17]].concat();
+    let huge_frame = [&HELLO[..], &[1; 9], &[0xff; 4]].concat();
+    let unknown_kind = [&HELLO[..], &[0; 13]].concat();
     for garbage in [&b"GET / HTTP/1.1\r\n\r\n"[..], b"roost\r\n\x01", &huge_frame, &unknown_kind] {
-        let mut stream = TcpStream::connect(&address).await.unwrap();
-        stream.write_all(garbage).await.unwrap();
-        // Ends, by a close or a reset, only when the peer hangs up.
-        stream.read_to_end(&mut Vec::new()).await.ok();
+        let mut bare = TcpStream::connect(&address).await.unwrap();
+        let mut keyed = key().connect(TcpStream::connect(&address).await.unwrap()).await.unwrap();
+        bare.write_all(garbage).await.unwrap();
+        keyed.write_all(garbage).await.unwrap();
+        // These end, by a close or a reset, only when the peer hangs up.
+        bare.read_to_end(&mut Vec::new()).await.ok();
+        keyed.read_to_end(&mut Vec::new()).await.ok();
     }
     assert_eq!(network().call(&address, "hi".into()).await.unwrap(), "hi");
+}
+
+#[tokio::test]
+async fn nothing_is_sent_to_another_fleet() {
+    let (arrived, mut arrivals) = mpsc::unbounded_channel();
+    let (_server, address) = peer(move |message| {
+        arrived.send(message).unwrap();
+        async { Bytes::new() }
+    });
+    assert_eq!(network_with(&[8; 32]).call(&address, "no".into()).await, Err(CallError::NotSent));
+    network().call(&address, "yes".into()).await.unwrap();
+    assert_eq!(arrivals.recv().await.unwrap(), "yes");
+}
+
+#[tokio::test]
+async fn an_eavesdropper_can_neither_read_a_call_nor_play_it_again() {
+    let (arrived, mut arrivals) = mpsc::unbounded_channel();
+    let (_server, address) = peer(move |message| {
+        arrived.send(message.clone()).unwrap();
+        async { message }
+    });
+    let ((listener, proxy), network, mut tape) = (impostor().await, network(), Vec::new());
+    let tap = async {
+        let (mut near, _) = listener.accept().await.unwrap();
+        let mut far = TcpStream::connect(&address).await.unwrap();
+        let ((mut calls, mut to_caller), (mut replies, mut to_peer)) = (near.split(), far.split());
+        let record = async {
+            loop {
+                let start = tape.len();
+                calls.read_buf(&mut tape).await.unwrap();
+                to_peer.write_all(&tape[start..]).await.unwrap();
+            }
+        };
+        tokio::join!(record, tokio::io::copy(&mut replies, &mut to_caller))
+    };
+    tokio::select! {
+        reply = network.call(&proxy, "a secret".into()) => assert_eq!(reply.unwrap(), "a secret"),
+        _ = tap => unreachable!(),
+    }
+    assert!(!tape.windows(6).any(|bytes| bytes == b"secret"));
+
+    let mut again = TcpStream::connect(&address).await.unwrap();
+    again.write_all(&tape).await.unwrap();
+    again.read_to_end(&mut Vec::new()).await.ok();
+    assert_eq!(arrivals.recv().await.unwrap(), "a secret");
+    assert!(arrivals.is_empty());
 }
 
 #[tokio::test]
@@ -209,7 +271,7 @@ fn an_answer_reaches_its_caller_though_the_peer_exits_as_soon_as_it_has_finished
     let (listening, is_listening) = std::sync::mpsc::channel();
     let serve = async move {
         let (arrived, mut arrivals) = mpsc::unbounded_channel();
-        let server = PeerServer::start(PeerServer::listen(port).unwrap(), move |_, _| {
+        let server = PeerServer::start(PeerServer::listen(port).unwrap(), key(), move |_, _| {
             arrived.send(()).unwrap();
             std::future::ready(answer.clone())
         });

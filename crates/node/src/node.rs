@@ -71,6 +71,7 @@ impl Node {
         let metrics = Arc::new(Metrics::new());
         let store = Store::new(world.bucket, tasks.clone(), metrics.clone(), &config);
         let fleet = fleet_record(&store, &tasks).await?;
+        world.network.set_key(&blake3::derive_key("roost peer", &fleet.secret));
         let baton_key = blake3::derive_key("roost baton", &fleet.secret);
         let node = Arc::new(Shared {
             engine: Engine::new(Arc::new(tasks.clone()), baton_key, config.limits.clone()),

@@ -153,6 +153,10 @@ pub enum BucketError {
 
 /// Calls to other nodes. The far side hands each message to `Node::answer_peer`.
 pub trait Network: Send + Sync {
+    /// Called once, before any call, with a key that only the fleet's nodes have. A network that
+    /// no stranger can reach has no use for it.
+    fn set_key(&self, _key: &[u8; 32]) {}
+
     /// Delivers the message at most once. Has no time limit of its own once the message is sent.
     /// Dropping the call hangs up.
     fn call(&self, address: &str, message: Bytes) -> BoxFuture<'static, Result<Bytes, CallError>>;

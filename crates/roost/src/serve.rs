@@ -96,8 +96,9 @@ async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
     let config = args.config(peer_address);
     let name = config.name.clone();
 
+    let network = Arc::new(TcpNetwork::new(args.peer_listen.ip(), &lanes));
     let start = async {
-        let world = world(&args, lanes).await?;
+        let world = world(&args, lanes, network.clone()).await?;
         // Before the node is listed, or a peer that is refused would take it for dead.
         let peers = PeerServer::listen(peer_port).context("cannot listen for peers")?;
         anyhow::Ok((Node::start(config, world).await.context("cannot join the fleet")?, peers))
@@ -113,7 +114,8 @@ async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
             async move { node.answer_peer(message, hang_up).await }
         }
     };
-    let peers = PeerServer::start(peer_listener, answer);
+    let key = network.key().expect("the node has read the fleet's secret");
+    let peers = PeerServer::start(peer_listener, key, answer);
     let listener = client_port.listen(max_clients).context("cannot listen for clients")?;
     let clients = roost_api::Server::start(listener, node.clone(), security.guard, security.tls);
     tracing::info!(name, clients = %client_address, peers = %peer_address, bucket = %args.bucket, "serving");
@@ -128,14 +130,13 @@ async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
     Ok(())
 }
 
-async fn world(args: &Args, lanes: Lanes) -> Result<World> {
+async fn world(args: &Args, lanes: Lanes, network: Arc<TcpNetwork>) -> Result<World> {
     let disk = ScratchFile::open(&args.data, &lanes)
         .with_context(|| format!("cannot use the directory {}", args.data.display()))?;
     let unusable = || format!("cannot use the bucket {}", args.bucket);
     let bucket = CloudBucket::new(args.bucket.clone(), args.endpoint.as_deref(), lanes.clone());
     let bucket = Arc::new(bucket.with_context(unusable)?);
     probe(bucket.clone()).await.with_context(unusable)?;
-    let network = Arc::new(TcpNetwork::new(args.peer_listen.ip(), &lanes));
     Ok(World { host: Arc::new(lanes), bucket, network, disk: Arc::new(disk) })
 }
 

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_node::world::CallError;
 use rustc_hash::FxHashMap;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::oneshot;
 
 use super::frame::{CallId, Kind, garbage};
 use super::inbox::{Inbox, Received};
+use super::key::PeerStream;
 use super::outbox::Outbox;
 
 const MAX_PENDING_CALLS: usize = 1 << 16;
@@ -20,6 +20,7 @@ const MAX_PENDING_CALLS: usize = 1 << 16;
 const TICKS_BEFORE_PING: u32 = 2;
 const TICKS_BEFORE_HANGING_UP: u32 = 8;
 
+#[derive(Default)]
 pub struct Connection {
     outbox: Outbox,
     calls: Mutex<Calls>,
@@ -35,10 +36,6 @@ struct Calls {
 }
 
 impl Connection {
-    pub fn new(socket: OwnedWriteHalf) -> Self {
-        Self { outbox: Outbox::new(socket), calls: Mutex::default() }
-    }
-
     pub async fn call(&self, message: Bytes) -> Result<Bytes, CallError> {
         let (answer, answered) = oneshot::channel();
         let id = {
@@ -58,10 +55,11 @@ impl Connection {
     }
 
     /// Moves the connection's bytes, and returns the reason that it ended.
-    pub async fn run(&self, socket: OwnedReadHalf) -> io::Error {
+    pub async fn run(&self, stream: PeerStream) -> io::Error {
+        let (reader, writer) = tokio::io::split(stream);
         let Err(reason) = tokio::select! {
-            ended = self.receive(Inbox::new(socket)) => ended,
-            ended = self.outbox.flush() => ended,
+            ended = self.receive(Inbox::new(reader)) => ended,
+            ended = self.outbox.flush(writer) => ended,
         };
         reason
     }

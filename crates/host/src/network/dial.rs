@@ -11,6 +11,7 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
 use super::frame::{self, HELLO};
+use super::key::{PeerKey, PeerStream};
 use crate::port::socket_for;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -18,21 +19,21 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
 /// The kernel's own probe, which frees an idle connection whose other end vanished without a word.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(300);
 
-/// The kernel accepts connections even for a frozen process. Waiting for the peer's hello keeps
-/// calls to one of those "not sent" instead of "may have arrived".
-pub async fn dial(address: &str, source: IpAddr) -> Result<TcpStream, CallError> {
+/// The kernel accepts connections even for a frozen process, and a TLS caller is done before the
+/// callee has accepted it. Waiting for the peer's hello keeps calls in either case "not sent"
+/// instead of "may have arrived".
+pub async fn dial(address: &str, source: IpAddr, key: &PeerKey) -> Result<PeerStream, CallError> {
     let not_sent = |error: io::Error| {
         tracing::debug!(address, %error, "cannot reach a peer");
         CallError::NotSent
     };
     let connected = timeout(CONNECT_TIMEOUT, connect(address, source)).await;
-    let mut stream = match connected.unwrap_or_else(|late| Err(late.into())) {
-        Ok(stream) => stream,
+    let socket = match connected.unwrap_or_else(|late| Err(late.into())) {
+        Ok(socket) => socket,
         Err(error) if is_refusal(&error) => return Err(CallError::Refused),
         Err(error) => return Err(not_sent(error)),
     };
-    greet(&mut stream).await.map_err(not_sent)?;
-    Ok(stream)
+    greet(socket, key, End::Caller).await.map_err(not_sent)
 }
 
 /// A name counts as refusing only if all of its addresses do.
@@ -60,19 +61,29 @@ fn is_refusal(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::ConnectionRefused
 }
 
-pub async fn greet(stream: &mut TcpStream) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    let socket = SockRef::from(&*stream);
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
+pub enum End {
+    Caller,
+    Callee,
+}
+
+pub async fn greet(socket: TcpStream, key: &PeerKey, end: End) -> io::Result<PeerStream> {
+    socket.set_nodelay(true)?;
+    let options = SockRef::from(&socket);
+    options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_AFTER))?;
     // Otherwise megabytes of a large message would queue in the kernel, where nothing can pass them.
     #[cfg(target_os = "linux")]
-    socket.set_tcp_notsent_lowat(4 * frame::PART_BYTES as u32).ok();
+    options.set_tcp_notsent_lowat(4 * frame::PART_BYTES as u32).ok();
 
-    let mut theirs = [0; HELLO.len()];
     let exchange = async {
+        let mut stream = match end {
+            End::Caller => key.connect(socket).await?,
+            End::Callee => key.accept(socket).await?,
+        };
         stream.write_all(&HELLO).await?;
-        stream.read_exact(&mut theirs).await
+        stream.flush().await?;
+        let mut theirs = [0; HELLO.len()];
+        stream.read_exact(&mut theirs).await?;
+        if theirs == HELLO { Ok(stream) } else { Err(frame::garbage("a peer of another version")) }
     };
-    timeout(HELLO_TIMEOUT, exchange).await??;
-    if theirs == HELLO { Ok(()) } else { Err(frame::garbage("not a Roost peer of this version")) }
+    timeout(HELLO_TIMEOUT, exchange).await?
 }

@@ -1,18 +1,15 @@
-//! The bytes on a peer connection.
+//! The bytes on a peer connection, inside its TLS, which also finds any that are damaged.
 //!
-//! Each side first sends [`HELLO`]. Then come frames: a kind (1 byte), a call id (8), a length (4)
-//! and a CRC-32 (4), little-endian, and that many bytes. A reply bears the id of its call.
-//!
-//! TCP's own checksum has 16 bits and is made afresh by every proxy, and a flipped bit here would be
-//! committed, or shown to a client.
+//! Each side first sends [`HELLO`]. Then come frames: a kind (1 byte), a call id (8) and a length (4),
+//! little-endian, and that many bytes. A reply bears the id of its call.
 
 use std::{io, iter};
 
 use bytes::{Buf, BufMut};
 
 /// Its last byte is the version of this framing.
-pub const HELLO: [u8; 8] = *b"roost\r\n\x02";
-pub const HEADER_BYTES: usize = 17;
+pub const HELLO: [u8; 8] = *b"roost\r\n\x03";
+pub const HEADER_BYTES: usize = 13;
 /// The most that one frame carries, and so the most that a small message waits behind.
 pub const PART_BYTES: usize = 64 << 10;
 pub const MAX_MESSAGE_BYTES: usize = 80 << 20;
@@ -41,7 +38,6 @@ pub struct Header {
     pub kind: Kind,
     pub id: CallId,
     pub len: usize,
-    checksum: u32,
 }
 
 impl Header {
@@ -53,28 +49,12 @@ impl Header {
             return Ok(None);
         }
         let (code, id, len) = (bytes.get_u8(), bytes.get_u64_le(), bytes.get_u32_le() as usize);
-        let checksum = bytes.get_u32_le();
         let kinds = [Whole, Part, LastPart, Ping, Pong, Declined, Abandoned, HungUp];
         match kinds.into_iter().find(|kind| *kind as u8 == code) {
-            Some(kind) if len <= PART_BYTES => {
-                Ok(Some(Self { kind, id: CallId(id), len, checksum }))
-            }
+            Some(kind) if len <= PART_BYTES => Ok(Some(Self { kind, id: CallId(id), len })),
             _ => Err(garbage("not a frame")),
         }
     }
-
-    pub fn verify(&self, payload: &[u8]) -> io::Result<()> {
-        let is_intact = self.checksum == checksum(self.kind, self.id, payload);
-        if is_intact { Ok(()) } else { Err(garbage("a frame's checksum is wrong")) }
-    }
-}
-
-fn checksum(kind: Kind, id: CallId, payload: &[u8]) -> u32 {
-    let mut crc = crc32fast::Hasher::new();
-    crc.update(&[kind as u8]);
-    crc.update(&id.0.to_le_bytes());
-    crc.update(payload);
-    crc.finalize()
 }
 
 pub fn append(frames: &mut Vec<u8>, kind: Kind, id: CallId, payload: &[u8]) {
@@ -83,7 +63,6 @@ pub fn append(frames: &mut Vec<u8>, kind: Kind, id: CallId, payload: &[u8]) {
     frames.put_u8(kind as u8);
     frames.put_u64_le(id.0);
     frames.put_u32_le(payload.len() as u32);
-    frames.put_u32_le(checksum(kind, id, payload));
     frames.put_slice(payload);
 }
 

@@ -3,10 +3,10 @@
 use std::{io, mem};
 
 use bytes::{Buf, Bytes, BytesMut};
-use tokio::io::AsyncReadExt;
-use tokio::net::tcp::OwnedReadHalf;
+use tokio::io::{AsyncReadExt, ReadHalf};
 
 use super::frame::{CallId, HEADER_BYTES, Header, Kind, MAX_MESSAGE_BYTES, garbage};
+use super::key::PeerStream;
 
 const READ_BYTES: usize = 8 << 10;
 
@@ -22,14 +22,14 @@ pub enum Received {
 }
 
 pub struct Inbox {
-    socket: OwnedReadHalf,
+    socket: ReadHalf<PeerStream>,
     buffer: BytesMut,
     /// The large message so far.
     parts: Vec<u8>,
 }
 
 impl Inbox {
-    pub fn new(socket: OwnedReadHalf) -> Self {
+    pub fn new(socket: ReadHalf<PeerStream>) -> Self {
         Self { socket, buffer: BytesMut::new(), parts: Vec::new() }
     }
 
@@ -52,9 +52,8 @@ impl Inbox {
     }
 
     fn decode(&mut self, header: Header) -> io::Result<Received> {
-        let Header { kind, id, len, .. } = header;
+        let Header { kind, id, len } = header;
         let payload = &self.buffer[HEADER_BYTES..][..len];
-        header.verify(payload)?;
         if matches!(kind, Kind::Part | Kind::LastPart) {
             if self.parts.len() + len > MAX_MESSAGE_BYTES {
                 return Err(garbage("a message is too large"));

@@ -1,6 +1,6 @@
 //! Calls between nodes.
 //!
-//! A node keeps one TCP connection to each peer that it calls, and all its calls share it. Messages
+//! A node keeps one TLS connection to each peer that it calls, and all its calls share it. Messages
 //! that are ready together are written together.
 //! Large messages travel in parts, and small ones pass between the parts.
 
@@ -8,11 +8,12 @@ mod connection;
 mod dial;
 mod frame;
 mod inbox;
+mod key;
 mod outbox;
 mod server;
 
 use std::net::IpAddr;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,6 +27,7 @@ use tokio::sync::oneshot;
 
 use self::connection::Connection;
 pub use self::frame::MAX_MESSAGE_BYTES;
+pub use self::key::{PeerKey, PeerStream};
 pub use self::server::PeerServer;
 use crate::Lanes;
 
@@ -45,6 +47,7 @@ enum Peer {
 pub struct TcpNetwork {
     peers: Arc<Peers>,
     source: IpAddr,
+    key: OnceLock<PeerKey>,
     runtime: Handle,
 }
 
@@ -53,7 +56,12 @@ impl TcpNetwork {
     pub fn new(source: IpAddr, lanes: &Lanes) -> Self {
         let (peers, runtime) = (Arc::default(), lanes.handle(Lane::Requests).clone());
         runtime.spawn(watch(Arc::downgrade(&peers)));
-        Self { peers, source, runtime }
+        Self { peers, source, key: OnceLock::new(), runtime }
+    }
+
+    /// Until there is one, nothing is sent.
+    pub fn key(&self) -> Option<PeerKey> {
+        self.key.get().cloned()
     }
 
     fn peer(&self, address: &str) -> Option<Peer> {
@@ -64,15 +72,26 @@ impl TcpNetwork {
         if peers.len() >= MAX_PEERS {
             return None;
         }
+        let key = self.key()?;
         let (report, dialled) = oneshot::channel();
         let peer = Peer::Dialling(dialled.shared());
         peers.insert(address.to_owned(), peer.clone());
-        self.runtime.spawn(connect(self.peers.clone(), address.to_owned(), self.source, report));
+        self.runtime.spawn(connect(
+            self.peers.clone(),
+            address.to_owned(),
+            self.source,
+            key,
+            report,
+        ));
         Some(peer)
     }
 }
 
 impl Network for TcpNetwork {
+    fn set_key(&self, key: &[u8; 32]) {
+        assert!(self.key.set(PeerKey::new(key)).is_ok(), "a network serves one node");
+    }
+
     fn call(&self, address: &str, message: Bytes) -> BoxFuture<'static, Result<Bytes, CallError>> {
         let peer = self.peer(address);
         Box::pin(async move {
@@ -91,21 +110,22 @@ async fn connect(
     peers: Arc<Peers>,
     address: String,
     source: IpAddr,
+    key: PeerKey,
     report: oneshot::Sender<Result<Arc<Connection>, CallError>>,
 ) {
-    let (reader, writer) = match dial::dial(&address, source).await {
-        Ok(stream) => stream.into_split(),
+    let stream = match dial::dial(&address, source, &key).await {
+        Ok(stream) => stream,
         Err(error) => {
             peers.lock().remove(&address);
             report.send(Err(error)).ok();
             return;
         }
     };
-    let connection = Arc::new(Connection::new(writer));
+    let connection = Arc::new(Connection::default());
     peers.lock().insert(address.clone(), Peer::Connected(connection.clone()));
     report.send(Ok(connection.clone())).ok();
 
-    let reason = connection.run(reader).await;
+    let reason = connection.run(stream).await;
     tracing::debug!(address, %reason, "the connection to a peer ended");
     peers.lock().remove(&address);
     connection.close();

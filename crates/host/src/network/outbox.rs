@@ -5,17 +5,16 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::net::Shutdown;
 use std::{io, mem};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use socket2::SockRef;
-use tokio::net::tcp::OwnedWriteHalf;
+use tokio::io::{AsyncWriteExt, WriteHalf};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::Notify;
 
 use super::frame::{self, CallId, Kind, MAX_MESSAGE_BYTES, PART_BYTES};
+use super::key::PeerStream;
 
 const MAX_QUEUED_SMALL_BYTES: usize = 32 << 20;
 const MAX_QUEUED_LARGE_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
@@ -23,10 +22,11 @@ const MAX_QUEUED_LARGE_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// The queue is full or closed, and none of the message will be sent.
 pub struct Rejected;
 
+#[derive(Default)]
 pub struct Outbox {
-    socket: OwnedWriteHalf,
     queue: Mutex<Queue>,
     filled: Notify,
+    hung_up: Notify,
 }
 
 #[derive(Default)]
@@ -42,10 +42,6 @@ struct Queue {
 }
 
 impl Outbox {
-    pub fn new(socket: OwnedWriteHalf) -> Self {
-        Self { socket, queue: Mutex::default(), filled: Notify::new() }
-    }
-
     pub fn send(&self, id: CallId, message: Bytes) -> Result<(), Rejected> {
         if message.len() <= PART_BYTES {
             return self.send_frame(Kind::Whole, id, &message);
@@ -84,8 +80,16 @@ impl Outbox {
         }
     }
 
-    /// Writes what is queued, until the socket fails.
-    pub async fn flush(&self) -> io::Result<Infallible> {
+    /// Writes what is queued, until the socket fails or [`Self::hang_up`] is called.
+    pub async fn flush(&self, socket: WriteHalf<PeerStream>) -> io::Result<Infallible> {
+        tokio::select! {
+            biased;
+            () = self.hung_up.notified() => Err(io::ErrorKind::ConnectionAborted.into()),
+            failed = self.write_batches(socket) => failed,
+        }
+    }
+
+    async fn write_batches(&self, mut socket: WriteHalf<PeerStream>) -> io::Result<Infallible> {
         loop {
             self.filled.notified().await;
             // That scheduler runs a task straight after the one that woke it. The other makes it queue.
@@ -93,7 +97,8 @@ impl Outbox {
                 tokio::task::yield_now().await;
             }
             while let Some(batch) = self.next_batch() {
-                self.write_all(&batch).await?;
+                socket.write_all(&batch).await?;
+                socket.flush().await?;
             }
         }
     }
@@ -123,26 +128,13 @@ impl Outbox {
         Some(batch)
     }
 
-    async fn write_all(&self, mut bytes: &[u8]) -> io::Result<()> {
-        while !bytes.is_empty() {
-            self.socket.writable().await?;
-            match self.socket.try_write(bytes) {
-                Ok(written) => bytes = &bytes[written..],
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(())
-    }
-
-    /// Makes the connection's reader, and with it the connection, come to an end.
+    /// Makes [`Self::flush`], and with it the connection, come to an end.
     pub fn hang_up(&self) {
-        SockRef::from(self.socket.as_ref()).shutdown(Shutdown::Both).ok();
+        self.hung_up.notify_one();
     }
 
     /// Rejects all further messages, and returns those that certainly never left in full.
     pub fn close(&self) -> Vec<CallId> {
-        self.hang_up();
         let closed = Queue { closed: true, ..Queue::default() };
         let queue = mem::replace(&mut *self.queue.lock(), closed);
         let small = frame::headers(&queue.small).filter(|header| header.kind == Kind::Whole);

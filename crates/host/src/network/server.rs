@@ -1,5 +1,6 @@
 //! The answering end of peer connections.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, Weak};
@@ -10,15 +11,19 @@ use parking_lot::Mutex;
 use roost_node::world::{HangUp, Line};
 use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
-use super::dial::greet;
+use super::dial::{End, greet};
 use super::frame::{CallId, Kind, garbage};
 use super::inbox::{Inbox, Received};
+use super::key::PeerKey;
 use super::outbox::Outbox;
 use crate::{Listener, Port};
 
 const MAX_CONNECTIONS: usize = 4096;
+/// A connection is closed if it has not proved itself by the time that this many more have come.
+/// Strangers can hold no more sockets than this, and cannot keep a peer waiting for one.
+const MAX_UNPROVEN: usize = 512;
 /// For all messages that are being answered. Each counts as its size plus its task's.
 const MAX_BYTES_IN_HAND: u32 = 512 << 20;
 const TASK_BYTES: u32 = 4 << 10;
@@ -38,14 +43,14 @@ impl PeerServer {
     }
 
     /// Runs `answer` for each message in a task of its own, to its end even if the caller hangs up.
-    pub fn start<A, F>(listener: Listener, answer: A) -> Self
+    pub fn start<A, F>(listener: Listener, key: PeerKey, answer: A) -> Self
     where
         A: Fn(Bytes, HangUp) -> F + Send + Sync + 'static,
         F: Future<Output = Bytes> + Send + 'static,
     {
         let room = Arc::new(Semaphore::new(MAX_BYTES_IN_HAND as usize));
         let callers = Callers::default();
-        let answerer = Answerer { answer, room: room.clone(), callers: callers.clone() };
+        let answerer = Answerer { key, answer, room: room.clone(), callers: callers.clone() };
         tokio::spawn(Arc::new(answerer).accept(listener));
         Self { room, callers }
     }
@@ -63,6 +68,7 @@ impl PeerServer {
 }
 
 /// The far end of one connection.
+#[derive(Default)]
 struct Caller {
     outbox: Outbox,
     /// Of the calls that it still waits for.
@@ -70,6 +76,7 @@ struct Caller {
 }
 
 struct Answerer<A> {
+    key: PeerKey,
     answer: A,
     room: Arc<Semaphore>,
     callers: Callers,
@@ -81,25 +88,37 @@ where
     F: Future<Output = Bytes> + Send + 'static,
 {
     async fn accept(self: Arc<Self>, listener: Listener) {
+        let mut latest = VecDeque::with_capacity(MAX_UNPROVEN);
         loop {
             let (stream, permit) = listener.accept().await;
+            let (place, pushed_out) = oneshot::channel();
+            latest.truncate(MAX_UNPROVEN - 1);
+            latest.push_front(place);
             let answerer = self.clone();
             tokio::spawn(async move {
-                let Err(reason) = answerer.serve(stream).await;
+                let Err(reason) = answerer.serve(stream, pushed_out).await;
                 tracing::debug!(%reason, "a connection from a peer ended");
                 drop(permit);
             });
         }
     }
 
-    async fn serve(&self, mut stream: TcpStream) -> io::Result<Infallible> {
-        greet(&mut stream).await?;
-        let (reader, writer) = stream.into_split();
-        let caller = Arc::new(Caller { outbox: Outbox::new(writer), lines: Mutex::default() });
+    async fn serve(
+        &self,
+        socket: TcpStream,
+        pushed_out: oneshot::Receiver<Infallible>,
+    ) -> io::Result<Infallible> {
+        let stream = tokio::select! {
+            biased;
+            _ = pushed_out => return Err(garbage("it did not prove itself in time")),
+            greeted = greet(socket, &self.key, End::Callee) => greeted?,
+        };
+        let (reader, writer) = tokio::io::split(stream);
+        let caller = Arc::new(Caller::default());
         self.enlist(&caller);
         let ended = tokio::select! {
             ended = self.receive(Inbox::new(reader), &caller) => ended,
-            ended = caller.outbox.flush() => ended,
+            ended = caller.outbox.flush(writer) => ended,
         };
         caller.outbox.close();
         caller.lines.lock().clear();

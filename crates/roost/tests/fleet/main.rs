@@ -11,6 +11,7 @@ mod hostile_sql;
 mod idempotency;
 mod keyless;
 mod observing;
+mod peers;
 mod read_only;
 mod sockets;
 mod stored_data;
