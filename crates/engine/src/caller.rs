@@ -16,14 +16,14 @@ pub struct Caller {
 /// A hash of the name of whoever holds a token. It outlasts the token, so that a request repeated
 /// with a renewed one is still known for a repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Subject(u128);
+pub struct Subject([u8; 16]);
 
 impl Subject {
-    pub const NOBODY: Self = Self(0);
+    pub const NOBODY: Self = Self([0; 16]);
 
     pub fn named(name: &str) -> Self {
         let hash = blake3::hash(name.as_bytes());
-        Self(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")))
+        Self(*hash.as_bytes().first_chunk().expect("32 bytes"))
     }
 }
 
@@ -34,13 +34,14 @@ impl Caller {
     /// Of one length, so that it can be hashed with other things unambiguously.
     pub fn to_bytes(self) -> [u8; 17] {
         let mut bytes = [u8::from(self.read_only); 17];
-        bytes[1..].copy_from_slice(&self.subject.0.to_le_bytes());
+        bytes[1..].copy_from_slice(&self.subject.0);
         bytes
     }
 }
 
 impl fmt::Display for Caller {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{:x}", if self.read_only { "reader" } else { "writer" }, self.subject.0)
+        let role = if self.read_only { "reader" } else { "writer" };
+        write!(f, "{role}-{:x}", u128::from_le_bytes(self.subject.0))
     }
 }
