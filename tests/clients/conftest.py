@@ -30,9 +30,16 @@ class Node:
 class Fleet:
     nodes: list[Node]
     first_query: str
+    # Where its keys are, if it has any.
+    keys: str | None
+
+    def token(self, *flags):
+        return token_command(self.keys, "create", *flags) if self.keys else ""
 
     def describe(self, database, node=None):
-        with urllib.request.urlopen(f"{(node or self.nodes[0]).url}/db/{database}") as reply:
+        url = f"{(node or self.nodes[0]).url}/db/{database}"
+        headers = {"Authorization": f"Bearer {self.token('--admin')}"}
+        with urllib.request.urlopen(urllib.request.Request(url, headers=headers)) as reply:
             return json.load(reply)
 
     def owner_and_other(self, database):
@@ -40,10 +47,17 @@ class Fleet:
         return sorted(self.nodes, key=lambda node: node.name != owner)[:2]
 
 
+def token_command(directory, *args):
+    return subprocess.check_output([ROOST, "token", *args], cwd=directory, text=True).strip()
+
+
 @contextlib.contextmanager
-def running_fleet():
+def running_fleet(with_keys=False):
     with tempfile.TemporaryDirectory() as data:
         command = [ROOST, "dev", "--port=0", "--data", data, "--exit-with-stdin"]
+        if with_keys:
+            token_command(data, "keygen")
+            command += ["--keys", f"{data}/roost.pub"]
         dev = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         try:
             banner = ""
@@ -51,7 +65,7 @@ def running_fleet():
                 banner += dev.stdout.readline() or pytest.fail("roost dev did not start")
             found = re.findall(r"(\w+) +(\S+) +pid (\d+)", banner)
             *nodes, _bucket = [Node(name, url, int(pid)) for name, url, pid in found]
-            yield Fleet(nodes, banner[banner.index("curl ") :])
+            yield Fleet(nodes, banner[banner.index("curl ") :], data if with_keys else None)
         finally:
             dev.send_signal(signal.SIGINT)
             dev.wait()
@@ -67,4 +81,10 @@ def fleet():
 def own_fleet():
     """For a test that kills nodes."""
     with running_fleet() as fleet:
+        yield fleet
+
+
+@pytest.fixture
+def own_fleet_with_keys():
+    with running_fleet(with_keys=True) as fleet:
         yield fleet

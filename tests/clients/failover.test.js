@@ -1,4 +1,4 @@
-// The JavaScript client and Drizzle, over both transports, while a database's owner is killed.
+// The JavaScript client and Drizzle, over both transports and with a token, while a database's owner is killed.
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
@@ -69,10 +69,10 @@ function writers(client) {
 describe("through a failover under load", { concurrency: true, timeout: 120_000 }, () => {
   for (const scheme of ["http", "ws"]) {
     test(`every acknowledged write is there once, over ${scheme}`, async (t) => {
-      const fleet = await startFleet();
+      const fleet = await startFleet({ withKeys: true });
       t.after(() => fleet.stop());
       const connect = (node) => {
-        const client = createClient({ url: fleet.url("a", node, scheme) });
+        const client = createClient({ url: fleet.url("a", node, scheme), authToken: fleet.token("--db=a") });
         t.after(() => client.close());
         return client;
       };

@@ -1,6 +1,6 @@
 // A real fleet for the tests: `roost dev` on free ports.
 
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -11,9 +11,14 @@ import { fileURLToPath } from "node:url";
 export const ROOST =
   process.env.ROOST_BIN ?? fileURLToPath(new URL("../../target/release/roost", import.meta.url));
 
-export async function startFleet({ size = 3, flags = [] } = {}) {
+export async function startFleet({ size = 3, flags = [], withKeys = false } = {}) {
   const data = mkdtempSync(join(tmpdir(), "roost-"));
   const command = ["dev", "--port=0", `--nodes=${size}`, "--data", data, "--exit-with-stdin"];
+  const token = (...args) => execFileSync(ROOST, ["token", ...args], { cwd: data, encoding: "utf8" }).trim();
+  if (withKeys) {
+    token("keygen");
+    command.push("--keys", join(data, "roost.pub"));
+  }
   const dev = spawn(ROOST, [...command, ...flags], { stdio: ["pipe", "pipe", "inherit"] });
   const nodes = [];
   for await (const line of createInterface(dev.stdout)) {
@@ -25,10 +30,12 @@ export async function startFleet({ size = 3, flags = [] } = {}) {
 
   return {
     nodes,
+    token: (...flags) => token("create", ...flags),
     url: (database, node = nodes[0], scheme = "http") => `${node.url.replace("http", scheme)}/db/${database}/`,
     /** The database's owner, and another node. */
     async ownerAndOther(database) {
-      const { owner } = await (await fetch(`${nodes[0].url}/db/${database}`)).json();
+      const headers = withKeys ? { Authorization: `Bearer ${this.token("--admin")}` } : {};
+      const { owner } = await (await fetch(`${nodes[0].url}/db/${database}`, { headers })).json();
       return [nodes.find((n) => n.name === owner), nodes.find((n) => n.name !== owner)];
     },
     async stop() {

@@ -1,4 +1,4 @@
-"""The Python and Rust clients, while a database's owner is killed under their load."""
+"""The Python and Rust clients, with a token, while a database's owner is killed under their load."""
 
 import itertools
 import multiprocessing
@@ -17,26 +17,28 @@ WRITES = 50
 
 
 def survives_a_failover(fleet, start_writer):
-    """`start_writer(url)` gives the notes that are acknowledged, and a way to ask it to stop."""
-    first = libsql.connect(f"{fleet.nodes[0].url}/db/a/")
+    """`start_writer(url, token)` gives the notes as they are acknowledged, and a way to stop."""
+    token = fleet.token("--db=a")
+    first = libsql.connect(f"{fleet.nodes[0].url}/db/a/", auth_token=token)
     # With no constraint, which would hide a write that was applied twice.
     first.execute("CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT)")
     owner, other = fleet.owner_and_other("a")
     url = f"{other.url}/db/a/"
 
-    stream, stop = start_writer(url)
+    stream, stop = start_writer(url, token)
     acknowledged = list(itertools.islice(stream, WRITES))
     owner.kill()
     acknowledged += itertools.islice(stream, WRITES)
     stop()
     acknowledged += stream
     assert len(acknowledged) >= 2 * WRITES
-    assert notes(libsql.connect(url)) == acknowledged
+    assert notes(libsql.connect(url, auth_token=token)) == acknowledged
     assert fleet.describe("a", other)["owner"] != owner.name
 
 
-def write_until(stopped, url, acknowledge):
-    autocommit, interactive = libsql.connect(url, isolation_level=None), libsql.connect(url)
+def write_until(stopped, url, token, acknowledge):
+    autocommit = libsql.connect(url, auth_token=token, isolation_level=None)
+    interactive = libsql.connect(url, auth_token=token)
     for n in itertools.takewhile(lambda _: not stopped.is_set(), itertools.count()):
         body = f"note {n}"
         if n % 3 == 0:
@@ -54,12 +56,13 @@ def write_until(stopped, url, acknowledge):
         acknowledge.send(body)
 
 
-def test_every_write_acknowledged_to_python_is_there_once(own_fleet):
-    def start_writer(url):
+def test_every_write_acknowledged_to_python_is_there_once(own_fleet_with_keys):
+    def start_writer(url, token):
         # A process, because the client keeps the interpreter's lock while it waits.
         context = multiprocessing.get_context("spawn")
         stopped, (ours, theirs) = context.Event(), context.Pipe(duplex=False)
-        writer = context.Process(target=write_until, args=(stopped, url, theirs), daemon=True)
+        args = (stopped, url, token, theirs)
+        writer = context.Process(target=write_until, args=args, daemon=True)
         writer.start()
         theirs.close()
 
@@ -72,13 +75,13 @@ def test_every_write_acknowledged_to_python_is_there_once(own_fleet):
 
         return stream(), stopped.set
 
-    survives_a_failover(own_fleet, start_writer)
+    survives_a_failover(own_fleet_with_keys, start_writer)
 
 
-def test_every_write_acknowledged_to_rust_is_there_once(own_fleet):
-    def start_writer(url):
+def test_every_write_acknowledged_to_rust_is_there_once(own_fleet_with_keys):
+    def start_writer(url, token):
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-        writer = subprocess.Popen([RUST_CLIENT, url, ""], **pipes)
+        writer = subprocess.Popen([RUST_CLIENT, url, token], **pipes)
 
         def stream():
             yield from map(str.strip, writer.stdout)
@@ -86,4 +89,4 @@ def test_every_write_acknowledged_to_rust_is_there_once(own_fleet):
 
         return stream(), writer.stdin.close
 
-    survives_a_failover(own_fleet, start_writer)
+    survives_a_failover(own_fleet_with_keys, start_writer)

@@ -138,3 +138,14 @@ def test_a_connection_outlives_a_failover_but_its_open_transaction_does_not(own_
     busy.execute(INSERT, ("again",))
     busy.commit()
     assert notes(idle) == ["returned", "after", "again"]
+
+
+def test_a_token_is_needed_and_a_read_only_one_only_reads(own_fleet_with_keys):
+    fleet, node = own_fleet_with_keys, own_fleet_with_keys.nodes[0]
+    connect(node, "a", auth_token=fleet.token("--db=a")).execute("CREATE TABLE notes (id, body)")
+    reader = connect(node, "a", auth_token=fleet.token("--db=a", "--read-only"))
+    assert notes(reader) == []
+    with pytest.raises(ValueError, match="READONLY"):
+        reader.execute(INSERT, ("a",))
+    with pytest.raises(ValueError, match="takes a token"):
+        notes(connect(node, "a"))

@@ -5,7 +5,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::harness::{Call, Fleet, Socket, execute};
+use crate::harness::{Call, Fleet, Issuer, Socket, execute, until};
 
 fn insert(body: impl std::fmt::Display) -> String {
     format!("INSERT INTO notes VALUES ('{body}')")
@@ -169,6 +169,8 @@ async fn a_client_that_breaks_the_protocol_is_told_how() {
     };
     let unknown = handshake().header("Sec-WebSocket-Protocol", "chat").send().await;
     assert_eq!(unknown.refusal(), (400, "BAD_HEADER".into()));
+    let foreign = handshake().header("Origin", "https://example.com").send().await;
+    assert_eq!(foreign.refusal(), (403, "FORBIDDEN".into()));
 }
 
 #[tokio::test]
@@ -179,4 +181,39 @@ async fn large_messages_pass_both_ways() {
     let stmt = json!({"sql": "SELECT ?", "args": [{"type": "text", "value": text}]});
     let response = socket.ask(json!({"type": "execute", "stream_id": 0, "stmt": stmt})).await;
     assert!(response.unwrap()["result"]["rows"][0][0]["value"] == text);
+}
+
+#[tokio::test]
+async fn a_socket_can_do_only_what_its_latest_token_allows() {
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys(1, &issuer).await;
+    let mut stranger = Socket::connect(fleet.address(0), "a").await;
+    let answer = stranger.hello(Some(&issuer.token("--db b").await)).await;
+    assert_eq!((&answer["error"]["code"], stranger.next().await), (&json!("FORBIDDEN"), Err(1008)));
+
+    let mut socket = Socket::connect(fleet.address(0), "a").await;
+    let renew = async |socket: &mut Socket, flags: &str| {
+        let token = issuer.token(&format!("--db a {flags}")).await;
+        assert_eq!(socket.hello(Some(&token)).await["type"], "hello_ok");
+    };
+    renew(&mut socket, "--expires-in 1h").await;
+    for stream in 0..3 {
+        socket.ask(json!({"type": "open_stream", "stream_id": stream})).await.unwrap();
+    }
+    socket.run(0, "CREATE TABLE notes (body)").await.unwrap();
+    socket.run(0, "BEGIN").await.unwrap();
+
+    renew(&mut socket, "--expires-in 3s").await;
+    let has_expired = async || socket.run(1, "SELECT 'a'").await == Err("TOKEN_EXPIRED".into());
+    until("the token to expire", has_expired).await;
+    renew(&mut socket, "--expires-in 2h").await;
+    socket.run(0, &insert("kept")).await.unwrap();
+    socket.run(0, "COMMIT").await.unwrap();
+
+    socket.run(0, "BEGIN").await.unwrap();
+    socket.run(0, &insert("lost")).await.unwrap();
+    renew(&mut socket, "--read-only").await;
+    assert_eq!(socket.run(0, "COMMIT").await.unwrap_err(), "BATON_INVALID");
+    assert_eq!(socket.run(2, &insert("refused")).await.unwrap_err(), "SQLITE_READONLY");
+    assert_eq!(socket.run(2, "SELECT body FROM notes").await.unwrap(), ["kept"]);
 }
