@@ -17,7 +17,7 @@ as each request arrives: a baton holds only 256 KiB of it and for one stream, wh
 
 - **A failed call ends its stream.** The obvious reading of "not executed" lets the stream go on. But a client may have sent
   `INSERT` behind the `BEGIN` that was refused, and that would commit by itself.
-- **`close_stream` never fails.** The JavaScript client closes its whole socket if it does.
+- **`close_stream` never fails,** even if the owner cannot be told. The JavaScript client would never use that stream's id again.
 - **Closing usually makes no call.** That client opens and closes a stream for each statement. The node looks inside the baton,
   and tells the owner only if a connection is held there.
 - **A node sends a close frame only once all that it began is answered.** Otherwise a drain would turn requests into unknown ones.
@@ -30,8 +30,8 @@ Requests that are waiting on a stream go as one pipeline. 100 inserts on one str
 
 | | ms |
 |---|---|
-| each awaited | AWAITED |
-| all sent at once | PIPELINED |
+| each awaited | 10,613; 10,551; 10,985 |
+| all sent at once | 200; 240; 204 |
 
 A request that arrives while its stream has a call under way still waits for that call, so for the bucket twice. To avoid that,
 a baton would have to be known before its reply had passed the gate. It was not tried.
@@ -42,4 +42,10 @@ a baton would have to be known before its reply had passed the gate. It was not 
 go uncounted by the node's memory limit, even before the client had shown a token. The server's half of the framing is 200
 lines with no I/O, counts bytes as they arrive, and allows a stranger 16 KiB. It is fuzzed, and tested against `tungstenite` and npm's `ws`.
 
-BOUNDS
+## Bounds, as seen once on the same fleet
+
+- 5,000 idle sockets took the node from 46 to 168 MiB: 25 KiB each, of which 16 are the buffer for reading.
+- A client sent 200,000 requests for 100 kB each and read nothing. The node stopped reading, grew by 70 MiB, and had dropped it by 94 s.
+- A client with no `hello` was closed at 30 s, and one that answered no pings at 90 s. One that only answered pings stayed. No test waits for these.
+
+As over HTTP, a reply is counted only once it exists. Many streams that each ask for 32 MiB at one moment are not held back.
