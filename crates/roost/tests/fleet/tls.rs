@@ -5,10 +5,14 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Stdio;
 
+use futures::{SinkExt, StreamExt};
 use reqwest::{Certificate, Client, ClientBuilder, Version};
 use roost_bucket::{BucketConfig, Server};
+use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::protocol::Role;
 
 use crate::harness::{Issuer, roost, until};
 
@@ -55,6 +59,15 @@ async fn clients_get_both_protocols_and_the_latest_certificate_and_stallers_get_
     let old_fashioned = trusting_first().http1_only().build().unwrap();
     assert_eq!(ask(&old_fashioned, "https").await, Some(Version::HTTP_11));
     assert_eq!(ask(&first, "http").await, None);
+
+    let handshake = (old_fashioned.get(format!("https://{address}/db/a/")))
+        .header("Upgrade", "websocket")
+        .header("Sec-WebSocket-Key", "AAAAAAAAAAAAAAAAAAAAAA==")
+        .header("Sec-WebSocket-Version", "13");
+    let upgraded = handshake.send().await.unwrap().upgrade().await.unwrap();
+    let mut socket = WebSocketStream::from_raw_socket(upgraded, Role::Client, None).await;
+    socket.send(json!({"type": "hello", "jwt": token}).to_string().into()).await.unwrap();
+    assert_eq!(socket.next().await.unwrap().unwrap(), r#"{"type":"hello_ok"}"#.into());
 
     let second = install_certificate(directory)().build().unwrap();
     until("the new certificate", async || ask(&second, "https").await.is_some()).await;
