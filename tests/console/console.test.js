@@ -1,9 +1,13 @@
 // The console, in a real browser, on a real fleet.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { startFleet } from "../clients/fleet.js";
+import { ROOST, startFleet } from "../clients/fleet.js";
 import { launch } from "./browser.js";
 
 const HOSTILE = `<img src=x onerror="document.title='owned'">`;
@@ -88,4 +92,31 @@ test("a takeover appears with its reason, and a node that has gone says so", asy
   await sees(page, "#charts", third.name);
   await sees(page, "#health", "2 nodes serving");
   await sees(orphan, "#trouble", "does not answer");
+});
+
+test("a fleet with keys asks for a token, and shows only what it allows", async (t) => {
+  const cwd = mkdtempSync(join(tmpdir(), "roost-keys-"));
+  const token = (...flags) => execFileSync(ROOST, ["token", ...flags], { cwd, encoding: "utf8" }).trim();
+  token("keygen");
+  const locked = await startFleet({ size: 1, flags: ["--keys", join(cwd, "roost.pub")] });
+  t.after(() => locked.stop().then(() => rmSync(cwd, { recursive: true })));
+  const page = await open(t, locked.nodes[0].url);
+  const enter = async (text) => {
+    await page.getByLabel("Token").fill(text);
+    await page.getByRole("button", { name: "Continue" }).click();
+  };
+
+  await enter("nonsense");
+  await sees(page, "#refusal", /token/);
+  await enter(token("create", "--db", "mine"));
+  await sees(page, "#trouble", "admin token");
+  await page.goto(`${locked.nodes[0].url}/#db/mine`);
+  await run(page, "CREATE TABLE t (x)", "0 rows changed");
+
+  await page.getByRole("button", { name: "Change token" }).click();
+  await enter(token("create", "--admin", "--read-only"));
+  await sees(page, "#details", "Epoch");
+  await run(page, "DROP TABLE t", /read-?only/);
+  await page.getByRole("link", { name: "Fleet" }).click();
+  await sees(page, "#health", "1 node serving");
 });
