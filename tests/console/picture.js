@@ -1,6 +1,7 @@
 // Makes docs/console.png: a fleet under load, one of whose nodes is killed and another stopped.
 // Usage: node picture.js FILE
 
+import { request } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { startFleet } from "../clients/fleet.js";
@@ -20,7 +21,8 @@ async function session(number) {
   await sleep(Math.random() * 15_000);
   for (let sql = CREATE; !isOver; sql = Math.random() < 0.7 ? WRITE : READ) {
     const body = JSON.stringify({ requests: [{ type: "execute", stmt: { sql } }, { type: "close" }] });
-    await (await fetch(url, { method: "POST", body })).arrayBuffer();
+    // Not fetch, which would need more than a core for this.
+    await new Promise((done) => request(url, { method: "POST" }, (reply) => done(reply.toArray())).end(body));
     await sleep(Math.random() * 1500);
   }
 }

@@ -259,8 +259,9 @@ impl Shared {
             drop(term);
             self.metrics.terms_lost.inc();
             let note = self.read_term(id).await.and_then(|(record, _)| record.seal_note);
-            let (reason, by) = note.map(|note| (note.reason.label(), note.by)).unzip();
-            tracing::warn!(term = %id, reason, by, "this term was sealed; starting afresh");
+            let (reason, by) = note.map(|note| (note.reason, note.by)).unzip();
+            let (code, reason) = (reason.map(Reason::label), reason.map(tracing::field::display));
+            tracing::warn!(term = %id, reason, code, by, "this term was sealed; starting afresh");
             // A node that cannot write a log would be sealed again as soon as it had joined. One
             // more seal in a log that is over shows that it can, and changes nothing.
             let first_cell = keys::cell(id, Cell(0));

@@ -74,9 +74,9 @@ pub(crate) async fn seal(node: &Arc<Shared>, term: TermId, reason: Reason, wait:
         note.finished_ms = Some(wall_clock_ms(node));
     }
     if swap(node, sealed, version).await.is_some() {
-        let reason = record.seal_note.map_or(reason, |note| note.reason).label();
-        let took_ms = (node.tasks.now() - began).as_millis() as u64;
-        tracing::info!(%term, node = record.member.name, reason, took_ms, "sealed");
+        let reason = record.seal_note.map_or(reason, |note| note.reason);
+        let (code, took_ms) = (reason.label(), (node.tasks.now() - began).as_millis() as u64);
+        tracing::info!(%term, node = record.member.name, %reason, code, took_ms, "sealed");
     }
 }
 
@@ -124,7 +124,7 @@ async fn swap_to_sealing(
             return None;
         }
         let holder = &record.member.name;
-        tracing::warn!(%term, node = holder, reason = reason.label(), "sealing, because {reason}");
+        tracing::warn!(%term, node = holder, %reason, code = reason.label(), "sealing");
         if record.state.is_being_sealed() {
             return Some((record, version));
         }

@@ -71,7 +71,7 @@ async fn a_frozen_node_holds_up_no_survey_and_every_node_can_say_why_it_was_take
     assert_eq!(total(&fleet, 0..2, &format!(r#"roost_seals_total{{reason="{reason}""#)).await, 1.0);
 
     fleet.signal(2, Signal::CONT);
-    let says_why = |line: &Value| line["reason"] == reason && line["by"] == takeover["by"];
+    let says_why = |line: &Value| line["code"] == reason && line["by"] == takeover["by"];
     until("the sleeper to log why", async || fleet.log(2).iter().any(says_why)).await;
     assert_eq!(total(&fleet, [2], "roost_terms_lost_total").await, 1.0);
 
