@@ -112,7 +112,7 @@ in `crates/sim/tests/scenarios`.
 - **Found** by the fuzzer of frames: a caller got a reply that its peer had not sent.
 - **Cause.** Frames relied on TCP's checksum. A damaged request would have been committed, under good checksums from then on.
 - **Missed** because the simulator's network loses and delays messages but never alters one.
-- **Fix.** Each frame has a CRC-32 over its kind, call and payload. A wrong one ends the connection. What that costs was not measured.
+- **Fix.** Each frame was given a CRC-32, which [TLS](security.md#between-nodes) has since replaced. Damage ends the connection.
 
 ## Numbers that were read could overflow
 

@@ -124,7 +124,7 @@ async fn garbage_and_half_requests_on_either_port_cost_only_their_connection() {
         format!("{head}\r\ntransfer-encoding: chunked\r\n\r\n{:x}\r\n{body}\r\nzz", body.len())
             .into(),
         format!("{head}\r\nx: {}", "y".repeat(100_000)).into(),
-        // Sound framing for the peer port, around a message that means nothing.
+        // What a peer might say, but without the TLS that it would say it in.
         [&b"roost\r\n\x01\x01\0\0\0\0\0\0\0\0\x04\0\0\0"[..], &[0xff; 4]].concat(),
     ];
     changes_nothing(async |fleet, node| {

@@ -11,7 +11,7 @@ use rustls::pki_types::PrivatePkcs8KeyDer;
 use rustls::pki_types::pem::PemObject;
 use serde_json::{Value, json};
 
-use crate::harness::{Call, Fleet, Issuer, until};
+use crate::harness::{Call, Fleet, Issuer, Socket, until};
 
 const FAR_OFF: u64 = 1 << 36;
 
@@ -47,8 +47,9 @@ async fn no_route_serves_a_stranger_or_a_token_for_something_else() {
     let notes = |sql| fleet.db(0, "victim").call(&[sql]).token(&own);
     notes("CREATE TABLE notes AS SELECT 'private' AS body").executed().await.column();
 
-    let about_fleet =
-        || ["/fleet", "/fleet?load", "/metrics"].map(|path| Call::get(fleet.address(0), path));
+    let admin_paths =
+        ["/fleet", "/fleet?load", "/metrics", "/db?prefix=acme.", "/db/victim/record"];
+    let about_fleet = || admin_paths.map(|path| Call::get(fleet.address(0), path));
     for call in routes_of(&fleet, "victim").into_iter().chain(about_fleet()) {
         let reply = call.send().await;
         assert_eq!(reply.refusal(), (401, "TOKEN_MISSING".into()));
@@ -192,6 +193,34 @@ async fn keys_are_added_and_removed_without_a_restart() {
     fs::write(issuer.keys_file(), "").unwrap();
     becomes(&new, 401).await;
     assert_eq!(status_with(&fleet, 0, "").await, 401);
+}
+
+#[tokio::test]
+async fn a_socket_has_only_what_its_latest_token_allows_and_only_while_that_is_good() {
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys(1, &issuer).await;
+    let (writer, reader) = (issuer.token("--db a").await, issuer.token("--db a --read-only").await);
+    for token in [None, Some("x"), Some(&*issuer.token("--db b").await)] {
+        let mut socket = Socket::connect(fleet.address(0), "a").await;
+        assert_eq!(socket.hello(token).await["type"], "hello_error");
+        assert!(socket.next().await.is_err());
+    }
+
+    let mut socket = Socket::connect(fleet.address(0), "a").await;
+    assert_eq!(socket.hello(Some(&writer)).await["type"], "hello_ok");
+    for stream in 0..2 {
+        socket.ask(json!({ "type": "open_stream", "stream_id": stream })).await.unwrap();
+    }
+    for sql in ["CREATE TABLE notes (body)", "BEGIN", "INSERT INTO notes VALUES ('draft')"] {
+        socket.run(0, sql).await.unwrap();
+    }
+    assert_eq!(socket.hello(Some(&reader)).await["type"], "hello_ok");
+    assert!(socket.run(0, "COMMIT").await.is_err());
+    assert_eq!(socket.run(1, "DROP TABLE notes").await.unwrap_err(), "SQLITE_READONLY");
+    assert!(socket.run(1, "SELECT body FROM notes").await.unwrap().is_empty());
+
+    fs::write(issuer.keys_file(), "").unwrap();
+    until("the key to go", async || socket.run(1, "SELECT '1'").await.is_err()).await;
 }
 
 #[tokio::test]
