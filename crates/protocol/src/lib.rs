@@ -10,6 +10,7 @@ pub mod overload;
 pub mod peer_clock;
 pub mod placement;
 pub mod receipts;
+pub mod restraint;
 pub mod scan;
 pub mod seal;
 pub mod shares;

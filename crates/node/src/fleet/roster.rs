@@ -12,6 +12,8 @@ use roost_protocol::placement::Placement;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+use super::restraint::Calls;
+
 /// Sealed terms that are remembered. A forgotten one costs a read of its record.
 const SEALED_KEPT: usize = 1024;
 
@@ -26,6 +28,7 @@ pub(crate) struct Peer {
     pub unreachable: AtomicBool,
     /// It has called itself overloaded since this was last cleared.
     pub refused: AtomicBool,
+    pub calls: Calls,
     pub clock: Mutex<PeerClock>,
     /// How far its log had come when it last answered a probe.
     pub landed_to: Mutex<Slot>,
@@ -52,6 +55,7 @@ impl Peer {
             suspected: AtomicBool::new(false),
             unreachable: AtomicBool::new(false),
             refused: AtomicBool::new(false),
+            calls: Calls::default(),
             clock: Mutex::default(),
             landed_to: Mutex::default(),
             shed: AtomicU8::new(0),

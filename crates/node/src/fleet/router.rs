@@ -157,6 +157,10 @@ impl Journey<'_> {
     }
 
     async fn attempt(&mut self, peer: &Peer) -> Outcome {
+        let _counted = match peer.calls.begin(self.node, &self.name) {
+            Ok(counted) => counted,
+            Err(refusal) => return Outcome::Failed(refusal),
+        };
         let to = peer.member.term;
         let call = Call {
             name: self.name.clone(),
@@ -175,7 +179,13 @@ impl Journey<'_> {
         self.attempt_under_way = false;
         match outcome {
             Outcome::TermOver => self.node.roster.suspect(peer),
-            Outcome::Failed(Failure::Overloaded(_)) => peer.refused.store(true, Ordering::Relaxed),
+            Outcome::Failed(Failure::Overloaded(_)) => {
+                peer.refused.store(true, Ordering::Relaxed);
+                // Transfers have limits of their own, which say nothing of the peer's load.
+                if !matches!(self.work, Work::Whole(_)) {
+                    peer.calls.handle_refusal(self.node.tasks.now());
+                }
+            }
             _ => {}
         }
         outcome

@@ -1,0 +1,59 @@
+//! Counts the calls under way to a peer, by entity, for as long as its [`Restraint`] has a limit.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use roost_format::EntityName;
+use roost_protocol::restraint::Restraint;
+
+use crate::node::Shared;
+use crate::request::Failure;
+use crate::world::Instant;
+
+#[derive(Default)]
+pub(crate) struct Calls(Mutex<Counts>);
+
+#[derive(Default)]
+struct Counts {
+    restraint: Restraint,
+    under_way: BTreeMap<EntityName, usize>,
+}
+
+pub(crate) struct Counted<'a> {
+    calls: &'a Calls,
+    name: &'a EntityName,
+}
+
+impl Calls {
+    pub fn handle_refusal(&self, now: Instant) {
+        self.0.lock().restraint.handle_refusal(now);
+    }
+
+    /// The call counts until the result is dropped.
+    pub fn begin<'a>(
+        &'a self,
+        node: &Shared,
+        name: &'a EntityName,
+    ) -> Result<Option<Counted<'a>>, Failure> {
+        let mut counts = self.0.lock();
+        let nodes = || node.roster.view().peers.len();
+        let Some(limit) = counts.restraint.limit(node.tasks.now(), nodes) else { return Ok(None) };
+        let under_way = counts.under_way.entry(name.clone()).or_default();
+        if *under_way >= limit {
+            return Err(Failure::overloaded("The database has more work than its owner can do"));
+        }
+        *under_way += 1;
+        Ok(Some(Counted { calls: self, name }))
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        let under_way = &mut self.calls.0.lock().under_way;
+        let count = under_way.get_mut(self.name).expect("this call is counted");
+        *count -= 1;
+        if *count == 0 {
+            under_way.remove(self.name);
+        }
+    }
+}
