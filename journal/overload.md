@@ -60,5 +60,6 @@ either because entities were slow to leave or because the peers were refusing to
 
 ## What is left
 
-A refusal still costs an HTTP request, and often a forward. Clients that retry for ever, with a backlog large enough, can use up a node with those alone.
+A refusal still costs an HTTP request. Clients that retry for ever, with a backlog large enough, can use up a node with those alone.
+On real machines the forwards did just that, and are now limited: see [real-machines.md](real-machines.md).
 The longest waits above belong to requests that were refused many times; there is no fairness between them.

@@ -1,0 +1,78 @@
+# Real machines
+
+## The problem
+
+With 80 nodes, the load and the bucket on one machine, `peak-kill` met or missed its marks by how much CPU that machine had left. Loopback also
+makes a call nearly free, and resets a dead process's connections at once.
+
+## The lab, taken apart
+
+**The bucket.** `peak` moves 350 MB/s, which is more than one small machine carries. One front with the objects behind it would still carry
+it all, so every member is a front, and relays to the object's holder. For the limits we weighed a fixed part for each member, which refuses
+too early when requests are uneven, and gossip, which is not exact. Every request asks the first member instead, many to a message. A bare PUT's median
+was 106 ms in `peak` and 111 with faults, where the set latency's is 100. FILL
+
+**Clocks.** An entity belongs to one machine of the load, so only the times of faults are compared across machines, with a stated error.
+
+## Conditions
+
+Virtual machines with 4 GiB a core, 1 to 2 ms apart, whose processors differ by up to a factor of two. Their traffic goes through tunnels
+in user space, on their own cores, which **took twice the CPU that the node did**. So a message costs more here than on a real network. The bucket's delays and limits are
+simulated. 80 nodes had 2 cores each, but 4 for `n0`; the bucket had 12 machines of 2, and the load 13. Commit `3cf3347`, one run each.
+
+## `peak`
+
+Every mark was met, with no violation in 141,600 entities read back.
+
+| | |
+|---|---|
+| commits | 40,363 a second; p50 139 ms, p99 258, p99.9 457; worst group's p99 316 |
+| reads, wakes | p50 3.8 ms, p99 180; p50 385 ms, p99 749 |
+| longest wait | 5.3 s: three interactive transactions of one entity, not explained. The next was 1.7 s |
+| bucket | 2,629 writes a second, none throttled; $0.327 a million commits |
+| from outside, over all 106 machines | median CPU 60%, memory 8%. The five busiest, at 86 to 98%, sent the load, whose lag had a p99 of 1.5 ms |
+| from inside, a node | median 0.23 cores and 534 MiB; at most 0.47 and 851. That is 361 µs a request |
+
+## Four faults
+
+`tests/faults/machines.toml`. A machine was cut from the network before it lost power, so that it died silently. P1 to P4 held in all 148,633 entities, and
+no healthy node lost its term. **The run failed**, with 87 breaches of P5 and 57,533 unanswered requests after the last fault.
+
+| fault | seal begun after | sealed after | longest wait |
+|---|---|---|---|
+| power cut of the machine with 2,000 full-size entities | 3.6 s | 5.3 s | 8.5 s |
+| freeze for 15 s | 3.1 s | 4.3 s | 6.2 s |
+| cut from peers and bucket for 20 s | 3.5 s | 4.6 s | 6.3 s |
+| power cut of ten | 3.2 to 4.1 s | 5.0 to 11.1 s | never answered |
+
+Figures marked * come from the history of one of the 13 machines of the load, which is all that we kept.
+
+- **A silent death takes over 3 s to notice**, which SIGKILL on loopback hides. With it the first fault would miss `peak-kill`'s 7 s. The other entities' commit p99
+  was 345 ms* over the 68 s around it, inside the mark of 500 that one machine sometimes misses.
+- **Heirs read past the bucket's limit.** For 2 s after the ten, reads of records, packs and terms were refused 4,500 times a second. The logs then ran at about half
+  their pace for 10 s. Entities whose heir stayed healthy waited up to 16 s*.
+- **One node never recovered.** It owned an entity with 800 commits a second, had little CPU to spare, and fell behind in the failover. Over the run clients gave up or were refused
+  2.2 million times. Every wait of over 20 s* was for an entity at home on that node. It was saturated until the load ended, and ever less of its CPU was the process's: 0.6 cores, then 0.35.
+  Two machines also never got their links to the ten back, by no doing of ours, but that came 15 s after the collapse began.
+
+A rehearsal at a tenth of the size, on 8 nodes of one core (`fab51b2`), lost two at once. The rest were saturated, and one request took 20.09 s, which breaks P5.
+
+When all 80 were restarted for the read-back, with no budget but the bucket still limited, seals took up to 21 s, and 323 were begun for 80 terms.
+
+## Retries that keep a node down
+
+We had taken refusals to be cheap ([overload.md](overload.md)). But every retry was forwarded to the owner, and to take a call from the network and refuse it costs a good part
+of serving it. Shedding cannot help: it moves whole entities, and a node that inherits the busy one falls in turn.
+
+So the node that takes the request now refuses it (`protocol::restraint`). The limit is on calls *under way*, so it also holds when the owner
+is too far behind to refuse. It is for each *entity*, or the busy one's retries would take the places of its neighbours.
+
+`tests/faults/hot-spike.toml` offers one entity 4,800 commits a second for 6 s, and otherwise 800. On 8 machines of one core:
+
+| | unanswered | refused | timed out | other entities' commit p99 | longest wait | after the spike |
+|---|---|---|---|---|---|---|
+| before | 38,626 | 1,521,000 | 309,000 | 4,239 ms | never | never recovered |
+| after | 0 | 90,000 | 0 | 227 ms | 8.6 s | recovered in 8 s |
+| after, another seed | 0 | 107,000 | 0 | 231 ms | 9.3 s | |
+
+The four faults have not yet been repeated at full size with this fix.
