@@ -250,3 +250,10 @@ in `crates/sim/tests/scenarios`.
 - **Missed** because the scenarios damaged only what was needed: needless segments used to be deleted.
 - **Fix.** The owner reads its term's record. If that is open the object is no seal, and it is replaced. A node that dies within 32 slots
   of such an object still leaves the loss.
+
+## Retries for one busy entity kept its owner down, and its neighbours with it
+
+- **Found** on 80 machines, after ten were lost at once: 87 breaches of P5 and 57,533 unanswered requests ([real-machines.md](real-machines.md)).
+- **Cause.** Every retry was forwarded to the overloaded owner, which spent its CPU on taking them from the network and refusing them.
+- **Missed** because on loopback a forward costs little, and a node borrows the cores of its peers.
+- **Fix.** A node that has been refused limits each entity's calls to that peer. `tests/faults/hot-spike.toml` shows it on machines of one core.

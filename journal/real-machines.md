@@ -57,7 +57,7 @@ Figures marked * come from the history of one of the 13 machines of the load, wh
 
 A rehearsal at a tenth of the size, on 8 nodes of one core (`fab51b2`), lost two at once. The rest were saturated, and one request took 20.09 s, which breaks P5.
 
-When all 80 were restarted for the read-back, with no budget but the bucket still limited, seals took up to 21 s, and 323 were begun for 80 terms.
+When all 80 were restarted for the read-back, with no budget but the bucket still limited, seals took up to 27 s, and 323 were begun for 80 terms.
 
 ## Retries that keep a node down
 
