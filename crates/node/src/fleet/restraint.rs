@@ -7,7 +7,6 @@ use roost_format::EntityName;
 use roost_protocol::restraint::Restraint;
 
 use crate::node::Shared;
-use crate::request::Failure;
 use crate::world::Instant;
 
 #[derive(Default)]
@@ -18,6 +17,8 @@ struct Counts {
     restraint: Restraint,
     under_way: BTreeMap<EntityName, usize>,
 }
+
+pub(crate) struct AtLimit;
 
 pub(crate) struct Counted<'a> {
     calls: &'a Calls,
@@ -34,13 +35,13 @@ impl Calls {
         &'a self,
         node: &Shared,
         name: &'a EntityName,
-    ) -> Result<Option<Counted<'a>>, Failure> {
+    ) -> Result<Option<Counted<'a>>, AtLimit> {
         let mut counts = self.0.lock();
         let nodes = || node.roster.view().peers.len();
         let Some(limit) = counts.restraint.limit(node.tasks.now(), nodes) else { return Ok(None) };
         let under_way = counts.under_way.entry(name.clone()).or_default();
         if *under_way >= limit {
-            return Err(Failure::overloaded("The database has more work than its owner can do"));
+            return Err(AtLimit);
         }
         *under_way += 1;
         Ok(Some(Counted { calls: self, name }))

@@ -157,9 +157,8 @@ impl Journey<'_> {
     }
 
     async fn attempt(&mut self, peer: &Peer) -> Outcome {
-        let _counted = match peer.calls.begin(self.node, &self.name) {
-            Ok(counted) => counted,
-            Err(refusal) => return Outcome::Failed(refusal),
+        let Ok(_counted) = peer.calls.begin(self.node, &self.name) else {
+            return Outcome::Failed(Failure::overloaded("The database's owner is overloaded"));
         };
         let to = peer.member.term;
         let call = Call {
