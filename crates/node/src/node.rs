@@ -104,23 +104,22 @@ impl Node {
     /// Runs a request wherever its entity is, and returns the body of the response.
     pub async fn request(&self, request: Request) -> Result<Bytes, Failure> {
         let arrived = self.0.tasks.now();
-        let ended = self.route(request).await;
+        let Request { name, caller, endpoint, body, idempotency_key, strict } = request;
+        let key_is_clients = idempotency_key.is_some();
+        let key = self.0.request_key(idempotency_key.as_deref());
+        let ended = match self.0.clients.admit(body.len()) {
+            Ok(_inside) => {
+                let work = Work::Sql(Sql { caller, endpoint, body, key, key_is_clients, strict });
+                self.reply(router::route(&self.0, name, work).await).await
+            }
+            Err(refusal) => Err(refusal),
+        };
         self.0.metrics.count_request(ended.as_ref().err(), self.0.tasks.now() - arrived);
         ended
     }
 
-    async fn route(&self, request: Request) -> Result<Bytes, Failure> {
-        let Request { name, caller, endpoint, body, idempotency_key, strict } = request;
-        let key_is_clients = idempotency_key.is_some();
-        let key = self.0.request_key(idempotency_key.as_deref());
-        let _inside = self.0.clients.admit(body.len())?;
-        match router::route(
-            &self.0,
-            name,
-            Work::Sql(Sql { caller, endpoint, body, key, key_is_clients, strict }),
-        )
-        .await
-        {
+    async fn reply(&self, routed: Result<Outcome, Failure>) -> Result<Bytes, Failure> {
+        match routed {
             Ok(Outcome::Reply(reply)) => Ok(reply),
             Ok(_) => Err(Failure::unknown("The database's owner gave a senseless answer")),
             Err(refusal @ Failure::Overloaded(_)) => {

@@ -59,7 +59,6 @@ struct Journey<'a> {
     /// Once an attempt has ended in doubt, no refusal may be passed on as "not executed".
     in_doubt: bool,
     attempt_under_way: bool,
-    last_attempt_at: Instant,
 }
 
 /// Ends with a reply or a description. Every attempt bears the same key, so at most one applies.
@@ -78,7 +77,6 @@ pub(crate) async fn route(
         next: Hop::Home { not: None },
         in_doubt: false,
         attempt_under_way: false,
-        last_attempt_at: now + patience.saturating_sub(LAST_ATTEMPT),
     };
     let travel = async {
         let ended = journey.travel().await;
@@ -141,7 +139,7 @@ impl Journey<'_> {
                     }
                 }
             }
-            if self.node.tasks.now() > self.last_attempt_at {
+            if self.node.tasks.now() + LAST_ATTEMPT > self.void_at + VOID_EARLY {
                 return Err(refusal.unwrap_or_else(unreachable_owner));
             }
             unless(roster_changed, self.node.tasks.sleep_about(pause)).await;
