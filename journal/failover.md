@@ -75,3 +75,21 @@ took 52, 25 and 35 s.
 
 Sealers read about 6,000 cells after a restart, a second of the whole read limit, and a seal cannot end until 2 s after a new process has looked.
 Letting the swap go at *fenced*, and holding back only the replies, would gain about 4,000 claims. A second heir would then have to know to wait too.
+
+## Eighty nodes restart
+
+With 80 nodes the entities are not the first problem. On real machines the seals after a restart took 12 to 21 s, and 323 sealers worked on 80 terms.
+To see why, we restarted 80 nodes with only 2,000 entities, on one machine that other work kept at a load of 60 to 200. Times are therefore poor, and counts are what to read.
+
+| | CPU of the run | sealers, for 160 terms | reads of term records | longest wait |
+|---|---|---|---|---|
+| a node reads a doubtful term less often when there are many; a throttled rival waits 8 s | 530 s | 559, and only 23 done | | never |
+| placement is worked out lazily; at most 128 requests for seals; the lab's bucket has 16 addresses | 100 s | 443 | about 50,000 | 33 s |
+| an announcement carries the record; only heirs hurry to read a seal's end | | 254 | 12,500 | 16.7 s |
+
+- **Three fifths of the CPU was the kernel looking for a free port.** All nodes dialled one address from one address. That is the lab's doing and no fleet's,
+  and it may be behind earlier collapses of 80-node runs that we never explained.
+- **Every node read every step of every seal**, which grows with the square of the fleet. That a term is open or being sealed only steers requests, so the announcement is now
+  believed. That it is fenced or sealed is still read from the bucket, because claims rest on it, but only by those who have a claim waiting. Believing that too would
+  save a failover two round trips, and would be the first time that safety rested on a peer's word.
+- A node still reads each member's record when it starts, so 1,000 nodes starting together would need three minutes of the bucket's reads.

@@ -15,6 +15,9 @@ pub struct Args {
     /// The address to serve on; port 0 picks a free one
     #[arg(long, value_name = "ADDR")]
     pub listen: SocketAddr,
+    /// More addresses. A large fleet on one machine runs out of ports if it all dials one
+    #[arg(long, value_name = "ADDR,...", value_delimiter = ',')]
+    pub also_listen: Vec<SocketAddr>,
     /// The directory that holds the objects
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
@@ -95,6 +98,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None => Members::alone(args.listen),
     };
     let server = Server::start_blocking(args.listen, &args.data, args.config(), members)?;
+    args.also_listen.iter().try_for_each(|&address| server.also_listen(address))?;
     writeln!(io::stdout(), "listening on {}", server.address())?;
     loop {
         std::thread::park();

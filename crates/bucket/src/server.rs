@@ -37,6 +37,9 @@ const RECLAIM_EVERY: Duration = Duration::from_millis(500);
 /// A bucket inside this process, on threads of its own. Dropping it stops it.
 pub struct Server {
     address: SocketAddr,
+    bucket: Arc<Bucket>,
+    /// A place for each connection.
+    room: Arc<Semaphore>,
     runtime: Option<Runtime>,
 }
 
@@ -78,8 +81,18 @@ impl Server {
         let listener = bind(&runtime, listen).with_context(|| format!("listening on {listen}"))?;
         let address = listener.local_addr()?;
         runtime.spawn(reclaim(bucket.clone()));
-        runtime.spawn(accept(listener, bucket));
-        Ok(Self { address, runtime: Some(runtime) })
+        let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+        let files = files.unwrap_or(u64::MAX).min(CONNECTIONS_MAX);
+        let room = Arc::new(Semaphore::new((files - FILES_RESERVED.min(files / 2)) as usize));
+        runtime.spawn(accept(listener, bucket.clone(), room.clone()));
+        Ok(Self { address, bucket, room, runtime: Some(runtime) })
+    }
+
+    pub(crate) fn also_listen(&self, address: SocketAddr) -> anyhow::Result<()> {
+        let runtime = self.runtime.as_ref().expect("present until stopped");
+        let listener = bind(runtime, address).with_context(|| format!("listening on {address}"))?;
+        runtime.spawn(accept(listener, self.bucket.clone(), self.room.clone()));
+        Ok(())
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -119,10 +132,7 @@ fn bind(runtime: &Runtime, address: SocketAddr) -> std::io::Result<TcpListener> 
 }
 
 /// Out of descriptors, new connections wait in the backlog while the old ones are served.
-async fn accept(listener: TcpListener, bucket: Arc<Bucket>) {
-    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-    let files = files.unwrap_or(u64::MAX).min(CONNECTIONS_MAX);
-    let room = Arc::new(Semaphore::new((files - FILES_RESERVED.min(files / 2)) as usize));
+async fn accept(listener: TcpListener, bucket: Arc<Bucket>, room: Arc<Semaphore>) {
     let front = Front::new(bucket.clone());
     loop {
         if room.available_permits() == 0 {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use roost_engine::Engine;
 use roost_format::{
@@ -151,9 +152,10 @@ impl Node {
                 };
                 encode(&(node.tasks.now(), outcome))
             }
-            Some(Message::Look(term)) => {
+            Some(Message::News(news)) => {
                 // The rare cases are boxed, or every request's task would have room for them.
-                node.tasks.within(node.config.patience, Box::pin(node.read_term(term))).await;
+                let heard = Box::pin(membership::handle_news(node, *news));
+                node.tasks.within(node.config.patience, heard).await;
                 Bytes::new()
             }
             Some(Message::Strays { name, layers }) => {
@@ -236,17 +238,8 @@ impl Shared {
             tracing::info!(term = %id, "joined the fleet");
             membership::announce(&self, id);
             if let Some(listed) = self.roster.peer(id) {
-                // Those who joined at the same moment were not there to hear the announcement.
-                let look_again = async {
-                    let told = self.roster.open_terms();
-                    membership::refresh(&self).await;
-                    let was_told = |peer| told.iter().any(|other| Arc::ptr_eq(other, &peer));
-                    // They may have looked before this term was listed, and would claim its entities.
-                    if !self.roster.open_terms().into_iter().all(was_told) {
-                        membership::announce(&self, id);
-                    }
-                    std::future::pending::<()>().await;
-                };
+                // Those who joined at the same moment have not heard of us, nor we of them.
+                let look_again = membership::refresh(&self).then(|_| std::future::pending::<()>());
                 unless(listed.over.cancelled(), unless(term.tasks.ended(), look_again)).await;
             }
             term.tasks.end();

@@ -1,5 +1,7 @@
 //! Which node is an entity's home. Only a hint: the entity's record decides who owns it.
 
+use std::sync::OnceLock;
+
 use roost_format::EntityName;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -11,18 +13,17 @@ const RANGES: u64 = 16_384;
 /// comes or goes moves only its own share.
 #[derive(Debug)]
 pub struct Placement {
-    /// For each range: its home, and the node that would follow it.
-    ranges: Vec<[u16; 2]>,
+    seeds: Vec<u64>,
+    /// For each range: its home, and the node that would follow it. Each is worked out when it is
+    /// first needed, since a fleet that is starting changes faster than all of them could be.
+    ranges: Vec<OnceLock<[u16; 2]>>,
 }
 
 impl Placement {
     pub fn new<S: AsRef<str>>(nodes: &[S]) -> Self {
-        if nodes.is_empty() {
-            return Self { ranges: Vec::new() };
-        }
         let seeds: Vec<u64> =
             nodes.iter().map(|node| xxh3_64_with_seed(node.as_ref().as_bytes(), 0)).collect();
-        Self { ranges: (0..RANGES).map(|range| best_two(&seeds, range)).collect() }
+        Self { seeds, ranges: vec![OnceLock::new(); RANGES as usize] }
     }
 
     /// `None` only if there are no nodes.
@@ -48,7 +49,13 @@ impl Placement {
     }
 
     fn choices(&self, name: &EntityName) -> Option<[usize; 2]> {
-        self.ranges.get((name.spread() % RANGES) as usize).map(|pair| pair.map(usize::from))
+        self.seeds.first()?;
+        let range = name.spread() % RANGES;
+        Some(
+            self.ranges[range as usize]
+                .get_or_init(|| best_two(&self.seeds, range))
+                .map(usize::from),
+        )
     }
 }
 

@@ -97,6 +97,7 @@ impl Fleet {
         let mut command = Command::new(&paths.lab);
         command.args(["bucket", "--listen", &network.bucket().to_string(), "--data"]);
         command.arg(janitor.dir().join("bucket"));
+        command.args(network.bucket_doors().map(|door| format!("--also-listen={door}")));
         let log = paths.logs.join("bucket.log");
         let bucket_process = Mutex::new(Process::spawn(command, &log, &janitor)?);
         let bucket = Control::new(network.bucket());
@@ -116,7 +117,6 @@ impl Fleet {
             founders: workload.fleet.nodes,
             settings: vec![
                 format!("--bucket=s3://{BUCKET_NAME}"),
-                format!("--endpoint=http://{}", network.bucket()),
                 format!("--lease={}ms", (workload.fleet.lease_s * 1000.0).round()),
                 format!("--cache-mb={}", workload.fleet.cache_mb),
                 format!("--disk-mb={}", workload.fleet.disk_mb),

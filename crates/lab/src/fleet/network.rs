@@ -11,6 +11,8 @@ const CLIENT_PORT: u16 = 17_402;
 const PEER_PORT: u16 = 17_403;
 const PROXY_PORT: u16 = 17_404;
 
+/// One address has ports for 28,000 connections, open or lately closed, and is slow to dial long before that.
+const BUCKET_DOORS: usize = 16;
 const NODES_PER_BLOCK: usize = 250;
 
 /// The addresses 127.x.0.0/16, ours for as long as we listen on one of them.
@@ -25,6 +27,7 @@ pub struct Addresses {
     pub client: SocketAddr,
     pub peer: SocketAddr,
     pub proxy: SocketAddr,
+    pub bucket: SocketAddr,
 }
 
 impl Network {
@@ -44,10 +47,20 @@ impl Network {
         ([127, self.x, 0, 1], BUCKET_PORT).into()
     }
 
+    /// The bucket's further addresses, among which the nodes are spread.
+    pub fn bucket_doors(&self) -> [SocketAddr; BUCKET_DOORS] {
+        std::array::from_fn(|door| ([127, self.x, 0, 2 + door as u8], BUCKET_PORT).into())
+    }
+
     pub fn node(&self, node: usize) -> Result<Addresses> {
         let block = u8::try_from(1 + node / NODES_PER_BLOCK).context("too many nodes")?;
         let ip = IpAddr::from([127, self.x, block, 1 + (node % NODES_PER_BLOCK) as u8]);
         let at = |port| SocketAddr::new(ip, port);
-        Ok(Addresses { client: at(CLIENT_PORT), peer: at(PEER_PORT), proxy: at(PROXY_PORT) })
+        Ok(Addresses {
+            client: at(CLIENT_PORT),
+            peer: at(PEER_PORT),
+            proxy: at(PROXY_PORT),
+            bucket: self.bucket_doors()[node % BUCKET_DOORS],
+        })
     }
 }

@@ -68,6 +68,7 @@ impl Node {
             .args(["--name", &self.name])
             .args(["--listen", &self.addresses.client.to_string()])
             .args(["--peer-listen", &self.addresses.peer.to_string()])
+            .arg(format!("--endpoint=http://{}", self.addresses.bucket))
             .arg("--data")
             .arg(&self.disk.path)
             // This is how the bucket tells its callers apart.

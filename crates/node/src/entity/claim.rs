@@ -252,6 +252,7 @@ async fn reached(
         Some(record) => (record.state >= state).then_some(Ok(record)),
         None => Some(Err(Unreadable::Stale)),
     };
+    node.roster.await_seal(term);
     until(&node.roster.changed, moved_on).await
 }
 

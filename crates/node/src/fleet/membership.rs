@@ -1,13 +1,13 @@
 //! Finding out who is in the fleet, and whether this node is fit to be.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use roost_format::{TermId, TermState, keys};
+use futures::{FutureExt, StreamExt};
+use roost_format::{TermId, TermRecord, TermState, keys};
 
 use super::messages::{Message, encode};
 use super::probe::ping;
@@ -20,6 +20,8 @@ use crate::world::{CallError, Lane};
 const LIST_EVERY: Duration = Duration::from_secs(5);
 /// A living node renews its record more often than this.
 const RENEWED_WITHIN: Duration = Duration::from_secs(6);
+const ANNOUNCEMENTS: usize = 12;
+const ANNOUNCE_EVERY: Duration = Duration::from_millis(250);
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 
 pub(crate) async fn follow(node: Arc<Shared>) {
@@ -47,17 +49,38 @@ pub(crate) async fn refresh(node: &Shared) -> Vec<TermId> {
     listed
 }
 
-/// Tells everyone to read a term's record.
+/// Tells everyone of a change to a term's record.
+///
+/// Those who join in the next seconds are told too, for they may have read the record just too soon.
 pub(crate) fn announce(node: &Arc<Shared>, term: TermId) {
-    let (sender, message) = (node.clone(), encode(&Message::Look(term)));
+    let Some(record) = node.roster.record(term) else { return };
+    let (sender, message) = (node.clone(), encode(&Message::News(Box::new((*record).clone()))));
     node.tasks.spawn(Lane::Requests, async move {
-        let mut members: Vec<_> =
-            sender.roster.open_terms().iter().map(|p| p.member.clone()).collect();
-        members.extend(sender.roster.record(term).map(|record| record.member.clone()));
-        members.retain(|member| member.address != sender.config.address);
-        let calls = members.iter().map(|to| sender.network.call(&to.address, message.clone()));
-        sender.tasks.within(ANSWER_LIMIT, join_all(calls)).await;
+        let mut told = BTreeSet::new();
+        let mut calls = FuturesUnordered::new();
+        for _ in 0..ANNOUNCEMENTS {
+            let peers = sender.roster.open_terms();
+            let members = peers.iter().map(|peer| &peer.member).chain([&record.member]);
+            let new =
+                members.filter(|to| to.address != sender.config.address && told.insert(to.term));
+            calls.extend(new.map(|to| sender.network.call(&to.address, message.clone())));
+            let answers = calls.by_ref().count().then(|_| std::future::pending::<()>());
+            sender.tasks.within(ANNOUNCE_EVERY, answers).await;
+        }
     });
+}
+
+/// That a term is open, or is being sealed, only steers requests, so a peer's word will do. Claims
+/// rest on what comes after, and that is read from the bucket.
+pub(crate) async fn handle_news(node: &Shared, news: TermRecord) {
+    let (roster, term) = (&node.roster, news.member.term);
+    if news.state <= TermState::Sealing {
+        roster.learn(news);
+    } else if roster.record(term).is_none_or(|known| known.state < news.state)
+        && roster.is_pressing(term)
+    {
+        node.read_term(term).await;
+    }
 }
 
 /// Returns once most of the living nodes can reach this one. A node that is cut off would otherwise

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use roost_engine::Caller;
-use roost_format::{EntityName, LayerId, RequestKey, Slot, TermId};
+use roost_format::{EntityName, LayerId, RequestKey, Slot, TermId, TermRecord};
 use roost_hrana::Endpoint;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -16,8 +16,8 @@ use crate::world::Instant;
 pub(crate) enum Message {
     /// Answered with the time on the answerer's clock, and an [`Outcome`].
     Call { to: TermId, call: Call },
-    /// This term's record has changed, and is worth reading.
-    Look(TermId),
+    /// A term's record has changed to this.
+    News(Box<TermRecord>),
     /// The record of this entity of yours does not name these layers. Answered with whether you hold it.
     Strays { name: EntityName, layers: Vec<LayerId> },
     /// Answered with a [`Pong`].

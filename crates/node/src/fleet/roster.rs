@@ -1,7 +1,7 @@
-//! This node's picture of the fleet. Every entry is a term record as it was once read, and records
+//! This node's picture of the fleet. Every entry is a term record as it once was, and records
 //! only move forward, so the picture can be out of date but never wrong about a seal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 
@@ -16,6 +16,9 @@ use super::restraint::Calls;
 
 /// Sealed terms that are remembered. A forgotten one costs a read of its record.
 const SEALED_KEPT: usize = 1024;
+
+/// While no more terms than this are being sealed, each is followed closely.
+const FOLLOWED: usize = 4;
 
 /// An open term.
 pub(crate) struct Peer {
@@ -128,6 +131,8 @@ pub(crate) struct Roster {
 struct Known {
     records: BTreeMap<TermId, Arc<TermRecord>>,
     open: BTreeMap<TermId, Arc<Peer>>,
+    /// The terms for whose seals a claim has waited.
+    awaited: BTreeSet<TermId>,
     /// Built when it is next needed, because changes come in bursts.
     view: Option<Arc<View>>,
 }
@@ -163,6 +168,22 @@ impl Roster {
         self.known.lock().records.values().filter_map(seal).collect()
     }
 
+    /// Whether each step of a term's seal is worth a read at once. If every node read every step of
+    /// every seal, a fleet that restarts would do little else.
+    pub fn is_pressing(&self, term: TermId) -> bool {
+        let known = self.known.lock();
+        let is_news = known.open.contains_key(&term) || known.awaited.contains(&term);
+        drop(known);
+        is_news || self.sealing_terms().len() <= FOLLOWED
+    }
+
+    pub fn await_seal(&self, term: TermId) {
+        let known = &mut *self.known.lock();
+        if known.records.get(&term).is_some_and(|record| record.state != TermState::Sealed) {
+            known.awaited.insert(term);
+        }
+    }
+
     pub fn suspect(&self, peer: &Peer) {
         if !peer.suspected.swap(true, Ordering::Relaxed) {
             self.suspicion_raised.notify_one();
@@ -188,8 +209,8 @@ impl Roster {
     pub fn learn(&self, record: TermRecord) {
         let term = record.member.term;
         let mut known = self.known.lock();
-        let before = known.records.get(&term).map(|before| (before.revision, before.state));
-        if before.is_some_and(|(revision, _)| revision >= record.revision) {
+        let before = known.records.get(&term).map(|before| (before.state, before.revision));
+        if before >= Some((record.state, record.revision)) {
             return;
         }
         if record.state == TermState::Open {
@@ -198,10 +219,13 @@ impl Roster {
         } else if let Some(peer) = known.open.remove(&term) {
             peer.over.cancel();
         }
+        if record.state == TermState::Sealed {
+            known.awaited.remove(&term);
+        }
         if known.records.len() > known.open.len() + SEALED_KEPT {
             known.records.retain(|_, record| record.state != TermState::Sealed);
         }
-        let was = before.map(|(_, state)| state);
+        let was = before.map(|(state, _)| state);
         if (was == Some(TermState::Open)) != (record.state == TermState::Open) {
             known.view = None;
         }

@@ -21,7 +21,7 @@ const BUCKET_WAITS: [f64; 10] = [0.01, 0.025, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6, 5.0
 
 const OUTCOMES: [&str; 6] = ["answered", "bad", "retry", "overloaded", "unknown", "damaged"];
 /// Those of [`Purpose`], and then the log's.
-const PURPOSES: [&str; 6] = ["lease", "claim", "estate", "upkeep", "cleanup", "log"];
+const PURPOSES: [&str; 7] = ["lease", "seal", "claim", "estate", "upkeep", "cleanup", "log"];
 const VERBS: [&str; 4] = ["get", "put", "list", "delete"];
 const ANSWERS: [&str; 4] = ["answered", "throttled", "failed", "abandoned"];
 

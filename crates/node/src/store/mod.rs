@@ -38,7 +38,9 @@ const MAX_COPIES: usize = 3;
 const MAX_CLAIM_REQUESTS: usize = 128;
 /// The same for reads of a dead term's packs, which are large.
 const MAX_ESTATE_REQUESTS: usize = 32;
-/// On a bucket this slow, each of them counts as two, and a read of a pack as four.
+/// A seal of a busy log makes about 150, and a node may be making several.
+const MAX_SEAL_REQUESTS: usize = 128;
+/// On a bucket this slow, a request for a claim counts as two, and a read of a pack as four.
 const SLOW_BUCKET: Duration = Duration::from_millis(450);
 /// When more than this are slow at once, the trouble is not one that more copies would get round.
 const MAX_HEDGES: usize = 48;
@@ -64,8 +66,10 @@ const MIN_DELETE_BATCH: usize = 4;
 /// Why a request is made, which decides its lane, its turn in the budget, and how soon it is sent again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Purpose {
-    /// Leases, seals, and reading the term records of others.
+    /// Leases, and the term records of others.
     Lease,
+    /// Looking at a peer's log, and taking its slots.
+    Seal,
     /// Anything that a client is waiting for.
     Claim,
     /// A read of a dead term's packs. Many claims wait for each, so it goes ahead of their line.
@@ -78,7 +82,7 @@ pub(crate) enum Purpose {
 impl Purpose {
     fn lane(self) -> Lane {
         match self {
-            Self::Lease => Lane::Log,
+            Self::Lease | Self::Seal => Lane::Log,
             Self::Claim | Self::Estate => Lane::Requests,
             Self::Upkeep | Self::Cleanup => Lane::Background,
         }
@@ -86,7 +90,7 @@ impl Purpose {
 
     fn priority(self) -> Priority {
         match self {
-            Self::Lease | Self::Upkeep => Priority::Now,
+            Self::Lease | Self::Seal | Self::Upkeep => Priority::Now,
             Self::Claim | Self::Estate => Priority::Claim,
             Self::Cleanup => Priority::Cleanup,
         }
@@ -111,6 +115,7 @@ pub(crate) struct Store {
     latency: Mutex<Latency>,
     claim_requests: Semaphore,
     estate_requests: Semaphore,
+    seal_requests: Semaphore,
     hedges: Semaphore,
 }
 
@@ -139,6 +144,7 @@ impl Store {
             latency: Mutex::default(),
             claim_requests: Semaphore::new(MAX_CLAIM_REQUESTS),
             estate_requests: Semaphore::new(MAX_ESTATE_REQUESTS),
+            seal_requests: Semaphore::new(MAX_SEAL_REQUESTS),
             hedges: Semaphore::new(MAX_HEDGES),
         }
     }
@@ -160,9 +166,11 @@ impl Store {
     /// The bucket is at a limit, and the claims in line will need over a second of our writes.
     fn is_swamped(&self) -> bool {
         let (swaps, reads) = (self.writes.claims_waiting(), self.reads.claims_waiting());
-        swaps > 0
-            && (swaps + reads) as f64 > self.writes.full_share()
-            && (self.writes.is_throttled() || self.reads.is_throttled())
+        swaps > 0 && (swaps + reads) as f64 > self.writes.full_share() && self.is_throttled()
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        self.writes.is_throttled() || self.reads.is_throttled()
     }
 
     pub async fn get(&self, why: Purpose, key: &str, range: Option<Range<u64>>) -> Option<Object> {
@@ -284,7 +292,9 @@ impl Store {
         let mut hedge = None;
         let is_read = std::ptr::eq(cost.pacer, &raw const self.reads);
         let longest_pause = match why {
-            Purpose::Lease | Purpose::Estate if is_read => LONGEST_PAUSE_OF_FAILOVER_READS,
+            Purpose::Lease | Purpose::Seal | Purpose::Estate if is_read => {
+                LONGEST_PAUSE_OF_FAILOVER_READS
+            }
             _ => LONGEST_PAUSE,
         };
         let mut pause = FIRST_PAUSE;
@@ -304,7 +314,7 @@ impl Store {
                 copies.push(self.attempt(why.priority(), cost, request()));
             } else if copies.len() < MAX_COPIES {
                 hedge = hedge.or_else(|| self.hedges.try_acquire().ok());
-                if hedge.is_some() || why == Purpose::Lease {
+                if hedge.is_some() || why.lane() == Lane::Log {
                     // It joins no line, or the first copy's answer could come and not be seen.
                     cost.pacer.spend(Priority::Now, cost.requests).await;
                     copies.push(self.attempt(why.priority(), cost, request()));
@@ -327,10 +337,11 @@ impl Store {
             return room;
         }
         cost.pacer.spend(why.priority(), cost.requests).await;
-        if why != Purpose::Claim {
-            return None;
+        match why {
+            Purpose::Claim => self.claim_requests.acquire_many(weight(2)).await.ok(),
+            Purpose::Seal => self.seal_requests.acquire().await.ok(),
+            _ => None,
         }
-        self.claim_requests.acquire_many(weight(2)).await.ok()
     }
 
     async fn attempt<T>(

@@ -40,8 +40,7 @@ async fn newest_among(
     slots: impl Iterator<Item = u64>,
 ) -> Sighting {
     let segment_at = async |slot: Slot| {
-        let head =
-            node.store.get(Purpose::Lease, &record.key_of(slot), Some(0..Label::BYTES)).await;
+        let head = node.store.get(Purpose::Seal, &record.key_of(slot), Some(0..Label::BYTES)).await;
         let newest = match head.map(|head| Label::of(&head.bytes)) {
             Some(Ok(Label::Segment(term, held)))
                 if term == record.member.term

@@ -189,14 +189,14 @@ async fn take(node: &Shared, sealing: &TermRecord, slot: Slot, is_likely_full: b
     let (store, key) = (&node.store, sealing.key_of(slot));
     let is_free = |found: &Option<Object>| is_free(sealing.member.term, slot, found.as_ref());
     let mut found =
-        store.get(Purpose::Lease, &key, (!is_likely_full).then_some(0..Label::BYTES)).await;
+        store.get(Purpose::Seal, &key, (!is_likely_full).then_some(0..Label::BYTES)).await;
     if !is_likely_full && !is_free(&found) {
-        found = store.get(Purpose::Lease, &key, None).await;
+        found = store.get(Purpose::Seal, &key, None).await;
     }
     // The write of an earlier round may land first, and then the slot is still free.
     while is_free(&found) {
         let when = found.map_or(Condition::Absent, |found| Condition::Matches(found.version));
-        match store.write(Purpose::Lease, &key, bundle::seal(), when).await {
+        match store.write(Purpose::Seal, &key, bundle::seal(), when).await {
             Written::Won(_) => return bundle::seal(),
             Written::Lost(instead) => found = instead,
         }

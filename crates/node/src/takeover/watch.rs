@@ -24,8 +24,12 @@ const PING_EVERY: Duration = Duration::from_millis(400);
 const JUDGE_EVERY: Duration = Duration::from_millis(50);
 /// A term in doubt has its record read this often, in case an announcement was missed.
 const READ_EVERY: Duration = Duration::from_secs(1);
+/// With more terms in doubt each is read less often, or a fleet that restarts would do little else.
+const READS_PER_ROUND: usize = 4;
 /// How long a sealer is left alone before the first in rank does its work again.
 const SEAL_TIME: Duration = Duration::from_secs(3);
+/// A second sealer would only take half of what the bucket allows from the first.
+const SEAL_TIME_IF_THROTTLED: Duration = Duration::from_secs(8);
 
 /// Keeps one inquiry going for each term that is watched, suspected, or half sealed.
 pub(crate) async fn watch(term: Arc<Term>) {
@@ -134,7 +138,7 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
     };
     let keep_reading = async {
         loop {
-            term.tasks.sleep_about(READ_EVERY).await;
+            term.tasks.sleep_about(read_gap(term)).await;
             node.read_term(subject).await;
         }
     };
@@ -201,13 +205,27 @@ async fn is_outnumbered(term: &Term, subject: TermId) -> bool {
 async fn see_seal_through(term: &Term, subject: TermId) {
     let (node, began) = (&term.node, term.tasks.now());
     let is_sealing = || node.roster.record(subject).is_some_and(|r| r.state.is_being_sealed());
+    let (mut seal_time, mut last_read) = (SEAL_TIME, began);
     while is_sealing() {
-        if is_our_turn(term, subject, began + SEAL_TIME) {
-            seal(node, subject, Reason::Unfinished, Wait::Since(None)).await;
+        if node.store.is_throttled() {
+            seal_time = SEAL_TIME_IF_THROTTLED;
         }
-        term.tasks.sleep_about(READ_EVERY).await;
-        if is_sealing() {
+        if is_our_turn(term, subject, began + seal_time) {
+            seal(node, subject, Reason::Unfinished, Wait::Since(None)).await;
+            term.tasks.sleep_about(READ_EVERY).await;
+        }
+        term.tasks.sleep_about(READ_EVERY / 5).await;
+        let gap = if node.roster.is_pressing(subject) { READ_EVERY } else { read_gap(term) };
+        if is_sealing() && term.tasks.now() - last_read >= gap {
+            last_read = term.tasks.now();
             node.read_term(subject).await;
         }
     }
+}
+
+fn read_gap(term: &Term) -> Duration {
+    let roster = &term.node.roster;
+    let unreachable = roster.open_terms().iter().filter(|peer| !peer.is_reachable()).count();
+    let in_doubt = unreachable + roster.sealing_terms().len();
+    READ_EVERY * in_doubt.div_ceil(READS_PER_ROUND).max(1) as u32
 }

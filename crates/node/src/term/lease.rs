@@ -78,8 +78,9 @@ pub(super) async fn keep(term: Arc<Term>, mut version: Version) {
             Written::Won(won) => version = won,
             Written::Lost(_) => return term.tasks.end(),
         }
-        lease.state.lock().published_revision = record.revision;
-        lease.renewed.notify_waiters();
+        let revision = record.revision;
         node.roster.learn(record);
+        lease.state.lock().published_revision = revision;
+        lease.renewed.notify_waiters();
     }
 }
