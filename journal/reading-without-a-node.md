@@ -14,12 +14,16 @@ acknowledged commits are only in packs and segments. A reader that took the reco
 
 | what happens meanwhile | what the reader does |
 |---|---|
-| a checkpoint lets the packs drop commits that the record, as read, lacks | reads the record's version again after the log |
+| a checkpoint lets the packs drop commits that the record, as read, lacks | reads the entity's record after the term's |
 | a pack or a layer is merged away | reads the record that named it again |
 | a slot is read as free, lands, and is named by a later segment that is read | reads that slot again |
 | the ring comes round over the old floor, or a sweep empties it | reads the term's record again after the segments |
 
-A term's log is read once for all its entities, unless a pack goes. A log that is older than a record is harmless: it gives fewer commits, and all that were acknowledged before the command began.
+A term's segments are read once for all its entities; when a pack goes, only its record is read again. A log that is older than a record is harmless: it gives fewer commits, and all that were acknowledged before the command began.
+
+The first version compared the record's version after the replay, and read the whole log again when a pack had gone. It was right, and starved: beside 24 writers, two of them
+committing 900 KB at a time, with `cloud` latency and one node of three killed, five loops finished 2 verifies and 10 exports in 70 s. Reading the record last, and keeping the segments,
+made that 16 and 38. Neither run had a false alarm or an export that lacked a commit. The tests had not shown it, because their bucket has no latency.
 
 **Listing.** Keys begin with a hash, so a prefix saves no listing. Whether a name is deleted is in its record, which may have 160 KB. The listing
 reads the first 256 bytes, unchecked, and asks further only about a deleted name that has an owner. A marker for each deleted name would save those reads, at the price

@@ -20,59 +20,74 @@ pub(super) struct Log {
     /// With the losses that a sealer would find.
     pub record: TermRecord,
     /// `None` once a sealer has put it in a pack.
-    pub tail: Option<Tail>,
+    pub tail: Option<Arc<Tail>>,
 }
 
 impl Log {
+    /// The same tail, with the packs of a later version of the record. They reach at least as far.
+    fn renewed(&self, record: TermRecord) -> Option<Self> {
+        if record.state >= TermState::Fenced {
+            return Some(Self { record, tail: None });
+        }
+        // Meanwhile the ring may have come round over the old floor.
+        let is_reusable = |slot: &Slot| *slot < record.floor;
+        (!self.damage().keys().any(is_reusable)).then(|| Self {
+            record: TermRecord { losses: self.record.losses.clone(), ..record },
+            tail: self.tail.clone(),
+        })
+    }
+
     /// The segments that are damaged or gone.
     pub fn damage(&self) -> BTreeMap<Slot, Damage> {
         let lost = if self.tail.is_some() { Damage::Missing } else { Damage::Checksum };
         let losses = self.record.losses.iter().map(|loss| (loss.slot, lost));
-        losses.chain(self.tail.iter().flat_map(Tail::damage)).collect()
+        losses.chain(self.tail.iter().flat_map(|tail| tail.damage())).collect()
     }
 }
 
 impl Inspector {
-    /// The commits that follow `entity` in its owner's log.
+    /// The commits that follow `entity` in its owner's log. `None` if a pack has gone since.
     pub(super) async fn commits(
         &self,
-        owner: TermId,
+        log: &Log,
         entity: &EntityRecord,
-    ) -> Result<Vec<LogRecord>, Damaged> {
-        loop {
-            let log = self.log(owner).await?;
-            match self.estates.packed(&self.store, None, WHY, &log.record, entity).await {
-                Ok(mut records) => {
-                    let tail = log.tail.iter();
-                    records.extend(
-                        tail.flat_map(|t| t.records_of(&entity.name, entity.epoch)).cloned(),
-                    );
-                    return Ok(following(entity, records));
+    ) -> Result<Option<Vec<LogRecord>>, Damaged> {
+        match self.estates.packed(&self.store, None, WHY, &log.record, entity).await {
+            Ok(mut records) => {
+                if let Some(tail) = &log.tail {
+                    records.extend(tail.records_of(&entity.name, entity.epoch).cloned());
                 }
-                Err(damaged) if self.is_stale(&log, &damaged).await? => {}
-                Err(damaged) => {
-                    // An estate knows only that a segment is lost, and the tail knows how.
-                    let is_it = |(slot, _): &(Slot, _)| log.record.key_of(*slot) == damaged.key;
-                    let damage = log.damage().into_iter().find(is_it).map(|(_, damage)| damage);
-                    return Err(Damaged { damage: damage.unwrap_or(damaged.damage), ..damaged });
-                }
+                Ok(Some(following(entity, records)))
+            }
+            Err(damaged) if self.is_stale(log, &damaged).await? => Ok(None),
+            Err(damaged) => {
+                // An estate knows only that a segment is lost, and the tail knows how.
+                let is_it = |(slot, _): &(Slot, _)| log.record.key_of(*slot) == damaged.key;
+                let damage = log.damage().into_iter().find(is_it).map(|(_, damage)| damage);
+                Err(Damaged { damage: damage.unwrap_or(damaged.damage), ..damaged })
             }
         }
     }
 
-    /// Whether `damaged` is only a pack that the term has dropped since. If so the log is read anew.
+    /// Whether `damaged` is only a pack that the term has dropped since. If so the log is renewed.
     pub(super) async fn is_stale(&self, log: &Log, damaged: &Damaged) -> Result<bool, Damaged> {
         let names_it = |record: &TermRecord| {
             record.packs.iter().any(|pack| keys::pack(pack.id) == damaged.key)
         };
-        let term = log.record.member.term;
-        let is_stale = damaged.damage == Damage::Missing
-            && names_it(&log.record)
-            && !names_it(&read_term(&self.store, term).await?);
-        if is_stale {
-            self.logs.remove(&term);
+        if damaged.damage != Damage::Missing || !names_it(&log.record) {
+            return Ok(false);
         }
-        Ok(is_stale)
+        let term = log.record.member.term;
+        let now = read_term(&self.store, term).await?;
+        if names_it(&now) {
+            return Ok(false);
+        }
+        // A busy term's packs last a few seconds, which may be less than its tail takes to read.
+        match log.renewed(now) {
+            Some(renewed) => self.logs.insert(term, Arc::new(renewed)),
+            None => drop(self.logs.remove(&term)),
+        }
+        Ok(true)
     }
 
     pub(super) async fn log(&self, term: TermId) -> Result<Arc<Log>, Damaged> {
@@ -88,12 +103,10 @@ impl Inspector {
                 return Ok(Log { record, tail: None });
             }
             let tail = self.read_tail(&record).await;
-            let log =
-                Log { record: TermRecord { losses: tail.losses(), ..record }, tail: Some(tail) };
-            // Meanwhile the ring may have come round over the old floor, or a sweep emptied it.
+            let record_then = TermRecord { losses: tail.losses(), ..record };
+            let log = Log { record: record_then, tail: Some(Arc::new(tail)) };
             record = read_term(&self.store, term).await?;
-            let is_reusable = |slot: &Slot| *slot < record.floor;
-            if record.state < TermState::Fenced && !log.damage().keys().any(is_reusable) {
+            if let Some(log) = log.renewed(record.clone()) {
                 return Ok(log);
             }
         }

@@ -81,30 +81,23 @@ impl Inspector {
 
     /// `None` if the name has never been used.
     pub async fn state(&self, name: &EntityName) -> Result<Option<StoredState>, Damaged> {
+        // A log drops what a checkpoint has taken, so the record must be the newer of the two.
+        let mut older_log: Option<Arc<Log>> = None;
         loop {
-            let (record, when) = read_record(&self.store, WHY, name).await?;
-            let Condition::Matches(version) = when else { return Ok(None) };
+            let (mut record, when) = read_record(&self.store, WHY, name).await?;
             let Some(owner) = record.owner else {
-                return Ok(Some(StoredState { record, commits_in_log: 0 }));
+                let is_used = when != Condition::Absent;
+                return Ok(is_used.then_some(StoredState { record, commits_in_log: 0 }));
             };
-            let state = self.replayed(record, owner).await;
-            // A checkpoint since then may have let the log drop commits that our record lacks.
-            let now = self.store.get(WHY, &keys::entity(name), Some(0..1)).await;
-            if now.is_some_and(|now| now.version == version) {
-                return state.map(Some);
+            if let Some(log) = older_log.filter(|log| log.record.member.term == owner)
+                && let Some(commits) = self.commits(&log, &record).await?
+            {
+                let replayed = replay(&self.tasks, &mut record, &commits).await;
+                replayed.map_err(Damaged::at(&keys::packs(owner)))?;
+                return Ok(Some(StoredState { record, commits_in_log: commits.len() }));
             }
+            older_log = Some(self.log(owner).await?);
         }
-    }
-
-    async fn replayed(
-        &self,
-        mut record: EntityRecord,
-        owner: TermId,
-    ) -> Result<StoredState, Damaged> {
-        let commits = self.commits(owner, &record).await?;
-        let replayed = replay(&self.tasks, &mut record, &commits).await;
-        replayed.map_err(Damaged::at(&keys::packs(owner)))?;
-        Ok(StoredState { record, commits_in_log: commits.len() })
     }
 
     /// The state as a SQLite file. After an error, ask whether it [has moved on](Self::has_moved_on).
