@@ -18,7 +18,7 @@ use crate::error::{Error, Exit, Result};
 use crate::output::Output;
 use crate::table::{columns, text};
 
-const CLEAN_UP_TIME: Duration = Duration::from_secs(30);
+const DELETE_TIME: Duration = Duration::from_secs(10);
 const DELETES_AT_ONCE: usize = 100;
 
 const EXAMPLES: &str = "Run it where the nodes will run, with their credentials. It writes only under probes/, and deletes
@@ -73,9 +73,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     };
     let report = scratch.bucket.unless_failing(examine).await;
     progress.finish_and_clear();
-    if scratch.bucket.has_answered()
-        && !timeout(CLEAN_UP_TIME, scratch.clean_up()).await.unwrap_or(false)
-    {
+    if scratch.bucket.has_answered() && !scratch.clean_up().await {
         output.note(format!(
             "Some objects may be left under {}{}; they can be deleted.",
             args.place.bucket, scratch.prefix
@@ -123,7 +121,8 @@ impl Scratch {
         let keys: Vec<_> =
             (0..self.keys_used.load(Ordering::Relaxed)).map(|number| self.key(number)).collect();
         for batch in keys.chunks(DELETES_AT_ONCE) {
-            if persist(|| self.bucket.delete(Lane::Background, batch.to_vec())).await.is_err() {
+            let deleted = persist(|| self.bucket.delete(Lane::Background, batch.to_vec()));
+            if !matches!(timeout(DELETE_TIME, deleted).await, Ok(Ok(()))) {
                 return false;
             }
         }

@@ -9,7 +9,7 @@ use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::harness::{Fleet, roost, run};
+use crate::harness::{Fleet, Issuer, roost, run};
 use crate::whole_databases::{file_of_notes, notes_in};
 
 #[tokio::test]
@@ -210,6 +210,24 @@ async fn a_listing_goes_through_many_pages_and_leaves_out_what_is_deleted() {
     for query in ["after=../x", "limit=0", "limit=1001", "prefix=a/b", "what=1"] {
         assert_eq!(fleet.get(0, &format!("/db?{query}")).await.refusal().0, 400);
     }
+}
+
+#[tokio::test]
+async fn a_token_that_is_missing_or_too_weak_is_told_from_any_other_failure() {
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys(1, &issuer).await;
+    // Too large to have been sent by the time that it is refused.
+    fs::write(fleet.file("in"), file_of_notes("", 5000)).unwrap();
+    let token = issuer.token("--db a").await;
+    let with_token =
+        async |args: &[&str]| run(fleet.command(args).env("ROOST_TOKEN", &token), "").await;
+    fleet.roost(&["import", "a", "in"]).await.fails(4, "ROOST_TOKEN");
+    with_token(&["sql", "a", "SELECT 1"]).await.ok();
+    with_token(&["import", "b", "in"]).await.fails(4, "does not cover");
+    for about_fleet in [&["list"][..], &["inspect", "a"], &["status"]] {
+        with_token(about_fleet).await.fails(4, "--admin");
+    }
+    assert_eq!(fleet.roost(&["list", "--token", &issuer.token("--admin").await]).await.ok(), "a\n");
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Child;
 
-use crate::harness::{Db, Issuer, roost, signal, until};
+use crate::harness::{Db, Issuer, roost, run, signal, until};
 
 /// What `serve` says as it fails. Its settings come from the environment, and `flags` override them.
 async fn refusal(flags: &[&str]) -> String {
@@ -34,7 +34,7 @@ async fn serve_refuses_unsafe_settings_and_says_what_to_do() {
 }
 
 #[tokio::test]
-async fn serve_refuses_a_store_that_ignores_conditions() {
+async fn serve_and_doctor_refuse_a_store_that_ignores_conditions() {
     let store = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("--endpoint=http://{}", store.local_addr().unwrap());
     tokio::spawn(async move {
@@ -48,6 +48,10 @@ async fn serve_refuses_a_store_that_ignores_conditions() {
         }
     });
     assert!(refusal(&[&endpoint]).await.contains("does not enforce conditional writes"));
+    let doctor = run(roost().args(["doctor", "--bucket=s3://roost", &endpoint]), "").await;
+    assert!(
+        doctor.fails(8, "do not run a fleet").out.contains("does not enforce conditional writes")
+    );
 }
 
 /// Returns the addresses of the two nodes, and then of the bucket.

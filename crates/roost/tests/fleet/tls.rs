@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::protocol::Role;
 
-use crate::harness::{Issuer, roost, until};
+use crate::harness::{Issuer, roost, run, until};
 
 /// Returns a maker of clients that trust only the new certificate.
 fn install_certificate(directory: &Path) -> impl Fn() -> ClientBuilder + use<> {
@@ -68,6 +68,15 @@ async fn clients_get_both_protocols_and_the_latest_certificate_and_stallers_get_
     let mut socket = WebSocketStream::from_raw_socket(upgraded, Role::Client, None).await;
     socket.send(json!({"type": "hello", "jwt": token}).to_string().into()).await.unwrap();
     assert_eq!(socket.next().await.unwrap().unwrap(), r#"{"type":"hello_ok"}"#.into());
+
+    let url = format!("--url=https://{address}");
+    let command = async |flags: &[&str]| {
+        run(roost().current_dir(directory).args(["sql", "a", "SELECT 1", &url]).args(flags), "")
+            .await
+    };
+    command(&["--ca=tls.crt", "--token", &token]).await.ok();
+    let untrusting = command(&["--token", &token]).await;
+    assert!(untrusting.exit != 0 && untrusting.err.contains("--ca"), "{untrusting:?}");
 
     let second = install_certificate(directory)().build().unwrap();
     until("the new certificate", async || ask(&second, "https").await.is_some()).await;
