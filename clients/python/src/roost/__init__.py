@@ -1,0 +1,30 @@
+"""A client for Roost: a small, durable SQLite database for every entity."""
+
+from ._async import AsyncClient, AsyncDatabase, AsyncTransaction
+from ._errors import Error, NotExecuted, OutcomeUnknown, Rejected, SqlError, TransactionLost
+from ._hrana import Args, Result, Row, Statement, Value
+from ._names import database_name
+from ._operations import Description
+from ._sync import Client, Database, Transaction
+
+__all__ = [
+    "Args",
+    "AsyncClient",
+    "AsyncDatabase",
+    "AsyncTransaction",
+    "Client",
+    "Database",
+    "Description",
+    "Error",
+    "NotExecuted",
+    "OutcomeUnknown",
+    "Rejected",
+    "Result",
+    "Row",
+    "SqlError",
+    "Statement",
+    "Transaction",
+    "TransactionLost",
+    "Value",
+    "database_name",
+]

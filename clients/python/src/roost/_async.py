@@ -1,0 +1,145 @@
+"""The client for asyncio. It only does the I/O that plans ask for."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
+from typing import Self
+
+import httpx
+
+from ._fleet import DEFAULT_DEADLINE_S, Fleet
+from ._hrana import Args, Result, Statement
+from ._operations import Description, Operations
+from ._plan import CHUNK_BYTES, POOL, FilePath, Plan, Send, Sleep, T, Token, trust
+from ._stream import Stream
+
+
+class AsyncClient:
+    """Connections to a fleet. Make one, and share it among the tasks of one event loop.
+
+    A call that is cancelled may still take effect.
+
+    Args:
+        urls: One node or load balancer, or several nodes to fall back on.
+        token: A token, or a function that is asked for one before each request.
+        ca: A PEM file of the authorities to trust, in place of the public ones.
+        deadline_s: How long a call goes on retrying; at most 300.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        token: Token | None = None,
+        ca: FilePath | None = None,
+        deadline_s: float = DEFAULT_DEADLINE_S,
+    ) -> None:
+        self._fleet = Fleet(urls, token, deadline_s)
+        self._http = httpx.AsyncClient(verify=trust(ca), limits=POOL)
+
+    def database(self, name: str, *, strict: bool = False) -> "AsyncDatabase":
+        """Costs nothing. With `strict`, reads trust no clock, and wait for the bucket instead."""
+        return AsyncDatabase(self, Operations(self._fleet, name, strict))
+
+    async def aclose(self) -> None:
+        await self._http.aclose()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.aclose()
+
+    async def _run(self, plan: Plan[T]) -> T:
+        outcome = None
+        with contextlib.closing(plan):
+            while True:
+                try:
+                    wish = plan.send(outcome)
+                except StopIteration as stop:
+                    result: T = stop.value
+                    return result
+                if isinstance(wish, Sleep):
+                    await asyncio.sleep(wish.seconds)
+                else:
+                    outcome = await self._send(wish)
+
+    async def _send(self, send: Send) -> httpx.Response | httpx.RequestError:
+        body = send.body if isinstance(send.body, bytes) else _read_aside(send.body)
+        try:
+            async with self._http.stream(
+                send.method, send.url, headers=send.headers, content=body, timeout=send.timeout
+            ) as response:
+                if send.sink is not None and response.status_code == 200:
+                    async for chunk in response.aiter_bytes(CHUNK_BYTES):
+                        await asyncio.to_thread(send.sink.write, chunk)
+                else:
+                    await response.aread()
+                return response
+        except httpx.RequestError as error:
+            return error
+
+
+class AsyncDatabase:
+    """One database, which its first use creates. Whatever a call returns is durable."""
+
+    def __init__(self, client: AsyncClient, operations: Operations) -> None:
+        self.name = operations.name
+        self._client = client
+        self._operations = operations
+
+    async def execute(self, sql: str, args: Args = ()) -> Result:
+        """Runs one statement as a transaction of its own."""
+        return await self._client._run(self._operations.execute((sql, args)))
+
+    async def batch(self, statements: Iterable[Statement]) -> list[Result]:
+        """Runs all or none, in one request. It adds the BEGIN and the COMMIT."""
+        return await self._client._run(self._operations.batch(statements))
+
+    @contextlib.asynccontextmanager
+    async def transaction(self, *, read_only: bool = False) -> AsyncIterator["AsyncTransaction"]:
+        """Commits when the block ends, or rolls back if it raises. A failover loses it."""
+        stream = Stream(self._operations)
+        try:
+            await self._client._run(stream.begin(read_only))
+            yield AsyncTransaction(self._client, stream)
+        except BaseException:
+            await self._client._run(stream.roll_back())
+            raise
+        await self._client._run(stream.commit())
+
+    async def describe(self) -> Description | None:
+        """Its owner and size, or None if it does not exist. A sleeping database stays asleep."""
+        return await self._client._run(self._operations.describe())
+
+    async def delete(self) -> bool:
+        """Deletes it, and says whether it was there."""
+        return await self._client._run(self._operations.delete())
+
+    async def fork(self, to: str) -> None:
+        """Copies it to a name that does not exist."""
+        await self._client._run(self._operations.fork(to))
+
+    async def export_file(self, path: FilePath) -> None:
+        """Saves it as an ordinary SQLite file, which appears only once it is whole."""
+        await self._client._run(self._operations.export_file(path))
+
+    async def import_file(self, path: FilePath) -> None:
+        """Replaces it with an ordinary SQLite file, which must not change meanwhile."""
+        await self._client._run(self._operations.import_file(path))
+
+
+class AsyncTransaction:
+    """Takes one statement at a time. Its own writes are durable only when its block has ended."""
+
+    def __init__(self, client: AsyncClient, stream: Stream) -> None:
+        self._client = client
+        self._stream = stream
+
+    async def execute(self, sql: str, args: Args = ()) -> Result:
+        return await self._client._run(self._stream.execute((sql, args)))
+
+
+async def _read_aside(chunks: Iterator[bytes]) -> AsyncIterator[bytes]:
+    while chunk := await asyncio.to_thread(next, chunks, b""):
+        yield chunk

@@ -1,0 +1,123 @@
+"""Hrana's JSON, to and from Python's values. No I/O."""
+
+import base64
+import json
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeAlias
+
+from ._errors import Error, SqlError, TransactionLost
+
+Value: TypeAlias = int | float | str | bytes | None
+Args: TypeAlias = Sequence[Value] | Mapping[str, Value]
+Statement: TypeAlias = str | tuple[str, Args]
+# As with `sqlite3`, only the query's author knows what type a column has.
+Row: TypeAlias = tuple[Any, ...]
+Json: TypeAlias = dict[str, Any]
+
+CLOSE: Json = {"type": "close"}
+
+
+@dataclass(frozen=True)
+class Result:
+    """What one statement gave."""
+
+    columns: tuple[str, ...]
+    rows: list[Row]
+    rows_affected: int
+    last_insert_rowid: int | None
+
+    def dicts(self) -> list[dict[str, Any]]:
+        """The rows, by the names of their columns."""
+        return [dict(zip(self.columns, row, strict=True)) for row in self.rows]
+
+
+def pipeline(requests: Sequence[Json], baton: str | None) -> bytes:
+    body = {"baton": baton, "requests": requests}
+    return json.dumps(body, separators=(",", ":"), ensure_ascii=False, allow_nan=False).encode()
+
+
+def execute(statement: Statement) -> Json:
+    return {"type": "execute", "stmt": _statement(statement)}
+
+
+def chain(statements: Sequence[Statement]) -> Json:
+    """A batch that stops at its first failure."""
+    steps: list[Json] = [{"stmt": _statement(statement)} for statement in statements]
+    for previous, step in enumerate(steps[1:]):
+        step["condition"] = {"type": "ok", "step": previous}
+    return {"type": "batch", "batch": {"steps": steps}}
+
+
+def execute_result(reply: Json) -> Result:
+    return _result(_first_result(reply))
+
+
+def chain_results(reply: Json) -> list[Result]:
+    batch = _first_result(reply)
+    for error in batch["step_errors"]:
+        if error is not None:
+            raise _error(error)
+    return [_result(result) for result in batch["step_results"]]
+
+
+def _statement(statement: Statement) -> Json:
+    sql, args = (statement, ()) if isinstance(statement, str) else statement
+    if isinstance(args, str | bytes):
+        raise TypeError("give the arguments as a list, a tuple or a dict, even if there is one")
+    if isinstance(args, Mapping):
+        named = [{"name": name, "value": _encode(value)} for name, value in args.items()]
+        return {"sql": sql, "named_args": named}
+    return {"sql": sql, "args": [_encode(value) for value in args]} if args else {"sql": sql}
+
+
+def _encode(value: Value) -> Json:
+    match value:
+        case None:
+            return {"type": "null"}
+        case int():
+            return {"type": "integer", "value": str(int(value))}
+        case float():
+            if not math.isfinite(value):
+                raise ValueError(f"{value} cannot be an argument, since JSON has no such number")
+            return {"type": "float", "value": value}
+        case str():
+            return {"type": "text", "value": value}
+        case bytes():
+            return {"type": "blob", "base64": base64.b64encode(value).decode()}
+    raise TypeError(f"SQLite takes None, int, float, str and bytes, not {type(value).__name__}")
+
+
+def _decode(value: Json) -> Any:
+    match value["type"]:
+        case "integer":
+            return int(value["value"])
+        case "float":
+            return float(value["value"])
+        case "blob":
+            return base64.b64decode(value["base64"])
+        case _:
+            return value.get("value")
+
+
+def _first_result(reply: Json) -> Any:
+    first = reply["results"][0]
+    if first["type"] == "error":
+        raise _error(first["error"])
+    return first["response"]["result"]
+
+
+def _result(result: Json) -> Result:
+    rowid = result["last_insert_rowid"]
+    return Result(
+        columns=tuple(column["name"] for column in result["cols"]),
+        rows=[tuple(map(_decode, row)) for row in result["rows"]],
+        rows_affected=result["affected_row_count"],
+        last_insert_rowid=None if rowid is None else int(rowid),
+    )
+
+
+def _error(error: Json) -> Error:
+    kind = TransactionLost if error["code"] == "TRANSACTION_LOST" else SqlError
+    return kind(error["code"], error["message"])

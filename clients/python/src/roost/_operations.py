@@ -1,0 +1,103 @@
+"""What can be asked of one database, as plans."""
+
+import json
+import os
+import uuid
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from . import _hrana as hrana
+from ._errors import OutcomeUnknown
+from ._fleet import FIRST_PATIENCE_S, MAX_DEADLINE_S, Call, Fleet
+from ._hrana import Json, Result, Statement
+from ._names import checked
+from ._plan import FilePath, Plan
+
+# A node holds a request for 20 s across a failover, so one that is silent for longer is stuck.
+HOLD_PATIENCE_S = 25.0
+_MISSING = ("NO_SUCH_DATABASE",)
+
+
+@dataclass(frozen=True)
+class Description:
+    """A database as the fleet sees it."""
+
+    owner: str | None
+    """A node's name, or None while the database sleeps."""
+    epoch: int
+    txid: int
+    size_bytes: int
+
+
+class Operations:
+    def __init__(self, fleet: Fleet, name: str, strict: bool) -> None:
+        self.name = checked(name)
+        self._fleet = fleet
+        self._path = f"/db/{name}"
+        self._strict = strict
+
+    def pipeline(
+        self, body: bytes, patience_s: float = FIRST_PATIENCE_S, deadline_s: float = MAX_DEADLINE_S
+    ) -> Plan[Json]:
+        path = f"{self._path}/v3/pipeline"
+        call = Call(
+            "POST", path, body, strict=self._strict, patience_s=patience_s, deadline_s=deadline_s
+        )
+        response = yield from self._fleet.call(call)
+        try:
+            reply: Json = response.json()
+        except ValueError:
+            raise OutcomeUnknown("HTTP_200", f"{response.url} does not speak Hrana") from None
+        return reply
+
+    def execute(self, statement: Statement) -> Plan[Result]:
+        body = hrana.pipeline([hrana.execute(statement), hrana.CLOSE], None)
+        return hrana.execute_result((yield from self.pipeline(body)))
+
+    def batch(self, statements: Iterable[Statement]) -> Plan[list[Result]]:
+        # A failure skips the COMMIT, and then closing the stream rolls back.
+        steps: Sequence[Statement] = ["BEGIN", *statements, "COMMIT"]
+        body = hrana.pipeline([hrana.chain(steps), hrana.CLOSE], None)
+        return hrana.chain_results((yield from self.pipeline(body)))[1:-1]
+
+    def describe(self) -> Plan[Description | None]:
+        response = yield from self._fleet.call(Call("GET", self._path, answers=_MISSING))
+        if response.status_code != 200:
+            return None
+        found = response.json()
+        return Description(found["owner"], found["epoch"], found["txid"], found["size_bytes"])
+
+    def delete(self) -> Plan[bool]:
+        response = yield from self._fleet.call(Call("DELETE", self._path, answers=_MISSING))
+        return response.status_code == 200
+
+    def fork(self, to: str) -> Plan[None]:
+        body = json.dumps({"to": checked(to)}).encode()
+        path = f"{self._path}/fork"
+        yield from self._fleet.call(
+            Call("POST", path, body, patience_s=HOLD_PATIENCE_S, is_bulk=True)
+        )
+
+    def export_file(self, path: FilePath) -> Plan[None]:
+        # A part of a database must never lie where a whole one is expected.
+        partial = Path(f"{os.fspath(path)}.{uuid.uuid4().hex[:8]}.partial")
+        source = f"{self._path}/file"
+        try:
+            with partial.open("xb") as sink:
+                yield from self._fleet.call(
+                    Call("GET", source, sink=sink, patience_s=HOLD_PATIENCE_S, is_bulk=True)
+                )
+                sink.flush()
+                os.fsync(sink.fileno())
+            partial.replace(path)
+        finally:
+            partial.unlink(missing_ok=True)
+
+    def import_file(self, path: FilePath) -> Plan[None]:
+        with Path(path).open("rb") as file:
+            # As long as a node may take to check the file: 10 s for each 16 MiB.
+            patience_s = HOLD_PATIENCE_S + 10 * os.fstat(file.fileno()).st_size / (16 << 20)
+            yield from self._fleet.call(
+                Call("PUT", f"{self._path}/file", file, patience_s=patience_s, is_bulk=True)
+            )

@@ -1,0 +1,48 @@
+"""Logic that is written once and run either way.
+
+A plan is a generator. It yields the I/O that it wants and is sent what came of it, so it never
+knows whether a thread or an event loop did the waiting.
+"""
+
+import os
+import ssl
+from collections.abc import Callable, Generator, Iterator
+from dataclasses import dataclass
+from typing import Any, BinaryIO, TypeAlias, TypeVar
+
+import httpx
+
+T = TypeVar("T")
+
+CHUNK_BYTES = 1 << 20
+
+
+@dataclass(frozen=True)
+class Sleep:
+    seconds: float
+
+
+@dataclass(frozen=True)
+class Send:
+    """One HTTP request. The plan is sent its `httpx.Response`, or its `httpx.RequestError`."""
+
+    method: str
+    url: str
+    headers: dict[str, str]
+    body: bytes | Iterator[bytes]
+    timeout: httpx.Timeout
+    sink: BinaryIO | None
+    """Takes the body of a 200."""
+
+
+Plan: TypeAlias = Generator[Send | Sleep, Any, T]
+FilePath: TypeAlias = str | os.PathLike[str]
+Token: TypeAlias = str | Callable[[], str]
+
+# A node closes a connection after 90 idle seconds at the least.
+POOL = httpx.Limits(max_connections=256, max_keepalive_connections=256, keepalive_expiry=60)
+
+
+def trust(ca: FilePath | None) -> ssl.SSLContext | bool:
+    """What httpx should verify certificates with."""
+    return True if ca is None else ssl.create_default_context(cafile=ca)

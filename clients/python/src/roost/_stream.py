@@ -1,0 +1,55 @@
+"""An interactive transaction, as plans."""
+
+import contextlib
+
+from . import _hrana as hrana
+from ._errors import Error, NotExecuted, OutcomeUnknown, TransactionLost
+from ._hrana import Result, Statement
+from ._operations import HOLD_PATIENCE_S, Operations
+from ._plan import Plan
+
+_ROLLBACK_DEADLINE_S = 2.0
+
+
+class Stream:
+    def __init__(self, operations: Operations) -> None:
+        self._operations = operations
+        # None while a request is out, so that whatever cuts it short also forbids a COMMIT. With
+        # no baton, a statement would open a new stream and commit by itself.
+        self._baton: str | None = None
+
+    def begin(self, read_only: bool) -> Plan[None]:
+        begin = "BEGIN TRANSACTION READONLY" if read_only else "BEGIN IMMEDIATE"
+        yield from self._step(hrana.pipeline([hrana.execute(begin)], None))
+
+    def execute(self, statement: Statement) -> Plan[Result]:
+        request = hrana.execute(statement)
+        return (yield from self._step(hrana.pipeline([request], self._take_baton())))
+
+    def commit(self) -> Plan[None]:
+        body = hrana.pipeline([hrana.execute("COMMIT"), hrana.CLOSE], self._take_baton())
+        hrana.execute_result((yield from self._operations.pipeline(body)))
+
+    def roll_back(self) -> Plan[None]:
+        # It only frees the writer's turn sooner: what is not committed is rolled back anyway.
+        with contextlib.suppress(Error):
+            body = hrana.pipeline([hrana.CLOSE], self._take_baton())
+            yield from self._operations.pipeline(body, deadline_s=_ROLLBACK_DEADLINE_S)
+
+    def _step(self, body: bytes) -> Plan[Result]:
+        try:
+            # A hasty repeat would race the first copy for the stream.
+            reply = yield from self._operations.pipeline(body, HOLD_PATIENCE_S)
+        except (NotExecuted, OutcomeUnknown) as error:
+            if isinstance(error, OutcomeUnknown) or error.code.startswith("BATON_"):
+                raise TransactionLost(error.code, error.message) from error
+            raise
+        self._baton = reply["baton"]
+        return hrana.execute_result(reply)
+
+    def _take_baton(self) -> str:
+        baton, self._baton = self._baton, None
+        if baton is None:
+            message = "the transaction has ended, or one of its statements was not answered"
+            raise TransactionLost("TRANSACTION_LOST", message)
+        return baton

@@ -1,0 +1,136 @@
+"""The client that blocks. It only does the I/O that plans ask for."""
+
+import contextlib
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Self
+
+import httpx
+
+from ._fleet import DEFAULT_DEADLINE_S, Fleet
+from ._hrana import Args, Result, Statement
+from ._operations import Description, Operations
+from ._plan import CHUNK_BYTES, POOL, FilePath, Plan, Send, Sleep, T, Token, trust
+from ._stream import Stream
+
+
+class Client:
+    """Connections to a fleet. Make one, and share it among threads.
+
+    Args:
+        urls: One node or load balancer, or several nodes to fall back on.
+        token: A token, or a function that is asked for one before each request.
+        ca: A PEM file of the authorities to trust, in place of the public ones.
+        deadline_s: How long a call goes on retrying; at most 300.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        token: Token | None = None,
+        ca: FilePath | None = None,
+        deadline_s: float = DEFAULT_DEADLINE_S,
+    ) -> None:
+        self._fleet = Fleet(urls, token, deadline_s)
+        self._http = httpx.Client(verify=trust(ca), limits=POOL)
+
+    def database(self, name: str, *, strict: bool = False) -> "Database":
+        """Costs nothing. With `strict`, reads trust no clock, and wait for the bucket instead."""
+        return Database(self, Operations(self._fleet, name, strict))
+
+    def close(self) -> None:
+        self._http.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _run(self, plan: Plan[T]) -> T:
+        outcome = None
+        with contextlib.closing(plan):
+            while True:
+                try:
+                    wish = plan.send(outcome)
+                except StopIteration as stop:
+                    result: T = stop.value
+                    return result
+                if isinstance(wish, Sleep):
+                    time.sleep(wish.seconds)
+                else:
+                    outcome = self._send(wish)
+
+    def _send(self, send: Send) -> httpx.Response | httpx.RequestError:
+        try:
+            with self._http.stream(
+                send.method, send.url, headers=send.headers, content=send.body, timeout=send.timeout
+            ) as response:
+                if send.sink is not None and response.status_code == 200:
+                    send.sink.writelines(response.iter_bytes(CHUNK_BYTES))
+                else:
+                    response.read()
+                return response
+        except httpx.RequestError as error:
+            return error
+
+
+class Database:
+    """One database, which its first use creates. Whatever a call returns is durable."""
+
+    def __init__(self, client: Client, operations: Operations) -> None:
+        self.name = operations.name
+        self._client = client
+        self._operations = operations
+
+    def execute(self, sql: str, args: Args = ()) -> Result:
+        """Runs one statement as a transaction of its own."""
+        return self._client._run(self._operations.execute((sql, args)))
+
+    def batch(self, statements: Iterable[Statement]) -> list[Result]:
+        """Runs all or none, in one request. It adds the BEGIN and the COMMIT."""
+        return self._client._run(self._operations.batch(statements))
+
+    @contextlib.contextmanager
+    def transaction(self, *, read_only: bool = False) -> Iterator["Transaction"]:
+        """Commits when the block ends, or rolls back if it raises. A failover loses it."""
+        stream = Stream(self._operations)
+        try:
+            self._client._run(stream.begin(read_only))
+            yield Transaction(self._client, stream)
+        except BaseException:
+            self._client._run(stream.roll_back())
+            raise
+        self._client._run(stream.commit())
+
+    def describe(self) -> Description | None:
+        """Its owner and size, or None if it does not exist. A sleeping database stays asleep."""
+        return self._client._run(self._operations.describe())
+
+    def delete(self) -> bool:
+        """Deletes it, and says whether it was there."""
+        return self._client._run(self._operations.delete())
+
+    def fork(self, to: str) -> None:
+        """Copies it to a name that does not exist."""
+        self._client._run(self._operations.fork(to))
+
+    def export_file(self, path: FilePath) -> None:
+        """Saves it as an ordinary SQLite file, which appears only once it is whole."""
+        self._client._run(self._operations.export_file(path))
+
+    def import_file(self, path: FilePath) -> None:
+        """Replaces it with an ordinary SQLite file, which must not change meanwhile."""
+        self._client._run(self._operations.import_file(path))
+
+
+class Transaction:
+    """Takes one statement at a time. Its own writes are durable only when its block has ended."""
+
+    def __init__(self, client: Client, stream: Stream) -> None:
+        self._client = client
+        self._stream = stream
+
+    def execute(self, sql: str, args: Args = ()) -> Result:
+        return self._client._run(self._stream.execute((sql, args)))

@@ -1,0 +1,164 @@
+"""LangGraph's interface, sync and async, over the plans of a thread."""
+
+import secrets
+from collections.abc import AsyncIterator, Iterator, Sequence
+from typing import Any
+
+from langchain_core.runnables import RunnableConfig
+from langgraph.checkpoint.base import (
+    BaseCheckpointSaver,
+    ChannelVersions,
+    Checkpoint,
+    CheckpointMetadata,
+    CheckpointTuple,
+)
+from langgraph.checkpoint.serde.base import SerializerProtocol
+
+from .._async import AsyncClient
+from .._entities import Entities
+from .._plan import Plan
+from .._sync import Client
+from ._pieces import Hints
+from ._thread import Thread
+
+
+class RoostSaver(BaseCheckpointSaver[str]):
+    """Keeps each thread in a database of its own. A save is one request, and needs no set-up.
+
+    Args:
+        client: A `Client` serves `invoke`, and `ainvoke` through worker threads. An `AsyncClient`
+            serves only `ainvoke` and its kin, and needs no threads.
+        prefix: What the databases' names start with, and so what a token must cover.
+        strict: Whether reads trust no clock, and wait for the bucket instead.
+        serde: LangGraph's serializer, if not its default.
+    """
+
+    def __init__(
+        self,
+        client: Client | AsyncClient,
+        *,
+        prefix: str = "thread.",
+        strict: bool = False,
+        serde: SerializerProtocol | None = None,
+    ) -> None:
+        super().__init__(serde=serde)
+        self._entities = Entities(client, prefix, strict)
+        self._hints = Hints()
+
+    def database_name(self, thread_id: str) -> str:
+        """Where a thread is kept."""
+        return self._entities.database(thread_id).name
+
+    def get_next_version(self, current: str | None, channel: None) -> str:
+        # Two branches of a thread count alike, and must not overwrite each other's values.
+        count = 0 if current is None else int(str(current).partition(".")[0])
+        return f"{count + 1:010}.{secrets.token_hex(8)}"
+
+    def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
+        return self._entities.run(self._thread_of(config).get(config))
+
+    async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
+        return await self._entities.arun(self._thread_of(config).get(config))
+
+    def list(
+        self,
+        config: RunnableConfig | None,
+        *,
+        filter: dict[str, Any] | None = None,
+        before: RunnableConfig | None = None,
+        limit: int | None = None,
+    ) -> Iterator[CheckpointTuple]:
+        plan = self._thread_of(config).find(config or {}, filter or {}, before, limit)
+        for place in self._entities.run(plan):
+            if found := self.get_tuple(place):
+                yield found
+
+    async def alist(
+        self,
+        config: RunnableConfig | None,
+        *,
+        filter: dict[str, Any] | None = None,
+        before: RunnableConfig | None = None,
+        limit: int | None = None,
+    ) -> AsyncIterator[CheckpointTuple]:
+        plan = self._thread_of(config).find(config or {}, filter or {}, before, limit)
+        for place in await self._entities.arun(plan):
+            if found := await self.aget_tuple(place):
+                yield found
+
+    def put(
+        self,
+        config: RunnableConfig,
+        checkpoint: Checkpoint,
+        metadata: CheckpointMetadata,
+        new_versions: ChannelVersions,
+    ) -> RunnableConfig:
+        plan = self._thread_of(config).put(config, checkpoint, metadata, new_versions)
+        return self._entities.run(plan)
+
+    async def aput(
+        self,
+        config: RunnableConfig,
+        checkpoint: Checkpoint,
+        metadata: CheckpointMetadata,
+        new_versions: ChannelVersions,
+    ) -> RunnableConfig:
+        plan = self._thread_of(config).put(config, checkpoint, metadata, new_versions)
+        return await self._entities.arun(plan)
+
+    def put_writes(
+        self,
+        config: RunnableConfig,
+        writes: Sequence[tuple[str, Any]],
+        task_id: str,
+        task_path: str = "",
+    ) -> None:
+        self._entities.run(self._thread_of(config).put_writes(config, writes, task_id, task_path))
+
+    async def aput_writes(
+        self,
+        config: RunnableConfig,
+        writes: Sequence[tuple[str, Any]],
+        task_id: str,
+        task_path: str = "",
+    ) -> None:
+        plan = self._thread_of(config).put_writes(config, writes, task_id, task_path)
+        await self._entities.arun(plan)
+
+    def delete_thread(self, thread_id: str) -> None:
+        """Deletes the thread's whole database, so that its data also leaves the bucket."""
+        self._entities.run(self._thread(thread_id).delete())
+
+    async def adelete_thread(self, thread_id: str) -> None:
+        await self._entities.arun(self._thread(thread_id).delete())
+
+    def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
+        """Forks the thread's database. A target that has been used, even only read, is `Rejected`."""
+        target = self.database_name(target_thread_id)
+        self._entities.run(self._thread(source_thread_id).copy_to(target))
+
+    async def acopy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
+        target = self.database_name(target_thread_id)
+        await self._entities.arun(self._thread(source_thread_id).copy_to(target))
+
+    def prune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
+        """`keep_latest` also keeps the ancestors that a `DeltaChannel` is rebuilt from."""
+        self._entities.run(self._prune(thread_ids, strategy))
+
+    async def aprune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
+        await self._entities.arun(self._prune(thread_ids, strategy))
+
+    def _prune(self, thread_ids: Sequence[str], strategy: str) -> Plan[None]:
+        if strategy not in ("keep_latest", "delete"):
+            raise ValueError(f"the strategy is keep_latest or delete, not {strategy!r}")
+        for thread in map(self._thread, thread_ids):
+            yield from (thread.delete() if strategy == "delete" else thread.keep_latest())
+
+    def _thread_of(self, config: RunnableConfig | None) -> Thread:
+        thread_id = (config or {}).get("configurable", {}).get("thread_id")
+        if thread_id is None:
+            raise ValueError("the config needs a thread_id, since each thread is its own database")
+        return self._thread(thread_id)
+
+    def _thread(self, thread_id: object) -> Thread:
+        return Thread(thread_id, self._entities.database(thread_id), self.serde, self._hints)

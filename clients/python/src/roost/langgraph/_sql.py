@@ -1,0 +1,64 @@
+"""A thread's tables and statements. None holds the thread's id, so a fork is a copy."""
+
+SCHEMA = [
+    """CREATE TABLE IF NOT EXISTS checkpoints (ns TEXT, id TEXT, parent TEXT, versions TEXT,
+  metadata_type TEXT, metadata BLOB, type TEXT, data BLOB, PRIMARY KEY (ns, id))""",
+    """CREATE TABLE IF NOT EXISTS channels (ns TEXT, channel TEXT, version TEXT,
+  type TEXT, head BLOB, body BLOB, PRIMARY KEY (ns, channel, version)) WITHOUT ROWID""",
+    """CREATE TABLE IF NOT EXISTS pieces (digest BLOB PRIMARY KEY, base BLOB,
+  size INTEGER NOT NULL, data BLOB)""",
+    """CREATE TABLE IF NOT EXISTS writes (ns TEXT, checkpoint TEXT, task TEXT, path TEXT,
+  idx INTEGER, channel TEXT, type TEXT, data BLOB, PRIMARY KEY (ns, checkpoint, task, idx))""",
+]
+
+PUT_CHECKPOINT = "REPLACE INTO checkpoints VALUES(?,?,?,?,?,?,?,?)"
+PUT_CHANNELS = "REPLACE INTO channels VALUES{}"
+PUT_FIRST_PIECE = "INSERT OR IGNORE INTO pieces VALUES(?,NULL,?,?)"
+# If the base is gone the size is NULL, and that fails the whole save.
+PUT_NEXT_PIECE = (
+    "INSERT INTO pieces VALUES(?1,?2,?3+(SELECT size FROM pieces WHERE digest=?2),?4)"
+    " ON CONFLICT DO NOTHING"
+)
+BASE_IS_GONE = "pieces.size"
+# A task's first results stand. Its errors, interrupts and resumptions, below zero, are replaced.
+PUT_WRITES = (
+    "INSERT INTO writes VALUES{} ON CONFLICT DO UPDATE"
+    " SET type=excluded.type,data=excluded.data WHERE idx<0"
+)
+
+# These four take a namespace, and a checkpoint's id or NULL for the latest.
+_ID = "coalesce(?2, (SELECT max(id) FROM checkpoints WHERE ns = ?1))"
+_CHANNELS = f"""FROM checkpoints c, json_each(c.versions) j
+  CROSS JOIN channels v ON v.ns = c.ns AND v.channel = j.key AND v.version = j.value
+  WHERE c.ns = ?1 AND c.id = {_ID}"""
+GET_CHECKPOINT = f"""SELECT id, parent, metadata_type, metadata, type, data
+  FROM checkpoints WHERE ns = ?1 AND id = {_ID}"""
+GET_CHANNELS = f"SELECT v.channel, v.type, v.head, v.body {_CHANNELS}"
+GET_PIECES = f"""WITH RECURSIVE needed(digest) AS (
+  SELECT v.body {_CHANNELS} UNION SELECT base FROM needed JOIN pieces USING (digest))
+  SELECT digest, base, data FROM needed JOIN pieces USING (digest)"""
+GET_WRITES = f"""SELECT task, channel, type, data FROM writes
+  WHERE ns = ?1 AND checkpoint = {_ID} ORDER BY path, task, idx"""
+
+LIST = """SELECT id, ns, metadata_type, metadata FROM checkpoints
+  WHERE {} ORDER BY id DESC, ns DESC LIMIT ?"""
+
+LATEST = "SELECT ns, max(id), metadata_type, metadata FROM checkpoints GROUP BY ns"
+# The oldest checkpoint that a DeltaChannel (?3) is rebuilt from: the nearest with a value for it.
+DELTA_ORIGIN = """WITH RECURSIVE line(id) AS (
+  SELECT ?2 UNION SELECT c.parent FROM line JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id
+  WHERE NOT EXISTS (SELECT 1 FROM json_each(c.versions) j
+    CROSS JOIN channels v ON v.ns = ?1 AND v.channel = j.key AND v.version = j.value
+    WHERE j.key = ?3))
+  SELECT min(id) FROM line"""
+DROP_BEFORE = [
+    "DELETE FROM checkpoints WHERE ns = ? AND id < ?",
+    "DELETE FROM writes WHERE ns = ? AND checkpoint < ?",
+]
+SWEEP = [
+    """DELETE FROM channels WHERE (ns, channel, version) NOT IN (
+  SELECT c.ns, j.key, j.value FROM checkpoints c, json_each(c.versions) j)""",
+    """WITH RECURSIVE needed(digest) AS (
+  SELECT body FROM channels UNION SELECT base FROM needed JOIN pieces USING (digest))
+  DELETE FROM pieces WHERE digest NOT IN (SELECT digest FROM needed WHERE digest IS NOT NULL)""",
+]

@@ -1,0 +1,216 @@
+"""What can be asked of one LangGraph thread, as plans."""
+
+import json
+import zlib
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+from langchain_core.runnables import RunnableConfig
+from langgraph.checkpoint.base import (
+    WRITES_IDX_MAP,
+    ChannelVersions,
+    Checkpoint,
+    CheckpointMetadata,
+    CheckpointTuple,
+    get_checkpoint_id,
+    get_serializable_checkpoint_metadata,
+)
+from langgraph.checkpoint.serde.base import SerializerProtocol
+
+from .._entities import inserts, lacks_table, or_empty
+from .._errors import Rejected, SqlError
+from .._hrana import Row, Statement, Value
+from .._operations import Operations
+from .._plan import Plan
+from . import _sql as sql
+from ._pieces import HEAD_BYTES, INLINE_BYTES, Hints, Piece, Tip, Tips, cut, join
+
+_PAGE_ROWS = 256
+
+
+class Thread:
+    def __init__(
+        self, thread_id: object, database: Operations, serde: SerializerProtocol, hints: Hints
+    ) -> None:
+        self._id = thread_id
+        self._database = database
+        self._serde = serde
+        self._hints = hints
+
+    def put(
+        self,
+        config: RunnableConfig,
+        checkpoint: Checkpoint,
+        metadata: CheckpointMetadata,
+        new_versions: ChannelVersions,
+    ) -> Plan[RunnableConfig]:
+        ns, values = _namespace(config), checkpoint["channel_values"]
+        versions = {name: str(version) for name, version in checkpoint["channel_versions"].items()}
+        row: list[Value] = [
+            *(ns, checkpoint["id"], get_checkpoint_id(config)),
+            json.dumps(versions, separators=(",", ":")),
+            *self._pack(get_serializable_checkpoint_metadata(config, metadata)),
+            *self._pack({**checkpoint, "channel_values": {}}),
+        ]
+        changed = {
+            name: self._serde.dumps_typed(values[name]) for name in new_versions if name in values
+        }
+
+        def statements(known: Tips) -> tuple[list[Statement], Tips]:
+            channels: list[list[Value]] = []
+            pieces: dict[tuple[str, str], Piece] = {}
+            for name, (kind, data) in changed.items():
+                head, digest = data, None
+                if len(data) > INLINE_BYTES:
+                    # A subgraph's channel usually starts as a copy of the root's.
+                    previous = known.get((ns, name)) or known.get(("", name))
+                    piece = pieces[ns, name] = cut(data[HEAD_BYTES:], previous)
+                    head, digest = data[:HEAD_BYTES], piece.tip.digest
+                channels.append([name, str(new_versions[name]), kind, head, digest])
+            return [
+                *map(_put_piece, pieces.values()),
+                *inserts(sql.PUT_CHANNELS, [ns], channels),
+                (sql.PUT_CHECKPOINT, row),
+            ], {key: piece.tip for key, piece in pieces.items()}
+
+        yield from self._save(statements)
+        return self._config(ns, checkpoint["id"])
+
+    def put_writes(
+        self, config: RunnableConfig, writes: Sequence[tuple[str, Any]], task: str, path: str
+    ) -> Plan[None]:
+        rows: list[list[Value]] = [
+            [WRITES_IDX_MAP.get(channel, index), channel, *self._pack(value)]
+            for index, (channel, value) in enumerate(writes)
+        ]
+        shared = [_namespace(config), config["configurable"]["checkpoint_id"], task, path]
+        if rows:
+            yield from self._save(lambda _: ([*inserts(sql.PUT_WRITES, shared, rows)], {}))
+
+    def _save(self, statements: Callable[[Tips], tuple[list[Statement], Tips]]) -> Plan[None]:
+        """One request, unless someone else has deleted or pruned what the hints speak of."""
+        name = self._database.name
+        known = self._hints.get(name)
+        while True:
+            batch, tips = statements(known or {})
+            try:
+                yield from self._database.batch([*sql.SCHEMA, *batch] if known is None else batch)
+            except SqlError as error:
+                if known is None or not (lacks_table(error) or sql.BASE_IS_GONE in error.message):
+                    raise
+                self._hints.forget(name)
+                known = None
+            else:
+                self._hints.learn(name, tips)
+                return
+
+    def get(self, config: RunnableConfig) -> Plan[CheckpointTuple | None]:
+        ns = _namespace(config)
+        queries = [sql.GET_CHECKPOINT, sql.GET_CHANNELS, sql.GET_PIECES, sql.GET_WRITES]
+        args = [ns, get_checkpoint_id(config) or None]
+        results = yield from or_empty(self._database.batch((query, args) for query in queries), [])
+        if not results:
+            self._hints.forget(self._database.name)
+        if not results or not results[0].rows:
+            return None
+        [found], channels, pieces, writes = (result.rows for result in results)
+        checkpoint_id, parent, metadata_type, metadata, checkpoint_type, packed = found
+        checkpoint = self._unpack(checkpoint_type, packed)
+        checkpoint["channel_values"] = self._values(ns, channels, pieces)
+        return CheckpointTuple(
+            config=self._config(ns, checkpoint_id),
+            checkpoint=checkpoint,
+            metadata=self._unpack(metadata_type, metadata),
+            parent_config=self._config(ns, parent) if parent else None,
+            pending_writes=[(task, name, self._unpack(*value)) for task, name, *value in writes],
+        )
+
+    def _values(self, ns: str, channels: list[Row], pieces: list[Row]) -> dict[str, Any]:
+        by_digest = {digest: (base, packed) for digest, base, packed in pieces}
+        values, tips = {}, {}
+        for name, kind, head, digest in channels:
+            body = b""
+            if digest is not None:
+                body = join(digest, by_digest)
+                tips[ns, name] = Tip(digest, len(body))
+            values[name] = self._serde.loads_typed((kind, head + body))
+        # A run starts by reading, so even a new process sends only what it adds.
+        self._hints.learn(self._database.name, tips)
+        return values
+
+    def find(
+        self,
+        config: RunnableConfig,
+        wanted: Mapping[str, Any],
+        before: RunnableConfig | None,
+        limit: int | None,
+    ) -> Plan[list[RunnableConfig]]:
+        """The checkpoints whose metadata has what is `wanted`, newest first."""
+        conditions: dict[str, list[Value]] = {"true": []}
+        if (ns := config["configurable"].get("checkpoint_ns")) is not None:
+            conditions["ns = ?"] = [ns]
+        if only := get_checkpoint_id(config):
+            conditions["id = ?"] = [only]
+        if before is not None and (bound := get_checkpoint_id(before)):
+            conditions["id < ?"] = [bound]
+        found: list[RunnableConfig] = []
+        while limit is None or len(found) < limit:
+            args = [*(value for values in conditions.values() for value in values), _PAGE_ROWS]
+            rows = yield from self._rows((sql.LIST.format(" AND ".join(conditions)), args))
+            for checkpoint_id, ns, *packed in rows:
+                metadata = self._unpack(*packed)
+                if all(metadata.get(key) == value for key, value in wanted.items()):
+                    found.append(self._config(ns, checkpoint_id))
+            if len(rows) < _PAGE_ROWS:
+                break
+            conditions["(id, ns) < (?, ?)"] = list(rows[-1][:2])
+        return found[:limit]
+
+    def delete(self) -> Plan[None]:
+        self._hints.forget(self._database.name)
+        yield from self._database.delete()
+
+    def copy_to(self, name: str) -> Plan[None]:
+        try:
+            yield from self._database.fork(name)
+        except Rejected as error:
+            if error.code != "NO_SUCH_DATABASE":
+                raise
+
+    def keep_latest(self) -> Plan[None]:
+        """Drops only what is older than what it saw, so a run may go on meanwhile."""
+        drops: list[Statement] = []
+        for ns, latest, *packed in (yield from self._rows(sql.LATEST)):
+            oldest = latest
+            for channel in self._unpack(*packed).get("counters_since_delta_snapshot") or ():
+                origin = yield from self._rows((sql.DELTA_ORIGIN, [ns, latest, channel]))
+                oldest = min([oldest, *(row[0] for row in origin)])
+            drops += [(drop, [ns, oldest]) for drop in sql.DROP_BEFORE]
+        if drops:
+            yield from or_empty(self._database.batch([*drops, *sql.SWEEP]), [])
+
+    def _rows(self, query: Statement) -> Plan[list[Row]]:
+        result = yield from or_empty(self._database.execute(query), None)
+        return [] if result is None else result.rows
+
+    def _pack(self, value: object) -> tuple[str, bytes]:
+        kind, data = self._serde.dumps_typed(value)
+        return kind, zlib.compress(data)
+
+    def _unpack(self, kind: str, packed: bytes) -> Any:
+        return self._serde.loads_typed((kind, zlib.decompress(packed)))
+
+    def _config(self, ns: str, checkpoint_id: str) -> RunnableConfig:
+        place = {"thread_id": self._id, "checkpoint_ns": ns, "checkpoint_id": checkpoint_id}
+        return {"configurable": place}
+
+
+def _namespace(config: RunnableConfig) -> str:
+    return config["configurable"].get("checkpoint_ns") or ""
+
+
+def _put_piece(piece: Piece) -> Statement:
+    tip, base, packed = piece
+    if base is None:
+        return sql.PUT_FIRST_PIECE, [tip.digest, tip.size, packed]
+    return sql.PUT_NEXT_PIECE, [tip.digest, base.digest, tip.size - base.size, packed]

@@ -1,0 +1,78 @@
+"""A proxy to a real node, which records requests and spoils them to order."""
+
+import contextlib
+import json
+import threading
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import httpx
+
+
+@dataclass(frozen=True)
+class Fault:
+    forwards: bool = False
+    status: int | None = None
+    """What to answer. With none, the connection is closed."""
+    code: str | None = None
+    sends_half: bool = False
+
+
+LOST_REQUEST = Fault()
+LOST_REPLY = Fault(forwards=True)
+HALF_A_REPLY = Fault(forwards=True, sends_half=True)
+UNKNOWN = Fault(forwards=True, status=504, code="OUTCOME_UNKNOWN")
+BAD_GATEWAY = Fault(forwards=True, status=503)
+RETRY = Fault(status=503, code="RETRY")
+OVERLOADED = Fault(status=429, code="OVERLOADED")
+EXPIRED = Fault(status=401, code="TOKEN_EXPIRED")
+
+
+@dataclass(frozen=True)
+class Seen:
+    headers: httpx.Headers
+    body: bytes
+
+
+@dataclass
+class Proxy:
+    url: str = ""
+    faults: list[Fault] = field(default_factory=list)
+    """One for each of the next requests."""
+    seen: list[Seen] = field(default_factory=list)
+
+
+@contextlib.contextmanager
+def proxy_to(node: str) -> Iterator[Proxy]:
+    proxy = Proxy()
+
+    class Handler(BaseHTTPRequestHandler):
+        def handle_any(self) -> None:
+            headers = httpx.Headers(self.headers.items())
+            body = self.rfile.read(int(headers.get("Content-Length", 0)))
+            proxy.seen.append(Seen(headers, body))
+            fault = proxy.faults.pop(0) if proxy.faults else None
+            if fault is None or fault.forwards:
+                reply = http.request(self.command, node + self.path, headers=headers, content=body)
+                if fault is None or fault.sends_half:
+                    return self.answer(reply.status_code, reply.content, whole=fault is None)
+            if fault.status is not None:
+                problem = json.dumps({"code": fault.code, "message": "spoilt"})
+                self.answer(fault.status, problem.encode() if fault.code else b"<html>", whole=True)
+
+        def answer(self, status: int, body: bytes, whole: bool) -> None:
+            self.send_response_only(status)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body if whole else body[: len(body) // 2])
+
+        do_GET = do_POST = do_PUT = do_DELETE = handle_any
+
+    with httpx.Client(timeout=60) as http, ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        proxy.url = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            yield proxy
+        finally:
+            server.shutdown()

@@ -1,0 +1,170 @@
+"""The checkpointer, under LangGraph's conformance suite and real graphs."""
+
+import itertools
+from collections.abc import AsyncGenerator, Sequence
+from typing import Annotated, Any, TypedDict
+
+import pytest
+from conversation import agent, question, thread
+from langchain_core.messages import AIMessage, RemoveMessage
+from langgraph.channels import DeltaChannel
+from langgraph.checkpoint.base import empty_checkpoint
+from langgraph.checkpoint.conformance import checkpointer_test, validate
+from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.types import Command, interrupt
+from proxy import Proxy
+
+import roost
+from roost.langgraph import RoostSaver
+
+
+@pytest.mark.parametrize("kind", ["sync", "async"])
+async def test_it_conforms(
+    client: roost.Client, async_client: roost.AsyncClient, kind: str
+) -> None:
+    async def saver() -> AsyncGenerator[RoostSaver]:
+        yield RoostSaver(client if kind == "sync" else async_client)
+
+    report = await validate(checkpointer_test(name="Roost")(saver))
+    assert [failure for result in report.results.values() for failure in result.failures] == []
+    assert report.passed_all_base()
+    # Nothing knows which threads a run touched.
+    assert [name for name, result in report.results.items() if not result.passed] == [
+        "delete_for_runs"
+    ]
+
+
+def test_each_save_is_one_request_and_only_the_first_has_the_schema(
+    proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    saver = RoostSaver(proxied)
+    saved = saver.put(thread(name), empty_checkpoint(), {}, {})
+    saver.put_writes(saved, [("a", n) for n in range(1000)], "task")
+    saver.put(saved, empty_checkpoint(), {}, {})
+    assert [b"CREATE" in seen.body for seen in proxy.seen] == [True, False, False]
+    found = saver.get_tuple(saved)
+    assert found is not None
+    assert found.pending_writes == [("task", "a", n) for n in range(1000)]
+
+
+def test_a_turn_sends_what_it_adds_even_from_a_new_process(
+    proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    sent = []
+    for _ in range(12):
+        proxy.seen.clear()
+        state = (
+            agent().compile(RoostSaver(proxied)).invoke(question(), thread(name), durability="sync")
+        )
+        assert len(proxy.seen) == 10, "one read and nine saves"
+        sent.append(sum(len(seen.body) for seen in proxy.seen))
+    assert sent[-1] < 1.2 * sent[1]
+    assert agent().compile(RoostSaver(proxied)).get_state(thread(name)).values == state
+
+
+def test_edits_and_branches_leave_every_earlier_state_as_it_was(
+    client: roost.Client, name: str
+) -> None:
+    graph = agent().compile(RoostSaver(client))
+    first = graph.invoke(question(), thread(name))["messages"]
+    fork = graph.get_state(thread(name)).config
+    graph.invoke(question(), thread(name))
+    history = list(graph.get_state_history(thread(name)))
+    edits = [RemoveMessage(first[0].id), AIMessage("edited", id=first[-1].id)]
+    graph.update_state(thread(name), {"messages": edits})
+    branch = graph.invoke(question(), fork)
+
+    reader = agent().compile(RoostSaver(client))
+    assert branch["messages"][:4] == first
+    assert reader.get_state(thread(name)).values == branch
+    assert list(reader.get_state_history(thread(name)))[-len(history) :] == history
+
+
+@pytest.mark.parametrize("behind_its_back", ["delete", "prune", "replace"])
+def test_a_save_is_whole_though_what_it_built_on_has_gone(
+    client: roost.Client, name: str, behind_its_back: str
+) -> None:
+    def put(saver: RoostSaver, text: str) -> None:
+        checkpoint, version = empty_checkpoint(), saver.get_next_version(None, None)
+        checkpoint["channel_values"], checkpoint["channel_versions"] = {"a": text}, {"a": version}
+        saver.put(thread(name), checkpoint, {}, {"a": version})
+
+    saver, other = RoostSaver(client), RoostSaver(client)
+    put(saver, "x" * 1000)
+    if behind_its_back != "prune":
+        other.delete_thread(name)
+    if behind_its_back != "delete":
+        put(other, "y" * 1000)
+        other.prune([name])
+    put(saver, "x" * 2000)
+    found = other.get(thread(name))
+    assert found is not None
+    assert found["channel_values"] == {"a": "x" * 2000}
+
+
+def test_pruning_frees_what_the_latest_state_does_not_need(client: roost.Client, name: str) -> None:
+    saver = RoostSaver(client)
+    graph, db = agent().compile(saver), client.database(saver.database_name(name))
+    state = [graph.invoke(question(), thread(name)) for _ in range(5)][-1]
+    count = "SELECT (SELECT count(*) FROM pieces), (SELECT count(*) FROM channels)"
+    [before] = db.execute(count).rows
+    saver.prune([name])
+    [after] = db.execute(count).rows
+    assert after[0] < before[0]
+    assert after[1] == 1
+    assert [snapshot.values for snapshot in graph.get_state_history(thread(name))] == [state]
+
+
+def _extend(log: list[int], writes: Sequence[list[int]]) -> list[int]:
+    return [*log, *itertools.chain(*writes)]
+
+
+class Logged(TypedDict):
+    log: Annotated[list[int], DeltaChannel(_extend, snapshot_frequency=7)]
+
+
+def test_pruning_keeps_what_a_delta_channel_is_rebuilt_from(
+    client: roost.Client, name: str
+) -> None:
+    saver = RoostSaver(client)
+    builder = StateGraph(Logged).add_node("count", lambda state: {"log": [len(state["log"])]})
+    graph = builder.add_edge(START, "count").compile(saver)
+    for turn in range(1, 11):
+        graph.invoke({"log": []}, thread(name))
+        saver.prune([name])
+        assert graph.get_state(thread(name)).values == {"log": list(range(turn))}
+    assert len(list(saver.list(thread(name)))) < 15
+
+
+async def test_a_copy_resumes_from_an_interrupt_in_a_subgraph(
+    async_client: roost.AsyncClient, name: str
+) -> None:
+    def ask(state: MessagesState) -> dict[str, Any]:
+        return {"messages": [AIMessage(interrupt("may I?"))]}
+
+    inner = StateGraph(MessagesState).add_node(ask).add_edge(START, "ask").compile()
+    saver, copy = RoostSaver(async_client), f"{name} / copy"
+    graph = StateGraph(MessagesState).add_node("in", inner).add_edge(START, "in").compile(saver)
+    await graph.ainvoke(question(), thread(name))
+    await saver.acopy_thread(name, copy)
+    for thread_id, answer in [(name, "yes"), (copy, "no")]:
+        resume: Command[Any] = Command(resume=answer)
+        assert (await graph.ainvoke(resume, thread(thread_id)))["messages"][-1].content == answer
+
+
+def test_a_copy_never_overwrites_a_thread(client: roost.Client, name: str) -> None:
+    saver, target = RoostSaver(client), f"{name}-target"
+    saver.put(thread(name), empty_checkpoint(), {}, {})
+    kept = saver.put(thread(target), empty_checkpoint(), {}, {})
+    with pytest.raises(roost.Rejected, match="DATABASE_EXISTS"):
+        saver.copy_thread(name, target)
+    assert [found.checkpoint["id"] for found in saver.list(thread(target))] == [
+        kept["configurable"]["checkpoint_id"]
+    ]
+
+
+def test_a_filter_looks_past_the_first_page(client: roost.Client, name: str) -> None:
+    saver = RoostSaver(client)
+    for step in range(260):
+        saver.put(thread(name), empty_checkpoint(), {"step": step % 256}, {})
+    assert len(list(saver.list(thread(name), filter={"step": 3}))) == 2

@@ -1,0 +1,120 @@
+"""SQL and whole databases, when nothing fails."""
+
+import asyncio
+import contextlib
+import sqlite3
+from pathlib import Path
+
+import pytest
+from proxy import Proxy
+
+import roost
+
+
+def test_values_come_back_as_they_went(db: roost.Database) -> None:
+    values: list[roost.Value] = [None, -(2**63), 2**63 - 1, 0.1, 2.0, "", "é\0🐦", b"", b"\0\xff"]
+    [row] = db.execute("SELECT " + ",".join("?" * len(values)), values).rows
+    assert [(type(value), value) for value in row] == [(type(value), value) for value in values]
+    assert db.execute("SELECT :a AS a, 9e999 AS b", {"a": True}).dicts() == [{"a": 1, "b": 9e999}]
+    inserted = db.execute("INSERT INTO t VALUES (7)")
+    assert (inserted.rows_affected, inserted.last_insert_rowid) == (1, 1)
+
+
+def test_a_batch_that_fails_applies_nothing(db: roost.Database) -> None:
+    with pytest.raises(roost.SqlError, match="UNIQUE"):
+        db.batch([("INSERT INTO t VALUES (?)", [n]) for n in (1, 1, 2)])
+    _, counted = db.batch(["INSERT INTO t VALUES (3)", "SELECT n FROM t"])
+    assert counted.rows == [(3,)]
+
+
+def test_a_transaction_commits_at_its_end_and_outlives_an_sql_error(db: roost.Database) -> None:
+    with db.transaction() as transaction:
+        transaction.execute("INSERT INTO t VALUES (1)")
+        with pytest.raises(roost.SqlError):
+            transaction.execute("INSERT INTO t VALUES (1)")
+        assert db.execute("SELECT n FROM t").rows == []
+    with pytest.raises(roost.TransactionLost):
+        transaction.execute("INSERT INTO t VALUES (2)")
+    assert db.execute("SELECT n FROM t").rows == [(1,)]
+
+
+def test_a_transaction_rolls_back_if_its_block_raises(db: roost.Database) -> None:
+    with contextlib.suppress(KeyError), db.transaction() as transaction:
+        transaction.execute("INSERT INTO t VALUES (1)")
+        raise KeyError
+    with db.transaction(read_only=True) as transaction:
+        assert transaction.execute("SELECT n FROM t").rows == []
+        with pytest.raises(roost.SqlError, match="SQLITE_READONLY"):
+            transaction.execute("INSERT INTO t VALUES (1)")
+
+
+def test_a_strict_database_asks_for_strict_reads(
+    proxied: roost.Client, proxy: Proxy, db: roost.Database
+) -> None:
+    for strict in (False, True):
+        assert proxied.database(db.name, strict=strict).execute("SELECT n FROM t").rows == []
+    assert [seen.headers.get("Roost-Read") for seen in proxy.seen] == [None, "strict"]
+
+
+def test_a_database_is_exported_imported_forked_and_deleted(
+    client: roost.Client, db: roost.Database, tmp_path: Path
+) -> None:
+    file, copy = tmp_path / "a.sqlite", client.database(f"{db.name}.copy")
+    db.export_file(file)
+    with contextlib.closing(sqlite3.connect(file)) as local, local:
+        local.execute("INSERT INTO t VALUES (zeroblob(3000000))")
+    db.import_file(file)
+    db.fork(copy.name)
+    with pytest.raises(roost.Rejected, match="DATABASE_EXISTS"):
+        db.fork(copy.name)
+    assert (db.delete(), db.delete(), db.describe()) == (True, False, None)
+    assert copy.execute("SELECT length(n) FROM t").rows == [(3000000,)]
+
+
+def test_a_refused_transfer_changes_nothing(
+    client: roost.Client, db: roost.Database, tmp_path: Path
+) -> None:
+    file = tmp_path / "a.sqlite"
+    file.write_bytes(b"no database" * 1000)
+    with pytest.raises(roost.Rejected, match="BAD_FILE"):
+        db.import_file(file)
+    with pytest.raises(roost.Rejected, match="NO_SUCH_DATABASE"):
+        client.database("never-used").export_file(file)
+    assert [path.read_bytes() for path in tmp_path.iterdir()] == [b"no database" * 1000]
+
+
+async def test_the_async_client_does_all_the_same(
+    async_client: roost.AsyncClient, db: roost.Database, tmp_path: Path
+) -> None:
+    first, second = async_client.database(db.name), async_client.database(f"{db.name}.copy")
+    await asyncio.gather(*(first.execute("INSERT INTO t VALUES (?)", [n]) for n in range(20)))
+    async with first.transaction() as transaction:
+        await transaction.execute("INSERT INTO t VALUES (zeroblob(3000000))")
+    with contextlib.suppress(KeyError):
+        async with first.transaction() as transaction:
+            await transaction.execute("DELETE FROM t")
+            raise KeyError
+    await first.export_file(tmp_path / "a.sqlite")
+    await second.import_file(tmp_path / "a.sqlite")
+    assert await first.delete()
+    assert await first.describe() is None
+    await second.fork(first.name)
+    assert (await first.batch(["SELECT count(*) FROM t"]))[0].rows == [(21,)]
+
+
+def test_every_id_has_a_valid_name_of_its_own(client: roost.Client) -> None:
+    ids = ["", ".", "a", "A", "a\n", "a/b", "a_b", "é", "\ud800", "x" * 64, "x" * 65, "x" * 9999]
+    ids += [roost.database_name("", entity_id) for entity_id in ids]
+    names = {client.database(roost.database_name("p" * 57, entity_id)).name for entity_id in ids}
+    assert len(names) == len(set(ids))
+
+
+def test_mistakes_are_caught_before_any_request(client: roost.Client) -> None:
+    with pytest.raises(ValueError, match="not a database's name"):
+        client.database("../other")
+    with pytest.raises(ValueError, match="not a node's URL"):
+        roost.Client("http://127.0.0.1:8080/db/hello/")
+    with pytest.raises(ValueError, match="at most 300"):
+        roost.Client("http://127.0.0.1:8080", deadline_s=600)
+    with pytest.raises(TypeError, match="as a list"):
+        client.database("a").execute("SELECT ?", "a")

@@ -1,0 +1,94 @@
+"""Each error says no more than is known, and a repeat applies nothing."""
+
+from pathlib import Path
+
+import proxy as faults
+import pytest
+from proxy import Fault, Proxy
+
+import roost
+
+INSERT = "INSERT INTO t VALUES (random())"
+COUNT = "SELECT count(*) FROM t"
+
+
+@pytest.mark.parametrize(
+    "fault",
+    ["LOST_REQUEST", "LOST_REPLY", "HALF_A_REPLY", "UNKNOWN", "BAD_GATEWAY", "RETRY", "OVERLOADED"],
+)
+def test_a_write_is_repeated_exactly_and_applies_once(
+    proxied: roost.Client, proxy: Proxy, db: roost.Database, fault: str
+) -> None:
+    proxy.faults = [getattr(faults, fault)] * 2
+    returned = proxied.database(db.name).execute(f"{INSERT} RETURNING n")
+    assert db.execute("SELECT n FROM t").rows == returned.rows
+    assert len(proxy.seen) == 3
+    assert len({(seen.headers["Idempotency-Key"], seen.body) for seen in proxy.seen}) == 1
+
+
+@pytest.mark.parametrize(
+    ("spoilt", "expected"),
+    [
+        ([faults.RETRY] * 99, roost.NotExecuted),
+        ([faults.RETRY, faults.EXPIRED], roost.Rejected),
+        ([faults.LOST_REPLY, *[faults.RETRY] * 99], roost.OutcomeUnknown),
+        ([faults.LOST_REPLY, faults.EXPIRED], roost.OutcomeUnknown),
+        ([faults.BAD_GATEWAY] * 99, roost.OutcomeUnknown),
+    ],
+)
+def test_one_attempt_in_doubt_leaves_the_whole_call_in_doubt(
+    proxy: Proxy, db: roost.Database, spoilt: list[Fault], expected: type[roost.Error]
+) -> None:
+    proxy.faults = list(spoilt)
+    with roost.Client(proxy.url, deadline_s=2) as client, pytest.raises(roost.Error) as raised:
+        client.database(db.name).execute(INSERT)
+    assert raised.type is expected
+    assert db.execute(COUNT).rows == [(int(expected is roost.OutcomeUnknown),)]
+
+
+def test_a_fleet_that_was_never_reached_has_executed_nothing() -> None:
+    client = roost.Client("http://127.0.0.1:1", deadline_s=0.5)
+    with client, pytest.raises(roost.NotExecuted, match="UNREACHABLE"):
+        client.database("a").execute(INSERT)
+
+
+def test_a_transaction_applies_once_though_every_reply_is_lost_at_first(
+    proxied: roost.Client, proxy: Proxy, db: roost.Database
+) -> None:
+    with proxied.database(db.name).transaction() as transaction:
+        proxy.faults = [faults.LOST_REPLY]
+        transaction.execute(INSERT)
+        proxy.faults = [faults.LOST_REPLY]
+    assert db.execute(COUNT).rows == [(1,)]
+
+
+def test_a_transaction_with_an_unanswered_statement_cannot_commit(
+    proxied: roost.Client, proxy: Proxy, db: roost.Database
+) -> None:
+    def carry_on_regardless() -> None:
+        with proxied.database(db.name).transaction() as transaction:
+            proxy.faults = [faults.LOST_REPLY, faults.EXPIRED]
+            for _ in range(2):
+                with pytest.raises(roost.TransactionLost):
+                    transaction.execute(INSERT)
+
+    with pytest.raises(roost.TransactionLost):
+        carry_on_regardless()
+    assert db.execute(COUNT).rows == [(0,)]
+
+
+def test_whole_database_calls_survive_a_broken_reply(
+    proxied: roost.Client, proxy: Proxy, db: roost.Database, tmp_path: Path
+) -> None:
+    flaky = proxied.database(db.name)
+    proxy.faults = [faults.HALF_A_REPLY]
+    db.execute("INSERT INTO t VALUES (randomblob(3000000))")
+    flaky.export_file(tmp_path / "a")
+    db.execute(INSERT)
+    proxy.faults = [faults.LOST_REPLY]
+    flaky.import_file(tmp_path / "a")
+    proxy.faults = [faults.LOST_REPLY]
+    flaky.fork(f"{db.name}.copy")
+    proxy.faults = [faults.LOST_REPLY]
+    assert flaky.delete()
+    assert proxied.database(f"{db.name}.copy").execute(COUNT).rows == [(1,)]
