@@ -133,7 +133,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         await self._entities.arun(self._thread(thread_id).delete())
 
     def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
-        """Forks the thread's database. A target that has been used, even only read, is `Rejected`."""
+        """Forks the thread's database. A target ever used, even for a read, is `Rejected`."""
         target = self.database_name(target_thread_id)
         self._entities.run(self._thread(source_thread_id).copy_to(target))
 
