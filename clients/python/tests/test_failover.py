@@ -6,8 +6,10 @@ import os
 import signal
 
 import pytest
+from conversation import agent, question, thread
 
 import roost
+from roost.langgraph import RoostSaver
 from roost.testing import LocalFleet
 
 WRITERS, WRITES_AFTER_FAULT = 8, 20
@@ -67,3 +69,21 @@ def test_a_transaction_dies_with_its_owner_and_says_so(own_fleet: LocalFleet) ->
             insert(kill=True)
         insert(kill=False)
         assert db.execute("SELECT n FROM t").rows == [(1,)]
+
+
+async def test_many_agents_lose_nothing_when_a_node_is_killed(own_fleet: LocalFleet) -> None:
+    async with roost.AsyncClient(own_fleet.urls) as client:
+        graph = agent().compile(RoostSaver(client))
+
+        async def converse(number: int) -> None:
+            config, before = thread(str(number)), []
+            for turn in range(4):
+                if (number, turn) == (0, 1):
+                    own_fleet.nodes[client._fleet._preferred].kill()
+                now = (await graph.ainvoke(question(), config, durability="sync"))["messages"]
+                assert now[:-4] == before
+                before = now
+            kept = await agent().compile(RoostSaver(client)).aget_state(config)
+            assert kept.values["messages"] == before
+
+        await asyncio.gather(*map(converse, range(12)))
