@@ -76,7 +76,8 @@ async def test_many_agents_lose_nothing_when_a_node_is_killed(own_fleet: LocalFl
         graph = agent().compile(RoostSaver(client))
 
         async def converse(number: int) -> None:
-            config, before = thread(str(number)), []
+            config = thread(str(number))
+            before: list[object] = []
             for turn in range(4):
                 if (number, turn) == (0, 1):
                     own_fleet.nodes[client._fleet._preferred].kill()

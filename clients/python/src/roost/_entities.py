@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Iterable, Iterator, Sequence
 
 from ._async import AsyncClient
-from ._errors import SqlError
+from ._errors import Error
 from ._hrana import Statement, Value
 from ._names import database_name
 from ._operations import Operations
@@ -42,13 +42,14 @@ def or_empty(plan: Plan[T], empty: T) -> Plan[T]:
     """Tables are made by the first write, so that reading needs no right to write."""
     try:
         return (yield from plan)
-    except SqlError as error:
-        if lacks_table(error):
+    except Error as error:
+        # A read-only token's use of a name does not create the database.
+        if lacks_table(error) or error.code == "NO_SUCH_DATABASE":
             return empty
         raise
 
 
-def lacks_table(error: SqlError) -> bool:
+def lacks_table(error: Error) -> bool:
     return "no such table" in error.message
 
 
