@@ -7,7 +7,7 @@ mod lanes;
 mod network;
 mod port;
 
-pub use bucket::{BadLocation, CloudBucket, Location, ProbeError, probe};
+pub use bucket::{BadLocation, CloudBucket, Location, OnProbation, ProbeError, probe};
 pub use disk::ScratchFile;
 pub use lanes::{Lanes, Runtimes};
 pub use network::{MAX_MESSAGE_BYTES, PeerKey, PeerServer, PeerStream, TcpNetwork};

@@ -15,6 +15,8 @@ pub struct Config {
     /// Memory for what is cached. The commits that wait for a checkpoint are held in proportion.
     pub cache_bytes: u64,
     pub disk_bytes: u64,
+    /// An import or a fork is written in layers of this size. A scan reads ahead only within one.
+    pub slice_bytes: usize,
     /// What the whole fleet may ask of the bucket.
     pub bucket_writes_per_s: f64,
     pub bucket_reads_per_s: f64,
@@ -34,6 +36,7 @@ impl Config {
             ring: roost_protocol::log::RING,
             cache_bytes: 512 << 20,
             disk_bytes: 4096 << 20,
+            slice_bytes: 16 << 20,
             bucket_writes_per_s: 3500.0,
             bucket_reads_per_s: 5500.0,
             sleep_after: Duration::from_secs(60),
@@ -53,11 +56,6 @@ impl Config {
     /// The part of an imported file that is kept in memory.
     pub(crate) fn spool_bytes(&self) -> usize {
         (self.cache_bytes / 128).min(4 << 20) as usize
-    }
-
-    /// An import or a fork is written in layers of this size.
-    pub(crate) fn slice_bytes(&self) -> usize {
-        (self.cache_bytes / 32).clamp(256 << 10, 16 << 20) as usize
     }
 
     /// Checkpoints keep what a failover must move, and memory must hold, below this. It grows with

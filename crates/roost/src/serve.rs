@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use roost_host::{
-    CloudBucket, Lanes, Location, PeerServer, Port, Runtimes, ScratchFile, TcpNetwork, probe,
+    CloudBucket, Lanes, Location, OnProbation, PeerServer, Port, Runtimes, ScratchFile, TcpNetwork,
 };
 use roost_node::world::World;
 use roost_node::{Config, Node};
@@ -97,14 +97,26 @@ async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
     let name = config.name.clone();
 
     let network = Arc::new(TcpNetwork::new(args.peer_listen.ip(), &lanes));
-    let start = async {
-        let world = world(&args, lanes, network.clone()).await?;
-        // Before the node is listed, or a peer that is refused would take it for dead.
-        let peers = PeerServer::listen(peer_port).context("cannot listen for peers")?;
-        anyhow::Ok((Node::start(config, world).await.context("cannot join the fleet")?, peers))
+    let disk = ScratchFile::open(&args.data, &lanes)
+        .with_context(|| format!("cannot use the directory {}", args.data.display()))?;
+    let unusable = || format!("cannot use the bucket {}", args.bucket);
+    let bucket = CloudBucket::new(args.bucket.clone(), args.endpoint.as_deref(), lanes.clone());
+    let bucket = Arc::new(OnProbation::new(Arc::new(bucket.with_context(unusable)?)));
+    let world = World {
+        host: Arc::new(lanes),
+        bucket: bucket.clone(),
+        network: network.clone(),
+        disk: Arc::new(disk),
     };
-    let (node, peer_listener) = tokio::select! {
-        started = start => started?,
+
+    let probed = async {
+        bucket.probe().await.with_context(unusable)?;
+        // Before the node can be listed, or a peer that is refused would take it for dead.
+        PeerServer::listen(peer_port).context("cannot listen for peers")
+    };
+    let started = async { Node::start(config, world).await.context("cannot join the fleet") };
+    let (peer_listener, node) = tokio::select! {
+        both = async { tokio::try_join!(probed, started) } => both?,
         () = stop.next() => return Ok(()),
     };
     let answer = {
@@ -128,16 +140,6 @@ async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
         () = stop.next() => {}
     }
     Ok(())
-}
-
-async fn world(args: &Args, lanes: Lanes, network: Arc<TcpNetwork>) -> Result<World> {
-    let disk = ScratchFile::open(&args.data, &lanes)
-        .with_context(|| format!("cannot use the directory {}", args.data.display()))?;
-    let unusable = || format!("cannot use the bucket {}", args.bucket);
-    let bucket = CloudBucket::new(args.bucket.clone(), args.endpoint.as_deref(), lanes.clone());
-    let bucket = Arc::new(bucket.with_context(unusable)?);
-    probe(bucket.clone()).await.with_context(unusable)?;
-    Ok(World { host: Arc::new(lanes), bucket, network, disk: Arc::new(disk) })
 }
 
 /// Cutting either step short is as safe as a crash, and costs only what a failover costs.

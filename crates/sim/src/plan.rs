@@ -37,13 +37,17 @@ impl Plan {
             bytes_per_s: dice.magnitude(10e6..100e6),
             ..Climate::steady(dice.seconds(0.003..0.15))
         };
+        let lease = dice.pick(&[4, 10, 10].map(Duration::from_secs));
+        let ring = Ring::of(dice.magnitude(40.0..512.0) as u16);
+        let cache_bytes = dice.magnitude(4e5..64e6) as u64;
         Self {
             nodes,
             config: Config {
-                lease: dice.pick(&[4, 10, 10].map(Duration::from_secs)),
-                ring: Ring::of(dice.magnitude(40.0..512.0) as u16),
-                cache_bytes: dice.magnitude(4e5..64e6) as u64,
+                lease,
+                ring,
+                cache_bytes,
                 disk_bytes: dice.magnitude(1e5..16e6) as u64,
+                slice_bytes: (cache_bytes / 32).max(256 << 10) as usize,
                 bucket_writes_per_s: nodes as f64 * dice.magnitude(30.0..200.0),
                 bucket_reads_per_s: nodes as f64 * dice.magnitude(50.0..300.0),
                 sleep_after: dice.seconds(0.3..60.0),

@@ -4,6 +4,7 @@ mod aws_profile;
 mod client;
 mod location;
 mod outcome;
+mod probation;
 pub mod probe;
 
 use std::ops::Range;
@@ -18,6 +19,7 @@ use roost_node::world::{BoxFuture, Bucket, BucketError, Condition, Lane, Object,
 use self::location::Cloud;
 pub use self::location::{BadLocation, Location};
 use self::outcome::Cause;
+pub use self::probation::OnProbation;
 pub use self::probe::{ProbeError, probe};
 use crate::Lanes;
 

@@ -106,7 +106,7 @@ impl<'a> Stage<'a> {
         mut stretches: BoxStream<'static, Result<Vec<PackedPage>, Failure>>,
     ) -> Result<Contents, Halt> {
         let least_bytes = page_count as usize * PAGE_BYTES / MAX_SLICES;
-        let slice_bytes = self.node.config.slice_bytes().max(least_bytes);
+        let slice_bytes = self.node.config.slice_bytes.max(least_bytes);
         let mut record = EntityRecord::unused(self.name.clone());
         let (mut numbers, mut slice, mut bytes) = ((1..).map(PageNo), Vec::new(), 0);
         while let Some(stretch) = stretches.try_next().await? {

@@ -102,7 +102,7 @@ async fn expect_it_to_go(stage: &Stage) {
 }
 
 fn wakeful() -> Config {
-    Config { sleep_after: Duration::MAX, cache_bytes: 32 << 20, ..config() }
+    Config { sleep_after: Duration::MAX, cache_bytes: 32 << 20, slice_bytes: 1 << 20, ..config() }
 }
 
 #[test]

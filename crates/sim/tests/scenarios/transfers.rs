@@ -15,7 +15,7 @@ const BLOBS: usize = 5;
 
 /// Slices of 256 KB, and a checkpoint after every blob.
 fn small() -> Config {
-    Config { cache_bytes: 8 << 20, sleep_after: seconds(5), ..config() }
+    Config { cache_bytes: 8 << 20, slice_bytes: 256 << 10, sleep_after: seconds(5), ..config() }
 }
 
 async fn write_blobs(stage: &Stage, bytes: usize) {
