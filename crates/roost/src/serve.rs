@@ -114,11 +114,13 @@ async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
         // Before the node can be listed, or a peer that is refused would take it for dead.
         PeerServer::listen(peer_port).context("cannot listen for peers")
     };
-    let started = async { Node::start(config, world).await.context("cannot join the fleet") };
+    // What the probe finds comes first, because it explains what else goes wrong.
+    let started = async { Ok(Node::start(config, world).await) };
     let (peer_listener, node) = tokio::select! {
         both = async { tokio::try_join!(probed, started) } => both?,
         () = stop.next() => return Ok(()),
     };
+    let node = node.context("cannot join the fleet")?;
     let answer = {
         let node = node.clone();
         move |message, hang_up| {
