@@ -11,6 +11,8 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 
+use crate::rest::rest_between_rounds;
+
 /// Threads for disk I/O and name look-ups, started only when needed.
 const MAX_BLOCKING_THREADS: usize = 16;
 
@@ -57,12 +59,9 @@ impl Runtimes {
     pub fn start(request_threads: NonZeroUsize) -> io::Result<Self> {
         let background_threads = if request_threads.get() >= 4 { 2 } else { 1 };
         Ok(Self {
-            log: Threads::start("log", 1, || {})?,
-            requests: Threads::start("requests", request_threads.get(), || {})?,
-            // A third of a request thread's share, and no less: these take locks that requests want.
-            background: Threads::start("background", background_threads, || {
-                lower_thread_priority(5)
-            })?,
+            log: Threads::start(Lane::Log, 1)?,
+            requests: Threads::start(Lane::Requests, request_threads.get())?,
+            background: Threads::start(Lane::Background, background_threads)?,
             aside: Aside::new()?,
         })
     }
@@ -93,10 +92,19 @@ enum Threads {
 }
 
 impl Threads {
-    fn start(name: &str, count: usize, on_start: fn()) -> io::Result<Self> {
+    fn start(lane: Lane, count: usize) -> io::Result<Self> {
+        let (name, on_start): (_, fn()) = match lane {
+            Lane::Log => ("log", || {}),
+            Lane::Requests => ("requests", || {}),
+            // A third of a request thread's share, and no less: these take locks that requests want.
+            Lane::Background => ("background", || lower_thread_priority(5)),
+        };
         let mut builder =
             if count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
         builder.thread_name(name).worker_threads(count).on_thread_start(on_start);
+        if lane == Lane::Requests {
+            rest_between_rounds(&mut builder, count);
+        }
         let runtime = builder.max_blocking_threads(MAX_BLOCKING_THREADS).enable_all().build()?;
         if count > 1 {
             return Ok(Self::Several(runtime));

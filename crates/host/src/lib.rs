@@ -6,6 +6,7 @@ mod disk;
 mod lanes;
 mod network;
 mod port;
+mod rest;
 
 pub use bucket::{BadLocation, CloudBucket, Location, OnProbation, ProbeError, probe};
 pub use disk::ScratchFile;
