@@ -10,7 +10,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
@@ -72,10 +71,10 @@ impl Changes {
         })?;
         let page_count = self.walk(|number, edit| {
             match edit {
-                Edit::Whole(page) => drop(pages.insert(number, Arc::new(*page))),
+                Edit::Whole(page) => drop(pages.insert(number, Page::new(page))),
                 Edit::Range { offset, bytes } => {
                     let page = pages.get_mut(&number).expect("checked by the first walk");
-                    Arc::make_mut(page)[offset..][..bytes.len()].copy_from_slice(bytes);
+                    page.make_mut()[offset..][..bytes.len()].copy_from_slice(bytes);
                 }
             }
             Ok(())
@@ -215,7 +214,7 @@ mod tests {
     const BLANK: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 
     fn blank_pages(count: u32) -> BTreeMap<PageNo, Page> {
-        (1..=count).map(|number| (PageNo(number), Arc::new(BLANK))).collect()
+        (1..=count).map(|number| (PageNo(number), Page::new(&BLANK))).collect()
     }
 
     fn from_blank(new: &[u8; PAGE_BYTES]) -> Changes {

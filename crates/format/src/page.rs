@@ -1,5 +1,6 @@
 //! SQLite's pages.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -41,7 +42,30 @@ pub fn empty_database() -> [u8; PAGE_BYTES] {
 }
 
 /// One version of one page. Shared, and never changed once shared.
-pub type Page = Arc<[u8; PAGE_BYTES]>;
+///
+/// The bytes have an allocation of their own. Beside the `Arc`'s counts they would be rounded up to 5 KiB.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::redundant_allocation)]
+pub struct Page(Arc<Box<[u8; PAGE_BYTES]>>);
+
+impl Page {
+    pub fn new(bytes: &[u8; PAGE_BYTES]) -> Self {
+        Self(Arc::new(Box::new(*bytes)))
+    }
+
+    /// Copies the page first if it is shared.
+    pub(crate) fn make_mut(&mut self) -> &mut [u8; PAGE_BYTES] {
+        Arc::<Box<_>>::make_mut(&mut self.0)
+    }
+}
+
+impl Deref for Page {
+    type Target = [u8; PAGE_BYTES];
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
 
 /// A page's number. As in SQLite, the first is 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -60,7 +84,7 @@ impl PackedPage {
     pub fn unpack(&self) -> Result<Page, Damage> {
         let mut page = [0; PAGE_BYTES];
         decompress_into(&self.0, &mut page)?;
-        Ok(Arc::new(page))
+        Ok(Page::new(&page))
     }
 
     pub fn stored_bytes(&self) -> usize {

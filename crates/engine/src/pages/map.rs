@@ -129,7 +129,7 @@ mod tests {
         fn every_clone_keeps_what_it_had(
             edits in vec((prop_oneof![1..40u32, 1..5000u32, any::<u32>()], any::<bool>()), 0..80),
         ) {
-            let page: Page = Arc::new([0; _]);
+            let page = Page::new(&[0; _]);
             let (mut map, mut model) = (PageMap::default(), BTreeMap::new());
             let mut snapshots = Vec::new();
             for (txid, (number, insert)) in (0..).map(TxId).zip(edits) {

@@ -1,11 +1,11 @@
 //! Pages that are written and not yet published.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use roost_format::{PAGE_BYTES, Page, PageNo};
 
-static ZERO_PAGE: LazyLock<Page> = LazyLock::new(|| Arc::new([0; PAGE_BYTES]));
+static ZERO_PAGE: LazyLock<Page> = LazyLock::new(|| Page::new(&[0; PAGE_BYTES]));
 
 /// It holds every page by which the file has grown, so a page that was cut off and has come back
 /// never shows what lay beneath.

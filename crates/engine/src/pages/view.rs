@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_format::{Changes, PAGE_BYTES, PageNo, TxId};
+use roost_format::{Changes, PAGE_BYTES, Page, PageNo, TxId};
 
 use super::header::ChangeCounter;
 use super::history::{History, Version};
@@ -172,7 +172,7 @@ impl View {
         if committed_pages + overlay.pages.len() + added > max_pages {
             return Err(Refusal::TransactionTooLarge);
         }
-        overlay.write(number, Arc::new(*page));
+        overlay.write(number, Page::new(page));
         Ok(())
     }
 
