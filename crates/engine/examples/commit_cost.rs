@@ -20,7 +20,7 @@ use roost_hrana::Endpoint;
 use serde_json::{Value, json};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: roost_engine::Recycler = roost_engine::Recycler;
 
 const SEEDED_ROWS: usize = 2000;
 const BODY_BYTES: usize = 400;
@@ -197,7 +197,7 @@ fn bytes(bench: &mut Bench, label: &str, make: fn(&mut Bench) -> Bytes) {
         let (body, mut changed) = (make(bench), BTreeMap::new());
         let page_count = bench.run(&db, &body).unwrap().apply(&mut changed).unwrap();
         let versions = changed.into_iter().map(|(number, new)| {
-            let old = pages.insert(number, new.clone()).unwrap_or_else(|| Arc::new([0; _]));
+            let old = pages.insert(number, new.clone()).unwrap_or_else(|| Page::new(&[0; _]));
             (number, old, new)
         });
         (page_count, Vec::from_iter(versions))

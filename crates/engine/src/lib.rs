@@ -34,3 +34,4 @@ pub use limits::Limits;
 pub use outside::{Environment, PageReader, PageSource, SourceError, Spool};
 pub use pages::Cut;
 pub use stream::{Executed, Write, baton_holds_connection};
+pub use vfs::Recycler;

@@ -12,7 +12,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: roost_engine::Recycler = roost_engine::Recycler;
 
 /// A small, durable SQLite database for every entity, on a fleet that shares only a bucket.
 #[derive(Parser)]

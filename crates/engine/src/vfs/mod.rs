@@ -6,6 +6,7 @@ mod fiber;
 mod file;
 mod heap;
 mod hooks;
+mod recycler;
 pub mod spools;
 mod statement;
 
@@ -14,6 +15,7 @@ use std::sync::Once;
 pub use connection::{Connection, SqliteError};
 pub use fiber::{go_aside, is_aside, is_cancelled, run, wait};
 pub use heap::{allow_overdraft, is_overdrawn, reserve};
+pub use recycler::Recycler;
 pub use rusqlite::ffi as codes;
 pub use statement::Statement;
 
