@@ -1,5 +1,7 @@
 # CPU per request
 
+There were two rounds. The first gained 3%; [the second](#the-second-round) gained 26%, or 34% with a guided build.
+
 ## The problem
 
 `peak` puts 80 nodes, the bucket and the generator on one machine. At 40% of its load a request cost the nodes
@@ -61,7 +63,7 @@ at that hour, so trust the table more. Neither workload was run in full for this
 ## Not kept
 
 - **LZ4 for log records:** 4% less in the nodes, but 32% more bytes to and from the bucket, whose own CPU took back
-  half the gain. A takeover would have to read those bytes too.
+  half the gain. A takeover would have to read those bytes too. (The second round took it after all.)
 - **jemalloc.** I blamed mimalloc's cold free lists for its 9%. An allocator that reuses the last block freed cost the same.
 - **mimalloc's options:** within the noise, in both directions, for up to 9% more memory.
 - **A shared pool of at most 32 connections.** In a backlog they were closed and opened again, and opening and
@@ -77,7 +79,7 @@ Two fleets side by side at a node's full load, three of 32 nodes at 40%, and sin
 other four were all of new binaries. Builds or other runs shared the machine, and a later pair of `dense` runs, old and new, was healthy. I did not
 find the cause. This VM hands freed pages back to its host, so memory that grows may stall it.
 
-## What is left
+## What seemed to be left
 
 Nothing over 3% that is ours. A forwarded request wakes a thread four times, and a thread that has slept is cold, so the
 cost falls as a node gets busier. A client that sent each request to its owner would save the forwarding, about a fifth
@@ -88,3 +90,78 @@ by the profile. Profile-guided optimisation was not tried, and the generator was
 `07f32eb`, before these changes, and `2a6d7c9`, after them, ran alternately three times each on a quiet 32-core machine: `dense` at 40% of its load
 on 8 nodes, for 20 s. A request cost 358 µs (357-360) before and 347 (345-349) after, and the largest node 1,099 MB and 878 MB. So the gain in CPU is
 **3%**, and not the 10% or more that runs on the busy machine suggested. The later commit also has a checksum on peer frames and a smaller page cache.
+
+# The second round
+
+## The result
+
+On a quiet 32-core AMD EPYC VM, which `dense` nearly fills. Before is `aed5b9f`; after is that commit with only the changes
+below, so without TLS between peers. Three runs each, alternately: the median, and the range. No run had a violation.
+
+| `dense` in full, 35 + 20 s | before | after | after, by `scripts/build-production` |
+|---|---|---|---|
+| µs a request (mark 200) | 360 (360-363) | 265 (255-272) | 237 (231-243) |
+| commit p50, ms (140) | 125 (124-126) | 130 (129-130) | 129 (129-130) |
+| commit p99, ms (250) | 227 (225-232) | **248** (247-249) | **247** (246-**254**) |
+| read p50, ms | 2.9 (2.6-3.1) | 4.9 (4.8-5.0) | 4.6 (4.5-4.7) |
+| largest node, MB (2,500, over 270 s) | 1,555 (1,549-1,583) | 1,494 (1,490-1,504) | 1,477 (1,468-1,483) |
+| bucket, MB/s | 428 | 459 | 465 |
+| **a fifth of `peak`**, 16 nodes of one thread, side by side, 15 + 15 s | | | |
+| µs a request | 393 (387-415) | 299 (291-316) | 276 (268-290) |
+| read p50, ms | 2.0 | 5.2 | 4.9 |
+| bucket, MB/s | 44 | 55 | 54 |
+
+The mark of 200 µs is still missed. The second half's warm-up was too short for its wakes (commit p99 about 1 s in all three), so
+read only its CPU. On a machine that is out of CPU the rests gain less, since work gathers there by itself.
+
+**The commit p99 of `dense` got 20 ms worse.** It came with the first three changes below and not with the rests (243, then 268 ms, side by side).
+LZ4's records are a quarter larger, yet the bucket's bytes rose by only 7%, so the log's limit on copies in flight probably lets
+fewer segments carry a record. That is an inference: neither a higher limit nor LZ4 alone was run.
+
+## Where it goes
+
+µs a request, by `perf` on the same kind of machine: three fleets of 3 nodes, each node loaded as in `dense`, side by side, one run. "After" is without
+the rests and the guided build. Whatever is in the kernel or the allocator counts there, whoever called it.
+
+| | before | after | 16 nodes as in `peak`, before |
+|---|---|---|---|
+| kernel: sending and receiving on TCP | 46 | 34 | 80 |
+| kernel: sleeping, waking, interrupts, faults | 27 | 31 | 57 |
+| the allocator | 37 | 23 | 34 |
+| compressing commits | 31 | 9 | 31 |
+| SQLite (four or five statements a write), with compiling | 34 | 32 | 33 |
+| its pages: copying, unpacking, comparing | 26 | 26 | 17 |
+| the rest of the engine, and receipts | 16 | 16 | 15 |
+| JSON, in and out | 22 | 17 | 23 |
+| HTTP/2 | 26 | 26 | 41 |
+| routing, serving and peer frames | 31 | 28 | 41 |
+| the scheduler, timers and cancellation | 16 | 16 | 25 |
+| checkpoints, packs and the round | 23 | 24 | 2 |
+| the log's lane and the bucket client | 12 | 12 | 6 |
+| all | 346 | 294 | 406 |
+
+SQLite is a tenth, and signing and hashing for the bucket were already next to nothing. Stock SQLite was not timed on these statements.
+
+## Kept
+
+Each step's own figure is from one run, side by side with its neighbour; only the whole was run three times.
+
+- **LZ4 for commits up to 64 KiB**, **peer messages written together**, and **text escaped by blocks**: 346 to 309 µs, of which the profile gives them 22, 11 and 3.
+- **Spare blocks for each thread** in front of mimalloc, and **pages that take 4 KiB and not 5**: 309 to 294 µs, and 1,586 to 1,514 MB.
+- **Rests** (`host/src/rest.rs`). With one thread, rounds of 1 and 3 ms took 372 µs to 334 and 291, and a read from 2.5 ms to 4.2 and 8.4; 2 ms lies between.
+  With four threads, rounds of 1 and 2 ms took 276 µs to 271 and 266, and in the next run 4 ms gave 251. Those rests were fixed. The one that was kept
+  is in proportion to the work just done, so that a chain of small steps is not slowed by a round each.
+- **A guided build**, with clang, trained on `scripts/training.toml`. That has its own mix but the lab's SQL, so other SQL will gain less.
+
+## Not kept, and wrong guesses
+
+- Long rests for all threads but one (247 µs), or two threads and not four (241), against 251: too little for a lower ceiling or a rule more.
+- mimalloc never purging: 298 µs, beside 299 for a slightly older build. jemalloc, and no huge pages, were no better, in runs too disturbed to quote.
+- Escaping every byte from a table, without a branch, gained nothing: most text has few quotes.
+- A runtime for each core, with connections pinned, was not built. A node with one thread spends as much on routing and scheduling as one with four.
+- The generator (70 µs a request in `dense`) and the bucket (20) were left alone.
+- Timing on the shared machine, at a load of 60 to 90, told nothing: most fleets collapsed.
+
+**A cause of collapses.** The first run on a fresh VM collapsed, old and new binaries alike, while its CPUs waited 1,286 s for the host's. Later runs
+waited 3 to 242 s and were healthy, and so was a first run after 64 GB had been touched once. In collapsed runs on the shared machine up to a third of the
+nodes' CPU went into clearing fresh pages. So the first touch of memory that the host has yet to supply is the likely cause.

@@ -7,8 +7,9 @@ were reasoned and then tested for behaviour; no alternative was built and timed.
 ## Peer calls
 
 One TCP connection to each peer, with a 17-byte frame of our own. HTTP/2 was the obvious library,
-but it hands every message to a connection task, and cannot say which messages never left. Here a
-sender writes to the socket itself when it is free, and only a backlog wakes the connection's task.
+but it hands every message to a connection task, and cannot say which messages never left. At first a
+sender wrote to the socket itself when it was free. Now the connection's task writes what has gathered, which
+[costs less](cpu-per-request.md#the-second-round).
 
 - Large messages go in 64 KiB parts between small ones, with `TCP_NOTSENT_LOWAT` so that they do not
   queue in the kernel instead. A second connection for them would not help a large *reply* to a small call.
