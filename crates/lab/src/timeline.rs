@@ -3,6 +3,7 @@
 //! Times run from the start of the load, warm-up included. Nodes are given by their index.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -66,11 +67,23 @@ pub struct TermLoss {
     pub at: Duration,
 }
 
+/// A node began to pass on another part of its entities, at some moment between two looks at it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShedChange {
+    pub node: usize,
+    /// In 256ths.
+    pub shed: u8,
+    pub after: Duration,
+    pub by: Duration,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Timeline {
     /// In the order in which they began.
     pub faults: Vec<Hit>,
     pub term_losses: Vec<TermLoss>,
+    /// In the order in which they were seen.
+    pub shed_changes: Vec<ShedChange>,
 }
 
 impl Timeline {
@@ -89,6 +102,18 @@ impl Timeline {
             counted_to = counted_to.max(end);
         }
         total
+    }
+
+    /// The least and the most that `node` may have been shedding at any moment from `from` to `to`.
+    pub fn shed_between(&self, node: usize, from: Duration, to: Duration) -> RangeInclusive<u8> {
+        let changes = self.shed_changes.iter().filter(|change| change.node == node);
+        changes.take_while(|change| change.after <= to).fold(0..=0, |range, change| {
+            if change.by < from {
+                change.shed..=change.shed
+            } else {
+                change.shed.min(*range.start())..=change.shed.max(*range.end())
+            }
+        })
     }
 
     /// The terms lost by nodes that no fault had hit in the last 30 s.
@@ -126,7 +151,10 @@ mod tests {
 
     fn is_healthy(hit: Hit, node: usize, at: u64) -> bool {
         let term_losses = vec![TermLoss { node, at: s(at) }];
-        Timeline { faults: vec![hit], term_losses }.healthy_takeovers().count() == 1
+        Timeline { faults: vec![hit], term_losses, ..Timeline::default() }
+            .healthy_takeovers()
+            .count()
+            == 1
     }
 
     #[test]
@@ -150,7 +178,7 @@ mod tests {
     fn overlapping_stalls_count_once() {
         let stall = |began, ended| hit(FaultKind::BucketStall, &[], began, ended);
         let faults = vec![stall(10, Some(20)), stall(15, Some(25)), stall(40, None)];
-        let timeline = Timeline { faults, term_losses: Vec::new() };
+        let timeline = Timeline { faults, ..Timeline::default() };
         assert_eq!(timeline.stalled_between(s(12), s(45)), s(18));
         assert_eq!(timeline.stalled_between(s(26), s(39)), s(0));
     }

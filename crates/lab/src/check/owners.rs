@@ -4,9 +4,11 @@
 //! when it was claimed. The claim came between the last sight of the epoch before and the first
 //! sight of this one. Usually the entity had one home all that time, and the owner is *certain*.
 //! Otherwise it is one of a few, and a fault counts as a hit only if the epoch then changed.
+//!
+//! A home is what the fleet's own placement says, given who was up and how much each was shedding.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use roost_format::EntityName;
@@ -92,20 +94,25 @@ impl Homes {
     pub fn ownership<'a>(&self, subject: &Subject, timeline: &'a Timeline) -> Ownership<'a> {
         let tenures = tenures(subject);
         let strikes = timeline.faults.iter().filter(|hit| hit.kind.strikes_nodes());
-        let blow = |hit| Some(Blow { hit, victim: self.victim(subject, &tenures, hit)? });
+        let blow = |hit| Some(Blow { hit, victim: self.victim(subject, &tenures, timeline, hit)? });
         Ownership { blows: strikes.filter_map(blow).collect(), tenures }
     }
 
-    fn victim(&self, subject: &Subject, tenures: &[Tenure], hit: &Hit) -> Option<Victim> {
-        let name = &subject.history.name;
+    fn victim(
+        &self,
+        subject: &Subject,
+        tenures: &[Tenure],
+        timeline: &Timeline,
+        hit: &Hit,
+    ) -> Option<Victim> {
+        let homes = |from, to| self.between(&subject.history.name, timeline, from, to);
         let began = Time::from(hit.began);
         let first_due = subject.history.requests.first()?.due;
         if first_due > began + FAILOVER_LIMIT {
             return None;
         }
         let is_struck = |node: &usize| hit.nodes.contains(node);
-        let was_home =
-            self.between(name, began.saturating_sub(SETTLING), began).iter().any(is_struck);
+        let was_home = homes(began.saturating_sub(SETTLING), began).iter().any(is_struck);
 
         let Some(index) = tenures.iter().rposition(|tenure| tenure.first_seen <= began) else {
             // It was waking, or about to, so its home was its owner or about to be.
@@ -113,7 +120,7 @@ impl Homes {
         };
         let tenure = tenures[index];
         let unclaimed_at = index.checked_sub(1).map_or(first_due, |old| tenures[old].last_asked);
-        let owners = self.between(name, unclaimed_at.saturating_sub(SETTLING), tenure.first_seen);
+        let owners = homes(unclaimed_at.saturating_sub(SETTLING), tenure.first_seen);
         let ended_soon = index + 1 < tenures.len() && tenure.last_asked < began + FAILOVER_LIMIT;
         match owners.iter().filter(|node| is_struck(node)).count() {
             0 => was_home.then_some(Victim::Heir),
@@ -123,12 +130,32 @@ impl Homes {
         }
     }
 
-    /// Every node that was the entity's home at some moment from `from` until just before `to`.
-    fn between(&self, name: &EntityName, from: Time, to: Time) -> Vec<usize> {
+    /// Every node that may have been the entity's home at some moment from `from` until just before `to`.
+    fn between(&self, name: &EntityName, timeline: &Timeline, from: Time, to: Time) -> Vec<usize> {
         let last = self.eras[1..].partition_point(|era| era.from < to);
         let first = self.eras[1..].partition_point(|era| era.from <= from).min(last);
-        let eras = &self.eras[first..=last];
-        eras.iter().filter_map(|era| Some(era.live[era.placement.home(name)?])).collect()
+        let shed = |node| timeline.shed_between(node, from.into(), to.into());
+        self.eras[first..=last].iter().filter_map(|era| era.homes(name, shed)).flatten().collect()
+    }
+}
+
+impl Era {
+    /// The home if its first choice shed as little as it may have and the others as much, and the
+    /// home if it was the other way round. No amounts in between give a third.
+    fn homes(
+        &self,
+        name: &EntityName,
+        shed: impl Fn(usize) -> RangeInclusive<u8>,
+    ) -> Option<[usize; 2]> {
+        let first = self.placement.home(name)?;
+        let home = |first_sheds_most: bool| {
+            let extreme = |index: usize| {
+                let (least, most) = shed(self.live[index]).into_inner();
+                if (index == first) == first_sheds_most { most } else { least }
+            };
+            Some(self.live[self.placement.home_with_shedding(name, extreme)?])
+        };
+        Some([home(false)?, home(true)?])
     }
 }
 

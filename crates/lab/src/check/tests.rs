@@ -1,5 +1,7 @@
 //! An honest history passes, and each rule has a doctored one that must fail it.
 
+mod shedding;
+
 use std::time::Duration;
 
 use super::*;

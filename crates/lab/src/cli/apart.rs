@@ -182,7 +182,7 @@ impl Watch {
         };
         let step = Step::uncounted("Watch");
         let (watched, ()) = Runtime::new()?.block_on(async { tokio::try_join!(watch, end) })?;
-        step.done(format_args!("{} terms lost", watched.term_losses.len()));
+        step.done(format_args!("{} terms lost", watched.news.losses.len()));
         watched.save(&self.watched)
     }
 }
@@ -242,10 +242,8 @@ impl Check {
             return serde_json::from_slice(&fs::read(file)?).context("reading the timeline");
         }
         let faults = self.faults.as_ref().map(|file| inflicted::read(file, workload.nodes_ever()));
-        Ok(Timeline {
-            faults: faults.transpose()?.unwrap_or_default(),
-            term_losses: watched.map(|watched| watched.term_losses.clone()).unwrap_or_default(),
-        })
+        let news = watched.map(|watched| watched.news.clone()).unwrap_or_default();
+        Ok(news.beside(faults.transpose()?.unwrap_or_default()))
     }
 
     fn history(&self) -> Result<History> {

@@ -154,9 +154,9 @@ impl Run<'_> {
             let (watched, _) = runtime.block_on(async { tokio::join!(watch, inflict) });
             (load.join(), watched)
         });
-        let (observations, term_losses) = watched?;
+        let (observations, news) = watched?;
         let history = history.map_err(|_| anyhow!("the load panicked"))??;
-        let timeline = Timeline { faults: injector.into_hits(), term_losses };
+        let timeline = news.beside(injector.into_hits());
         Ok(Record { history, timeline, observations })
     }
 

@@ -55,11 +55,16 @@ pub struct Paths {
 pub struct View {
     nodes: Vec<Member>,
     pub terms_lost: u64,
+    shed: f64,
 }
 
 impl View {
     pub async fn of(http: &Http, node: SocketAddr) -> Result<Self> {
         Ok(serde_json::from_slice(&http.get(node, "/fleet").await?)?)
+    }
+
+    pub fn shed_256ths(&self) -> u8 {
+        (self.shed * 256.0).round() as u8
     }
 }
 

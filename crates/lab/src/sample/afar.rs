@@ -11,15 +11,15 @@ use roost_bucket::Control;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
-use super::{Observations, Sample, bare_put, each_period, terms};
+use super::{Observations, Sample, TermNews, bare_put, each_period, terms};
 use crate::fleet::View;
 use crate::http::Http;
-use crate::timeline::{TermLoss, Timeline};
+use crate::timeline::Timeline;
 
 #[derive(Serialize, Deserialize)]
 pub struct Watched {
     pub observations: Observations,
-    pub term_losses: Vec<TermLoss>,
+    pub news: TermNews,
     /// The nodes that did not answer at the end.
     silent: Vec<usize>,
 }
@@ -36,7 +36,7 @@ impl Watched {
         let view = async |node: usize| View::of(&http, nodes[node]).await.ok();
         // Lives cannot be told apart from here, but a new one shows as a count that has fallen.
         let look = async |node| Some((0, view(node).await?));
-        let (samples, bare_puts, term_losses) = tokio::try_join!(
+        let (samples, bare_puts, news) = tokio::try_join!(
             each_period(origin, stop, async || Sample::take(&control, origin).await),
             bare_put::probe(bucket, origin, stop),
             async { Ok(terms::watch(nodes.len(), look, origin, stop).await) },
@@ -44,7 +44,7 @@ impl Watched {
         let views = join_all((0..nodes.len()).map(&view)).await;
         let silent = (0..nodes.len()).filter(|&node| views[node].is_none()).collect();
         let observations = Observations { samples, bare_puts, ..Observations::default() };
-        Ok(Self { observations, term_losses, silent })
+        Ok(Self { observations, news, silent })
     }
 
     /// The nodes that were gone at the end, though no fault was keeping them away.

@@ -18,8 +18,8 @@ use tokio_util::sync::CancellationToken;
 pub use self::afar::Watched;
 use self::bare_put::BarePut;
 pub use self::stored::stored_bytes;
+pub use self::terms::TermNews;
 use crate::fleet::{Fleet, Node, usage};
-use crate::timeline::TermLoss;
 use crate::trouble::Troubles;
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -125,7 +125,7 @@ pub async fn watch(
     origin: Instant,
     troubles: &Troubles,
     stop: &CancellationToken,
-) -> Result<(Observations, Vec<TermLoss>)> {
+) -> Result<(Observations, TermNews)> {
     let sample = async || {
         fleet.ensure_bucket_runs()?;
         for node in &fleet.nodes {
@@ -139,13 +139,13 @@ pub async fn watch(
         let (life, view) = (node.life()?, fleet.view(node).await.ok()?);
         (node.life() == Some(life)).then_some((life, view))
     };
-    let (samples, disks, bare_puts, losses) = tokio::try_join!(
+    let (samples, disks, bare_puts, news) = tokio::try_join!(
         each_period(origin, stop, sample),
         watch_disks(fleet, origin, stop),
         bare_put::probe(fleet.bucket_address(), origin, stop),
         async { Ok(terms::watch(fleet.nodes.len(), look, origin, stop).await) },
     )?;
-    Ok((Observations { samples, disks, bare_puts, stored_bytes: None }, losses))
+    Ok((Observations { samples, disks, bare_puts, stored_bytes: None }, news))
 }
 
 pub async fn ensure_bucket_never_failed(bucket: &Control) -> Result<()> {

@@ -1,14 +1,28 @@
-//! Notices when a node loses its term.
+//! Notices when a node loses its term, or changes how much it sheds.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::PERIOD;
 use crate::fleet::View;
-use crate::timeline::TermLoss;
+use crate::timeline::{Hit, ShedChange, TermLoss, Timeline};
+
+/// What the nodes said of themselves, in the order in which it was heard.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct TermNews {
+    pub losses: Vec<TermLoss>,
+    pub shed_changes: Vec<ShedChange>,
+}
+
+impl TermNews {
+    pub fn beside(self, faults: Vec<Hit>) -> Timeline {
+        Timeline { faults, term_losses: self.losses, shed_changes: self.shed_changes }
+    }
+}
 
 /// `look` gives the number of a node's present life and its view, unless it is dead or frozen.
 /// A loss is dated by the first answer that tells of it.
@@ -17,26 +31,36 @@ pub async fn watch(
     look: impl AsyncFn(usize) -> Option<(u32, View)>,
     origin: Instant,
     stop: &CancellationToken,
-) -> Vec<TermLoss> {
+) -> TermNews {
     let watch_one = async |node: usize| {
-        let mut losses = Vec::new();
+        let mut news = TermNews::default();
         // The count starts again with each life of the node.
         let (mut known_life, mut known_lost) = (0, 0);
+        let (mut known_shed, mut known_at) = (0, Duration::ZERO);
         // Nodes are asked in turn, not all at once.
         let mut pause = PERIOD.mul_f64(node as f64 / nodes as f64);
         while !stop.is_cancelled() {
             stop.run_until_cancelled(sleep(std::mem::replace(&mut pause, PERIOD))).await;
+            let asked = origin.elapsed();
             let Some((life, view)) = look(node).await else { continue };
             if life != known_life {
                 (known_life, known_lost) = (life, 0);
             }
-            let loss = TermLoss { node, at: origin.elapsed() };
-            losses.extend((known_lost..view.terms_lost).map(|_| loss));
-            known_lost = view.terms_lost;
+            let (at, shed) = (origin.elapsed(), view.shed_256ths());
+            news.losses.extend((known_lost..view.terms_lost).map(|_| TermLoss { node, at }));
+            if shed != known_shed {
+                news.shed_changes.push(ShedChange { node, shed, after: known_at, by: at });
+            }
+            (known_lost, known_shed, known_at) = (view.terms_lost, shed, asked);
         }
-        losses
+        news
     };
-    let mut losses = join_all((0..nodes).map(&watch_one)).await.concat();
-    losses.sort_by_key(|loss| loss.at);
-    losses
+    let mut all = TermNews::default();
+    for news in join_all((0..nodes).map(&watch_one)).await {
+        all.losses.extend(news.losses);
+        all.shed_changes.extend(news.shed_changes);
+    }
+    all.losses.sort_by_key(|loss| loss.at);
+    all.shed_changes.sort_by_key(|change| change.by);
+    all
 }

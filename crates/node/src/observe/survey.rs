@@ -9,7 +9,7 @@ use roost_format::{Member, Reason, SealNote};
 use serde::{Deserialize, Serialize};
 
 use super::history::{KEPT, Rates, TICK, Tally};
-use super::vitals::{Levels, State, VERSION};
+use super::vitals::{Levels, State, VERSION, shed_ratio};
 use crate::fleet::messages::{Message, decode, encode};
 use crate::fleet::probe;
 use crate::fleet::roster::Peer;
@@ -30,6 +30,8 @@ pub struct Fleet<N = FleetNode> {
     pub nodes: Vec<N>,
     /// How often this process has found its term sealed by a peer.
     pub terms_lost: u64,
+    /// The part of its entities that it asks others to take.
+    pub shed: f64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -174,6 +176,7 @@ fn fleet_of<N>(node: &Shared, nodes: Vec<N>) -> Fleet<N> {
         term: node.term().map(|term| term.id.to_string()),
         nodes,
         terms_lost: node.metrics.terms_lost.get(),
+        shed: shed_ratio(node),
     }
 }
 

@@ -53,7 +53,6 @@ impl State {
 impl Levels {
     pub(super) fn of(node: &Shared) -> Self {
         let (term, metrics, caches) = (node.term(), &node.metrics, node.caches.usage());
-        let record = term.as_ref().and_then(|term| node.roster.record(term.id));
         Self {
             entities: metrics.entities.get() as u64,
             uncheckpointed_bytes: metrics.uncheckpointed_bytes.get() as u64,
@@ -62,10 +61,15 @@ impl Levels {
             proof_age_ms: (term.as_ref().and_then(|term| term.log.proof_age()))
                 .map(|age| age.as_millis() as u64),
             ring_room: term.map_or(node.config.ring.cells(), |term| term.log.room()),
-            shed: record.map_or(0.0, |record| f64::from(record.shed) / 256.0),
+            shed: shed_ratio(node),
             terms_lost: metrics.terms_lost.get(),
         }
     }
+}
+
+pub(super) fn shed_ratio(node: &Shared) -> f64 {
+    let record = node.term().and_then(|term| node.roster.record(term.id));
+    record.map_or(0.0, |record| f64::from(record.shed) / 256.0)
 }
 
 impl Node {
