@@ -1,9 +1,10 @@
 """One check for each promise. Each takes a History and yields what is wrong with it."""
 
-from bisect import bisect_left, bisect_right
-from collections import defaultdict, namedtuple
-from itertools import accumulate, pairwise
+from bisect import bisect_right
+from collections import defaultdict
+from itertools import pairwise
 
+from history import results
 from record import errors, succeeded
 from wire import NO_REPLY, NOT_SENT
 
@@ -12,79 +13,8 @@ READ_PROOF_S = 2
 DRAIN_S = 25
 # A node holds a request for 20 s. The rest is for the way there and back on a busy machine.
 HOLD_S = 22
+STATEMENT_S = 10
 FLEET_WIDE = ("stall", "kill_all")
-
-Row = namedtuple("Row", "seq mark epoch op part")
-# A client was told, between `sent` and `done`, that its database had reached `seq`.
-Sight = namedtuple("Sight", "db seq mark epoch sent done call")
-
-
-class History:
-    """A record, indexed. The truth is each database's log, as read after the loss of every node and disk."""
-
-    def __init__(self, entries):
-        self.entries = entries
-        self.calls, self.faults, self.heals = entries["call"], entries["fault"], entries["heal"]
-        self.descriptions, self.corruptions = entries["description"], entries["corruption"]
-        self.ops = {op["id"]: op for op in entries["op"]}
-        self.calls_of, self.final = defaultdict(list), {}
-        for call in sorted(self.calls, key=lambda call: call["sent"]):
-            self.calls_of[call["op"]].append(call)
-            if self.ops[call["op"]]["kind"] == "read back" and succeeded(call):
-                self.final[self.db(call)] = dict(call["steps"])
-        self.log = {db: {r[0]: Row(*r) for r in final["log"]} for db, final in self.final.items()}
-        self.rows_of = defaultdict(list)
-        for log in self.log.values():
-            for row in log.values():
-                self.rows_of[row.op].append(row)
-        self.acknowledged = {call["op"] for call in self.calls if call["commits"] and succeeded(call)}
-        self.winner = {
-            op["name"]: self.rows_of[id][0] for id, op in self.ops.items() if "name" in op and self.rows_of[id]
-        }
-        self.sights = [sight for call in self.calls for sight in self.sights_in(call)]
-        self.owner = {(d["name"], d["epoch"]): d["owner"] for d in self.descriptions if d["owner"]}
-
-    def db(self, call):
-        return self.ops[call["op"]]["db"]
-
-    def first_sent(self, op):
-        return self.calls_of[op][0]["sent"]
-
-    def sights_in(self, call):
-        op = self.ops[call["op"]]
-        # A repeat may be given the first reply, which is as old as the first sending. A COMMIT that is
-        # sent again is a repeat even with no key.
-        copies = (c for c in self.calls_of[op["id"]] if (c["key"], c["commits"]) == (call["key"], call["commits"]))
-        sent = next(copies)["sent"] if call["key"] or call["commits"] else call["sent"]
-        sight = lambda seq, mark, epoch, *_: Sight(op["db"], seq, mark, epoch, sent, call["done"], call)
-        for role, result in call["steps"]:
-            if role == "head" and not isinstance(result, str):
-                yield sight(*result[0])
-            elif role == "name" and result == "SQLITE_CONSTRAINT" and op["name"] in self.winner:
-                yield sight(*self.winner[op["name"]])
-        if call["commits"] and succeeded(call):
-            # The rows that a transaction was shown become facts with its COMMIT.
-            rows = self.appended(op["id"]) if "transaction" in op["kind"] else results(call, "append")
-            if rows:
-                yield sight(*rows[-1][0])
-
-    def appended(self, op):
-        """What an interactive transaction's statements returned, once for each."""
-        answered = {call["key"]: call for call in self.calls_of[op] if call["status"] == 200}
-        return [rows for call in answered.values() for rows in results(call, "append")]
-
-    def highest_before(self, field):
-        """Returns a function: the highest `field` that anyone had seen in a database by some time."""
-        times, values = defaultdict(list), defaultdict(list)
-        for sight in sorted(self.sights, key=lambda sight: sight.done):
-            times[sight.db].append(sight.done)
-            values[sight.db].append(getattr(sight, field))
-        highest = {db: [0, *accumulate(values[db], max)] for db in values}
-        return lambda db, time: highest.get(db, [0])[bisect_left(times[db], time)]
-
-
-def results(call, role):
-    return [result for its_role, result in call["steps"] if its_role == role and not isinstance(result, str)]
 
 
 def acknowledged_writes_stay(h):
@@ -293,22 +223,26 @@ def requests_end_in_three_ways(h):
         "transaction": {"TRANSACTION_LOST"},
         "keyless transaction": {"TRANSACTION_LOST"},
         "snapshot": {"TRANSACTION_LOST"},
+        "socket transaction": {"TRANSACTION_LOST"},
+        "read-only": {"TRANSACTION_LOST", "SQLITE_READONLY"},
     }
     bad_input = {
         ("misuse", 400, "IDEMPOTENCY_KEY_REUSED"),
         ("rival", 400, "IDEMPOTENCY_KEY_REUSED"),
         ("keyless transaction", 400, "BATON_REUSED"),
+        ("socket transaction", 400, "STREAM_CLOSED"),
     }
     freezes = [fault for fault in h.faults if fault["kind"] == "freeze"]
     for call in h.calls:
         kind, ending = h.ops[call["op"]]["kind"], (call["status"], call.get("code"))
         if call["status"] == 200:
-            is_proper = set(errors(call)) <= sql_errors.get(kind, set())
+            ran_too_long = kind == "scan" and call["done"] - call["sent"] > STATEMENT_S
+            is_proper = set(errors(call)) <= ({"SQLITE_INTERRUPT"} if ran_too_long else sql_errors.get(kind, set()))
         else:
             is_proper = ending in allowed or (kind, *ending) in bad_input
         if not is_proper or (call["status"] in (429, 503) and not call["retry_after"]):
             yield f"{call} is none of the three"
-        if call["done"] - call["sent"] > HOLD_S and not any(
+        if call["done"] - call.get("turn_came", call["sent"]) > HOLD_S and not any(
             call["node"] in f["nodes"] and f["began"] < call["done"] and call["sent"] < f["ended"] for f in freezes
         ):
             yield f"{call} was held too long"
@@ -320,7 +254,7 @@ def batons_carry_on(h):
         if call.get("baton_missing") or any(rows != [[0]] for rows in results(call, "foreign keys")):
             yield f"{call} lost its stream"
     for id, op in h.ops.items():
-        if op["kind"] == "transaction":
+        if op["kind"] in ("transaction", "socket transaction"):
             answered = [call for call in h.calls_of[id] if call["status"] == 200]
             for before, call in pairwise(answered):
                 if errors(before) and results(call, "append"):

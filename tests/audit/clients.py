@@ -35,7 +35,9 @@ BLOB = """SELECT (SELECT max(seq) FROM log), (SELECT count(*) FROM blobs), seq, 
     WHERE seq = (SELECT seq FROM blobs ORDER BY random() LIMIT 1)"""
 # Past the 20 s for which a node may hold a request.
 PATIENT_S = 30
+HASTY_S = [0.15, 1, 3, 3, 8]
 ATTEMPTS = 40
+UNANSWERED = (429, 503, 504, wire.NOT_SENT, wire.NO_REPLY)
 
 
 def plain(sql, *args):
@@ -84,12 +86,12 @@ class Clients:
             call.update(json.loads(body), retry_after="retry-after" in fields)
         return call, baton
 
-    async def insist(self, request, rng):
+    async def insist(self, request, rng, timeouts=HASTY_S):
         """Sends a keyed request, or a read, through one node after another until it is answered."""
         for _ in range(ATTEMPTS):
-            timeout = rng.choice([0.15, 1, 3, 3, 8])
+            timeout = rng.choice(timeouts)
             call, baton = await self.send(request, rng.choice(self.fleet.nodes), timeout)
-            if call["status"] not in (429, 503, 504, wire.NOT_SENT, wire.NO_REPLY) or not self.running:
+            if call["status"] not in UNANSWERED or not self.running:
                 break
             await sleep(0.1)
         return call, baton
@@ -272,8 +274,8 @@ class Clients:
     def rng(self, *name):
         return random.Random(repr((self.seed, *name)))
 
-    async def create(self, db):
-        request = Request(self.begin(db, "schema"), [plain(sql) for sql in SCHEMA], key="schema")
+    async def create(self, db, more_schema=()):
+        request = Request(self.begin(db, "schema"), [plain(sql) for sql in [*SCHEMA, *more_schema]], key="schema")
         await self.insist(request, self.rng(db))
         await self.insist(self.append_one(db, "first", True), self.rng(db))
 
@@ -303,7 +305,7 @@ class Clients:
         if self.failures:
             raise self.failures[0]
 
-    async def read_back(self, db):
+    async def read_back(self, db, timeouts=HASTY_S):
         """Repeats a few old keys, and then reads everything."""
         self.running, rng = True, self.rng(db, "end")
         keyed = [request for request in self.keyed if request.op["db"] == db]
@@ -311,7 +313,7 @@ class Clients:
         steps = [("log", statement("SELECT * FROM log ORDER BY seq"))]
         steps += [("integrity", statement("PRAGMA integrity_check"))]
         steps += [("blob seqs", statement("SELECT seq FROM blobs ORDER BY seq"))]
-        call, _ = await self.insist(Request(self.begin(db, "read back"), steps), rng)
+        call, _ = await self.insist(Request(self.begin(db, "read back"), steps), rng, timeouts)
         for (seq,) in dict(call["steps"]).get("blob seqs", []):
             one = statement(BLOB.split("WHERE")[0] + "WHERE seq = ?", seq)
             self.start(self.insist(Request(self.begin(db, "read"), [("blob", one)]), rng))

@@ -6,7 +6,7 @@ A forgery that finds nothing to work on counts as missed, because the run then n
 import multiprocessing
 
 import checks
-from checks import History, results
+from history import History, results
 from record import errors, succeeded
 
 PROCESSES = 4
@@ -241,6 +241,3 @@ def a_node_never_comes_back(h):
 @caught_by(checks.the_fleet_heals)
 def a_drain_crashes(h):
     next(fault for fault in h.faults if fault["kind"] == "drain")["status"] = 101
-
-
-assert {check for _, check in FORGERIES} == set(checks.CHECKS), "a check has no forgery"

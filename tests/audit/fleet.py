@@ -11,7 +11,7 @@ import socket
 import subprocess
 import time
 
-from wire import Http
+from wire import Http, bearer
 
 NODES = 5
 BUCKET_FLAGS = """--latency=cloud --stall-fraction=0.002 --lost-reply-fraction=0.01
@@ -48,7 +48,7 @@ class Node:
     def __init__(self, fleet, index):
         self.fleet, self.name, self.host = fleet, f"n{index}", f"{fleet.subnet}.{index + 2}"
         self.port, self.peer_port, self.proxy_port = free_ports(self.host, 3)
-        self.http = Http(self.host, self.port)
+        self.http = Http(self.host, self.port, bearer(fleet.admin))
         self.disk = fleet.data / self.name
         self.process = self.proxy = None
         self.cut_from = set()
@@ -59,6 +59,7 @@ class Node:
         command += [f"--endpoint=http://{fleet.subnet}.1:{fleet.bucket_port}", f"--name={self.name}"]
         command += [f"--listen={self.host}:{self.port}", f"--peer-listen={self.host}:{self.peer_port}"]
         command += [f"--advertise={self.host}:{self.proxy_port}", f"--data={self.disk}"]
+        command += [f"--keys={fleet.data / 'ours.pub'}"]
         env = {"AWS_ACCESS_KEY_ID": self.name, "AWS_SECRET_ACCESS_KEY": "unused", "NO_COLOR": "1"}
         self.process = spawn(command, fleet.logs / f"{self.name}.log", env=env)
         self.proxy = self.proxy or await asyncio.start_server(self.relay, self.host, self.proxy_port)
@@ -114,10 +115,19 @@ class Fleet:
         self.binaries, self.data, self.logs = binaries, data, logs
         # Addresses of its own, so that a port is still free when its node comes back.
         self.subnet = f"127.{100 + os.getpid() // 250 % 100}.{os.getpid() % 250}"
+        for key in ("ours", "theirs"):
+            self.roost("token", "keygen", f"--key={key}.key", f"--keys={key}.pub")
+        self.admin = self.token("--admin")
         self.nodes = [Node(self, index) for index in range(NODES)]
         self.by_host = {node.host: node for node in self.nodes}
         (self.bucket_port,) = free_ports(f"{self.subnet}.1", 1)
         self.bucket_http, self.bucket = Http(f"{self.subnet}.1", self.bucket_port), None
+
+    def roost(self, *args):
+        return subprocess.check_output([self.binaries.resolve() / "roost", *args], cwd=self.data, env={}, text=True)
+
+    def token(self, *flags, key="ours"):
+        return self.roost("token", "create", f"--key={key}.key", *flags).strip()
 
     async def start(self):
         command = [self.binaries / "roost-lab", "bucket", f"--listen={self.subnet}.1:{self.bucket_port}"]

@@ -21,22 +21,35 @@ from pathlib import Path
 import checks
 import doctored
 import faults
+import feature_checks
+import feature_forgeries  # noqa: F401 (it adds to doctored.FORGERIES)
+import order_checks
 import record
 from clients import BULKY, BUSY, QUIET, SLEEPY, Clients
 from fleet import Fleet
+from history import History
+from intruders import Intruders
+from large import Large
+from migrations import Migrations
+from orders import Orders
+from sockets import Sockets
 
 ROOT = Path(__file__).resolve().parents[2]
 EXAMPLES = 3
+CHECKS = checks.CHECKS + feature_checks.CHECKS + order_checks.CHECKS
+assert {check for _, check in doctored.FORGERIES} == set(CHECKS), "a check has no forgery"
 
 
 async def run(args, data):
     fleet, log = Fleet(args.binaries, data, args.out), record.Record()
     driver = faults.Faults(fleet, log, random.Random(args.seed))
     clients, databases = Clients(fleet, driver, log, args.seed), BUSY + BULKY + QUIET + SLEEPY
+    keepers = [keeper(clients) for keeper in (Migrations, Large, Orders)]
     try:
         await fleet.start()
-        await asyncio.gather(*map(clients.create, databases))
-        clients.start_load()
+        await asyncio.gather(*map(clients.create, databases), *(keeper.create() for keeper in keepers))
+        for group in (clients, *keepers, Sockets(clients), Intruders(clients)):
+            group.start_load()
         await asyncio.sleep(4)
         await driver.play(faults.SHORT if args.short else faults.ALL)
         # The last kill too finds the fleet under load.
@@ -44,7 +57,7 @@ async def run(args, data):
         await driver.kill_all(0)
         await stopping
         await driver.heal()
-        await asyncio.gather(*map(clients.read_back, databases))
+        await asyncio.gather(*map(clients.read_back, databases), *(keeper.read_back() for keeper in keepers))
         await asyncio.gather(*clients.tasks)
         await clients.stop_load()
     finally:
@@ -69,6 +82,11 @@ def print_figures(h):
         "writes acknowledged": len(h.acknowledged),
         "writes left in doubt, and of those applied": (len(in_doubt), sum(bool(h.rows_of[op]) for op in in_doubt)),
         "keys answered 10 s or more after their first use": f"{sum(a >= 10 for a in ages)}, up to {max(ages):.0f} s",
+        "calls on sockets": dict(Counter(c["status"] for c in h.calls if kind(c).startswith("socket"))),
+        "schema changes": sum(op["kind"] == "migration" for op in map(h.ops.get, h.acknowledged)),
+        "orders": dict(sorted(Counter(f"{order['kind']} {order['status']}" for order in h.orders).items())),
+        "exports under load": dict(Counter("short" if e["was_short"] else e["status"] for e in h.exports)),
+        "intrusions": dict(Counter(intrusion["outcome"] for intrusion in h.intrusions)),
         "epochs that wrote": len({(db, row.epoch) for db, log in h.log.items() for row in log.values()}),
         "found asleep": sum(d["owner"] is None and d["name"] in SLEEPY for d in h.descriptions),
         "cache files corrupted": f"{sum(c['bytes'] > 0 for c in h.corruptions)}, holding {corrupted / 1e6:.0f} MB",
@@ -83,9 +101,9 @@ def print_figures(h):
 def judge(entries):
     # The record is millions of objects with no cycles, which the collector would walk again and again.
     gc.disable()
-    history, passed = checks.History(entries), True
+    history, passed = History(entries), True
     print_figures(history)
-    for check in checks.CHECKS:
+    for check in CHECKS:
         found = list(check(history))
         print(f"{'FAIL' if found else 'ok  '} {check.__name__}" + f": {len(found)}" * bool(found))
         for violation in found[:EXAMPLES]:

@@ -18,27 +18,29 @@ class Http:
 
     IDLE_KEPT = 64
 
-    def __init__(self, host, port):
-        self.address, self.idle = (host, port), []
+    def __init__(self, host, port, headers=()):
+        self.address, self.idle, self.headers = (host, port), [], dict(headers)
 
-    async def send(self, method, path, body=b"", headers=(), timeout=30):
-        """Returns (status, headers, body). The status is NOT_SENT or NO_REPLY if there is none."""
+    async def send(self, method, path, body=b"", headers=(), timeout=30, dawdle_s=0):
+        """Returns (status, headers, body). The status is NOT_SENT or NO_REPLY if there is no whole reply."""
         head = [f"{method} {path} HTTP/1.1", "host: audit", f"content-length: {len(body)}"]
-        head += [f"{name}: {value}" for name, value in dict(headers).items()]
-        writer = None
+        head += [f"{name}: {value}" for name, value in (self.headers | dict(headers)).items() if value]
+        writer, fields = None, {}
         try:
             async with asyncio.timeout(timeout):
                 reader, writer = await self.connection()
                 writer.write("\r\n".join(head).encode() + b"\r\n\r\n" + body)
                 lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
                 fields = dict(line.lower().split(": ", 1) for line in lines[1:])
+                if dawdle_s:
+                    await asyncio.sleep(dawdle_s)
                 reply = await reader.readexactly(int(fields["content-length"]))
             if fields.get("connection") != "close" and len(self.idle) < self.IDLE_KEPT:
                 self.idle.append((reader, writer))
                 writer = None
             return int(lines[0].split()[1]), fields, reply
         except (OSError, asyncio.IncompleteReadError):
-            return NO_REPLY if writer else NOT_SENT, {}, b""
+            return NO_REPLY if writer else NOT_SENT, fields, b""
         finally:
             if writer:
                 writer.transport.abort()
@@ -50,6 +52,10 @@ class Http:
                 return reader, writer
             writer.close()
         return await asyncio.open_connection(*self.address)
+
+
+def bearer(token):
+    return {"authorization": token and f"Bearer {token}"}
 
 
 def statement(sql, *args):
