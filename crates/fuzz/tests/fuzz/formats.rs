@@ -134,18 +134,18 @@ fn forge_frame(dice: &mut Dice, frame: &[u8]) -> Vec<u8> {
     }
 }
 
-/// The same three for a commit's length and LZ4 block, or a wrong zstd frame in their place.
-fn forge_commit(dice: &mut Dice, body: &[u8]) -> Vec<u8> {
+/// The same three for a commit's length and LZ4 block, and a wrong zstd frame in their place.
+fn forge_commit(dice: &mut Dice, body: &[u8]) -> Vec<Vec<u8>> {
     if zstd::decode_all(body).is_ok() {
-        return forge_frame(dice, body);
+        return vec![forge_frame(dice, body)];
     }
     let plain = lz4_flex::block::decompress_size_prepended(body).unwrap();
-    match dice.random_range(0..6) {
+    let block = match dice.random_range(0..3) {
         0 => mutate(dice, body),
         1 => lz4_flex::block::compress_prepend_size(&mutate(dice, &plain)),
-        2 => [&awkward_number(dice, plain.len() as u64).to_le_bytes()[..4], &body[4..]].concat(),
-        _ => forge_frame(dice, &zstd::bulk::compress(&plain, 1).unwrap()),
-    }
+        _ => [&awkward_number(dice, plain.len() as u64).to_le_bytes()[..4], &body[4..]].concat(),
+    };
+    vec![block, forge_frame(dice, &zstd::bulk::compress(&plain, 1).unwrap())]
 }
 
 fn with_field<T>(value: &T, field: &str, change: impl FnOnce(Vec<u8>) -> Vec<u8>) -> T
@@ -219,8 +219,10 @@ fn compressed_commits() {
         let record = commits.choose(dice).unwrap();
         let stored = bundle::encode(Label::Seal, [record].into_iter());
         let (_, place) = Index::decode(&stored).unwrap().runs.remove(0);
-        let forged = with_body(record, &forge_commit(dice, &stored[place.start as usize + 16..]));
-        within_memory(MEMORY_BYTES, || drop(forged.commit()));
+        for body in forge_commit(dice, &stored[place.start as usize + 16..]) {
+            let forged = with_body(record, &body);
+            within_memory(MEMORY_BYTES, || drop(forged.commit()));
+        }
     });
 }
 

@@ -85,9 +85,9 @@ fn references(ledger: &Ledger, change: &Change<'_>) -> Finding {
 fn births(ledger: &Ledger, change: &Change<'_>) -> Finding {
     match change {
         Change::Birth(name) => require(ledger.entities.contains_key(name), || keys::birth(name)),
-        // A record of epoch zero only reserves a name, and has nothing to lose.
-        Change::Entity(new) if new.has_birth_mark || (new.owner.is_none() && new.epoch.0 > 0) => {
-            require(ledger.births.contains(&new.name), || brief(new))
+        Change::Entity(new) if new.has_birth_mark || new.owner.is_none() => {
+            let only_reserves_a_name = (new.epoch.0, new.txid.0) == (0, 0) && !new.has_birth_mark;
+            require(only_reserves_a_name || ledger.births.contains(&new.name), || brief(new))
         }
         _ => Ok(()),
     }

@@ -223,18 +223,22 @@ fn an_open_transaction_dies_with_its_owner() {
 
 #[test]
 fn retries_of_clients_that_have_gone_do_not_keep_a_writer_waiting() {
-    play(2, config(), async |stage| {
-        stage.network.set_dropped_calls(Dropped::Unnoticed);
-        stage.write(0, ROW).await;
-        let (entity, via) = (name(0), Some(stage.all_but(stage.owner(0))[0]));
-        let impatient =
-            Manner { via, timeout: Duration::from_millis(50), attempts: 8, ..Manner::DOGGED };
-        let begin = || stage.clients.transact(&entity, ROW, seconds(1000), impatient);
-        stage.sim.within(seconds(3), join_all((0..20).map(|_| begin()))).await;
-        let ((), took) = stage.timed(stage.write(0, ROW)).await;
-        // The longest wait for the turn, and then the idleness that ends the last to have got it.
-        assert!(took < seconds(10 + 5), "{took:?}");
-    });
+    for fate in [None, Some(Dropped::Unnoticed), Some(Dropped::Reported), Some(Dropped::Aborted)] {
+        play(2, config(), move |stage| async move {
+            if let Some(fate) = fate {
+                stage.network.set_dropped_calls(fate);
+            }
+            stage.write(0, ROW).await;
+            let (entity, via) = (name(0), Some(stage.all_but(stage.owner(0))[0]));
+            let impatient =
+                Manner { via, timeout: Duration::from_millis(50), attempts: 8, ..Manner::DOGGED };
+            let begin = || stage.clients.transact(&entity, ROW, seconds(1000), impatient);
+            stage.sim.within(seconds(3), join_all((0..20).map(|_| begin()))).await;
+            let ((), took) = stage.timed(stage.write(0, ROW)).await;
+            // The longest wait for the turn, and then the idleness that ends the last to have got it.
+            assert!(took < seconds(10 + 5), "{fate:?}: {took:?}");
+        });
+    }
 }
 
 #[test]
