@@ -86,9 +86,9 @@ class Clients:
             call.update(json.loads(body), retry_after="retry-after" in fields)
         return call, baton
 
-    async def insist(self, request, rng, timeouts=HASTY_S):
+    async def insist(self, request, rng, timeouts=HASTY_S, attempts=ATTEMPTS):
         """Sends a keyed request, or a read, through one node after another until it is answered."""
-        for _ in range(ATTEMPTS):
+        for _ in range(attempts):
             timeout = rng.choice(timeouts)
             call, baton = await self.send(request, rng.choice(self.fleet.nodes), timeout)
             if call["status"] not in UNANSWERED or not self.running:
@@ -305,7 +305,7 @@ class Clients:
         if self.failures:
             raise self.failures[0]
 
-    async def read_back(self, db, timeouts=HASTY_S):
+    async def read_back(self, db, **manner):
         """Repeats a few old keys, and then reads everything."""
         self.running, rng = True, self.rng(db, "end")
         keyed = [request for request in self.keyed if request.op["db"] == db]
@@ -313,7 +313,7 @@ class Clients:
         steps = [("log", statement("SELECT * FROM log ORDER BY seq"))]
         steps += [("integrity", statement("PRAGMA integrity_check"))]
         steps += [("blob seqs", statement("SELECT seq FROM blobs ORDER BY seq"))]
-        call, _ = await self.insist(Request(self.begin(db, "read back"), steps), rng, timeouts)
+        call, _ = await self.insist(Request(self.begin(db, "read back"), steps), rng, **manner)
         for (seq,) in dict(call["steps"]).get("blob seqs", []):
             one = statement(BLOB.split("WHERE")[0] + "WHERE seq = ?", seq)
             self.start(self.insist(Request(self.begin(db, "read"), [("blob", one)]), rng))

@@ -154,7 +154,20 @@ class Fleet:
         callers = {"one": node.name} if node else "all"
         return await self.control({"inject": {"callers": callers, "fault": fault}})
 
+    def processes(self):
+        return filter(None, [self.bucket, *(node.process for node in self.nodes)])
+
+    def cpu_waits(self):
+        """The seconds that each thread has spent ready to run, and not running."""
+        waits = {}
+        for process in self.processes():
+            with contextlib.suppress(OSError):
+                for thread in os.scandir(f"/proc/{process.pid}/task"):
+                    with open(f"{thread.path}/schedstat") as file:
+                        waits[thread.name] = int(file.read().split()[1]) / 1e9
+        return waits
+
     def close(self):
-        for process in filter(None, [self.bucket, *(node.process for node in self.nodes)]):
+        for process in self.processes():
             process.kill()
             process.wait()

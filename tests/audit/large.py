@@ -16,6 +16,7 @@ ONE = "SELECT (SELECT max(seq) FROM log), n, body FROM ballast WHERE n = ?"
 # A row's last bytes are found only by way of all its pages.
 SCAN = "ballast", statement(f"SELECT (SELECT max(seq) FROM log), n, substr(body, -{TAIL_BYTES}) FROM ballast")
 TRANSFER_S = 60
+PATIENTLY = {"timeouts": [PATIENT_S], "attempts": 3}
 
 
 def digests(body):
@@ -46,7 +47,7 @@ class Large:
         await c.insist(Request(c.begin(db, "read"), [("ballast", statement(ONE, rng.randrange(ROWS)))]), rng)
 
     async def scan(self, db, rng):
-        await self.clients.insist(Request(self.clients.begin(db, "scan"), [SCAN]), rng, [PATIENT_S])
+        await self.clients.insist(Request(self.clients.begin(db, "scan"), [SCAN]), rng, **PATIENTLY)
 
     async def export(self, db, rng, copy=None, **times):
         """It reads slowly, so that faults find it under way. A `copy` stands for `db` as it was at `times`."""
@@ -101,4 +102,4 @@ class Large:
 
     async def read_back(self):
         c = self.clients
-        await asyncio.gather(c.read_back(LARGE, [PATIENT_S]), self.scan(LARGE, c.rng(LARGE, "last scan")))
+        await asyncio.gather(c.read_back(LARGE, **PATIENTLY), self.scan(LARGE, c.rng(LARGE, "last scan")))

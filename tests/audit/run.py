@@ -9,6 +9,7 @@ lengths of the faults and each client's choices, but not how the processes inter
 import argparse
 import asyncio
 import gc
+import os
 import random
 import resource
 import shutil
@@ -40,6 +41,17 @@ CHECKS = checks.CHECKS + feature_checks.CHECKS + order_checks.CHECKS
 assert {check for _, check in doctored.FORGERIES} == set(CHECKS), "a check has no forgery"
 
 
+async def watch_machine(fleet, log):
+    """Evidence for telling a starved run from a slow fleet. No check looks at it."""
+    waits = {}
+    while True:
+        due = log.now() + 1
+        await asyncio.sleep(1)
+        late, before, waits = log.now() - due, waits, fleet.cpu_waits()
+        waited = max((waits[thread] - before.get(thread, 0) for thread in waits), default=0)
+        log.add("machine", at=log.now(), load=os.getloadavg()[0], audit_late=late, waited=waited)
+
+
 async def run(args, data):
     fleet, log = Fleet(args.binaries, data, args.out), record.Record()
     driver = faults.Faults(fleet, log, random.Random(args.seed))
@@ -47,6 +59,7 @@ async def run(args, data):
     keepers = [keeper(clients) for keeper in (Migrations, Large, Orders)]
     try:
         await fleet.start()
+        watching = asyncio.create_task(watch_machine(fleet, log))
         await asyncio.gather(*map(clients.create, databases), *(keeper.create() for keeper in keepers))
         for group in (clients, *keepers, Sockets(clients), Intruders(clients)):
             group.start_load()
@@ -60,6 +73,7 @@ async def run(args, data):
         await asyncio.gather(*map(clients.read_back, databases), *(keeper.read_back() for keeper in keepers))
         await asyncio.gather(*clients.tasks)
         await clients.stop_load()
+        watching.cancel()
     finally:
         fleet.close()
         log.save(args.out / "record.json.gz")
@@ -75,6 +89,7 @@ def print_figures(h):
     sizes = [d["size_bytes"] for d in h.descriptions]
     corrupted = sum(corruption["bytes"] for corruption in h.corruptions)
     gaps = sorted(checks.outages(h), key=lambda gap: gap[1] - gap[2])[:200]
+    worst = lambda figure: max(sample[figure] for sample in h.entries["machine"])
     figures = {
         "calls": dict(Counter(call["status"] for call in h.calls)),
         "probes through unharmed nodes": dict(Counter(c["status"] for c in h.calls if kind(c) == "probe")),
@@ -93,6 +108,9 @@ def print_figures(h):
         "largest database": f"{max(sizes) / 1e6:.1f} MB",
         "longest gap in a database's writes": "{} from {:.1f} to {:.1f} s".format(*gaps[0]),
         "longest failover": f"{max(checks.longest_failover(h, start, end) for _, start, end in gaps):.1f} s",
+        "highest load average": f"{worst('load'):.0f} on {os.cpu_count()} cores",
+        "longest in a second that a thread waited for a core": f"{worst('waited'):.2f} s",
+        "latest that the audit itself woke": f"{worst('audit_late'):.2f} s",
     }
     for name, value in figures.items():
         print(f"{name}: {value}")
