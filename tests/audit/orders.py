@@ -13,7 +13,7 @@ import wire
 from clients import HASTY_S, PATIENT_S, UNANSWERED
 from wire import statement
 
-PAIRS = [(f"pair-{n}-a", f"pair-{n}-b") for n in range(4)]
+PAIRS = [(f"pair-{n}-a", f"pair-{n}-b") for n in range(5)]
 TABLE = "CREATE TABLE IF NOT EXISTS items (id, pad)"
 ADD = "INSERT INTO items VALUES (?, ?)"
 LIST = statement("SELECT id, roost_epoch() FROM items ORDER BY rowid")
@@ -143,12 +143,21 @@ class Orders:
         shapes = changes | {self.look: 3, self.describe: 1, self.export: 2}
         await rng.choices(list(shapes), shapes.values())[0](rng.choice(pair), rng)
 
+    async def tour(self, pair, rng):
+        """One pair has a single client. Among rivals few forks succeed, and little can be said of any one order."""
+        source, db = rng.sample(pair, 2)
+        await self.append(source, rng)
+        for shape in (self.append, self.delete, self.fork, self.look, self.upload, self.repeat, self.export):
+            if self.clients.running:
+                await shape(db, rng)
+
     async def create(self):
         await asyncio.gather(*(self.append(db, self.clients.rng(db)) for pair in PAIRS for db in pair))
 
     def start_load(self):
         c = self.clients
-        for pair in PAIRS:
+        c.start(c.mix(c.rng(PAIRS[0]), PAIRS[0], {self.tour: 1}, 0))
+        for pair in PAIRS[1:]:
             for n in range(3):
                 c.start(c.mix(c.rng(pair, n), pair, {self.any_order: 1}, 0.05))
 
