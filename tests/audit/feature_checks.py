@@ -47,7 +47,7 @@ def ballast_of(h):
 def a_large_database_reads_right(h):
     """Every row is as it was imported or last rewritten, whichever cache or layer it comes from."""
     ballast, scans = ballast_of(h), 0
-    for call in h.calls:
+    for call in h.calls if LARGE in h.log else ():
         for rows in results(call, "ballast"):
             is_scan = h.ops[call["op"]]["kind"] == "scan"
             scans += is_scan
@@ -55,7 +55,7 @@ def a_large_database_reads_right(h):
             if wrong or len(rows) != (ROWS if is_scan else 1):
                 yield f"{call['op']} read {len(rows)} rows, and wrongly {wrong}"
     if not scans:
-        yield "no scan ever ended"
+        yield "no scan could be checked"
 
 
 def exports_are_of_one_moment(h):
@@ -79,6 +79,13 @@ def exports_are_of_one_moment(h):
             yield f"{brief} has the wrong blobs"
         if db == LARGE and export["ballast"] != [[n, ballast(n, head)[0]] for n in range(ROWS)]:
             yield f"{brief} has the wrong ballast"
+
+
+def the_bucket_verifies(h):
+    """After every fault, and beside a running fleet, `roost verify` finds nothing damaged or missing."""
+    (verification,) = h.entries["verification"]
+    if verification["status"] != 0:
+        yield f"{verification}"
 
 
 def read_only_transactions_write_nothing(h):
@@ -110,6 +117,7 @@ CHECKS = [
     schemas_follow_the_log,
     a_large_database_reads_right,
     exports_are_of_one_moment,
+    the_bucket_verifies,
     read_only_transactions_write_nothing,
     a_broken_stream_runs_nothing_more,
     tokens_allow_no_more_than_they_say,

@@ -76,6 +76,17 @@ def a_file_holds_a_commit_that_was_undone(h):
     export(h)["head"][1] += 1
 
 
+@caught_by(checks.reads_are_fresh)
+def an_export_from_the_bucket_misses_the_log(h):
+    file = export(h, lambda export: export["node"] is None)
+    file["head"] = h.log[file["db"]][1][:2]
+
+
+@caught_by(features.the_bucket_verifies)
+def an_object_is_missing(h):
+    h.entries["verification"][0]["status"] = 7
+
+
 @caught_by(features.read_only_transactions_write_nothing)
 def a_read_only_transaction_commits(h):
     call = find(h, "read-only", lambda call: call["status"] == 200)
@@ -162,6 +173,6 @@ def a_new_database_counts_from_one(h):
 @caught_by(orders.counts_never_start_again)
 def an_import_leaves_its_epoch_open(h):
     upload = undisturbed(h, "import")
-    before = [o["epoch"] for o in h.orders if o["db"] == upload["db"] and "epoch" in o and done(o) < sent(upload)]
+    before = [o for o in h.orders if o["db"] == upload["db"] and "error" not in o and done(o) < sent(upload)]
     add_look(h, upload["db"], done(upload), [upload["id"]])
-    h.orders[0]["epoch"] = min(before)
+    h.orders[0]["epoch"] = max(o.get("epoch", 0) for o in before)

@@ -21,9 +21,16 @@ NODE_FLAGS = "--threads=2 --cache-mb=24 --disk-mb=32".split()
 PR_SET_PDEATHSIG = 1
 
 
+def die_with_parent():
+    """However that ends."""
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def credentials(caller):
+    return {"AWS_ACCESS_KEY_ID": caller, "AWS_SECRET_ACCESS_KEY": "unused", "NO_COLOR": "1"}
+
+
 def spawn(command, log, **options):
-    """The process dies with this one, however that ends."""
-    die_with_parent = lambda: ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     with open(log, "ab") as out:
         return subprocess.Popen(command, stdout=out, stderr=out, preexec_fn=die_with_parent, **options)
 
@@ -56,12 +63,11 @@ class Node:
     async def start(self):
         fleet = self.fleet
         command = [fleet.binaries / "roost", "serve", "--bucket=s3://audit", *NODE_FLAGS]
-        command += [f"--endpoint=http://{fleet.subnet}.1:{fleet.bucket_port}", f"--name={self.name}"]
+        command += [f"--endpoint={fleet.endpoint}", f"--name={self.name}"]
         command += [f"--listen={self.host}:{self.port}", f"--peer-listen={self.host}:{self.peer_port}"]
         command += [f"--advertise={self.host}:{self.proxy_port}", f"--data={self.disk}"]
         command += [f"--keys={fleet.data / 'ours.pub'}"]
-        env = {"AWS_ACCESS_KEY_ID": self.name, "AWS_SECRET_ACCESS_KEY": "unused", "NO_COLOR": "1"}
-        self.process = spawn(command, fleet.logs / f"{self.name}.log", env=env)
+        self.process = spawn(command, fleet.logs / f"{self.name}.log", env=credentials(self.name))
         self.proxy = self.proxy or await asyncio.start_server(self.relay, self.host, self.proxy_port)
 
     async def stop(self, how=signal.SIGKILL, refuse=True):
@@ -121,6 +127,7 @@ class Fleet:
         self.nodes = [Node(self, index) for index in range(NODES)]
         self.by_host = {node.host: node for node in self.nodes}
         (self.bucket_port,) = free_ports(f"{self.subnet}.1", 1)
+        self.endpoint = f"http://{self.subnet}.1:{self.bucket_port}"
         self.bucket_http, self.bucket = Http(f"{self.subnet}.1", self.bucket_port), None
 
     def roost(self, *args):
@@ -128,6 +135,15 @@ class Fleet:
 
     def token(self, *flags, key="ours"):
         return self.roost("token", "create", f"--key={key}.key", *flags).strip()
+
+    async def read_bucket(self, *args):
+        """Runs a command that needs no node. Returns its exit status and what it printed."""
+        command = await asyncio.create_subprocess_exec(
+            self.binaries / "roost", *args, "--bucket=s3://audit", f"--endpoint={self.endpoint}",
+            env=credentials("reader"), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, preexec_fn=die_with_parent,
+        )
+        output, _ = await command.communicate()
+        return command.returncode, output.decode()
 
     async def start(self):
         command = [self.binaries / "roost-lab", "bucket", f"--listen={self.subnet}.1:{self.bucket_port}"]

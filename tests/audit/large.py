@@ -16,6 +16,7 @@ ONE = "SELECT (SELECT max(seq) FROM log), n, body FROM ballast WHERE n = ?"
 # A row's last bytes are found only by way of all its pages.
 SCAN = "ballast", statement(f"SELECT (SELECT max(seq) FROM log), n, substr(body, -{TAIL_BYTES}) FROM ballast")
 TRANSFER_S = 60
+BUCKET_UNREACHABLE = 5
 PATIENTLY = {"timeouts": [PATIENT_S], "attempts": 3}
 
 
@@ -61,6 +62,21 @@ class Large:
         op = c.begin(db, "copy" if copy else "export")["id"]
         c.record.add("export", op=op, db=db, node=node.name, status=status, was_short=was_short, **times, **found)
 
+    async def export_any_from_bucket(self, databases, rng):
+        c, db = self.clients, rng.choice(databases)
+        op, sent = c.begin(db, "export")["id"], c.record.now()
+        path = c.fleet.data / op
+        code, output = await c.fleet.read_bucket("export", db, path)
+        times = {"sent": sent, "done": c.record.now()}
+        found = await asyncio.to_thread(contents, db, path.read_bytes()) if code == 0 else {"output": output}
+        path.unlink(missing_ok=True)
+        status = {0: 200, BUCKET_UNREACHABLE: 503}.get(code, f"exit {code}")
+        c.record.add("export", op=op, db=db, node=None, status=status, was_short=False, **times, **found)
+
+    async def verify(self):
+        status, output = await self.clients.fleet.read_bucket("verify", "--quick")
+        self.clients.record.add("verification", status=status, output=output)
+
     async def fork(self, db, rng):
         c = self.clients
         copy, sent = f"copy-{next(c.ids)}", c.record.now()
@@ -97,9 +113,11 @@ class Large:
         c.start(c.probe(c.rng(LARGE, "probe"), LARGE))
         c.start(c.mix(c.rng(LARGE, "rows"), LARGE, {self.rewrite: 1, self.read_row: 1}, 0.2))
         c.start(c.mix(c.rng(LARGE, "scans"), LARGE, {self.scan: 1}, 6))
+        c.start(c.mix(c.rng("bucket"), BUSY + BULKY, {self.export_any_from_bucket: 1}, 0.5))
         for databases, pause_s in [(BUSY + MIGRATING, 0.3), (BULKY, 1), ([LARGE], 6)]:
             c.start(c.mix(c.rng(*databases, "copies"), databases, {self.copy_any: 1}, pause_s))
 
     async def read_back(self):
         c = self.clients
-        await asyncio.gather(c.read_back(LARGE, **PATIENTLY), self.scan(LARGE, c.rng(LARGE, "last scan")))
+        last_scan = self.scan(LARGE, c.rng(LARGE, "last scan"))
+        await asyncio.gather(c.read_back(LARGE, **PATIENTLY), last_scan, self.verify())

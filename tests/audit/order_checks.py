@@ -138,7 +138,10 @@ def keys_outlive_a_replacement(h):
 
 
 def counts_never_start_again(h):
-    """`epoch` and `txid` never fall, and a deletion, an import or a fork raises both."""
+    """`epoch` and `txid` never fall, and a deletion, an import or a fork takes a `txid` and ends its epoch."""
+    # A sleeping database is past the epoch that it names, and short of the next.
+    value = lambda order, count: order[count] + 0.5 * (count == "epoch" and order.get("owner", "") is None)
+    replaced = {"epoch": lambda epoch: int(epoch) + 0.5, "txid": lambda txid: txid + 1}
     by_db = defaultdict(list)
     for order in h.orders:
         by_db[order["db"]].append(order)
@@ -150,11 +153,11 @@ def counts_never_start_again(h):
             if not is_end:
                 least_when_sent[n] = least
             elif count in order and "error" not in order:
-                if order[count] < least_when_sent[n]:
+                if value(order, count) < least_when_sent[n]:
                     yield f"{order} where {count} was at least {least_when_sent[n]}"
-                least = max(least, order[count])
+                least = max(least, value(order, count))
             elif order["kind"] in ("delete", "import", "fork") and order["status"] == 200:
-                least = max(least, least_when_sent[n] + 1)
+                least = max(least, replaced[count](least_when_sent[n]))
 
 
 CHECKS = [

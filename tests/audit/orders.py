@@ -101,7 +101,7 @@ class Orders:
         order = self.begin(db, "describe")
         status, _, body = await self.send(order, rng, ("GET", f"/db/{db}", b""), key=order["id"], attempts=1)
         if status == 200:
-            order.update({count: json.loads(body)[count] for count in ("epoch", "txid")})
+            order.update({field: json.loads(body)[field] for field in ("epoch", "txid", "owner")})
 
     async def export(self, db, rng, attempts=1):
         order = self.begin(db, "export")

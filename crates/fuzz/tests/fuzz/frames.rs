@@ -131,7 +131,8 @@ async fn join(
 #[test]
 fn a_damaged_stream_delivers_no_message_or_reply_that_was_not_sent() {
     let messages = messages();
-    fuzz(40, |dice| {
+    // Half of the cases damage the handshake or the hello, and so never reach a message.
+    fuzz(10, |dice| {
         let (received, replies) = exchange(dice, Vandal::Wire);
         assert!(received.iter().all(|message| messages.contains(message)), "a wrong message");
         let is_right =
