@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from collections import defaultdict, namedtuple
+from functools import cached_property
 from itertools import accumulate
 
 from record import succeeded
@@ -34,9 +35,12 @@ class History:
         self.winner = {
             op["name"]: self.rows_of[id][0] for id, op in self.ops.items() if "name" in op and self.rows_of[id]
         }
-        self.sights = [sight for call in self.calls for sight in self.sights_in(call)]
-        self.sights += [sight_of(export) for export in self.exports if export.get("head")]
         self.owner = {(d["name"], d["epoch"]): d["owner"] for d in self.descriptions if d["owner"]}
+
+    @cached_property
+    def sights(self):
+        in_files = [sight_of(export) for export in self.exports if export.get("head")]
+        return [sight for call in self.calls for sight in self.sights_in(call)] + in_files
 
     def db(self, call):
         return self.ops[call["op"]]["db"]
