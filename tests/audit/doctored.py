@@ -35,7 +35,7 @@ def why_missed(entry):
     already = set(check(HONEST))
     try:
         forgery(HONEST)
-    except StopIteration:
+    except (StopIteration, LookupError):
         return f"{forgery.__name__}: the run has no such case"
     if not set(check(History(HONEST.entries))) - already:
         return f"{forgery.__name__}: {check.__name__} did not notice"
