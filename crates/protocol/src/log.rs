@@ -41,6 +41,8 @@ const CARRIED_BYTES: usize = 1 << 20;
 /// The most that copies, as opposed to first sends, may have in flight. On a narrow bucket copies
 /// slow everything, which would call for more copies. With this limit, slowness means fewer.
 const COPY_BYTES_IN_FLIGHT: usize = 4 << 20;
+/// A log has a gap this short only on a bucket that answers quickly, and may then have twice that.
+const QUICK_GAP: Duration = Duration::from_millis(25);
 /// A write that has taken this long is taken for lost, and counts against that limit no more.
 const GIVEN_UP: Duration = Duration::from_secs(3);
 const SEGMENT_BYTES: usize = 4 << 20;
@@ -183,7 +185,7 @@ impl<T> Log<T> {
             return Step::Pace(now + gap.max(HEARTBEAT_RETRY));
         }
         if now >= after(self.last_bulk_sent, gap) {
-            let bulk = self.choose(now, true);
+            let bulk = self.choose(now, gap, true);
             if !bulk.is_empty() {
                 self.last_bulk_sent = Some(now);
                 return self.send(&bulk, now);
@@ -198,7 +200,7 @@ impl<T> Log<T> {
         if now < next_beat {
             return Step::Pace(next_beat);
         }
-        let chosen = self.choose(now, false);
+        let chosen = self.choose(now, gap, false);
         if !chosen.is_empty() || self.landed_to < self.wanted_to {
             // A timer that fires a little late must not slow the pace.
             self.last_sent = Some(if now - next_beat < gap / 2 { next_beat } else { now });
@@ -277,10 +279,11 @@ impl<T> Log<T> {
     }
 
     /// The indexes of the pending records that the next segment of this kind should hold.
-    fn choose(&self, now: Instant, bulk: bool) -> Vec<usize> {
+    fn choose(&self, now: Instant, gap: Duration, bulk: bool) -> Vec<usize> {
         let under_way = self.flights.values().filter(|flight| flight.writes_under_way > 0);
         let recent = under_way.filter(|flight| now - flight.last_sent < GIVEN_UP);
-        let copy_room = COPY_BYTES_IN_FLIGHT.saturating_sub(recent.map(|f| f.copy_bytes).sum());
+        let copy_limit = COPY_BYTES_IN_FLIGHT * if gap <= QUICK_GAP { 2 } else { 1 };
+        let copy_room = copy_limit.saturating_sub(recent.map(|f| f.copy_bytes).sum());
         let (mut chosen, mut bytes, mut copy_bytes) = (Vec::new(), 0, 0);
         for (index, pending) in self.pending.iter().enumerate() {
             let size = pending.record.stored_bytes();
