@@ -123,3 +123,55 @@ nodes got 504 and 39 got 429. No audit client changes a schema under faults, and
 On `906037e`, seeds 1 and 3, once each on 8-core virtual machines: all 18 checks pass, with 36,054 and 38,462 writes acknowledged and longest
 failovers of 9.9 and 9.5 s. Seed 3 still fails on its faulty forgery. No database grew past 30 MB in these runs, so they do not show that A8 and A9 are gone.
 Those were later reproduced without the audit, and fixed: see [scans.md](scans.md).
+
+## The third audit: whole databases, schemas, sockets and tokens
+
+By someone who wrote none of the code, nor the earlier audit. Its clients, scenes and limits are as they were; the fleet now has keys,
+and new clients run beside them. There are 29 checks and 56 forgeries. A deletion destroys the log that gives the order of writes, so for
+five pairs of databases that are deleted, imported and forked onto each other, `order_checks.py` searches for an order instead.
+
+Each was run once, on 32 cores with a load average of up to 138. A short run now takes 70 s, against 57.
+
+| node | runs | writes acknowledged | longest failover | violations |
+|---|---|---|---|---|
+| with tokens, before peers had TLS | seed 1 | 40,412 | 9.4 s | A12; and our first mistake |
+| `09a027c` | seeds 2, 3 | 39,482; 37,845 | 8.6 s | A12 only: its database could not be read back, so P1 is unverified for it |
+| `09a027c`, with the default memory cache | seed 4 | 41,802 | 8.3 s | none |
+| `814eba1`, with a broken socket (our second mistake) | short; seeds 1, 2, 3 | 10,608; 47,882; 46,384; 48,881 | 8.8 s | only that break's, in the three full runs |
+
+A full run has about 1,100 changes of schema, 300 deletions, 300 imports, 90 forks, 400 exports and 17,000 answers on sockets. No whole file was wrong.
+
+- **A12. A scan of an imported database never ended on a small cache. Fixed in `814eba1`.** An import was cut into slices of a 32nd of the cache,
+  and reading ahead starts afresh in each layer, after four chunks. With 24 MB of cache, 64 MB made 82 slices of three chunks, so nothing was ever read
+  ahead, and scans and `integrity_check` met the 20 s. It needed no fault and no load, and was not starvation: in one such 20 s the
+  nodes' and the bucket's threads waited 0.3 s for a core. With the default cache it took 3.3 s. Slices are now 16 MB whatever the cache.
+- **The audit on `main` could not start** from the arrival of tokens until this one: a node without keys refuses its `Host`.
+- **Our first mistake.** `counts_never_start_again` first wanted a higher `epoch` as soon as an import was answered. The documents say only
+  that the epoch *ends*, and a sleeping database names its last. The check now demands that the database be asleep or in a later one.
+- **Our second.** The broken node below was built in the same `target/`, and Cargo kept its `roost-hrana` for the next honest build. All three seeds then
+  found statements committing behind a refused `BEGIN`. The build's log and the library's date showed why; the runs on `09a027c` had no such thing.
+
+One node was built with five breaks at once. A short run caught four: an export with no checkpoint (19 stale files), a deletion that
+drops keys (28 wrong repeats, and all five pairs impossible), `READONLY` ignored (5), and a read-only token that may delete (126).
+Only full runs caught the fifth, a socket's stream that goes on after a refusal (4 to 6 times each), because a short run seldom refuses one.
+
+### The fault tests that had been changed since `edc5241`
+
+| test | verdict |
+|---|---|
+| `an_idle_fleets_traffic_…` | As strict: the same 5% of a rate. Longer windows dilute a cost paid once, but any request for an entity's objects now fails it. |
+| `check/garbage.rs` | Stricter. Orphan layers and late remains were only counted, and now fail. Segments below the floor are bounded by the rule `reuse`. |
+| the network's dropped calls | As strict: both old fates remain, each for a third of calls. |
+| `retries_of_clients_that_have_gone_…` | Narrower: only one fate was left. **Tightened**: it runs with each of the three, and with all mixed. |
+| the rule `checkpoints` | Strict enough. The one new case must be exactly the next transaction, release the entity and be no claim. |
+| the rule `births` | It excused any released record of epoch 0. **Tightened**: only one with no transaction. |
+| `a_failover_takes_21_s` | As strict: the same 21 s against the same check. It passed on every seed here. |
+| `frames.rs`, its addresses and time limit | Stricter. |
+| `frames.rs`, with TLS | Looser: half as many cases, and half of those spent on the handshake. **Tightened**: as many reach a message as before. |
+| `compressed_commits` | Looser: half as many zstd frames. **Tightened**: each case forges one of each kind. |
+| the lab's owners, with shedding | As strict with none. Otherwise it gives up certainty only where a reported change could have moved the entity, and gains its second choice. It takes the nodes' word for what they shed. |
+| the engine's `differential.rs` | Stricter: the same seeds and requests, with more statements, bodies that do not compress, and a check of each body's period. |
+
+Nobody had flagged these, and none is looser. The model of layers now deletes only what a search has listed, and gains a promise and two flaws. The ownership
+models keep their sizes. The simulator's plans and scenarios keep their slices' sizes. The lab's count of lost terms was only moved. The simulator's and the fuzzer's
+buckets now judge a condition with the node's own `Condition::holds_for`, so a mistake in its two lines would blind both; the test bucket does not use it.

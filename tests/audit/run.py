@@ -119,6 +119,8 @@ def print_figures(h):
 def judge(entries):
     # The record is millions of objects with no cycles, which the collector would walk again and again.
     gc.disable()
+    # A forked forger that turned its pool's SIGTERM into an exception could die holding a lock.
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
     history, passed = History(entries), True
     print_figures(history)
     for check in CHECKS:
