@@ -257,3 +257,10 @@ in `crates/sim/tests/scenarios`.
 - **Cause.** Every retry was forwarded to the overloaded owner, which spent its CPU on taking them from the network and refusing them.
 - **Missed** because on loopback a forward costs little, and a node borrows the cores of its peers.
 - **Fix.** A node that has been refused limits each entity's calls to that peer. `tests/faults/hot-spike.toml` shows it on machines of one core.
+
+## An imported database could not be scanned on a node with a small cache
+
+- **Found** by [the audit](audit.md), which could not read back 64 MB that it had imported: every scan got a 504.
+- **Cause.** An import's slices were a 32nd of the cache, and reading ahead starts afresh in each layer. Slices of three chunks never started it.
+- **Missed** because the tests of scans filled their databases with SQL, which makes at most four layers.
+- **Fix.** Slices are 16 MB whatever the cache. Every run of the audit scans such a database.
