@@ -264,3 +264,13 @@ in `crates/sim/tests/scenarios`.
 - **Cause.** An import's slices were a 32nd of the cache, and reading ahead starts afresh in each layer. Slices of three chunks never started it.
 - **Missed** because the tests of scans filled their databases with SQL, which makes at most four layers.
 - **Fix.** Slices are 16 MB whatever the cache. Every run of the audit scans such a database.
+
+## A node that came back during its own seal made the whole failover alone
+
+- **Found** by `partitions`, whose last fault freezes a node for 4 s: 145 to 255 breaches of P5 and waits of 36 to 45 s, in three runs of four.
+- **Cause.** The node was sealed, and rejoined just before the seal ended. Two recent changes then worked together. Heirs gave up their claims because the
+  home had moved, a rule meant for a fleet that is starting. And an heir that was guessed to have an entity said no while its claim was under way. So one node made 620 claims
+  that seven had all but finished, which took 7 s more, and the backlog of a busy entity then overloaded it.
+- **Missed** because each change was tested for its own case, and no scenario had a node return in mid-seal beside peers of long standing.
+- **Fix.** Only a term that is under 10 s old gives up an inheritance, and a guess waits for a claim that is under way. With that freeze alone, three runs each, the longest waits
+  were 20 to 26 s before, 17 to 36 s with the first half of the fix, and 13 to 17 s with both. `heirs_finish_their_claims_although_the_node_is_back_before_its_seal_ends` needs both.

@@ -43,7 +43,10 @@ pub(super) async fn wake(
 ) -> Result<Resident, Absent> {
     let node = &term.node;
     let home = may_claim.then(|| Home::of(term, name));
-    let home_moves = || until(&node.roster.changed, || home.as_ref()?.has_moved().then_some(()));
+    let home = home.as_ref();
+    let home_moves = || until(&node.roster.changed, || home?.has_moved().then_some(()));
+    let is_misled =
+        || until(&node.roster.changed, || home?.has_moved_from_newcomer().then_some(()));
     loop {
         let mut steps = Steps::begin(node);
         let read = unless(home_moves(), read_record(&node.store, Purpose::Claim, name)).await;
@@ -72,7 +75,7 @@ pub(super) async fn wake(
                 None => 0,
                 Some(dead) => {
                     let inherited = inherit(node, Purpose::Estate, dead, &mut record, &mut steps);
-                    match unless(home_moves(), inherited).await.ok_or(Absent::HomeMoved)? {
+                    match unless(is_misled(), inherited).await.ok_or(Absent::HomeMoved)? {
                         Ok(commits) => commits,
                         Err(Unreadable::Stale) => return Ok(None),
                         Err(Unreadable::Damaged(damaged)) => return Err(damaged.into()),

@@ -12,12 +12,15 @@ use crate::term::Term;
 /// A caller may well not have heard of a node that joined this lately. After that, it may as well
 /// be we who have missed something, and sending it back could go on for ever.
 const NEWS: Duration = Duration::from_secs(4);
+/// A term that is younger than this may have been a home only for want of knowing its peers.
+const STARTING: Duration = Duration::from_secs(10);
 
 /// Whose an entity was, by our own view, when its wake began.
 pub(super) struct Home<'a> {
     term: &'a Term,
     name: &'a EntityName,
     was_here: bool,
+    was_starting: bool,
 }
 
 impl<'a> Home<'a> {
@@ -27,7 +30,14 @@ impl<'a> Home<'a> {
             term,
             name,
             was_here: view.home(name).is_some_and(|home| home.member.term == term.id),
+            was_starting: term.tasks.now() - term.began < STARTING,
         }
+    }
+
+    /// Whether to give up an inheritance that is under way. A failover is spread over many heirs, and
+    /// if the node that failed is back before it ends, they must not leave it all to that one.
+    pub fn has_moved_from_newcomer(&self) -> bool {
+        self.was_starting && self.has_moved()
     }
 
     pub fn has_moved(&self) -> bool {

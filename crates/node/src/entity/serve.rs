@@ -23,7 +23,8 @@ const PROOF_WAIT: Duration = Duration::from_secs(3);
 
 pub(crate) async fn serve(term: &Arc<Term>, call: Call, hang_up: Option<HangUp>) -> Outcome {
     // At once, or a node that is overloaded or cut off from the bucket would hold up others' entities.
-    if call.addressee == Addressee::Guessed && term.entities.resident(&call.name).is_none() {
+    // A claim that is under way is waited for, or the home would begin a rival one.
+    if call.addressee == Addressee::Guessed && !term.entities.has_seat(&call.name) {
         return Outcome::NotOwner;
     }
     let served = match &call.work {

@@ -152,6 +152,11 @@ impl Table {
         !self.0.lock().not_to_create.contains(name)
     }
 
+    /// Whether the entity is held, or on its way in or out.
+    pub(super) fn has_seat(&self, name: &EntityName) -> bool {
+        self.0.lock().seats.contains_key(name)
+    }
+
     pub(super) fn resident(&self, name: &EntityName) -> Option<Arc<Resident>> {
         match self.0.lock().seats.get(name)? {
             Seat::Held(held) => Some(held.0.clone()),

@@ -1,10 +1,10 @@
 //! What is left to do when a seal ends, and how often it is done.
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 
-use crate::stage::{ROUND_TRIP, ROW, config, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, config, name, play, seconds};
 
 #[test]
 fn a_request_that_waited_for_a_seal_needs_only_the_news_a_swap_and_a_segment() {
@@ -44,5 +44,29 @@ fn a_fleet_that_restarts_unevenly_claims_each_entity_once() {
         // Time for any that went to the wrong node to be moved.
         stage.sim.sleep(seconds(10)).await;
         assert_eq!(stage.times(Moment::Claimed), 2 * ENTITIES as u64);
+    });
+}
+
+#[test]
+fn heirs_finish_their_claims_although_the_node_is_back_before_its_seal_ends() {
+    const ENTITIES: usize = 60;
+    play(4, config(), async |stage| {
+        stage.sim.sleep(seconds(15)).await;
+        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        let victim = stage.owner(0);
+        stage.crash(victim);
+        let write = async |entity| {
+            stage.write(entity, ROW).await;
+            assert_ne!(stage.audit.owner(&name(entity)), Some(victim), "entity {entity}");
+        };
+        let restart = async {
+            stage.sim.sleep(seconds(1)).await;
+            stage.start(victim);
+            stage.sim.sleep(ROUND_TRIP * 6).await;
+            assert_eq!(stage.times(Moment::SealFinished), 0);
+            // These go to the new home, which must leave them to the claims that are under way.
+            join_all((0..ENTITIES).map(&write)).await;
+        };
+        join(restart, join_all((0..ENTITIES).map(&write))).await;
     });
 }
