@@ -274,3 +274,10 @@ in `crates/sim/tests/scenarios`.
 - **Missed** because each change was tested for its own case, and no scenario had a node return in mid-seal beside peers of long standing.
 - **Fix.** Only a term that is under 10 s old gives up an inheritance, and a guess waits for a claim that is under way. With that freeze alone, three runs each, the longest waits
   were 20 to 26 s before, 17 to 36 s with the first half of the fix, and 13 to 17 s with both. `heirs_finish_their_claims_although_the_node_is_back_before_its_seal_ends` needs both.
+
+## Waiting counted against a statement's time
+
+- **Found** by the simulator. In seed 1815 good SQL was stopped "after running for 10s", and in 7136 a good file was refused as too slow to check.
+- **Cause.** A statement's clock stopped only while it waited for a page or a lock. It ran on while a request stood in line for a thread aside, and while an import waited for its disk.
+- **Missed** because it takes a pause of seconds at just that moment: two seeds in 20,000.
+- **Fix.** The fiber counts every pause itself. A process that is frozen in the middle of a step still has that time counted.

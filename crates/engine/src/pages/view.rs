@@ -1,7 +1,6 @@
 //! The file that one connection sees.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use roost_format::{Changes, PAGE_BYTES, Page, PageNo, TxId};
 
@@ -43,7 +42,6 @@ pub struct View {
     pub caller_is_read_only: bool,
     own_changes: ChangeCounter,
     seen: TxId,
-    waited: Duration,
     failure: Option<ExecuteError>,
 }
 
@@ -62,7 +60,6 @@ impl View {
             caller_is_read_only: false,
             own_changes: ChangeCounter::default(),
             seen,
-            waited: Duration::ZERO,
             failure: None,
         }
     }
@@ -79,11 +76,6 @@ impl View {
     /// How far the commits through this view have moved the header's counter.
     pub fn own_changes(&self) -> ChangeCounter {
         self.own_changes
-    }
-
-    /// All the time spent waiting, for pages and for turns.
-    pub fn waited(&self) -> Duration {
-        self.waited
     }
 
     /// Once there is one, the connection is fit only to be closed, and never waits again.
@@ -260,10 +252,7 @@ impl View {
         if self.failure.is_some() {
             return Err(Refusal::Failed);
         }
-        let began = self.shared.engine.env.now();
-        let output = vfs::wait(future).map_err(|_| self.fail(ExecuteError::Closed))?;
-        self.waited += self.shared.engine.env.now().saturating_sub(began);
-        Ok(output)
+        vfs::wait(future).map_err(|_| self.fail(ExecuteError::Closed))
     }
 
     fn uncommitted(&mut self) -> &mut Overlay {

@@ -67,7 +67,7 @@ impl Pace {
 }
 
 fn running_clock(view: &View) -> Duration {
-    view.shared().engine.env.now().saturating_sub(view.waited())
+    view.shared().engine.env.now().saturating_sub(vfs::waited())
 }
 
 fn share_thread(view: &mut View) {

@@ -44,6 +44,7 @@ pub(super) struct Fiber<'a> {
     running_since: Cell<Option<Duration>>,
     yielder: &'a Yielder<Resume, Pause>,
     stays_aside: Cell<bool>,
+    waited: Cell<Duration>,
     pub cancelled: Cell<bool>,
 }
 
@@ -117,6 +118,11 @@ pub fn go_aside() {
     });
 }
 
+/// All the time that the running fiber has waited, for a future or for a thread.
+pub fn waited() -> Duration {
+    with_current(|fiber| fiber.waited.get()).unwrap_or_default()
+}
+
 pub fn is_aside() -> bool {
     with_current(|fiber| fiber.stays_aside.get()).unwrap_or(false)
 }
@@ -142,7 +148,9 @@ impl Fiber<'_> {
 
     fn pause(&self, pause: Pause) {
         if !self.cancelled.get() {
+            let began = self.engine.env.now();
             self.cancelled.set(self.yielder.suspend(pause).is_err());
+            self.waited.set(self.waited.get() + self.engine.env.now().saturating_sub(began));
             self.running_since.set(None);
             swap_current(ptr::from_ref(self).cast());
         }
@@ -194,6 +202,7 @@ impl<T: Send + 'static> Suspended<T> {
                 running_since: Cell::new(None),
                 yielder,
                 stays_aside: Cell::new(false),
+                waited: Cell::new(Duration::ZERO),
                 cancelled: Cell::new(resume.is_err()),
             };
             swap_current(ptr::from_ref(&fiber).cast());

@@ -13,7 +13,7 @@ mod statement;
 use std::sync::Once;
 
 pub use connection::{Connection, SqliteError};
-pub use fiber::{go_aside, is_aside, is_cancelled, run, wait};
+pub use fiber::{go_aside, is_aside, is_cancelled, run, wait, waited};
 pub use heap::{allow_overdraft, is_overdrawn, reserve};
 pub use recycler::Recycler;
 pub use rusqlite::ffi as codes;
