@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
-use roost_protocol::overload::{MARKER_EVERY, Overload};
+use roost_protocol::overload::{MARKER_EVERY, Overload, refusal_held};
 use tokio::sync::Notify;
 
 use crate::node::Shared;
 use crate::request::Failure;
 use crate::tasks::{Tasks, until};
-use crate::world::Lane;
+use crate::world::{Instant, Lane};
 
 /// What the requests that are waiting, in one place, may hold between them.
 const MAX_HELD_BYTES: usize = 256 << 20;
@@ -81,6 +81,23 @@ impl Shedder {
 
     pub fn is_overloaded(&self) -> bool {
         self.is_overloaded.load(Ordering::Relaxed)
+    }
+}
+
+/// Counts the refusals that are being held back.
+#[derive(Default)]
+pub(crate) struct Refusals(AtomicUsize);
+
+impl Refusals {
+    pub async fn hold(&self, tasks: &Tasks, arrived: Instant) {
+        struct Counted<'a>(&'a AtomicUsize);
+        impl Drop for Counted<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(1, Ordering::Relaxed);
+            }
+        }
+        let (others, _counted) = (self.0.fetch_add(1, Ordering::Relaxed), Counted(&self.0));
+        tasks.sleep(refusal_held(others, tasks.now() - arrived, tasks.random())).await;
     }
 }
 

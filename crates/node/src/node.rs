@@ -13,7 +13,7 @@ use roost_format::{
     bundle, keys,
 };
 
-use crate::admission::{self, Admission, Shedder};
+use crate::admission::{self, Admission, Refusals, Shedder};
 use crate::cache::Caches;
 use crate::config::Config;
 use crate::entity::{self, Prefetcher};
@@ -29,8 +29,6 @@ use crate::tasks::{Tasks, unless};
 use crate::term::Term;
 use crate::world::{CallError, Condition, Disk, HangUp, Instant, Lane, Network, Version, World};
 
-/// A client that ignores `Retry-After` would otherwise multiply the load that got it refused.
-const REFUSAL_HELD: Duration = Duration::from_millis(400);
 const DAMAGE_LOGGED_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -49,6 +47,7 @@ pub(crate) struct Shared {
     pub estates: Estates,
     pub prefetcher: Prefetcher,
     pub shedder: Shedder,
+    refusals: Refusals,
     pub transfers: Transfers,
     pub metrics: Arc<Metrics>,
     pub history: History,
@@ -86,6 +85,7 @@ impl Node {
             estates: Estates::default(),
             prefetcher: Prefetcher::default(),
             shedder: Shedder::default(),
+            refusals: Refusals::default(),
             transfers: Transfers::default(),
             metrics,
             history: History::default(),
@@ -108,23 +108,26 @@ impl Node {
         let Request { name, caller, endpoint, body, idempotency_key, strict } = request;
         let key_is_clients = idempotency_key.is_some();
         let key = self.0.request_key(idempotency_key.as_deref());
-        let ended = match self.0.clients.admit(body.len()) {
-            Ok(_inside) => {
-                let work = Work::Sql(Sql { caller, endpoint, body, key, key_is_clients, strict });
-                self.reply(router::route(&self.0, name, work).await).await
-            }
-            Err(refusal) => Err(refusal),
+        let routed = async {
+            let _inside = self.0.clients.admit(body.len())?;
+            let work = Work::Sql(Sql { caller, endpoint, body, key, key_is_clients, strict });
+            router::route(&self.0, name, work).await
         };
+        let ended = self.reply(routed.await, arrived).await;
         self.0.metrics.count_request(ended.as_ref().err(), self.0.tasks.now() - arrived);
         ended
     }
 
-    async fn reply(&self, routed: Result<Outcome, Failure>) -> Result<Bytes, Failure> {
+    async fn reply(
+        &self,
+        routed: Result<Outcome, Failure>,
+        arrived: Instant,
+    ) -> Result<Bytes, Failure> {
         match routed {
             Ok(Outcome::Reply(reply)) => Ok(reply),
             Ok(_) => Err(Failure::unknown("The database's owner gave a senseless answer")),
             Err(refusal @ Failure::Overloaded(_)) => {
-                self.0.tasks.sleep_about(REFUSAL_HELD).await;
+                self.0.refusals.hold(&self.0.tasks, arrived).await;
                 Err(refusal)
             }
             Err(failure) => Err(failure),

@@ -17,6 +17,22 @@ const STANDING_MARKERS: u32 = 12;
 /// The overload is over once this many markers in a row have found the queue short.
 const CALM_MARKERS: u32 = 40;
 const MAX_MARKERS: usize = 256;
+/// A client that ignores `Retry-After` would otherwise multiply the load that got it refused.
+const SHORTEST_HOLD: Duration = Duration::from_millis(400);
+/// A client that gives an attempt three seconds must still hear the refusal, or it comes back at once.
+const LONGEST_HOLD: Duration = Duration::from_millis(1900);
+/// This many take a small part of one thread.
+const REFUSALS_PER_S: f64 = 4_000.0;
+
+/// How long to hold back the refusal of a request that has `waited`, while `others` are being held.
+///
+/// A large backlog of clients that retry would use up a node with refusals alone, so it is made to
+/// come round more slowly.
+pub fn refusal_held(others: usize, waited: Duration, random: u64) -> Duration {
+    let wanted = Duration::from_secs_f64(others as f64 / REFUSALS_PER_S);
+    let mean = wanted.min(LONGEST_HOLD.saturating_sub(waited)).max(SHORTEST_HOLD);
+    mean - SHORTEST_HOLD / 2 + SHORTEST_HOLD * (random % 1024) as u32 / 1024
+}
 
 #[derive(Debug, Default)]
 pub struct Overload {
@@ -71,6 +87,16 @@ mod tests {
             overload.handle_tick(at(ms));
             assert_eq!(overload.refuse_from(), None);
         }
+    }
+
+    #[test]
+    fn the_more_refusals_there_are_the_longer_each_is_held() {
+        let held = |others, waited| refusal_held(others, at(waited) - at(0), 512).as_millis();
+        assert_eq!(
+            [0, 1_600, 4_000, 99_000].map(|others| held(others, 0)),
+            [400, 400, 1_000, 1_900]
+        );
+        assert_eq!([700, 9_000].map(|waited| held(99_000, waited)), [1_200, 400]);
     }
 
     /// One thread, on which serving takes a millisecond and refusing no time.
