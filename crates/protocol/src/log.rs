@@ -43,6 +43,8 @@ const CARRIED_BYTES: usize = 1 << 20;
 const COPY_BYTES_IN_FLIGHT: usize = 4 << 20;
 /// A log has a gap this short only on a bucket that answers quickly, and may then have twice that.
 const QUICK_GAP: Duration = Duration::from_millis(25);
+/// The limit on a bucket that is slow, which may be for want of bandwidth that a failover will need.
+const COPY_BYTES_WHEN_SLOW: usize = 1 << 20;
 /// A write that has taken this long is taken for lost, and counts against that limit no more.
 const GIVEN_UP: Duration = Duration::from_secs(3);
 const SEGMENT_BYTES: usize = 4 << 20;
@@ -84,6 +86,7 @@ pub struct Log<T> {
     unanswered_since: Option<Instant>,
     /// The first and the latest landing of the current spell of good health.
     health: Option<(Instant, Instant)>,
+    bucket_is_slow: bool,
 }
 
 struct Pending<T> {
@@ -145,6 +148,7 @@ impl<T> Log<T> {
             last_heartbeat: None,
             unanswered_since: None,
             health: None,
+            bucket_is_slow: false,
         }
     }
 
@@ -166,6 +170,10 @@ impl<T> Log<T> {
     pub fn want_segment(&mut self) -> Slot {
         self.wanted_to = self.next_slot.next();
         self.wanted_to
+    }
+
+    pub fn set_bucket_is_slow(&mut self, is_slow: bool) {
+        self.bucket_is_slow = is_slow;
     }
 
     /// `gap` is the time between segments that the budget allows.
@@ -282,7 +290,11 @@ impl<T> Log<T> {
     fn choose(&self, now: Instant, gap: Duration, bulk: bool) -> Vec<usize> {
         let under_way = self.flights.values().filter(|flight| flight.writes_under_way > 0);
         let recent = under_way.filter(|flight| now - flight.last_sent < GIVEN_UP);
-        let copy_limit = COPY_BYTES_IN_FLIGHT * if gap <= QUICK_GAP { 2 } else { 1 };
+        let copy_limit = if self.bucket_is_slow {
+            COPY_BYTES_WHEN_SLOW
+        } else {
+            COPY_BYTES_IN_FLIGHT * if gap <= QUICK_GAP { 2 } else { 1 }
+        };
         let copy_room = copy_limit.saturating_sub(recent.map(|f| f.copy_bytes).sum());
         let (mut chosen, mut bytes, mut copy_bytes) = (Vec::new(), 0, 0);
         for (index, pending) in self.pending.iter().enumerate() {

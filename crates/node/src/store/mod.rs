@@ -169,6 +169,10 @@ impl Store {
         swaps > 0 && (swaps + reads) as f64 > self.writes.full_share() && self.is_throttled()
     }
 
+    pub fn is_slow(&self) -> bool {
+        self.latency.lock().slow() > SLOW_BUCKET
+    }
+
     pub fn is_throttled(&self) -> bool {
         self.writes.is_throttled() || self.reads.is_throttled()
     }
@@ -330,7 +334,7 @@ impl Store {
 
     /// Waits for the budget, and then for room among the requests of its kind that are in flight.
     async fn wait_for_turn(&self, why: Purpose, cost: Cost<'_>) -> Option<SemaphorePermit<'_>> {
-        let weight = |if_slow| if self.latency.lock().slow() > SLOW_BUCKET { if_slow } else { 1 };
+        let weight = |if_slow| if self.is_slow() { if_slow } else { 1 };
         if why == Purpose::Estate {
             let room = self.estate_requests.acquire_many(weight(4)).await.ok();
             cost.pacer.spend_ahead(why.priority(), cost.requests).await;

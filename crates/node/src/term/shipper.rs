@@ -154,8 +154,10 @@ pub(super) async fn ship(term: Arc<Term>) {
     let (shipper, tasks) = (&term.log, &term.tasks);
     loop {
         let (gap, now) = (term.node.store.segment_gap(), tasks.now());
+        let is_slow = term.node.store.is_slow();
         let step = {
             let mut state = shipper.state.lock();
+            state.log.set_bucket_is_slow(is_slow);
             let step = state.log.poll(now, gap);
             state.idle = matches!(step, Step::Idle(_));
             step

@@ -79,7 +79,17 @@ fn a_large_commit_that_stalls_is_sent_again() {
 
 #[test]
 fn on_a_bucket_that_answers_nothing_the_copies_in_flight_are_bounded() {
+    copies_stay_within(COPY_BYTES_IN_FLIGHT, proven_log());
+}
+
+#[test]
+fn a_slow_bucket_gets_fewer_copies() {
     let mut log = proven_log();
+    log.set_bucket_is_slow(true);
+    copies_stay_within(COPY_BYTES_WHEN_SLOW, log);
+}
+
+fn copies_stay_within(limit: usize, mut log: Log<String>) {
     let (mut appended, mut sent) = (0, 0);
     for ms in (0..2_500).step_by(10) {
         append(&mut log, "a", ms, 50_000);
@@ -91,7 +101,7 @@ fn on_a_bucket_that_answers_nothing_the_copies_in_flight_are_bounded() {
             }
         }
     }
-    assert!(sent <= appended + COPY_BYTES_IN_FLIGHT + 50_100, "{sent} of {appended}");
+    assert!(sent <= appended + limit + 50_100, "{sent} of {appended}");
     assert!(at(2_500) - log.proof().unwrap() < PROOF_TRUSTED, "empty segments keep the proof");
 }
 
