@@ -79,6 +79,10 @@ Full `storm`, on 8-core virtual machines, one figure for each run:
 `zone` nearly fills 8 cores, so its figures are noisy. Weighing by size looked like the principled choice and was the worst. The long waits began
 *before* the kill, probably because a node with 2,000 large entities could then have only about 30 misses in flight, and had 100 a second.
 
+Later builds gave 1,032, 1,176 and 1,335 ms, so the mark was met by luck. We had been limiting the claims, but before the kill the fleet already moved much of the 200 MB/s, copies included.
+With 512 KB of copies in flight once segments were 60 ms apart, the bystanders had 1,090 and 1,184 ms. With **1 MB whenever the bucket is slow** they had 770 and 776 ms, and 1,357 on a machine that was short of CPU.
+Later runs are in [lab-faults.md](lab-faults.md).
+
 ## What is left
 
 The wait is half a gap between segments plus the fastest write, so at peak it is set by the budget. Half of the

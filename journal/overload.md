@@ -58,6 +58,26 @@ All runs shared their six cores with compilers, so a node had less than its thre
 No run had a violation or a healthy takeover. So shedding helps, and the larger steps help more, but in C the workload failed even with them. There the later steps came 13 to 51 s apart,
 either because entities were slow to leave or because the peers were refusing too; we did not trace which. It has not been run on a quiet machine, nor for the minutes in which entities come back.
 
+## Holding refusals longer
+
+`spike` passed only on the fastest of our 8-core virtual machines, whose speeds differ by half and drift. Elsewhere a backlog of some 150,000 requests came round in up to 96,000 refusals a second,
+which took up the nodes, and the generator beside them. The build that had passed before (`906037e`) failed there too, with 161,420 unanswered.
+
+A refusal is now held for as long as it takes to keep a node at 4,000 a second, from 0.4 s up to 1.9 s after the request came. Our first try went up to 2.55 s with its jitter, and did not
+count the wait so far. A million attempts then ran into the client's 3 s and came back at once. Requests unanswered, with runs of the two kinds in turn on each machine:
+
+| machine | 0.4 s | **growing** |
+|---|---|---|
+| A | 2,448 | 0; 0 |
+| B | 10,122 | 0; 0 |
+| C | 129,670 | 15,505; 0 |
+| D | 153,000; 200,430 | 0 |
+| E | 251,950 | 49,102; 80,465 |
+| F | 295,820 | 114,130 |
+| G | 294,420 | 262,000 |
+
+It is better on every one, and not enough on the slowest. Where all were answered, the longest wait was 43 to 57 s. A fast machine had once taken 32 s with the short hold.
+
 ## What is left
 
 A refusal still costs an HTTP request. Clients that retry for ever, with a backlog large enough, can use up a node with those alone.
