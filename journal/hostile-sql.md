@@ -22,7 +22,7 @@ an endless query hurts only its own entity. Reading SQLite's loop showed four wa
 The work between two callbacks is the program's length times the cost of a step. So a request goes aside when it allocates a block over 64 KiB
 (a large value), when its program is that large, when it or the schema names a quadratic function, or when it has run for 10 ms.
 SQLite's authorizer would be more exact about functions than a search for words, but it is not asked about those in a `CHECK` or an index.
-A database has two such threads, at a tenth of the usual priority. While both are taken all its requests queue for them, which ends the flood.
+A database has two such threads, at a tenth of the usual priority. While two slow requests are under way all its requests queue for them, which ends the flood.
 Memory is drawn in pieces from the database's allowance and the node's. `crates/roost/tests/fleet/hostile_sql.rs` has the attacks.
 
 ## What is left

@@ -24,12 +24,18 @@ pub struct Allowances {
 pub struct Allowance {
     name: Option<EntityName>,
     own: Share,
+    slow: Arc<()>,
     all: Arc<Allowances>,
 }
 
 struct Share {
     threads: Arc<Semaphore>,
     pieces: Arc<Semaphore>,
+}
+
+/// Counts one request as slow until it is dropped.
+pub struct Slow {
+    _handle: Arc<()>,
 }
 
 /// Given back when dropped.
@@ -66,13 +72,19 @@ impl Allowances {
 
     fn fresh(self: &Arc<Self>, name: Option<EntityName>, limits: &Limits) -> Arc<Allowance> {
         let own = Share::new(limits.threads_per_database, limits.memory_bytes_per_database);
-        Arc::new(Allowance { name, own, all: self.clone() })
+        Arc::new(Allowance { name, own, slow: Arc::default(), all: self.clone() })
     }
 }
 
 impl Allowance {
-    pub fn has_no_thread_left(&self) -> bool {
-        self.own.threads.available_permits() == 0
+    /// Whether enough slow requests are under way to take all of its threads.
+    pub fn is_flooded(&self, limits: &Limits) -> bool {
+        // Each has a handle, and so has this.
+        Arc::strong_count(&self.slow) > limits.threads_per_database
+    }
+
+    pub fn count_slow(&self) -> Slow {
+        Slow { _handle: self.slow.clone() }
     }
 
     pub async fn thread(&self) -> Grant {

@@ -50,7 +50,8 @@ impl Pace {
         self.last_tick = now;
         self.statement_spent += spent;
         self.slice_spent += spent;
-        self.request_spent += spent;
+        // One long tick is likelier to mean a machine that is short of processors.
+        self.request_spent += spent.min(Self::ON_SHARED_THREAD / 4);
         if self.request_spent >= Self::ON_SHARED_THREAD {
             vfs::go_aside();
         }

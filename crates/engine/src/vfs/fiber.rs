@@ -75,10 +75,10 @@ pub async fn run<T: Send + 'static>(
     body: impl FnOnce() -> T + Send + 'static,
 ) -> io::Result<T> {
     let mut suspended = Suspended::new(engine.clone(), allowance.clone(), body)?;
-    let mut stays_aside = false;
+    let mut slow = None;
     loop {
         // A flood of slow requests queues behind its first two, and not in front of other databases'.
-        let outcome = if stays_aside || allowance.has_no_thread_left() {
+        let outcome = if slow.is_some() || allowance.is_flooded(&engine.limits) {
             let outcome;
             (suspended, outcome) = Box::pin(suspended.resume_aside(engine, allowance)).await?;
             outcome
@@ -87,7 +87,7 @@ pub async fn run<T: Send + 'static>(
         };
         match outcome {
             CoroutineResult::Return(output) => return Ok(output),
-            CoroutineResult::Yield(Pause::GoAside) => stays_aside = true,
+            CoroutineResult::Yield(Pause::GoAside) => slow = Some(allowance.count_slow()),
             CoroutineResult::Yield(Pause::Await(mut awaited)) => {
                 poll_fn(|context| awaited.poll(context)).await;
             }
