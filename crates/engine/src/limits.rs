@@ -49,6 +49,9 @@ pub struct Limits {
     pub held_streams_per_node: usize,
     pub held_streams_per_database: usize,
     pub pooled_connections_per_node: usize,
+
+    /// Whether SQL may use `sqlite-vec`, whose C code lets a hostile query crash the process or read its memory.
+    pub allows_vectors: bool,
 }
 
 impl Limits {
@@ -92,6 +95,8 @@ impl Default for Limits {
             held_streams_per_node: 8192,
             held_streams_per_database: 128,
             pooled_connections_per_node: 12_000,
+
+            allows_vectors: false,
         }
     }
 }

@@ -72,6 +72,10 @@ pub struct Args {
     /// Threads for requests and their SQL [default: the cores, up to 8]
     #[arg(long, env = "ROOST_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// Let SQL use sqlite-vec. Only for SQL that you trust: a hostile query can crash the node or
+    /// read its memory
+    #[arg(long, env = "ROOST_SQLITE_VEC")]
+    sqlite_vec: bool,
     #[command(flatten)]
     security: security::Args,
 }
@@ -177,14 +181,16 @@ impl Args {
     fn config(&self, peer_address: SocketAddr) -> Config {
         let address = self.advertise.clone().unwrap_or_else(|| peer_address.to_string());
         let name = self.name.clone().unwrap_or_else(|| address.clone());
-        Config {
+        let mut config = Config {
             lease: self.lease,
             cache_bytes: u64::from(self.cache_mb) << 20,
             disk_bytes: u64::from(self.disk_mb) << 20,
             bucket_writes_per_s: self.bucket_writes_per_s,
             bucket_reads_per_s: self.bucket_reads_per_s,
             ..Config::new(name, address)
-        }
+        };
+        config.limits.allows_vectors = self.sqlite_vec;
+        config
     }
 }
 

@@ -41,9 +41,16 @@ pub fn explain(connection: &Connection, error: SqliteError) -> Error {
             "a value or a row may hold {} bytes, and a statement's text {}",
             limits.value_bytes, limits.statement_bytes
         ),
+        _ if !limits.allows_vectors && asks_for_vectors(&error.message) => {
+            format!("{}; this node was started without --sqlite-vec", error.message)
+        }
         _ => format!("SQLite error: {}", error.message),
     };
     Error::new(code_name(&error), message)
+}
+
+fn asks_for_vectors(message: &str) -> bool {
+    message == "no such module: vec0" || message.starts_with("no such function: vec_")
 }
 
 pub fn out_of_memory(limits: &Limits) -> String {

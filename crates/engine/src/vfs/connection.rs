@@ -85,6 +85,10 @@ impl Connection {
             ffi::sqlite3_db_config(db, ffi::SQLITE_DBCONFIG_DEFENSIVE, 1, ptr::null_mut::<c_int>());
             hooks::install(db, context)
         })?;
+        if limits.allows_vectors {
+            // SAFETY: the connection is open.
+            connection.check(unsafe { hooks::install_vectors(db) })?;
+        }
         Ok(connection)
     }
 

@@ -49,12 +49,22 @@ pub unsafe fn install(db: *mut ffi::sqlite3, context: *const RefCell<Context>) -
                 db, name, arity, flags, data, function, None, None, None,
             )
         });
-        let vectors =
-            mem::transmute::<unsafe extern "C" fn(), Extension>(sqlite_vec::sqlite3_vec_init);
-        let mut message = ptr::null_mut();
-        let added = vectors(db, &mut message, ptr::null());
+        results.into_iter().fold(stored, c_int::max)
+    }
+}
+
+/// Returns SQLite's result code.
+///
+/// # Safety
+/// `db` is open.
+pub unsafe fn install_vectors(db: *mut ffi::sqlite3) -> c_int {
+    let mut message = ptr::null_mut();
+    // SAFETY: this is the entry point's true type, and it leaves null or SQLite's memory as its message.
+    unsafe {
+        let add = mem::transmute::<unsafe extern "C" fn(), Extension>(sqlite_vec::sqlite3_vec_init);
+        let added = add(db, &mut message, ptr::null());
         ffi::sqlite3_free(message.cast());
-        results.into_iter().chain([added]).fold(stored, c_int::max)
+        added
     }
 }
 

@@ -220,7 +220,8 @@ async fn the_streams_of_a_database_share_one_allowance_of_memory() {
 async fn a_vector_search_survives_any_shortage_of_memory() {
     let mut failures = 0;
     for pieces in 1..24 {
-        let limits = Limits { memory_bytes: pieces << 19, ..Limits::default() };
+        let limits =
+            Limits { memory_bytes: pieces << 19, allows_vectors: true, ..Limits::default() };
         let (mut client, mut key) = (Entity::with_limits(limits).client(), 100..);
         let vector = "vec_f32(randomblob(2048))";
         for sql in [

@@ -1,5 +1,6 @@
 //! What SQL cannot reach: files, other streams, and the real clock.
 
+use roost_engine::Limits;
 use serde_json::json;
 
 use crate::harness::Entity;
@@ -116,7 +117,7 @@ async fn search_and_math_are_built_in() {
 
 #[tokio::test(start_paused = true)]
 async fn vectors_can_be_searched_after_a_failover_and_read_no_file() {
-    let entity = Entity::new();
+    let entity = Entity::with_limits(Limits { allows_vectors: true, ..Limits::default() });
     let fill = "INSERT INTO v(rowid, a) VALUES (1, '[0, 0]'), (2, '[3, 4]'), (3, '[9, 9]')";
     entity.client().all_ok(&["CREATE VIRTUAL TABLE v USING vec0(a float[2])", fill]).await;
     let mut client = entity.fail_over().client();

@@ -104,6 +104,7 @@ async fn start_node(args: &Args, index: u16, bucket: SocketAddr) -> Result<Child
         &format!("--endpoint=http://{bucket}"),
         &format!("--listen=127.0.0.1:{port}"),
         "--peer-listen=127.0.0.1:0",
+        "--sqlite-vec",
         &format!("--name={name}"),
     ];
     let keys = args.keys.as_ref().map(|file| format!("--keys={}", file.display()));

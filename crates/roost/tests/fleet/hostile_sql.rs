@@ -63,3 +63,14 @@ async fn a_flood_of_greedy_queries_fails_for_want_of_memory_and_the_node_lives()
     }
     fleet.db(0, "neighbour").create_notes().await;
 }
+
+#[tokio::test]
+async fn a_search_that_crashes_sqlite_vec_cannot_reach_it() {
+    let fleet = Fleet::start(1).await;
+    let attack = fleet.db(0, "hostile").call(&[
+        "CREATE VIRTUAL TABLE v USING vec0(a float[2], m text)",
+        "INSERT INTO v(a, m) VALUES ('[1, 2]', 'more than twelve bytes')",
+        "SELECT * FROM v WHERE a MATCH '[1, 2]' AND k = 1 AND m > (SELECT NULL)",
+    ]);
+    assert!(attack.executed().await.text.contains("without --sqlite-vec"));
+}

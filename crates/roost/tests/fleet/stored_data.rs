@@ -158,7 +158,7 @@ async fn verify_names_each_object_that_is_damaged_or_missing() {
 
 #[tokio::test]
 async fn verify_finds_a_database_that_only_sqlite_can_tell_is_damaged() {
-    let mut fleet = Fleet::start(1).await;
+    let mut fleet = Fleet::start_with_flags(1, &["--sqlite-vec"]).await;
     let schema = "CREATE VIRTUAL TABLE texts USING fts5(body); INSERT INTO texts VALUES ('hello'); \
         CREATE VIRTUAL TABLE points USING vec0(at float[2]); INSERT INTO points (at) VALUES ('[1,2]')";
     fleet.roost(&["sql", "sound", schema]).await.ok();

@@ -55,6 +55,7 @@ pub struct Fleet {
     directory: TempDir,
     /// Present if the fleet has keys.
     keys: Option<Keys>,
+    flags: &'static [&'static str],
 }
 
 struct Keys {
@@ -69,20 +70,25 @@ struct Node {
 
 impl Fleet {
     pub async fn start(size: usize) -> Self {
-        Self::start_with(size, None).await
+        Self::start_with(size, None, &[]).await
+    }
+
+    pub async fn start_with_flags(size: usize, flags: &'static [&'static str]) -> Self {
+        Self::start_with(size, None, flags).await
     }
 
     /// Only [`Self::get`] sends a token by itself.
     pub async fn start_with_keys(size: usize, issuer: &Issuer) -> Self {
         let keys = Keys { file: issuer.keys_file(), admin_token: issuer.token("--admin").await };
-        Self::start_with(size, Some(keys)).await
+        Self::start_with(size, Some(keys), &[]).await
     }
 
-    async fn start_with(size: usize, keys: Option<Keys>) -> Self {
+    async fn start_with(size: usize, keys: Option<Keys>, flags: &'static [&'static str]) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let (any_port, data) = ("127.0.0.1:0".parse().unwrap(), directory.path().join("bucket"));
         let bucket = Server::start(any_port, &data, BucketConfig::inject_nothing()).await.unwrap();
-        let mut fleet = Self { nodes: (0..size).map(|_| None).collect(), bucket, directory, keys };
+        let mut fleet =
+            Self { nodes: (0..size).map(|_| None).collect(), bucket, directory, keys, flags };
         for node in 0..size {
             fleet.start_node(node).await;
         }
@@ -102,6 +108,7 @@ impl Fleet {
         let log = self.directory.path().join(format!("{name}.log"));
         let mut process = roost()
             .arg("serve")
+            .args(self.flags)
             .envs(self.store_settings(&name))
             .envs(self.keys.as_ref().map(|keys| ("ROOST_KEYS", &keys.file)))
             .args(["--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--name", &name])
