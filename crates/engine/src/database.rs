@@ -106,7 +106,9 @@ impl Database {
         let now = env.now();
         let mut state = self.0.state.lock();
         let connections = state.pool.as_ref().map(|pool| pool.expire(now, limits));
-        let expired = (state.streams.expire(now, limits), connections);
+        let head = state.history.head().footprint();
+        let readers = state.streams.evict_old_readers(head, limits);
+        let expired = (state.streams.expire(now, limits), readers, connections);
         drop(state);
         drop(expired);
     }

@@ -20,9 +20,11 @@ pub struct Limits {
     pub reply_bytes: usize,
     /// What one request allocates: sorting, temporary tables and its reply's rows included.
     pub memory_bytes: usize,
-    /// The same for all requests together, and the TEMP tables that streams keep, less half a MiB for each.
+    /// The same for all requests together, and all that streams keep between them, less half a MiB for each.
     pub memory_bytes_per_database: usize,
     pub memory_bytes_per_node: usize,
+    /// The changed pages that open transactions keep in memory, after others have written.
+    pub snapshot_bytes_per_database: usize,
     /// The SQL that one stream has stored. It travels in the baton.
     pub stored_sql_bytes: usize,
 
@@ -78,6 +80,7 @@ impl Default for Limits {
             memory_bytes: 256 * MIB,
             memory_bytes_per_database: 384 * MIB,
             memory_bytes_per_node: 1024 * MIB,
+            snapshot_bytes_per_database: 256 * MIB,
             stored_sql_bytes: 256 * KIB,
 
             statement_time: Duration::from_secs(10),

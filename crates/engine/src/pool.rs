@@ -17,6 +17,8 @@ use crate::vfs::Connection;
 /// Every request that waits holds a connection. If a backlog did not fit, its connections would be
 /// closed and opened again just when the node has least time for that.
 const MAX_CONNECTIONS: usize = 1024;
+/// A connection counts as one more for each so much that it weighs.
+const SLOT_BYTES: usize = 256 << 10;
 
 /// All the pools of a node. Each lasts as long as some database holds it.
 pub struct Pools {
@@ -33,7 +35,8 @@ impl Pools {
     pub fn of(self: &Arc<Self>, schema: Schema) -> Arc<Pool> {
         let mut by_schema = self.by_schema.lock();
         by_schema.get(&schema).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let pool = Arc::new(Pool { schema, unused: Mutex::default(), pools: self.clone() });
+            let (unused, quota) = (Mutex::default(), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+            let pool = Arc::new(Pool { schema, unused, quota, pools: self.clone() });
             by_schema.insert(schema, Arc::downgrade(&pool));
             pool
         })
@@ -44,13 +47,14 @@ pub struct Pool {
     pub schema: Schema,
     /// The most recently used is last.
     unused: Mutex<Vec<Unused>>,
+    quota: Arc<Semaphore>,
     pools: Arc<Pools>,
 }
 
 pub struct Unused {
     connection: Connection,
     since: Duration,
-    _slot: OwnedSemaphorePermit,
+    _slots: [OwnedSemaphorePermit; 2],
 }
 
 impl Pool {
@@ -60,10 +64,11 @@ impl Pool {
 
     /// Hands the connection back if there is no room for it, here or in the node's quota.
     pub fn put(&self, connection: Connection, now: Duration) -> Option<Connection> {
-        let mut unused = self.unused.lock();
-        match self.pools.quota.clone().try_acquire_owned() {
-            Ok(slot) if unused.len() < MAX_CONNECTIONS => {
-                unused.push(Unused { connection, since: now, _slot: slot });
+        let slots = 1 + (connection.context().weight_bytes / SLOT_BYTES) as u32;
+        let draw = |quota: &Arc<Semaphore>| quota.clone().try_acquire_many_owned(slots);
+        match (draw(&self.quota), draw(&self.pools.quota)) {
+            (Ok(own), Ok(nodes)) => {
+                self.unused.lock().push(Unused { connection, since: now, _slots: [own, nodes] });
                 None
             }
             _ => Some(connection),

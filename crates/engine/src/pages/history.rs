@@ -17,6 +17,8 @@ pub struct Version {
     pub content_txid: TxId,
     pub page_count: u32,
     pub changed: PageMap,
+    /// By all the epoch's transactions up to this one.
+    pages_written: u64,
     pub base: Arc<dyn PageSource>,
 }
 
@@ -29,7 +31,29 @@ pub struct Cut {
     pub pages: Vec<(PageNo, TxId, Page)>,
 }
 
+/// Enough of a version to bound the memory that it keeps. Older versions come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Footprint {
+    pub pages_written: u64,
+    pages_in_memory: u64,
+}
+
+impl Footprint {
+    /// The most that these keep between them. Each shares with the one before it all that was not written since.
+    pub fn pages(in_order: &[Self]) -> u64 {
+        let added = |pair: &[Self]| {
+            pair[1].pages_in_memory.min(pair[1].pages_written - pair[0].pages_written)
+        };
+        let first = in_order.first().map_or(0, |first| first.pages_in_memory);
+        first + in_order.windows(2).map(added).sum::<u64>()
+    }
+}
+
 impl Version {
+    pub fn footprint(&self) -> Footprint {
+        Footprint { pages_written: self.pages_written, pages_in_memory: self.changed.len() as u64 }
+    }
+
     pub fn to_cut(&self) -> Cut {
         let mut pages = Vec::with_capacity(self.changed.len());
         self.changed.for_each(|number, Changed { txid, page }| {
@@ -52,7 +76,8 @@ pub struct History {
 impl History {
     pub fn new(txid: TxId, page_count: u32, base: Arc<dyn PageSource>) -> Self {
         let changed = PageMap::default();
-        let head = Version { txid, content_txid: txid, page_count, changed, base };
+        let head =
+            Version { txid, content_txid: txid, page_count, changed, pages_written: 0, base };
         Self { head, base_txid: txid, cut_txid: txid, schema_txid: txid, schema_cookie: None }
     }
 
@@ -89,6 +114,7 @@ impl History {
         }
         head.page_count = page_count;
         head.content_txid = txid;
+        head.pages_written += pages.len() as u64;
         let mut changes = ChangesBuilder::new(page_count);
         for (number, page) in pages {
             match head.changed.get(number) {

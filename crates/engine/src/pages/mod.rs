@@ -9,6 +9,6 @@ mod turn;
 mod view;
 
 pub use header::{ChangeCounter, SchemaCookie};
-pub use history::{Cut, History};
+pub use history::{Cut, Footprint, History};
 pub use turn::Turn;
 pub use view::{Refusal, View};

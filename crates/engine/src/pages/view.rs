@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roost_format::{Changes, PAGE_BYTES, Page, PageNo, TxId};
 
 use super::header::ChangeCounter;
-use super::history::{History, Version};
+use super::history::{Footprint, History, Version};
 use super::overlay::Overlay;
 use super::turn::Turn;
 use crate::database::Shared;
@@ -76,6 +76,10 @@ impl View {
     /// How far the commits through this view have moved the header's counter.
     pub fn own_changes(&self) -> ChangeCounter {
         self.own_changes
+    }
+
+    pub fn footprint(&self) -> Option<Footprint> {
+        self.snapshot.as_ref().map(Version::footprint)
     }
 
     /// Once there is one, the connection is fit only to be closed, and never waits again.

@@ -7,7 +7,7 @@ use roost_format::{PAGE_BYTES, TxId};
 use super::{Context, Schema, Settings, run_own};
 use crate::database::{Shared, State};
 use crate::pages::View;
-use crate::vfs::{Connection, SqliteError, codes};
+use crate::vfs::{self, Connection, SqliteError, codes};
 use crate::{ExecuteError, SourceError};
 
 /// SQLite's cache only saves copying a page that we have in memory anyway, so it is small,
@@ -16,6 +16,8 @@ const CACHE_PAGES: usize = 64;
 
 /// A connection in autocommit, with a stream's settings and nothing left of any other stream.
 pub fn connect(shared: &Arc<Shared>, settings: &Settings) -> Result<Connection, ExecuteError> {
+    // It belongs to a connection that this request has given up.
+    vfs::take_growth();
     let connection = match take_pooled(shared) {
         Some(connection) => connection,
         None => {
@@ -62,6 +64,7 @@ fn open(shared: &Arc<Shared>) -> Result<Connection, ExecuteError> {
     }
     let schema = Schema::read(&connection).map_err(|error| unusable(&connection, error))?;
     connection.context().schema = schema;
+    connection.context().weigh();
     Ok(connection)
 }
 

@@ -24,6 +24,7 @@ pub use text::{Kind, is_blank};
 
 use crate::allowance::Grant;
 use crate::pages::View;
+use crate::vfs;
 
 /// Our side of a connection: all that SQLite's callbacks need.
 pub struct Context {
@@ -35,7 +36,9 @@ pub struct Context {
     pub schema: Schema,
     /// The worst among its tables, indexes, views and triggers.
     pub hazard: Hazard,
-    /// For the TEMP tables that it keeps between requests.
+    /// SQLite's memory for it: schemas, compiled statements, savepoints, TEMP tables and all.
+    pub weight_bytes: usize,
+    /// For what a stream keeps between requests.
     pub kept_memory: Option<Grant>,
     flags: settings::Flags,
 }
@@ -49,6 +52,7 @@ impl Context {
             tally: settings::Tally::default(),
             schema: Schema::default(),
             hazard: Hazard::None,
+            weight_bytes: 0,
             kept_memory: None,
             flags: settings::Flags::default(),
         }
@@ -65,6 +69,11 @@ impl Context {
     /// Returns whether the statement, which is not running, may go on.
     pub fn tick(&mut self) -> bool {
         self.pace.tick(&mut self.view)
+    }
+
+    /// Puts the request's growth down to this connection.
+    pub fn weigh(&mut self) {
+        self.weight_bytes = self.weight_bytes.saturating_add_signed(vfs::take_growth());
     }
 
     pub fn note(&mut self, hazard: Hazard) {

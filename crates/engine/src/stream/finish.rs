@@ -155,7 +155,7 @@ fn finish(
 
     baton.sequence = baton.sequence.wrapping_add(1);
     baton.settings = settings;
-    let destination = destination(&ticket, &connection, trace.status, baton.sequence)?;
+    let destination = destination(&ticket, &connection, trace.status, baton.sequence, &reply)?;
     let shared = &ticket.shared;
     baton.hold = match destination {
         Destination::Stream { id, .. } => {
@@ -186,13 +186,18 @@ fn destination(
     connection: &Connection,
     status: Status,
     sequence: u64,
+    reply: &Reply,
 ) -> Result<Destination, ExecuteError> {
     connection.empty_cache();
+    connection.context().weigh();
     connection.context().kept_memory = None;
     let used_temp = connection.context().sandbox.used_temp();
     if status == Status::Open && (used_temp || !connection.is_autocommit()) {
-        // A request's memory is bounded, but TEMP tables could grow with each.
-        if let Some(bytes) = connection.cache_bytes().checked_sub(PIECE_BYTES) {
+        // A request's memory is bounded, but a stream could keep more with each. It keeps its reply too.
+        let kept_bytes = connection.context().weight_bytes + reply.bytes();
+        if let Some(bytes) = kept_bytes.checked_sub(PIECE_BYTES) {
+            // Or what has just been allocated would be counted twice.
+            vfs::return_grants();
             let kept = ticket.shared.allowance.memory(bytes).ok_or(ExecuteError::Busy)?;
             connection.context().kept_memory = Some(kept);
         }

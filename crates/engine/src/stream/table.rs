@@ -4,16 +4,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_format::TxId;
+use roost_format::{PAGE_BYTES, TxId};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::baton::StreamId;
+use crate::pages::Footprint;
 use crate::vfs::Connection;
 use crate::{BadRequest, ExecuteError, Limits};
 
 /// How many ended streams are remembered. Forgetting one is safe: if its last request wrote, the
 /// node has the reply, and if not, a repeat is rightly told that nothing was committed.
 const MAX_ENDED: usize = 32;
+const MAX_REMEMBERED_REPLY_BYTES: usize = 512 << 10;
 
 /// The same for all retries of one request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -127,6 +129,9 @@ impl Streams {
 
     /// Keeps the last answer of a stream that no longer holds a connection.
     pub fn remember(&mut self, id: StreamId, latest: Latest) {
+        if latest.answer.reply.len() > MAX_REMEMBERED_REPLY_BYTES {
+            return;
+        }
         if self.ended.len() == MAX_ENDED {
             self.ended.pop_front();
         }
@@ -141,6 +146,19 @@ impl Streams {
     pub fn expire(&mut self, now: Duration, limits: &Limits) -> Vec<Held> {
         self.ended.retain(|(_, latest)| now < latest.ended + limits.transaction_idle);
         self.remove_where(|held| held.has_expired(now, limits))
+    }
+
+    /// As [`Self::expire`], for the oldest readers, while snapshots keep too many pages in memory
+    /// that the database at `head` has no more use for.
+    pub fn evict_old_readers(&mut self, head: Footprint, limits: &Limits) -> Vec<Held> {
+        let footprint = |held: &Held| held.connection.as_ref()?.context().view.footprint();
+        let is_old = |footprint: &Footprint| footprint.pages_written < head.pages_written;
+        let mut old: Vec<_> = self.held.values().filter_map(footprint).filter(is_old).collect();
+        old.sort_unstable();
+        let max_pages = (limits.snapshot_bytes_per_database / PAGE_BYTES) as u64;
+        let doomed = (0..old.len()).take_while(|&from| Footprint::pages(&old[from..]) > max_pages);
+        let Some(last) = doomed.last().map(|index| old[index]) else { return Vec::new() };
+        self.remove_where(|held| footprint(held).is_some_and(|footprint| footprint <= last))
     }
 
     /// As [`Self::expire`], for the stream that a waiting writer is held up by.

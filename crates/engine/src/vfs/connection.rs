@@ -9,8 +9,8 @@ use roost_format::PAGE_BYTES;
 use rusqlite::ffi::{self, SQLITE_OK};
 
 use super::file::{File, VFS_NAME};
-use super::hooks;
 use super::statement::StatementCache;
+use super::{heap, hooks};
 use crate::sql::{ChangeCounts, Context};
 use crate::{ExecuteError, Limits};
 
@@ -118,7 +118,7 @@ impl Connection {
     }
 
     /// The memory in SQLite's own page caches, which is where TEMP tables are too.
-    pub fn cache_bytes(&self) -> usize {
+    fn cache_bytes(&self) -> usize {
         let (op, mut bytes, mut peak) = (ffi::SQLITE_DBSTATUS_CACHE_USED, 0, 0);
         // SAFETY: the connection is open, and both answers have a place.
         unsafe { ffi::sqlite3_db_status(self.db, op, &mut bytes, &mut peak, 0) };
@@ -162,8 +162,10 @@ impl Drop for Connection {
     /// Rolls back, and neither waits nor takes the database's lock.
     fn drop(&mut self) {
         self.context().view.fail(ExecuteError::Closed);
-        drop(self.statements.take());
-        // SAFETY: statements borrow the connection or were in its cache, so none is left.
-        assert_eq!(unsafe { ffi::sqlite3_close(self.db) }, SQLITE_OK);
+        heap::without_growth(|| {
+            drop(self.statements.take());
+            // SAFETY: statements borrow the connection or were in its cache, so none is left.
+            assert_eq!(unsafe { ffi::sqlite3_close(self.db) }, SQLITE_OK);
+        });
     }
 }

@@ -32,6 +32,8 @@ pub(super) struct Heap {
     spare_bytes: Cell<usize>,
     /// How much more may be granted.
     credit_bytes: Cell<usize>,
+    /// What SQLite has allocated, less what it has freed, since [`take_growth`].
+    growth_bytes: Cell<isize>,
     allocations: Cell<u32>,
     /// What is left of it, if one is allowed.
     overdraft_bytes: Cell<Option<usize>>,
@@ -44,6 +46,7 @@ impl Heap {
             grants: RefCell::default(),
             spare_bytes: Cell::new(PIECE_BYTES),
             credit_bytes: Cell::new(limit_bytes.saturating_sub(PIECE_BYTES)),
+            growth_bytes: Cell::new(0),
             allocations: Cell::new(0),
             overdraft_bytes: Cell::new(None),
         }
@@ -65,6 +68,23 @@ impl Heap {
 /// Counts memory that the running request uses outside SQLite. Returns whether it may.
 pub fn reserve(bytes: usize) -> bool {
     fiber::with_current(|fiber| fiber.heap.take(bytes).is_some()).unwrap_or(true)
+}
+
+/// For a request that has run, and is about to end.
+pub fn return_grants() {
+    fiber::with_current(|fiber| fiber.heap.grants.take());
+}
+
+/// By how much SQLite's memory has grown under the running request, since this was last asked.
+pub fn take_growth() -> isize {
+    fiber::with_current(|fiber| fiber.heap.growth_bytes.take()).unwrap_or(0)
+}
+
+/// For freeing one connection, which must not make another look smaller.
+pub(super) fn without_growth(work: impl FnOnce()) {
+    let before = take_growth();
+    work();
+    fiber::with_current(|fiber| fiber.heap.growth_bytes.set(before));
 }
 
 /// For code that does not survive a failed allocation. One that should fail is granted instead, and
@@ -108,10 +128,14 @@ pub fn install() {
 fn charge(block_bytes: usize, new_bytes: usize) -> bool {
     let stack_pointer = ptr::from_ref(&new_bytes).addr();
     let charged = fiber::with_current(|fiber| {
-        stack_pointer > fiber.stack_middle
+        let is_granted = stack_pointer > fiber.stack_middle
             && may_go_on(fiber, block_bytes)
             && fiber.heap.take(new_bytes).is_some()
-            || overdraw(fiber, new_bytes).is_some()
+            || overdraw(fiber, new_bytes).is_some();
+        if is_granted {
+            fiber.heap.growth_bytes.update(|growth| growth + new_bytes as isize);
+        }
+        is_granted
     });
     charged.unwrap_or(true)
 }
@@ -131,7 +155,10 @@ fn may_go_on(fiber: &Fiber<'_>, block_bytes: usize) -> bool {
 }
 
 fn refund(bytes: usize) {
-    fiber::with_current(|fiber| fiber.heap.spare_bytes.update(|spare| spare + bytes));
+    fiber::with_current(|fiber| {
+        fiber.heap.spare_bytes.update(|spare| spare + bytes);
+        fiber.heap.growth_bytes.update(|growth| growth - bytes as isize);
+    });
 }
 
 fn layout(bytes: usize) -> Layout {

@@ -240,3 +240,53 @@ async fn a_vector_search_survives_any_shortage_of_memory() {
     }
     assert!((1..40).contains(&failures), "{failures}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn whatever_a_stream_keeps_between_requests_counts_as_its_databases_memory() {
+    let long = "a".repeat(100_000);
+    let view = format!("CREATE VIEW long AS SELECT '{long}' AS x");
+    let hoards: [&dyn Fn(u128) -> String; 2] = [&|_| format!("SAVEPOINT {long}"), &|step| {
+        format!("SELECT length(x) + {step} FROM (SELECT x FROM long UNION ALL SELECT x FROM long)")
+    }];
+    for hoard in hoards {
+        let limits = Limits { memory_bytes_per_database: 2 << 20, ..Limits::default() };
+        let mut client = entity_with(limits).await.client();
+        client.all_ok(&[&view, "BEGIN"]).await;
+        let mut steps = 100..132;
+        while let Ok(executed) = {
+            let step = steps.next().expect("the stream is stopped before it has 3 MB");
+            client.attempt(&[&hoard(step)], step).await
+        } {
+            client.accept(executed);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_transaction_of_small_requests_keeps_no_more_with_each() {
+    let entity = entity_with(Limits { memory_bytes_per_database: 0, ..Limits::default() }).await;
+    let mut client = entity.client();
+    client.all_ok(&["CREATE TABLE rows(x)", "BEGIN"]).await;
+    for step in 0..3000 {
+        let update = format!("REPLACE INTO rows(rowid, x) VALUES (1, {step})");
+        client.all_ok(&[&update, "SELECT * FROM rows"]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_oldest_readers_are_ended_when_snapshots_keep_too_much() {
+    let limits = Limits { snapshot_bytes_per_database: 2 << 20, ..Limits::default() };
+    let (entity, mut readers) = (entity_with(limits).await, Vec::new());
+    entity.client().all_ok(&["CREATE TABLE big AS SELECT 0 AS x"]).await;
+    for _ in 0..5 {
+        entity.client().all_ok(&["UPDATE big SET x = randomblob(900000)"]).await;
+        readers.push(entity.client());
+        readers.last_mut().unwrap().all_ok(&["BEGIN", "SELECT count(*) FROM big"]).await;
+    }
+    entity.db.expire_streams();
+    let mut outcomes = Vec::new();
+    for reader in &mut readers {
+        outcomes.push(reader.sql("SELECT count(*) FROM big").await);
+    }
+    assert_eq!(outcomes, ["TRANSACTION_LOST", "TRANSACTION_LOST", "1", "1", "1"]);
+}
