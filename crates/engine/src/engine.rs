@@ -11,7 +11,7 @@ use crate::allowance::Allowances;
 use crate::pages::History;
 use crate::pool::Pools;
 use crate::stream::{Baton, BatonKey, Hold};
-use crate::{BadRequest, Caller, Database, Environment, Limits, PageSource, vfs};
+use crate::{BadRequest, Caller, Database, Environment, ExecuteError, Limits, PageSource, vfs};
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -41,6 +41,26 @@ impl Engine {
             allowances: Allowances::new(&limits),
             limits,
         }))
+    }
+
+    /// As [`Self::parse`], on one of the database's own threads, for a body that would hold up a shared one.
+    pub async fn parse_aside(
+        &self,
+        name: &EntityName,
+        caller: Caller,
+        endpoint: Endpoint,
+        body: &Bytes,
+    ) -> Result<Request, ExecuteError> {
+        let allowance = self.0.allowances.of(name, &self.0.limits);
+        let (engine, name, body) = (self.clone(), name.clone(), body.clone());
+        let parse = move || {
+            vfs::go_aside();
+            if vfs::is_cancelled() {
+                return Err(ExecuteError::Closed);
+            }
+            Ok(engine.parse(&name, caller, endpoint, &body)?)
+        };
+        vfs::run(&self.0, &allowance, parse).await.or(Err(ExecuteError::Busy))?
     }
 
     /// Needs no database, so a bad request never wakes one.

@@ -58,7 +58,7 @@ impl<'a> Runner<'a> {
         reply: &mut Reply,
     ) -> Trace {
         for request in requests {
-            if check_reply_size(self.connection, reply.bytes()).is_err() {
+            if !self.may_go_on(reply.bytes()) {
                 break;
             }
             match request {
@@ -93,6 +93,12 @@ impl<'a> Runner<'a> {
         self.trace
     }
 
+    /// Nobody will read the reply of a request that has failed, and it may be on a shared thread.
+    fn may_go_on(&self, reply_bytes: usize) -> bool {
+        check_reply_size(self.connection, reply_bytes).is_ok()
+            && self.connection.context().view.failure().is_none()
+    }
+
     /// As the client should see it: a lost transaction is still open.
     fn is_autocommit(&self) -> bool {
         self.trace.status != Status::LostTransaction && self.connection.is_autocommit()
@@ -102,7 +108,7 @@ impl<'a> Runner<'a> {
         reply.batch(|reply| {
             let mut succeeded = Vec::with_capacity(batch.steps.len());
             for step in &batch.steps {
-                if check_reply_size(self.connection, reply.bytes()).is_err() {
+                if !self.may_go_on(reply.bytes()) {
                     break;
                 }
                 let wanted = (step.condition.as_ref())
@@ -125,6 +131,10 @@ impl<'a> Runner<'a> {
     ) -> Result<Effect, Error> {
         let Statement { sql, args, named_args, want_rows } = statement;
         let sql = text(sql, stored)?;
+        // A short request can name a long stored text again and again.
+        if sql.len() > sql::Pace::LARGE_BYTES {
+            vfs::go_aside();
+        }
         let kind = Kind::of(sql);
         // A full reply must not keep a client from ending its transaction.
         if !matches!(kind, Kind::Commit | Kind::Rollback) {
@@ -170,6 +180,7 @@ impl<'a> Runner<'a> {
     }
 
     fn store(&self, id: i32, sql: &str, stored: &mut BTreeMap<i32, String>) -> Result<(), Error> {
+        self.connection.context().begin_statement();
         if stored.contains_key(&id) {
             return Err(Error::new("SQL_EXISTS", format!("SQL {id} is stored already")));
         }

@@ -290,3 +290,11 @@ async fn the_oldest_readers_are_ended_when_snapshots_keep_too_much() {
     }
     assert_eq!(outcomes, ["TRANSACTION_LOST", "TRANSACTION_LOST", "1", "1", "1"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_pipeline_with_no_statement_shares_its_thread() {
+    let client = Entity::with_table().await.client();
+    let store = |id| json!({"type": "store_sql", "sql_id": id, "sql": ""});
+    let request = client.request(&Vec::from_iter((0..2000).map(store)));
+    assert!(futures::FutureExt::now_or_never(client.entity.db.execute(&request, 99)).is_none());
+}

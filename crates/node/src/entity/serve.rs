@@ -20,6 +20,8 @@ use crate::world::{Condition, HangUp, Instant};
 /// How long a call waits for a proof before it goes back to its router, which sends it again if its
 /// client is still there. In a stall of the bucket, every waiting request costs a call this often.
 const PROOF_WAIT: Duration = Duration::from_secs(3);
+/// A few milliseconds of parsing, at the worst.
+const MAX_PARSED_IN_PLACE_BYTES: usize = 512 << 10;
 
 pub(crate) async fn serve(term: &Arc<Term>, call: Call, hang_up: Option<HangUp>) -> Outcome {
     // At once, or a node that is overloaded or cut off from the bucket would hold up others' entities.
@@ -58,11 +60,13 @@ async fn run(
     let arrived = term.tasks.now();
     let _inside = term.admission.admit(sql.body.len())?;
     // Parsed before the claim, so that bad input creates nothing.
-    let request = term
-        .node
-        .engine
-        .parse(&call.name, sql.caller, sql.endpoint, &sql.body)
-        .map_err(Failure::from)?;
+    let Sql { caller, endpoint, body, .. } = sql;
+    let request = if body.len() <= MAX_PARSED_IN_PLACE_BYTES {
+        term.node.engine.parse(&call.name, *caller, *endpoint, body).map_err(Failure::from)?
+    } else {
+        let parse = term.node.engine.parse_aside(&call.name, *caller, *endpoint, body);
+        Box::pin(parse).await.map_err(Failure::from)?
+    };
     admit(term, request.in_transaction(), call.deadline).await?;
     let proof = term.log.need_proof(sql.strict);
     let (resident, ungated) = {
