@@ -1,4 +1,4 @@
-//! Reading request bodies, within a limit for each and a limit for all together.
+//! Reading request bodies, within limits for each, for each database and for all together.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -7,6 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body;
+use roost_format::EntityName;
+use roost_node::{Failure, Shares};
 use tokio::time::timeout;
 
 use crate::problem::Problem;
@@ -18,39 +20,53 @@ const MAX_DISCARDED_BYTES: usize = 4 * MAX_BODY_BYTES;
 const MAX_BYTES_IN_MEMORY: usize = 512 << 20;
 /// Large bodies stop here, so that a few uploads cannot shut out everyday requests.
 const MAX_BYTES_FOR_LARGE: usize = MAX_BYTES_IN_MEMORY / 2;
+/// The same two for one database, so that it cannot get the others refused.
+const MAX_DATABASE_BYTES: usize = 160 << 20;
+const MAX_DATABASE_BYTES_FOR_LARGE: usize = MAX_BYTES_FOR_LARGE / 2;
 const SMALL_BYTES: usize = 64 << 10;
 /// What a waiting request costs beyond its body. Counting it also bounds the number of requests.
 const REQUEST_BYTES: usize = 4 << 10;
 
 /// Counts the bytes of all requests and replies that are in memory.
 #[derive(Clone, Default)]
-pub struct Memory(Arc<AtomicUsize>);
+pub struct Memory(Arc<Counts>);
+
+#[derive(Default)]
+struct Counts {
+    all: AtomicUsize,
+    by_database: Shares,
+}
 
 /// A share of [`Memory`], given back when dropped.
 pub struct Charge {
     memory: Memory,
+    name: EntityName,
     bytes: usize,
 }
 
 impl Memory {
-    pub fn charge(&self) -> Charge {
-        Charge { memory: self.clone(), bytes: 0 }
+    pub fn charge(&self, name: &EntityName) -> Charge {
+        Charge { memory: self.clone(), name: name.clone(), bytes: 0 }
     }
 
     /// A body is charged as it arrives, not as it is announced, so promising one reserves nothing.
-    pub async fn read(&self, body: &mut impl Chunks) -> Result<(Bytes, Charge), Problem> {
+    pub async fn read(
+        &self,
+        name: &EntityName,
+        body: &mut impl Chunks,
+    ) -> Result<(Bytes, Charge), Problem> {
         if body.size_hint().lower() > MAX_BODY_BYTES as u64 {
             return Err(Problem::TooLarge);
         }
-        let mut charge = self.charge();
+        let mut charge = self.charge(name);
         charge.try_add(REQUEST_BYTES)?;
         let bytes = timeout(BODY_TIMEOUT, collect(body, &mut charge)).await;
         Ok((bytes.map_err(|_| Problem::BodyTooSlow)??, charge))
     }
 
-    /// Counts a large reply until its client has taken it. It is too late to refuse this request,
-    /// but clients that read slowly now hold back later ones instead of filling the memory.
-    pub fn hold(&self, reply: Bytes) -> Bytes {
+    /// Counts a large reply until its client has taken it, so clients that read slowly hold back later
+    /// requests. The size of those already admitted was not known, so a reply with no room is dropped.
+    pub fn hold(&self, name: &EntityName, reply: Bytes) -> Result<Bytes, Failure> {
         struct Held {
             reply: Bytes,
             _charge: Charge,
@@ -62,11 +78,16 @@ impl Memory {
         }
 
         if reply.len() <= REQUEST_BYTES {
-            return reply;
+            return Ok(reply);
         }
-        self.0.fetch_add(reply.len(), Relaxed);
-        let _charge = Charge { memory: self.clone(), bytes: reply.len() };
-        Bytes::from_owner(Held { reply, _charge })
+        let mut charge = self.charge(name);
+        let (all, databases) = charge.add(reply.len());
+        if all > 2 * MAX_BYTES_IN_MEMORY || databases > MAX_DATABASE_BYTES {
+            let message = "Too many large replies are unread, so this one was dropped. The request \
+                may have committed: send it again with the same Idempotency-Key, or look.";
+            return Err(Failure::OutcomeUnknown(message.to_owned()));
+        }
+        Ok(Bytes::from_owner(Held { reply, _charge: charge }))
     }
 }
 
@@ -76,22 +97,39 @@ impl Charge {
         if bytes > self.bytes {
             return self.try_add(bytes - self.bytes);
         }
-        self.memory.0.fetch_sub(std::mem::replace(&mut self.bytes, bytes) - bytes, Relaxed);
+        self.remove(self.bytes - bytes);
         Ok(())
     }
 
     fn try_add(&mut self, bytes: usize) -> Result<(), Problem> {
+        let (all, databases) = self.add(bytes);
+        let has_room = if self.bytes > SMALL_BYTES {
+            all <= MAX_BYTES_FOR_LARGE && databases <= MAX_DATABASE_BYTES_FOR_LARGE
+        } else {
+            all <= MAX_BYTES_IN_MEMORY && databases <= MAX_DATABASE_BYTES
+        };
+        if has_room { Ok(()) } else { Err(Problem::Full) }
+    }
+
+    /// Returns what the node has now, and what the database has.
+    fn add(&mut self, bytes: usize) -> (usize, usize) {
         self.bytes += bytes;
-        let limit =
-            if self.bytes > SMALL_BYTES { MAX_BYTES_FOR_LARGE } else { MAX_BYTES_IN_MEMORY };
-        let total = self.memory.0.fetch_add(bytes, Relaxed) + bytes;
-        if total <= limit { Ok(()) } else { Err(Problem::Full) }
+        let Counts { all, by_database } = &*self.memory.0;
+        (all.fetch_add(bytes, Relaxed) + bytes, by_database.add(&self.name, bytes))
+    }
+
+    fn remove(&mut self, bytes: usize) {
+        if bytes > 0 {
+            self.bytes -= bytes;
+            self.memory.0.all.fetch_sub(bytes, Relaxed);
+            self.memory.0.by_database.remove(&self.name, bytes);
+        }
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.memory.0.fetch_sub(self.bytes, Relaxed);
+        self.remove(self.bytes);
     }
 }
 
@@ -145,39 +183,51 @@ mod tests {
         StreamBody::new(futures::StreamExt::map(chunks, |c| Ok::<_, Infallible>(Frame::data(c))))
     }
 
+    fn name(number: usize) -> EntityName {
+        format!("db{number}").parse().unwrap()
+    }
+
     #[tokio::test]
     async fn large_bodies_leave_room_for_small_ones_and_give_their_room_back() {
         let memory = Memory::default();
         let large = Full::new(Bytes::from(vec![0; MAX_BODY_BYTES]));
         let mut held = Vec::new();
-        while let Ok(body) = memory.read(&mut large.clone()).await {
+        while let Ok(body) = memory.read(&name(held.len()), &mut large.clone()).await {
             held.push(body);
         }
-        assert!(matches!(memory.read(&mut large.clone()).await, Err(Problem::Full)));
-        assert!(memory.read(&mut Full::new(Bytes::from("{}"))).await.is_ok());
+        assert!(matches!(memory.read(&name(0), &mut large.clone()).await, Err(Problem::Full)));
+        assert!(memory.read(&name(0), &mut Full::new(Bytes::from("{}"))).await.is_ok());
         held.clear();
-        assert_eq!(memory.0.load(Relaxed), 0);
+        assert_eq!(memory.0.all.load(Relaxed), 0);
     }
 
     #[tokio::test]
-    async fn replies_that_nobody_takes_hold_back_new_requests() {
-        let memory = Memory::default();
-        let reply = memory.hold(vec![0; MAX_BYTES_IN_MEMORY].into());
-        assert!(matches!(memory.read(&mut Full::default()).await, Err(Problem::Full)));
-        drop(reply);
-        assert!(memory.read(&mut Full::default()).await.is_ok());
+    async fn replies_that_nobody_takes_hold_back_their_own_database_alone() {
+        let (memory, reply) = (Memory::default(), Bytes::from(vec![0; MAX_BODY_BYTES]));
+        let held: Vec<_> =
+            std::iter::from_fn(|| memory.hold(&name(0), reply.clone()).ok()).collect();
+        assert!(matches!(memory.read(&name(0), &mut Full::default()).await, Err(Problem::Full)));
+        assert!(memory.read(&name(1), &mut Full::new(reply)).await.is_ok());
+        drop(held);
+        assert!(memory.read(&name(0), &mut Full::default()).await.is_ok());
     }
 
     #[tokio::test]
     async fn an_endless_body_is_cut_off() {
         let mut endless = streamed(stream::repeat(Bytes::from(vec![0; 1 << 20])));
-        assert!(matches!(Memory::default().read(&mut endless).await, Err(Problem::TooLarge)));
+        assert!(matches!(
+            Memory::default().read(&name(0), &mut endless).await,
+            Err(Problem::TooLarge)
+        ));
         discard(&mut endless).await;
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_body_that_stops_coming_is_given_up() {
         let mut stalled = streamed(stream::pending());
-        assert!(matches!(Memory::default().read(&mut stalled).await, Err(Problem::BodyTooSlow)));
+        assert!(matches!(
+            Memory::default().read(&name(0), &mut stalled).await,
+            Err(Problem::BodyTooSlow)
+        ));
     }
 }

@@ -58,7 +58,7 @@ impl Handler {
             Operation::Delete => self.node.delete(&name, key.as_deref()).await?,
             Operation::Import => self.import(&name, key.as_deref(), body).await?,
             Operation::Fork => {
-                let (body, _charge) = self.memory.read(body).await?;
+                let (body, _charge) = self.memory.read(&name, body).await?;
                 let Fork { to } = serde_json::from_slice(&body).or(Err(Problem::BadFork))?;
                 let from = std::mem::replace(&mut name, to.parse()?);
                 access.write(&name)?;

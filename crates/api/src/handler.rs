@@ -69,7 +69,7 @@ impl Handler {
         self.guard.check_sender(&head)?;
         let access = || self.guard.admit_bearer(&head.headers);
         match Route::find(&head.method, head.uri.path())? {
-            Route::Hrana(name, endpoint) => self.hrana(name, endpoint, &head.headers, body).await,
+            Route::Hrana(name, endpoint) => self.hrana(name, endpoint, head.headers, body).await,
             Route::Describe(name) if socket::is_asked_for(&head) => {
                 socket::accept(name, head, activity)
             }
@@ -108,16 +108,19 @@ impl Handler {
         &self,
         name: EntityName,
         endpoint: Endpoint,
-        headers: &HeaderMap,
+        headers: HeaderMap,
         body: &mut Incoming,
     ) -> Result<Reply, Problem> {
-        let caller = self.guard.admit_bearer(headers)?.sql(&name)?;
-        let (idempotency_key, strict) = (idempotency_key(headers, caller)?, is_strict(headers)?);
-        let (body, _charge) = self.memory.read(body).await?;
+        let caller = self.guard.admit_bearer(&headers)?.sql(&name)?;
+        let (idempotency_key, strict) = (idempotency_key(&headers, caller)?, is_strict(&headers)?);
+        // They can be large, and are not counted.
+        drop(headers);
+        let (body, _charge) = self.memory.read(&name, body).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
-        let request = Request { name, caller, endpoint, body, idempotency_key, strict };
+        let request =
+            Request { name: name.clone(), caller, endpoint, body, idempotency_key, strict };
         let answer = self.node.request(request).await?;
-        Ok(reply(content_type, self.memory.hold(answer)))
+        Ok(reply(content_type, self.memory.hold(&name, answer)?))
     }
 
     async fn describe(&self, name: EntityName) -> Result<Reply, Problem> {

@@ -4,16 +4,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
+use roost_format::EntityName;
 use roost_protocol::overload::{MARKER_EVERY, Overload, refusal_held};
 use tokio::sync::Notify;
 
 use crate::node::Shared;
 use crate::request::Failure;
+use crate::shares::Shares;
 use crate::tasks::{Tasks, until};
 use crate::world::{Instant, Lane};
 
 /// What the requests that are waiting, in one place, may hold between them.
 const MAX_HELD_BYTES: usize = 256 << 20;
+/// The same for one database, so that it cannot get the others refused.
+const MAX_HELD_BYTES_PER_DATABASE: usize = MAX_HELD_BYTES / 2;
 /// What a waiting request holds besides its body.
 const REQUEST_BYTES: usize = 6 << 10;
 
@@ -21,20 +25,29 @@ const REQUEST_BYTES: usize = 6 << 10;
 #[derive(Default)]
 pub(crate) struct Admission {
     held_bytes: AtomicUsize,
+    shares: Shares,
     closed: AtomicBool,
     emptied: Notify,
 }
 
 pub(crate) struct Ticket<'a> {
     admission: &'a Admission,
+    name: &'a EntityName,
     bytes: usize,
 }
 
 impl Admission {
-    pub fn admit(&self, body_bytes: usize) -> Result<Ticket<'_>, Failure> {
+    pub fn admit<'a>(
+        &'a self,
+        name: &'a EntityName,
+        body_bytes: usize,
+    ) -> Result<Ticket<'a>, Failure> {
         let bytes = REQUEST_BYTES + body_bytes;
         let held = self.held_bytes.fetch_add(bytes, Ordering::SeqCst);
-        let ticket = Ticket { admission: self, bytes };
+        let ticket = Ticket { admission: self, name, bytes };
+        if self.shares.add(name, bytes) > MAX_HELD_BYTES_PER_DATABASE {
+            return Err(Failure::overloaded("Too many requests are waiting for this database"));
+        }
         if held > MAX_HELD_BYTES {
             return Err(Failure::overloaded("Too many requests are waiting at the node"));
         }
@@ -54,6 +67,7 @@ impl Admission {
 
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
+        self.admission.shares.remove(self.name, self.bytes);
         let held = self.admission.held_bytes.fetch_sub(self.bytes, Ordering::SeqCst);
         if held == self.bytes && self.admission.is_closed() {
             self.admission.emptied.notify_waiters();
@@ -114,5 +128,21 @@ pub(crate) async fn send_markers(node: Arc<Shared>) {
             });
         }
         node.shedder.is_overloaded.store(overload.is_overloaded(), Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_database_that_has_all_it_may_leaves_room_for_its_neighbours() {
+        let admission = Admission::default();
+        let [greedy, neighbour] = ["greedy", "neighbour"].map(|name| name.parse().unwrap());
+        let tickets: Vec<_> =
+            std::iter::from_fn(|| admission.admit(&greedy, 1 << 20).ok()).collect();
+        assert!(admission.admit(&neighbour, 32 << 20).is_ok());
+        drop(tickets);
+        assert!(admission.admit(&greedy, 32 << 20).is_ok());
     }
 }

@@ -10,6 +10,7 @@ mod inspector;
 mod node;
 mod observe;
 mod request;
+mod shares;
 mod store;
 mod takeover;
 mod tasks;
@@ -27,3 +28,4 @@ pub use observe::{
 };
 pub use request::{Damaged, Description, Failure, Request};
 pub use roost_engine::{Caller, Subject, baton_holds_connection};
+pub use shares::Shares;

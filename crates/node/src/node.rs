@@ -109,9 +109,9 @@ impl Node {
         let key_is_clients = idempotency_key.is_some();
         let key = self.0.request_key(idempotency_key.as_deref());
         let routed = async {
-            let _inside = self.0.clients.admit(body.len())?;
+            let _inside = self.0.clients.admit(&name, body.len())?;
             let work = Work::Sql(Sql { caller, endpoint, body, key, key_is_clients, strict });
-            router::route(&self.0, name, work).await
+            router::route(&self.0, name.clone(), work).await
         };
         let ended = self.reply(routed.await, arrived).await;
         self.0.metrics.count_request(ended.as_ref().err(), self.0.tasks.now() - arrived);

@@ -53,10 +53,19 @@ impl<'a> Work<'a> {
                 Ok(caller) => {
                     let (node, name, strict) =
                         (self.handler.node.clone(), self.name.clone(), self.strict);
-                    let request =
-                        Request { name, caller, endpoint, body, idempotency_key: None, strict };
+                    let memory = self.handler.memory.clone();
+                    let request = Request {
+                        name: name.clone(),
+                        caller,
+                        endpoint,
+                        body,
+                        idempotency_key: None,
+                        strict,
+                    };
                     self.calls.spawn(async move {
-                        Ended { stream, caller, outcome: node.request(request).await }
+                        let reply = node.request(request).await;
+                        let outcome = reply.and_then(|reply| memory.hold(&name, reply));
+                        Ended { stream, caller, outcome }
                     });
                 }
                 Err(denied) => {

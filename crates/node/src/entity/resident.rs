@@ -17,6 +17,7 @@ use tokio::sync::{Notify, Semaphore};
 use super::image::Image;
 use super::layer::Layer;
 use super::visits::Visits;
+use crate::Config;
 use crate::fleet::messages::Sql;
 use crate::request::Failure;
 use crate::tasks::until;
@@ -54,6 +55,18 @@ struct State {
     visits: Visits,
     /// Its epoch has been ended by a replacement, so no chore may begin.
     is_replaced: bool,
+}
+
+impl State {
+    /// One entity may have half of what makes the whole node refuse requests.
+    fn check_room(&self, config: &Config) -> Result<(), Failure> {
+        if self.standing.debt > config.debt_limit_bytes() / 2
+            || self.receipts.memory_bytes() as u64 > config.receipt_limit_bytes() / 2
+        {
+            return Err(Failure::overloaded("This database has too many recent commits in memory"));
+        }
+        Ok(())
+    }
 }
 
 /// The entity's record as this term last wrote it.
@@ -264,6 +277,7 @@ impl Resident {
         if now >= deadline {
             return Err(Failure::retry("The request ran out of time"));
         }
+        state.check_room(&term.node.config)?;
         let age = self.age(now);
         let published = write.publish(|txid, changes| {
             let changes = changes.as_bytes().clone();

@@ -58,7 +58,7 @@ async fn run(
     hang_up: Option<HangUp>,
 ) -> Result<Outcome, Absent> {
     let arrived = term.tasks.now();
-    let _inside = term.admission.admit(sql.body.len())?;
+    let _inside = term.admission.admit(&call.name, sql.body.len())?;
     // Parsed before the claim, so that bad input creates nothing.
     let Sql { caller, endpoint, body, .. } = sql;
     let request = if body.len() <= MAX_PARSED_IN_PLACE_BYTES {

@@ -21,7 +21,7 @@ use crate::term::Term;
 use crate::world::{Condition, Lane};
 
 pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &Whole) -> Result<Answer, Absent> {
-    let _inside = term.admission.admit(0)?;
+    let _inside = term.admission.admit(&call.name, 0)?;
     admit(term, false, call.deadline).await?;
     // Beside the time that any of these takes, it costs nothing to trust no clock.
     let proof = term.log.need_proof(true);

@@ -74,3 +74,24 @@ async fn a_search_that_crashes_sqlite_vec_cannot_reach_it() {
     ]);
     assert!(attack.executed().await.text.contains("without --sqlite-vec"));
 }
+
+#[tokio::test]
+async fn large_replies_that_nobody_reads_are_dropped_and_hold_up_no_neighbour() {
+    let fleet = Fleet::start(1).await;
+    let attack = fleet.db(0, "hostile").call(&["SELECT zeroblob(11000000), zeroblob(11000000)"]);
+    let mut unread = Vec::new();
+    for _ in 0..20 {
+        unread.push(attack.begin().await);
+    }
+    assert_eq!(unread.last().unwrap().status(), 504);
+    assert_eq!(fleet.db(0, "neighbour").call(&["SELECT 1"]).send().await.status, 200);
+}
+
+#[tokio::test]
+async fn a_database_with_too_many_receipts_is_refused_before_its_neighbours_are() {
+    let fleet = Fleet::start_with_flags(1, &["--cache-mb=64"]).await;
+    let attack = ["PRAGMA user_version = 1", "SELECT randomblob(9000000)"];
+    let attack = fleet.db(0, "hostile").call(&attack);
+    while attack.send().await.status == 200 {}
+    assert_eq!(fleet.db(0, "neighbour").call(&["CREATE TABLE t(x)"]).send().await.status, 200);
+}

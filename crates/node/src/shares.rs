@@ -1,0 +1,37 @@
+//! How much of something node-wide each database has, so that one cannot take it all.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use parking_lot::Mutex;
+use roost_format::EntityName;
+
+/// Every request comes here, so they should seldom meet at a lock.
+const SHARDS: usize = 32;
+
+/// Lists only the databases that have something.
+#[derive(Default)]
+pub struct Shares([Mutex<BTreeMap<EntityName, usize>>; SHARDS]);
+
+impl Shares {
+    /// Returns what the database has now.
+    pub fn add(&self, name: &EntityName, bytes: usize) -> usize {
+        let mut shard = self.shard(name).lock();
+        let share = shard.entry(name.clone()).or_default();
+        *share += bytes;
+        *share
+    }
+
+    pub fn remove(&self, name: &EntityName, bytes: usize) {
+        if let Entry::Occupied(mut share) = self.shard(name).lock().entry(name.clone()) {
+            *share.get_mut() -= bytes;
+            if *share.get() == 0 {
+                share.remove();
+            }
+        }
+    }
+
+    fn shard(&self, name: &EntityName) -> &Mutex<BTreeMap<EntityName, usize>> {
+        &self.0[name.spread() as usize % SHARDS]
+    }
+}
