@@ -21,6 +21,7 @@ use crate::problem::Problem;
 use crate::route::Route;
 use crate::server::Activity;
 use crate::socket;
+use crate::streams::NodeStreams;
 
 pub const MAX_KEY_BYTES: usize = 128;
 
@@ -39,12 +40,19 @@ pub struct Handler {
     pub node: Node,
     pub guard: Guard,
     pub memory: Memory,
+    pub streams: NodeStreams,
     pub errors: Errors,
 }
 
 impl Handler {
     pub fn new(node: Node, guard: Guard) -> Self {
-        Self { node, guard, memory: Memory::default(), errors: Errors::default() }
+        Self {
+            node,
+            guard,
+            memory: Memory::default(),
+            streams: NodeStreams::default(),
+            errors: Errors::default(),
+        }
     }
 
     pub async fn handle(&self, request: http::Request<Incoming>, activity: &Activity) -> Reply {

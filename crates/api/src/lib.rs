@@ -13,6 +13,7 @@ mod problem;
 mod route;
 mod server;
 mod socket;
+mod streams;
 mod tls;
 pub mod token;
 

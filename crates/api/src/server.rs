@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use http::{Request, Version};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
@@ -21,6 +22,7 @@ use tokio_util::task::TaskTracker;
 use crate::access::Guard;
 use crate::handler::Handler;
 use crate::socket::Upgrade;
+use crate::streams::ConnectionStreams;
 use crate::tls::Tls;
 
 /// A connection that starts no request in one whole such period is closed. That one rule, with no
@@ -145,10 +147,18 @@ async fn serve_http(
     activity: &Activity,
     closing: &CancellationToken,
 ) {
-    let service = service_fn(|request| {
+    let streams = ConnectionStreams::new(handler.streams.clone());
+    let service = service_fn(|request: Request<_>| {
         activity.note();
+        let stream = (request.version() == Version::HTTP_2).then(|| streams.open());
         let (handler, activity) = (handler.clone(), activity.clone());
-        async move { Ok::<_, Infallible>(handler.handle(request, &activity).await) }
+        async move {
+            let reply = handler.handle(request, &activity).await;
+            Ok::<_, Infallible>(match stream {
+                Some(stream) => stream.until_sent(reply),
+                None => reply,
+            })
+        }
     });
     let idle = async {
         sleep(IDLE_PERIOD).await;
@@ -168,6 +178,7 @@ async fn serve_http(
             }
             return;
         }
+        () = streams.overflow() => return,
         () = closing.cancelled() => {}
         () = idle => {}
     }
