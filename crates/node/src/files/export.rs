@@ -44,7 +44,7 @@ pub(super) struct Snapshot {
 impl Node {
     pub async fn export(&self, name: &EntityName) -> Result<Export, Failure> {
         let node = &self.0;
-        let turn = take_turn(node, &node.transfers.exports).await?;
+        let turn = take_turn(node, &node.transfers.exports, name).await?;
         let snapshot = Snapshot::take(node, name).await?;
         let txid = snapshot.record.txid;
         let len_bytes = u64::from(snapshot.pages.page_count()) * PAGE_BYTES as u64;

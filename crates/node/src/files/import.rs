@@ -34,7 +34,7 @@ impl Node {
         mut file: impl Stream<Item = Result<Bytes, E>> + Unpin,
     ) -> Result<(), E> {
         let (node, name) = (self.0.clone(), name.clone());
-        let turn = take_turn(&node, &node.transfers.imports).await?;
+        let turn = take_turn(&node, &node.transfers.imports, &name).await?;
         let (mut spool, mut hash) = (Spool::new(&node), blake3::Hasher::new());
         while let Some(chunk) = file.try_next().await? {
             if spool.len_bytes() + chunk.len() as u64 > self.max_file_bytes() {
@@ -47,7 +47,7 @@ impl Node {
             Intent::new(node.request_key(key), Purport::Import, hash.finalize().as_bytes());
         let work = async move {
             // Having come this far it is not refused. Few can be ahead of it, each for a limited time.
-            let _turns = (turn, node.transfers.copies.acquire().await);
+            let _turns = (turn, node.transfers.copies.take(&name).await);
             let checked = node.engine.import(spool, Spool::new(&node)).await;
             let Imported { spool, page_count } = checked.map_err(|error| failure(&node, error))?;
             let spool = Arc::new(Mutex::new(spool));
@@ -65,7 +65,7 @@ impl Node {
         key: Option<&str>,
     ) -> Result<(), Failure> {
         let (node, from, to) = (self.0.clone(), from.clone(), to.clone());
-        let turn = take_turn(&node, &node.transfers.copies).await?;
+        let turn = take_turn(&node, &node.transfers.copies, &from).await?;
         let intent = Intent::new(node.request_key(key), Purport::Fork, from.as_str().as_bytes());
         let work = async move {
             let _turn = turn;

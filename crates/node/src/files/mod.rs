@@ -8,16 +8,17 @@ mod import;
 mod pages;
 mod spool;
 mod stage;
+mod turns;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
 use roost_format::EntityName;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub use self::export::Export;
 pub use self::pages::{ReadRange, StoredPages};
+use self::turns::{Turn, Turns};
 use crate::fleet::messages::{Outcome, Work};
 use crate::fleet::router;
 use crate::fleet::whole::{Answer, Intent, Purport, Visit, Whole};
@@ -33,22 +34,24 @@ const IMPORTS_AT_ONCE: usize = 32;
 /// Forks, and imports whose files have arrived, so that no slow client holds one. Each has SQLite's
 /// memory for a request, and then a slice twice over.
 const COPIES_AT_ONCE: usize = 4;
+/// So that one token's slow clients take neither every turn nor the whole disk.
+const EXPORTS_PER_DATABASE: usize = EXPORTS_AT_ONCE / 2;
+const IMPORTS_PER_DATABASE: usize = COPIES_AT_ONCE / 2;
 /// How long a transfer waits for its turn.
 const TURN_WAIT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Transfers {
-    exports: Arc<Semaphore>,
-    imports: Arc<Semaphore>,
-    copies: Arc<Semaphore>,
+    exports: Turns,
+    imports: Turns,
+    copies: Turns,
 }
 
 impl Default for Transfers {
     fn default() -> Self {
-        let turns = |count| Arc::new(Semaphore::new(count));
         Self {
-            exports: turns(EXPORTS_AT_ONCE),
-            imports: turns(IMPORTS_AT_ONCE),
-            copies: turns(COPIES_AT_ONCE),
+            exports: Turns::new(EXPORTS_AT_ONCE, EXPORTS_PER_DATABASE),
+            imports: Turns::new(IMPORTS_AT_ONCE, IMPORTS_PER_DATABASE),
+            copies: Turns::new(COPIES_AT_ONCE, COPIES_AT_ONCE),
         }
     }
 }
@@ -61,10 +64,9 @@ impl Node {
     }
 }
 
-async fn take_turn(node: &Shared, turns: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit, Failure> {
-    let turn = node.tasks.within(TURN_WAIT, turns.clone().acquire_owned()).await;
-    turn.and_then(Result::ok)
-        .ok_or_else(|| Failure::overloaded("The node is moving as many files as it can"))
+async fn take_turn(node: &Shared, turns: &Turns, name: &EntityName) -> Result<Turn, Failure> {
+    let turn = node.tasks.within(TURN_WAIT, turns.take(name)).await;
+    turn.ok_or_else(|| Failure::overloaded("The node is moving as many files as it can"))
 }
 
 async fn ask(node: &Arc<Shared>, name: &EntityName, what: Whole) -> Result<Answer, Failure> {
