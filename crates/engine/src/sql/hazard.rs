@@ -1,8 +1,9 @@
 //! SQL that needs more care than most, told by its words alone. A word inside a literal counts too,
 //! since a false alarm costs only a change of thread.
 
-/// Functions and operators that can take time in the product of their arguments' sizes.
-const QUADRATIC: [&str; 11] = [
+/// Functions and operators that can take time in the product of their arguments' sizes. FTS5's `rank`
+/// can be set to call `snippet`.
+const QUADRATIC: [&str; 13] = [
     "glob",
     "instr",
     "json_patch",
@@ -10,8 +11,10 @@ const QUADRATIC: [&str; 11] = [
     "like",
     "ltrim",
     "match",
+    "rank",
     "replace",
     "rtrim",
+    "snippet",
     "trim",
     "unhex",
 ];
@@ -57,6 +60,7 @@ mod tests {
             ("INSERT OR REPLACE INTO likes(instructions) VALUES (?)", Hazard::None),
             ("SELECT \"Replace\"/**/(a, b, c)", Hazard::Slow),
             ("SELECT 1 WHERE a NOT LIKE b", Hazard::Slow),
+            ("SELECT rank FROM texts('a')", Hazard::Slow),
             ("CREATE VIRTUAL TABLE v USING [VEC0](a float[2])", Hazard::Vectors),
         ] {
             assert_eq!(Hazard::of(sql.as_bytes()), hazard, "{sql}");

@@ -93,8 +93,10 @@ impl<'a> Runner<'a> {
         self.trace
     }
 
-    /// Nobody will read the reply of a request that has failed, and it may be on a shared thread.
+    /// It ticks, since a pipeline can be long and slow without beginning a statement. Nobody will read
+    /// the reply of one that has failed.
     fn may_go_on(&self, reply_bytes: usize) -> bool {
+        self.connection.context().tick();
         check_reply_size(self.connection, reply_bytes).is_ok()
             && self.connection.context().view.failure().is_none()
     }
@@ -131,10 +133,6 @@ impl<'a> Runner<'a> {
     ) -> Result<Effect, Error> {
         let Statement { sql, args, named_args, want_rows } = statement;
         let sql = text(sql, stored)?;
-        // A short request can name a long stored text again and again.
-        if sql.len() > sql::Pace::LARGE_BYTES {
-            vfs::go_aside();
-        }
         let kind = Kind::of(sql);
         // A full reply must not keep a client from ending its transaction.
         if !matches!(kind, Kind::Commit | Kind::Rollback) {
@@ -180,7 +178,6 @@ impl<'a> Runner<'a> {
     }
 
     fn store(&self, id: i32, sql: &str, stored: &mut BTreeMap<i32, String>) -> Result<(), Error> {
-        self.connection.context().begin_statement();
         if stored.contains_key(&id) {
             return Err(Error::new("SQL_EXISTS", format!("SQL {id} is stored already")));
         }
