@@ -60,7 +60,9 @@ struct State {
 impl State {
     /// One entity may have half of what makes the whole node refuse requests.
     fn check_room(&self, config: &Config) -> Result<(), Failure> {
-        if self.standing.debt > config.debt_limit_bytes() / 2
+        // A share that one transaction can overrun would protect nobody.
+        let max_debt = (config.debt_limit_bytes() / 2).max(config.limits.transaction_bytes as u64);
+        if self.standing.debt > max_debt
             || self.receipts.memory_bytes() as u64 > config.receipt_limit_bytes() / 2
         {
             return Err(Failure::overloaded("This database has too many recent commits in memory"));
