@@ -22,10 +22,13 @@ The rest were holes in the limits. Memory is the node's peak, in MiB; an idle no
 | short statements that compile to 30 MB, kept in the cache | 2,133 | 521 | The allocator weighs each connection. Only its pages had been counted. |
 | savepoints with long names | 1,318 | 533 | The same. |
 | 400,000 `store_sql`, which begin no statement | waits of 5.6 s | 0.05 s | Every request of a pipeline ticks. |
-| `snippet` over 4,000 hits; the same hidden in `rank` (4 s) | 3.3 s; 2.3 s | @@ | Both words send a request aside. |
+| `snippet` over 4,000 hits; the same hidden in `rank` (4 s) | 3.3 s; 2.3 s | 0.01 s; 0.04 s | Both words send a request aside. |
 | eight bodies at a time of 1.9M `close` | 1,123; 0.75 s, and 429s | 1,062; 0.08 s, none | A body over 512 KiB is parsed aside. |
 
 By reading alone: one database could take all 256 MiB of waiting requests at its owner, and all 32 turns at imports (with 4 GiB of disk each) or exports. Each now has a share.
+
+The simulator then found a bug beside these (seed 235, with the lane frozen for 10.6 s): a statement's wait for its first thread aside counted as running time, so good SQL
+behind a slow request of its own database could be interrupted. It no longer counts.
 
 ## Tried, and held
 
