@@ -23,6 +23,8 @@ const MOVES_PER_ROUND: usize = 12;
 const ROUNDS_AHEAD: usize = 8;
 /// How much of its budget a node that is filling up spends on it.
 const MOVES_OF_SHARE: f64 = 0.35;
+/// On a slow bucket a node has room for about 100 claims a second, whatever its budget.
+const MOVES_PER_S_WHEN_SLOW: f64 = 35.0;
 /// Some stores refuse to write one key more often.
 pub(super) const MIN_SWAP_GAP: Duration = Duration::from_secs(1);
 
@@ -135,7 +137,8 @@ fn moves_per_home(term: &Term, nodes: usize) -> usize {
     if term.node.store.writes.is_throttled() {
         return 0;
     }
-    let by_all = term.node.store.writes.share() * MOVES_OF_SHARE * ROUND.as_secs_f64();
+    let most = if term.node.store.is_slow() { MOVES_PER_S_WHEN_SLOW } else { f64::INFINITY };
+    let by_all = (term.node.store.writes.share() * MOVES_OF_SHARE).min(most) * ROUND.as_secs_f64();
     let fraction = (term.tasks.random() % 1024) as f64 / 1024.0;
     (by_all / (nodes.max(2) - 1) as f64 + fraction) as usize
 }
