@@ -213,7 +213,12 @@ impl Host for Lanes {
     }
 
     fn run_aside(&self, work: Box<dyn FnOnce() + Send>) {
-        self.aside.spawn_blocking(work);
+        let requests = self.requests.clone();
+        self.aside.spawn_blocking(move || {
+            // The timers and reads that it begins are finished on the request's own lane.
+            let _entered = requests.enter();
+            work();
+        });
     }
 
     fn random(&self) -> u64 {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use roost_format::{Changes, PAGE_BYTES, Page, PageNo, TxId};
 
 use super::header::ChangeCounter;
@@ -129,7 +130,7 @@ impl View {
             copy(&page[..]);
         } else {
             let mut reader = self.reader.take().unwrap_or_else(|| snapshot.base.clone().reader());
-            let fetched = self.wait(reader.fetch(number))?;
+            let fetched = self.wait_unless_ready(reader.fetch(number))?;
             self.reader = Some(reader);
             copy(&fetched.map_err(|error| self.fail(error.into()))?[..]);
         }
@@ -257,6 +258,21 @@ impl View {
             return Err(Refusal::Failed);
         }
         vfs::wait(future).map_err(|_| self.fail(ExecuteError::Closed))
+    }
+
+    /// Aside, a wait costs two hops between threads, and most of a scan's pages have come already.
+    fn wait_unless_ready<T: Send>(
+        &mut self,
+        mut future: impl Future<Output = T> + Send + Unpin,
+    ) -> Result<T, Refusal> {
+        if vfs::is_aside()
+            && !vfs::is_cancelled()
+            && self.failure.is_none()
+            && let Some(output) = (&mut future).now_or_never()
+        {
+            return Ok(output);
+        }
+        self.wait(future)
     }
 
     fn uncommitted(&mut self) -> &mut Overlay {
