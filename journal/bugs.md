@@ -281,3 +281,11 @@ in `crates/sim/tests/scenarios`.
 - **Cause.** A statement's clock stopped only while it waited for a page or a lock. It ran on while a request stood in line for a thread aside, and while an import waited for its disk.
 - **Missed** because it takes a pause of seconds at just that moment: two seeds in 20,000.
 - **Fix.** The fiber counts every pause itself. A process that is frozen in the middle of a step still has that time counted.
+
+## A large database could not be checked within a request's time
+
+- **Found** by the audit's seed 1, whose read-back of 64 MB got three 504s, and by a `storm` on a slow machine, which could not read back 57 entities. Both count as breaches of P1, though neither saw wrong data.
+- **Cause.** Long SQL runs on a thread aside. For every page that was not in the page cache it went back to a request thread and returned, even if the page's chunk had come.
+- **Missed** because the hops are cheap on a fast, busy machine, and no test timed a long scan aside.
+- **Fix.** Aside, a read is first tried on the spot. On the same machines seed 1 then read back in 9.5 s, and `storm` in 86 s and not 210. The audit's quickest scans went from 6 s to under 4.
+  Its other two read-backs hardly changed, at 8 to 9 s, so the hops may not be all that went wrong in seed 1.
