@@ -71,16 +71,17 @@ async fn run(
     let proof = term.log.need_proof(sql.strict);
     let (resident, ungated) = {
         let if_unused = if sql.caller.read_only { IfUnused::Refuse } else { IfUnused::Create };
-        let in_use = term.entities.enter(term, &call.name, call.addressee, if_unused).await?;
+        let mut hang_up = hang_up.map_or(Either::Left(pending()), Either::Right);
+        let hung_up = || Failure::unknown("Its caller hung up");
+        // A failover outlasts several attempts of each request, and only the last is worth running.
+        let entered = term.entities.enter(term, &call.name, call.addressee, if_unused);
+        let in_use = unless(&mut hang_up, entered).await.ok_or_else(hung_up)??;
         // A transaction whose baton nobody gets would hold the writer's turn until it was evicted.
         // Any other request runs on, so that its repeat finds the work done.
-        let hang_up = hang_up.filter(|_| request.may_open_transaction());
-        let hang_up = hang_up.map_or(Either::Left(pending()), Either::Right);
+        let hang_up =
+            if request.may_open_transaction() { hang_up } else { Either::Left(pending()) };
         let executed = unless(hang_up, in_use.execute(term, sql, &request, call.deadline)).await;
-        (
-            Arc::clone(&in_use),
-            executed.unwrap_or_else(|| Err(Failure::unknown("Its caller hung up"))),
-        )
+        (Arc::clone(&in_use), executed.unwrap_or_else(|| Err(hung_up())))
     };
     drop(request);
     let committed = ungated.as_ref().is_ok_and(|ungated| ungated.committed);
