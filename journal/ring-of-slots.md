@@ -44,3 +44,29 @@ is published, a write with no condition, a sealer that leaves old segments in pl
 
 Deletes are free in money, though not in the limit. The whole limit as PUTs would be $0.41 a million commits, against a mark of $0.35.
 The log therefore fills the budget to three quarters, and the rest is there for a failover's claims.
+
+## What it gained
+
+`peak` at a fifth (16 nodes, a fifth of the bucket's limit), 25 s after 65 of warm-up, on a quiet 32-core machine. The commits ran alternately, three times each, with fresh seeds.
+
+| median (range) | deletes, `321850d` | ring, `132a45e` |
+|---|---|---|
+| commit p50, ms | 144 (143-144) | 130 (129-131) |
+| commit p99 | 276 (274-277) | **239** (238-242) |
+| commit p99.9 | 430 (425-460) | 411 (388-417) |
+| bucket writes a second, times five | 3,220 | 2,370 |
+| dollars for a million commits | 0.246 | 0.295 |
+| CPU a request, µs | 399 (397-402) | 408 (376-430) |
+
+Our first comparison, side by side on a machine with a load of 70 to 170, showed no gain at all (340 against 341 ms).
+
+**The goal of 250 ms on half the writes is out of this design's reach.** Held to 1,750 a second (336 at a fifth; `e400167`, one run on a busy machine), p50 was 167 ms and p99 340, for $0.21.
+By the first table 250 ms takes 17 or 18 segments a second for each node, which is 1,400 in all. The claims and releases of 350 wakes are 700 more, before any checkpoint.
+Fewer nodes would do it: 40 would have twice the pace for the same writes.
+
+## What went wrong
+
+- A spell of lost replies came back one round later, as writes that failed one after another, and healthy nodes were sealed. A segment that finds an earlier round's is now sent again at once.
+- Damage to a segment that was already packed was taken for a seal, and stopped all of a node's entities. We had thought of that, and accepted it; the reviewer did not.
+- The limit of 4 MiB on copies in flight came to bind in `dense` once records were compressed less. With 8 MiB on a quick bucket its p99 fell from 251 ms (250-253) to 221 (219-223),
+  for 601 MB/s where it had been 462 (`5b9bbec` and `47ba6b0`, alternately, three runs each).
