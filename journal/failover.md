@@ -93,3 +93,14 @@ To see why, we restarted 80 nodes with only 2,000 entities, on one machine that 
   believed. That it is fenced or sealed is still read from the bucket, because claims rest on it, but only by those who have a claim waiting. Believing that too would
   save a failover two round trips, and would be the first time that safety rested on a peer's word.
 - A node still reads each member's record when it starts, so 1,000 nodes starting together would need three minutes of the bucket's reads.
+
+## Huge pages
+
+With all of the above, a full `peak-kill` on a quiet machine **collapsed** (`20f1e1e`): from the third second after the kill commits fell to a few thousand a second, the seal took 17 s,
+and 735,000 requests were never answered. An earlier run had done the same before its kill, and we had blamed the work beside it.
+
+The nodes used 24 cores and did nothing. In a repeat, 70 to 85% of all CPU was the kernel's, and its largest item by far was zeroing fresh pages. mimalloc asks for huge pages. This virtual machine gives free
+memory back to its host, so the first touch of a page costs about 36 µs, and of a huge one 500 times that. Heirs need memory all at once; the threads that wait for it let requests queue, and those need more.
+Small pages are mostly ones that the guest has just freed. With huge pages off, the same repeat went through its failover, although by mistake a second fleet of 80 was running beside it.
+
+This is probably the "CPU spent on moving bytes" of the first section, and the collapses that [cpu-per-request.md](cpu-per-request.md) left unexplained. We had looked at CPU by process, and not at user against system time.
