@@ -9,7 +9,7 @@ use roost_sim::{Logs, Report, Run, campaign, run_seed, run_sql_seed};
 const SEEDS_THAT_HAVE_FAILED: &[u64] = &[
     1_802_545, 2_032_270, 2_047_535, 2_090_279, 4, 51, 56, 65, 119, 597, 817, 1004, 2260, 2939,
     3070, 3177, 3334, 3434, 3565, 3585, 3678, 4670, 4965, 5003, 5266, 5578, 5652, 5896, 6723, 7242,
-    15848, 1815, 7136,
+    15848, 1815, 7136, 235, 7837, 3_098_421, 3_052_105,
 ];
 
 /// The mix of faults must be such that a test run reaches each of these.
