@@ -18,8 +18,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// S3 closes a connection after about 20 idle seconds, and a write sent just then has no known outcome.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-/// A failover comes in waves of about this many, and each wave should find the last one's connections.
-const MAX_IDLE_CONNECTIONS: usize = 96;
+const MAX_IDLE_CONNECTIONS: usize = 32;
 
 pub(super) fn build(location: &Location, endpoint: Option<&str>) -> Result<Arc<dyn ObjectStore>> {
     Ok(match location.cloud {
