@@ -9,6 +9,9 @@ use roost_protocol::restraint::Restraint;
 use crate::node::Shared;
 use crate::world::Instant;
 
+/// A commit is mostly a wait for the bucket, so on a slow one the same rate takes this many times the calls.
+const CALLS_WHEN_SLOW: usize = 3;
+
 #[derive(Default)]
 pub(crate) struct Calls(Mutex<Counts>);
 
@@ -40,7 +43,7 @@ impl Calls {
         let nodes = || node.roster.view().peers.len();
         let Some(limit) = counts.restraint.limit(node.tasks.now(), nodes) else { return Ok(None) };
         let under_way = counts.under_way.entry(name.clone()).or_default();
-        if *under_way >= limit {
+        if *under_way >= limit * if node.store.is_slow() { CALLS_WHEN_SLOW } else { 1 } {
             return Err(AtLimit);
         }
         *under_way += 1;
