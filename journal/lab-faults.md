@@ -50,4 +50,53 @@ With the fix it went to n4 and took 1.4 s.
 **A starved machine.** That run, and one without the fix beside it, had a load average of 70 to 100 on 32 cores, and the generator itself ran 0.4 s late.
 Both collapsed for a time: 254 and 314 P5 violations, and 6 and 10,045 requests unanswered. The one without the fix also had 61 `FencedWrite`s, in eight entities, and
 those are the check's mistake. It takes the home for the owner. But n8 had shed a quarter of its entities, seven of these among them; and the eighth kept one epoch, and
-kept answering, while its home was dead (we do not know why another node had claimed it). So the check can cry wolf in an overloaded fleet. It needs a better witness of owners.
+kept answering, while its home was dead (we do not know why another node had claimed it). The check now reads from each node how much it sheds, and places entities as the fleet does. That accounts for the seven, and not for the eighth.
+
+## Two rounds of the workloads
+
+Each run had an 8-core virtual machine to itself. Their speeds differ by more than half, and drift. Round 1 was `1c94662` and round 2 `2909ef5`, with each workload on the same machine in both.
+No run had a healthy takeover, and the violations in this table are all of P5. Marks are in brackets.
+
+| | round 1 | round 2 | later |
+|---|---|---|---|
+| `random`, five seeds of 100 faults | no violation | no violation | three seeds on `45ee8db`*: none |
+| `storm`, three seeds: bystanders' p99, ms (1,200) | 1,176; **1,335**; 1,032 | 767; 754; 921 | 1,145 on the slowest machine |
+| its longest wait, s (14) | 11.4; 13.2; 10.0 | 10.4; 10.7; 11.6 | 11.9 |
+| `freeze`: longest wait, s (9); bystanders' p99, ms (500) | 7.5; 295 | 6.9; 229 | 6.7; 198. Then 7.6; 245 |
+| `deploy`: longest wait, s (4) | 2.9 | **4.3**, and **4.6** on the slowest machine | 2.9; **4.1** |
+| `wake`: p50 (550) and p99 (1,500), ms | 380, 745 | 376, 725 | |
+| `partitions`: longest wait, s (30), and violations | **38, 248**; **45, 145**; **36, 255**; 11.7, 0 | **33, 1**; **22, 1**; **21, 1** | below |
+| `zone`: longest wait, s (20), and violations | **never, 19,309**; on a faster machine 7.7, 0 | **never, 9,128**; on that machine **54, 3,612** | |
+| `spike`: unanswered | **201,444** | **191,020** | see [overload.md](overload.md#holding-refusals-longer) |
+| `hot-spike`, `shed` | passed | passed | |
+| `soak` | met every mark; largest node 1,140 MB (1,200) | not run | |
+| the audit, three seeds | not run | **seed 1 failed** ([bugs.md](bugs.md#a-large-database-could-not-be-checked-within-a-requests-time)) | all passed with the fix, and again on `45ee8db`* |
+
+\* Built before a rebase, and so without `3e26d0f`.
+
+- **`zone` does not fit on these machines.** In round 1 its machine had no idle time 40 s before the kill. Its one pass was where a request cost 254 µs; at 279 and 379 it failed. What it shows is that a fleet with no CPU to spare does not keep P5.
+- **`deploy`** missed when the busy entity's owner drained. In the run that we read, that node's own seal took 2.0 s, and the seven before it 1.2 to 1.5. The long waits began with the drain, and not with a move. It is not fixed.
+
+### A short freeze of a busy entity's owner
+
+The last fault of `partitions` freezes the owner of 800 commits a second for 4 s, on a slow bucket. The seal ends some 7 to 8 s after that began, and the heir, which has one thread, then meets all of the backlog.
+We ran that fault alone as well as the whole workload. Runs that broke P5:
+
+| | the fault alone | `partitions` |
+|---|---|---|
+| `1c94662` | 3 of 3 | 3 of 4, with 145 to 255 violations |
+| heirs finish their claims ([bugs.md](bugs.md)) | 0 of 3 | 2 of 5, with one violation, as from here on |
+| entities move to a new home at 35 a second on a slow bucket | 3 of 8 | 3 of 3 |
+| the same with three times the calls allowed to an owner that has refused, which we then took out | 7 of 12 | 3 of 5 |
+| a call is dropped if its client hangs up during the claim (`45ee8db`*) | 2 of 17 | 3 of 5, at 20.1 to 21.1 s |
+| **that, and three times the calls again** | not run | **1 of 8**, at 23.8 s; the others took 13.7 to 18.6 s |
+
+In the long waits, requests time out until about 12 s and are then refused. We first blamed the limit on calls. But each request had also been sent three or four times while it waited, and every copy was run.
+The wider limit helped only once those were gone: the same five machines then passed. It is rarer now, and not cured.
+
+### Open in the simulator
+
+- **Late sweeps** (seeds 7,484 and 7,837 before `42b76b6`, 49,524 on it, and 3,052,105). A dead term was still listed when the check's time ran out. In 7,837 its mark had landed 110 s late, and the last sweep waits 360 s from first sight.
+  In 7,484 sweeps of many terms were still under way, at 34 writes a second. We did not trace the other two. No data is at stake.
+- **Seed 3,098,421, against P3.** A node was frozen for 9.6 s with its clock stopped, and not sealed meanwhile. It woke, ran a write, and published it in a pack by renewing its lease. Only then was it sealed, and its heir answered from the
+  receipt. The check counts only segments as contact with the bucket, so it took that node to be cut off. We think that the check is wrong, and have not changed it. We do not know why the node sent no segment in those 2 s.

@@ -76,4 +76,34 @@ is too far behind to refuse. It is for each *entity*, or the busy one's retries 
 | after | 0 | 90,000 | 0 | 227 ms | 8.6 s | recovered in 8 s |
 | after, another seed | 0 | 107,000 | 0 | 231 ms | 9.3 s | |
 
-The four faults have not yet been repeated at full size with this fix.
+## The second round
+
+The same sizes on other machines, now with TLS between peers. They were slower: a node's process took a median of 0.34 cores, against 0.23, although
+on one machine this code costs less than that did. Up to 0.6 of a machine's two cores were stolen. One run each.
+
+**`peak`** (`2909ef5`) had no violation in 141,600 entities and no failed attempt. It **missed one mark**.
+
+| | |
+|---|---|
+| commits | 40,364 a second; p50 165 ms, p99 310, p99.9 521; worst group's p99 420 |
+| reads | **p50 13.9 ms (10)**, p99 212 |
+| wakes; longest wait | p50 442 ms, p99 826; 1.3 s |
+| bucket | 2,626 writes a second, none throttled; $0.327 a million commits. A bare PUT's median was 115 ms |
+| from outside | median CPU 73%, memory 9%, which takes in 19 machines that ran other tests. The five busiest, at 98 to 100%, sent the load, whose lag had a p99 of 10.3 ms |
+| from inside, a node | median 0.34 cores and 546 MiB; at most 0.54 and 866 |
+
+The median read had been 3.8 ms. Since then request threads rest for up to 4 ms between rounds, and this time the load's machines were full. We did not separate the two.
+
+**The four faults** (`2909ef5`, with the wider limit on calls of [lab-faults.md](lab-faults.md#a-short-freeze-of-a-busy-entitys-owner)). Every request was answered, P1 to P4 held in 148,633 entities, no healthy node lost its term, and none
+stayed overloaded long enough to shed. **The run failed all the same**, with 36 breaches of P5 and a longest wait of 35 s (20), after the loss of ten.
+
+| fault | seal begun after | sealed after |
+|---|---|---|
+| power cut of the machine with 2,000 full-size entities | 3.3 s | 5.5 s |
+| freeze for 15 s | 3.2 s | 5.5 s |
+| cut from peers and bucket for 20 s | 3.5 s | 5.5 s |
+| power cut of ten | 3.1 to 3.8 s | 5.1 to 7.1 s |
+
+- The hot entities' commit p99 was 15.2 s, and the bystanders' over the whole run 917 ms. From outside the median CPU was 78% after the last fault, and the largest node took 1,323 MiB.
+- **The load was at least partly to blame.** Twelve of the fifteen entities that the report names are interactive ones whose numbers are equal modulo 13, so one machine of the thirteen sent them all. Their
+  timeouts of 3 s fired up to 0.8 s late, and together, and five machines of the load were at 98 to 100%. We cannot show that the fleet alone would have kept P5. The next run needs more cores for the load.
