@@ -104,3 +104,6 @@ memory back to its host, so the first touch of a page costs about 36 µs, and of
 Small pages are mostly ones that the guest has just freed. With huge pages off, the same repeat went through its failover, although by mistake a second fleet of 80 was running beside it.
 
 This is probably the "CPU spent on moving bytes" of the first section, and the collapses that [cpu-per-request.md](cpu-per-request.md) left unexplained. We had looked at CPU by process, and not at user against system time.
+
+Two full runs without huge pages had longest waits of 4.2 and 4.4 s, and bystanders' p99 of 507 and 343 ms. In the first, the slow seconds were the 10th to the 17th after the kill,
+when heirs fetch the rest of their databases and the test bucket took up to 6.7 cores. We have not timed what small pages cost in CPU.
