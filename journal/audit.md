@@ -175,3 +175,8 @@ Only full runs caught the fifth, a socket's stream that goes on after a refusal 
 Nobody had flagged these, and none is looser. The model of layers now deletes only what a search has listed, and gains a promise and two flaws. The ownership
 models keep their sizes. The simulator's plans and scenarios keep their slices' sizes. The lab's count of lost terms was only moved. The simulator's and the fuzzer's
 buckets now judge a condition with the node's own `Condition::holds_for`, so a mistake in its two lines would blind both; the test bucket does not use it.
+
+## An open failure
+
+On `340f3ea`, seeds 1 and 2 passed all 29 checks. **Seed 3 failed `the_fleet_heals` five times**, and passed the other 28: after "a cut from everything while another freezes",
+the fleet was not all ready again in time for five scenes running. Its longest failover was 10.1 s, and no thread waited long for a core. The same seed had passed on `45ee8db`. We have not found the cause.
