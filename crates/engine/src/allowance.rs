@@ -3,21 +3,20 @@
 //! Each is drawn from the database's own share and from the node's. A database that takes all that
 //! it may holds up only its own requests.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
 use roost_format::EntityName;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Limits;
+use crate::registry::Registry;
 
 /// Memory is drawn in pieces of this size. A request has one to begin with, so most draw none.
 pub const PIECE_BYTES: usize = 512 << 10;
 
 pub struct Allowances {
     /// By name and not by epoch, because a statement that is stuck outlasts its epoch.
-    by_name: Mutex<BTreeMap<EntityName, Weak<Allowance>>>,
+    by_name: Registry<EntityName, Allowance>,
     node: Share,
 }
 
@@ -53,26 +52,21 @@ impl Share {
 impl Allowances {
     pub fn new(limits: &Limits) -> Arc<Self> {
         let node = Share::new(limits.threads_per_node, limits.memory_bytes_per_node);
-        Arc::new(Self { by_name: Mutex::default(), node })
+        Arc::new(Self { by_name: Registry::new(), node })
     }
 
     pub fn of(self: &Arc<Self>, name: &EntityName, limits: &Limits) -> Arc<Allowance> {
-        let mut by_name = self.by_name.lock();
-        by_name.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let allowance = self.fresh(Some(name.clone()), limits);
-            by_name.insert(name.clone(), Arc::downgrade(&allowance));
-            allowance
-        })
+        self.by_name.get_or_make(name, || self.fresh(Some(name.clone()), limits))
     }
 
     /// For a file that is no database yet.
     pub fn of_nobody(self: &Arc<Self>, limits: &Limits) -> Arc<Allowance> {
-        self.fresh(None, limits)
+        Arc::new(self.fresh(None, limits))
     }
 
-    fn fresh(self: &Arc<Self>, name: Option<EntityName>, limits: &Limits) -> Arc<Allowance> {
+    fn fresh(self: &Arc<Self>, name: Option<EntityName>, limits: &Limits) -> Allowance {
         let own = Share::new(limits.threads_per_database, limits.memory_bytes_per_database);
-        Arc::new(Allowance { name, own, slow: Arc::default(), all: self.clone() })
+        Allowance { name, own, slow: Arc::default(), all: self.clone() }
     }
 }
 
@@ -103,9 +97,8 @@ impl Allowance {
 
 impl Drop for Allowance {
     fn drop(&mut self) {
-        let (Some(name), mut by_name) = (&self.name, self.all.by_name.lock()) else { return };
-        if by_name.get(name).is_some_and(|listed| listed.strong_count() == 0) {
-            by_name.remove(name);
+        if let Some(name) = &self.name {
+            self.all.by_name.forget(name);
         }
     }
 }

@@ -20,6 +20,7 @@ mod limits;
 mod outside;
 mod pages;
 mod pool;
+mod registry;
 mod sql;
 mod stream;
 #[allow(unsafe_code)]

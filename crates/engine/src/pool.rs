@@ -3,14 +3,14 @@
 //! The databases that have the same [`Schema`] share one pool. Most of a node's entities belong to a
 //! few applications, so a request usually gets a connection that is still in the processor's cache.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Limits;
+use crate::registry::Registry;
 use crate::sql::Schema;
 use crate::vfs::Connection;
 
@@ -22,23 +22,20 @@ const SLOT_BYTES: usize = 256 << 10;
 
 /// All the pools of a node. Each lasts as long as some database holds it.
 pub struct Pools {
-    by_schema: Mutex<BTreeMap<Schema, Weak<Pool>>>,
+    by_schema: Registry<Schema, Pool>,
     quota: Arc<Semaphore>,
 }
 
 impl Pools {
     pub fn new(limits: &Limits) -> Arc<Self> {
         let quota = Arc::new(Semaphore::new(limits.pooled_connections_per_node));
-        Arc::new(Self { by_schema: Mutex::default(), quota })
+        Arc::new(Self { by_schema: Registry::new(), quota })
     }
 
     pub fn of(self: &Arc<Self>, schema: Schema) -> Arc<Pool> {
-        let mut by_schema = self.by_schema.lock();
-        by_schema.get(&schema).and_then(Weak::upgrade).unwrap_or_else(|| {
+        self.by_schema.get_or_make(&schema, || {
             let (unused, quota) = (Mutex::default(), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
-            let pool = Arc::new(Pool { schema, unused, quota, pools: self.clone() });
-            by_schema.insert(schema, Arc::downgrade(&pool));
-            pool
+            Pool { schema, unused, quota, pools: self.clone() }
         })
     }
 }
@@ -86,10 +83,6 @@ impl Pool {
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        let mut by_schema = self.pools.by_schema.lock();
-        // Its successor may be listed already.
-        if by_schema.get(&self.schema).is_some_and(|listed| listed.strong_count() == 0) {
-            by_schema.remove(&self.schema);
-        }
+        self.pools.by_schema.forget(&self.schema);
     }
 }
