@@ -66,6 +66,9 @@ bucket was ready in 5.9 s, and listed all their sizes in 1.2 s.
   PUT would have queued behind a chunk of every download.
 - **The bucket's own troubles are counted** in `own_failures`: a full disk, no descriptors, more than 250,000 requests
   or 8 GiB of bodies waiting. A run in which that count is not zero met faults that its workload does not name.
+- **A crowded bucket ends connections with their replies.** A node keeps up to 96 idle connections, so 160 nodes could hold
+  15,360 of the 20,000 descriptors before a single request was in flight, and a restart's burst found none free. With more than half
+  taken, a reply now says `Connection: close`. Closing idle connections instead would fail the request that is just being sent on one.
 
 Left out: copying, metadata, versions, conditions on dates, virtual-hosted bucket names, HTTP/2, and checking
 signatures or checksums. A restart forgets unfinished multipart uploads.

@@ -7,6 +7,7 @@ use anyhow::Context;
 use tokio::sync::Semaphore;
 
 use crate::inject::Injector;
+use crate::room::Room;
 use crate::spread::Spread;
 use crate::store::Store;
 use crate::tally::Tally;
@@ -22,6 +23,7 @@ pub(crate) struct Bucket {
     pub injector: Injector,
     pub tally: Tally,
     pub spread: Spread,
+    pub room_for_connections: Room,
     pub room_for_requests: Arc<Semaphore>,
     pub room_for_body_kib: Arc<Semaphore>,
 }
@@ -33,6 +35,7 @@ impl Bucket {
             store: Store::open(data).with_context(|| format!("opening {}", data.display()))?,
             tally: Tally::default(),
             spread: Spread::new(members),
+            room_for_connections: Room::within_file_limit(),
             room_for_requests: Arc::new(Semaphore::new(REQUESTS_MAX)),
             room_for_body_kib: Arc::new(Semaphore::new(BODY_KIB_MAX)),
         })

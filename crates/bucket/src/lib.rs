@@ -15,6 +15,7 @@ mod config;
 mod control;
 mod fault;
 mod inject;
+mod room;
 mod s3;
 mod server;
 mod spread;

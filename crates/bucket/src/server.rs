@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{self, Runtime};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -24,9 +24,6 @@ const REQUEST_THREADS_MAX: usize = 4;
 const DISK_THREADS_MAX: usize = 64;
 /// A whole fleet connects in the same instant. The kernel may cap this further.
 const BACKLOG: u32 = 16_384;
-/// Descriptors that connections may not take, so that the store can always open its files.
-const FILES_RESERVED: u64 = 160;
-const CONNECTIONS_MAX: u64 = 1 << 20;
 /// Each of thousands of connections keeps a buffer that may grow to this size.
 const CONNECTION_BUFFER_BYTES: usize = 128 << 10;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
@@ -38,8 +35,6 @@ const RECLAIM_EVERY: Duration = Duration::from_millis(500);
 pub struct Server {
     address: SocketAddr,
     bucket: Arc<Bucket>,
-    /// A place for each connection.
-    room: Arc<Semaphore>,
     runtime: Option<Runtime>,
 }
 
@@ -81,17 +76,14 @@ impl Server {
         let listener = bind(&runtime, listen).with_context(|| format!("listening on {listen}"))?;
         let address = listener.local_addr()?;
         runtime.spawn(reclaim(bucket.clone()));
-        let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-        let files = files.unwrap_or(u64::MAX).min(CONNECTIONS_MAX);
-        let room = Arc::new(Semaphore::new((files - FILES_RESERVED.min(files / 2)) as usize));
-        runtime.spawn(accept(listener, bucket.clone(), room.clone()));
-        Ok(Self { address, bucket, room, runtime: Some(runtime) })
+        runtime.spawn(accept(listener, bucket.clone()));
+        Ok(Self { address, bucket, runtime: Some(runtime) })
     }
 
     pub(crate) fn also_listen(&self, address: SocketAddr) -> anyhow::Result<()> {
         let runtime = self.runtime.as_ref().expect("present until stopped");
         let listener = bind(runtime, address).with_context(|| format!("listening on {address}"))?;
-        runtime.spawn(accept(listener, self.bucket.clone(), self.room.clone()));
+        runtime.spawn(accept(listener, self.bucket.clone()));
         Ok(())
     }
 
@@ -132,13 +124,13 @@ fn bind(runtime: &Runtime, address: SocketAddr) -> std::io::Result<TcpListener> 
 }
 
 /// Out of descriptors, new connections wait in the backlog while the old ones are served.
-async fn accept(listener: TcpListener, bucket: Arc<Bucket>, room: Arc<Semaphore>) {
+async fn accept(listener: TcpListener, bucket: Arc<Bucket>) {
     let front = Front::new(bucket.clone());
     loop {
-        if room.available_permits() == 0 {
+        if bucket.room_for_connections.is_full() {
             bucket.tally.own_failure("out of file descriptors for connections");
         }
-        let place = room.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let place = bucket.room_for_connections.place().await;
         match listener.accept().await {
             Ok((stream, _)) => {
                 _ = tokio::spawn(serve(stream, front.clone(), bucket.clone(), place))
@@ -155,10 +147,13 @@ async fn serve(stream: TcpStream, front: Front, bucket: Arc<Bucket>, _place: Own
     let route = service_fn(|request| match request.uri().path() {
         control::PATH => control::serve(bucket.clone(), request.into_body()).map(Ok).boxed(),
         spread::PATH => spread::serve(bucket.clone(), request.into_body()).map(Ok).boxed(),
-        _ => match bucket.spread.other_holder(request.uri()) {
-            Some(holder) => bucket.clone().relay(holder, request),
-            None => front.serve(request),
-        },
+        _ => {
+            let reply = match bucket.spread.other_holder(request.uri()) {
+                Some(holder) => bucket.clone().relay(holder, request),
+                None => front.serve(request),
+            };
+            reply.map_ok(|reply| bucket.room_for_connections.close_if_crowded(reply)).boxed()
+        }
     });
     // Whatever goes wrong here is the caller's affair: it hung up, or does not speak HTTP.
     _ = stream.set_nodelay(true);
