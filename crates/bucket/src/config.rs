@@ -88,22 +88,6 @@ impl BucketConfig {
         Ok(())
     }
 
-    /// The flags that give [`Args`](crate::Args) this config; `--listen` and `--data` are the caller's to add.
-    pub fn to_args(&self) -> Vec<String> {
-        let latency = match self.latency {
-            Latency::None => "none",
-            Latency::Cloud => "cloud",
-            Latency::Harsh => "harsh",
-        };
-        let [shortest, longest] = self.stall_s;
-        let limits = self.limits().into_iter().filter_map(|(name, limit)| Some((name, limit?)));
-        limits
-            .chain(self.fractions())
-            .map(|(name, value)| format!("--{}={value}", name.replace('_', "-")))
-            .chain([format!("--latency={latency}"), format!("--stall-s={shortest},{longest}")])
-            .collect()
-    }
-
     fn limits(&self) -> [(&'static str, Option<f64>); 4] {
         [
             ("writes_per_s", self.writes_per_s),

@@ -83,10 +83,6 @@ impl Traffic {
         self.gets
     }
 
-    pub fn throttled_fraction(&self) -> f64 {
-        self.throttled as f64 / (self.writes() + self.reads() + self.throttled).max(1) as f64
-    }
-
     fn zip(self, other: Self, combine: impl Fn(u64, u64) -> u64) -> Self {
         Self {
             puts: combine(self.puts, other.puts),

@@ -10,18 +10,21 @@ struct Command {
     args: Args,
 }
 
-fn parse(flags: Vec<String>) -> BucketConfig {
-    let fixed = ["bucket", "--listen=127.0.0.1:0", "--data=objects"].map(String::from);
-    Command::parse_from(fixed.into_iter().chain(flags)).args.config()
+fn parse(flags: &str) -> BucketConfig {
+    let fixed = ["bucket", "--listen=127.0.0.1:0", "--data=objects"];
+    Command::parse_from(fixed.into_iter().chain(flags.split_whitespace())).args.config()
 }
 
 #[test]
 fn the_bare_command_injects_nothing() {
-    assert_eq!(parse(Vec::new()), BucketConfig::inject_nothing());
+    assert_eq!(parse(""), BucketConfig::inject_nothing());
 }
 
 #[test]
-fn a_config_survives_the_command_line() {
+fn each_setting_has_a_flag() {
+    let flags = "--latency=harsh --writes-per-s=0.5 --reads-per-s=2 --stream-mb-s=3 \
+        --total-mb-s=4 --stall-fraction=0.1 --stall-s=0.25,9 --lost-reply-fraction=0.2 \
+        --late-write-fraction=0.3 --conflict-fraction=0.4";
     let unusual = BucketConfig {
         latency: Latency::Harsh,
         writes_per_s: Some(0.5),
@@ -34,9 +37,7 @@ fn a_config_survives_the_command_line() {
         late_write_fraction: 0.3,
         conflict_fraction: 0.4,
     };
-    for config in [unusual, BucketConfig::default(), BucketConfig::inject_nothing()] {
-        assert_eq!(parse(config.to_args()), config);
-    }
+    assert_eq!(parse(flags), unusual);
 }
 
 #[test]
