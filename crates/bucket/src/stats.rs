@@ -5,15 +5,15 @@ use std::ops::{Add, Sub};
 
 use serde::{Deserialize, Serialize};
 
-/// A key's **segment** is what comes before its first slash: `log`, `packs`, `entities`.
+/// A key's **kind** is what comes before its first slash: `log`, `packs`, `entities`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stats {
     /// Since the bucket started.
     pub total: Traffic,
-    pub by_segment: BTreeMap<String, Traffic>,
+    pub by_kind: BTreeMap<String, Traffic>,
     /// By access key id.
     pub by_caller: BTreeMap<String, Traffic>,
-    /// What the bucket holds now, by segment.
+    /// What the bucket holds now, by kind.
     pub stored: BTreeMap<String, Stored>,
     /// Requests not yet done with, held ones and late writes among them.
     pub in_flight: u64,
@@ -23,8 +23,8 @@ pub struct Stats {
 }
 
 impl Stats {
-    pub fn stored_in(&self, segment: &str) -> Stored {
-        self.stored.get(segment).copied().unwrap_or_default()
+    pub fn stored_in(&self, kind: &str) -> Stored {
+        self.stored.get(kind).copied().unwrap_or_default()
     }
 
     pub fn stored_total(&self) -> Stored {
@@ -35,7 +35,7 @@ impl Stats {
     pub(crate) fn plus(self, other: Self) -> Self {
         Self {
             total: self.total + other.total,
-            by_segment: add_rows(self.by_segment, other.by_segment),
+            by_kind: add_rows(self.by_kind, other.by_kind),
             by_caller: add_rows(self.by_caller, other.by_caller),
             stored: add_rows(self.stored, other.stored),
             in_flight: self.in_flight + other.in_flight,
@@ -55,7 +55,7 @@ fn add_rows<T: Add<Output = T> + Copy + Default>(
     rows
 }
 
-/// A request counts when it arrives: as throttled, or else under its kind, whatever its outcome.
+/// A request counts when it arrives: as throttled, or else under its verb, whatever its outcome.
 /// Subtracting an earlier reading gives the traffic in between.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {

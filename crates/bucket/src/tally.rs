@@ -12,9 +12,9 @@ use crate::{Stats, Traffic};
 const ROWS_MAX: usize = 2_048;
 const OTHERS: &str = "(others)";
 
-/// A key with no slash is in the segment with the empty name.
-pub(crate) fn segment_of(key: &str) -> &str {
-    key.split_once('/').map_or("", |(segment, _)| segment)
+/// A key with no slash is of the kind with the empty name.
+pub(crate) fn kind_of(key: &str) -> &str {
+    key.split_once('/').map_or("", |(kind, _)| kind)
 }
 
 /// Rows are never removed, so a name always leads to the same row.
@@ -37,9 +37,9 @@ pub(crate) struct Tally {
 
 impl Tally {
     pub fn count(&self, caller: &str, key: &str, traffic: Traffic) {
-        let Stats { total, by_segment, by_caller, .. } = &mut *self.traffic.lock();
-        let segment = bounded_entry(by_segment, segment_of(key));
-        for row in [total, segment, bounded_entry(by_caller, caller)] {
+        let Stats { total, by_kind, by_caller, .. } = &mut *self.traffic.lock();
+        let kind = bounded_entry(by_kind, kind_of(key));
+        for row in [total, kind, bounded_entry(by_caller, caller)] {
             *row = *row + traffic;
         }
     }

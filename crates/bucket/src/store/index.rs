@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ETag, Object};
 use crate::Stored;
-use crate::tally::{bounded_entry, segment_of};
+use crate::tally::{bounded_entry, kind_of};
 
 pub(crate) fn path(bucket: &str, key: &str) -> String {
     [bucket, "/", key].concat()
@@ -55,7 +55,7 @@ impl Index {
     }
 
     pub fn insert(&mut self, path: &str, object: Arc<Object>) {
-        let stored = bounded_entry(&mut self.stored, segment_of(key_of(path)));
+        let stored = bounded_entry(&mut self.stored, kind_of(key_of(path)));
         stored.bytes += object.size;
         match self.objects.insert(path.into(), object) {
             Some(old) => stored.bytes -= old.size,
@@ -65,7 +65,7 @@ impl Index {
 
     pub fn remove(&mut self, path: &str) {
         let Some(old) = self.objects.remove(path) else { return };
-        let stored = bounded_entry(&mut self.stored, segment_of(key_of(path)));
+        let stored = bounded_entry(&mut self.stored, kind_of(key_of(path)));
         stored.bytes -= old.size;
         stored.objects -= 1;
     }

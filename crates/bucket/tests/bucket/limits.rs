@@ -10,7 +10,7 @@ use roost_bucket::{BucketConfig, Callers, Fault, Stored, Traffic};
 use crate::rig::*;
 
 #[tokio::test]
-async fn requests_are_counted_by_kind_segment_and_caller() {
+async fn requests_are_counted_by_verb_kind_of_key_and_caller() {
     let rig = Rig::new(NOTHING).await;
     put(&rig.s3, "log/1", "12345").await.unwrap();
     put(&rig.s3, "log/2", "123").await.unwrap();
@@ -34,7 +34,7 @@ async fn requests_are_counted_by_kind_segment_and_caller() {
         bytes_out: 2,
     };
     let terms = Traffic { puts: 2, bytes_in: 9, ..Traffic::default() };
-    assert_eq!((stats.by_segment["log"], stats.by_segment["terms"]), (log, terms));
+    assert_eq!((stats.by_kind["log"], stats.by_kind["terms"]), (log, terms));
     assert_eq!((stats.by_caller["alice"], stats.by_caller["bob"]), (log, terms));
     assert_eq!(stats.total, log + terms);
     assert_eq!(stats.stored_in("log"), Stored { objects: 1, bytes: 5 });

@@ -15,7 +15,7 @@ use crate::fleet::BUCKET_NAME;
 use crate::http::Http;
 
 /// The first part of the probe's keys.
-pub const SEGMENT: &str = "bare-put";
+pub const KIND: &str = "bare-put";
 
 /// Enough for a p99, yet no more than one node's log takes from the bucket's limit.
 const PERIOD: Duration = Duration::from_millis(100);
@@ -42,7 +42,7 @@ pub async fn probe(
         if stop.run_until_cancelled(ticks.tick()).await.is_none() {
             break;
         }
-        let url = format!("http://{bucket}/{BUCKET_NAME}/{SEGMENT}/{number}");
+        let url = format!("http://{bucket}/{BUCKET_NAME}/{KIND}/{number}");
         let (http, request) = (http.clone(), Request::put(url).body(Full::new(Bytes::from(BODY)))?);
         flying.spawn(async move {
             let sent = origin.elapsed();

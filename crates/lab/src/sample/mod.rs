@@ -86,11 +86,11 @@ impl Usage {
 impl Sample {
     async fn take(bucket: &Control, origin: Instant) -> Result<Self> {
         let mut stats = bucket.stats().await?;
-        stats.by_segment.remove(bare_put::SEGMENT);
+        stats.by_kind.remove(bare_put::KIND);
         Ok(Self {
             at: origin.elapsed(),
             log_objects: stats.stored_in("log").objects + stats.stored_in("packs").objects,
-            traffic: stats.by_segment,
+            traffic: stats.by_kind,
             usage: None,
         })
     }

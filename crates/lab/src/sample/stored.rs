@@ -16,7 +16,7 @@ const BY_ENTITY: [&str; 2] = ["entities", "layers"];
 pub async fn stored_bytes(bucket: &Control, history: &History) -> Result<u64> {
     let touched: HashSet<&str> = history.entities.iter().map(|e| e.name.as_str()).collect();
     let stats = bucket.stats().await?;
-    let mut bytes = stats.stored_total().bytes - stats.stored_in(bare_put::SEGMENT).bytes;
+    let mut bytes = stats.stored_total().bytes - stats.stored_in(bare_put::KIND).bytes;
     for kind in BY_ENTITY {
         let leave_out_sleeper = |key: &str, size| {
             if key.split('/').nth(2).is_some_and(|name| !touched.contains(name)) {
