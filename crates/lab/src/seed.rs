@@ -7,7 +7,6 @@ use object_store::aws::AmazonS3Builder;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
-use serde::Serialize;
 
 use crate::data::{Names, Recipe, database_file};
 use crate::history::EntityId;
@@ -25,12 +24,10 @@ pub struct Destination {
     pub endpoint: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Seeded {
     pub entities: u64,
     pub database_bytes: u64,
-    pub objects: u64,
-    pub object_bytes: u64,
 }
 
 /// Uses every core. `nodes` are the names of the fleet that will serve the entities.
@@ -75,12 +72,10 @@ async fn seed_one(
     id: EntityId,
 ) -> Result<Seeded> {
     let file = database_file(&Recipe::new(workload, id))?;
-    let mut seeded = Seeded { entities: 1, database_bytes: file.len() as u64, ..Seeded::default() };
+    let seeded = Seeded { entities: 1, database_bytes: file.len() as u64 };
     let objects = roost_format::seed::objects(&names.of(id), &file);
     drop(file);
     for (key, bytes) in objects {
-        seeded.objects += 1;
-        seeded.object_bytes += bytes.len() as u64;
         let path = key.as_str().into();
         store.put(&path, bytes.into()).await.with_context(|| format!("seeding {key}"))?;
     }
@@ -109,8 +104,6 @@ impl Seeded {
         Self {
             entities: self.entities + other.entities,
             database_bytes: self.database_bytes + other.database_bytes,
-            objects: self.objects + other.objects,
-            object_bytes: self.object_bytes + other.object_bytes,
         }
     }
 }

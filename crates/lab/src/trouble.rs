@@ -7,13 +7,11 @@ pub struct Troubles(Mutex<Vec<String>>);
 
 impl Troubles {
     /// Tells of an error at once, and keeps it for the report.
-    pub fn note<T>(&self, result: anyhow::Result<T>) -> Option<T> {
-        result
-            .inspect_err(|error| {
-                eprintln!("TROUBLE: {error:#}");
-                self.0.lock().push(format!("{error:#}"));
-            })
-            .ok()
+    pub fn note(&self, result: anyhow::Result<()>) {
+        if let Err(error) = result {
+            eprintln!("TROUBLE: {error:#}");
+            self.0.lock().push(format!("{error:#}"));
+        }
     }
 
     pub fn into_list(self) -> Vec<String> {

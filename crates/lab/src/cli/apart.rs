@@ -202,7 +202,7 @@ impl Check {
 
         let troubles = Troubles::default();
         for node in watched.iter().flat_map(|watched| watched.missing_nodes(&timeline)) {
-            troubles.note::<()>(Err(anyhow!("{} was gone at the end, by no fault", names[node])));
+            troubles.note(Err(anyhow!("{} was gone at the end, by no fault", names[node])));
         }
         let (runtime, bucket) = (Runtime::new()?, self.test_bucket.map(Control::new));
         if let Some(bucket) = &bucket {
