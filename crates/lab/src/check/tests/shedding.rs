@@ -1,5 +1,7 @@
 //! A node that sheds is excused for the entities that it may have passed on, and for no others.
 
+use std::time::Duration;
+
 use roost_protocol::placement::Placement;
 
 use super::*;
