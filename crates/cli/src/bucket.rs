@@ -27,7 +27,7 @@ pub struct Place {
     pub bucket: Location,
     /// The store's address, if it is not the cloud's own
     #[arg(long, env = "ROOST_ENDPOINT", value_name = "URL", value_parser = endpoint)]
-    endpoint: Option<String>,
+    pub endpoint: Option<String>,
 }
 
 /// For commands that ask a node unless told otherwise.
@@ -58,7 +58,7 @@ impl Direct {
 }
 
 impl Place {
-    pub fn open(&self, may_write: bool) -> Result<Arc<Watched>> {
+    pub(crate) fn open(&self, may_write: bool) -> Result<Arc<Watched>> {
         let inner =
             CloudBucket::new(self.bucket.clone(), self.endpoint.as_deref(), Lanes::shared());
         let inner = inner.map_err(|error| unusable(&self.bucket, &error.to_string()))?;
@@ -70,7 +70,7 @@ impl Place {
         }))
     }
 
-    pub async fn inspect<T>(
+    pub(crate) async fn inspect<T>(
         &self,
         pace: Pace,
         work: impl AsyncFnOnce(&Inspector) -> Result<T>,
@@ -81,7 +81,7 @@ impl Place {
         bucket.unless_failing(work(&inspector)).await
     }
 
-    pub fn no_fleet(&self) -> Error {
+    pub(crate) fn no_fleet(&self) -> Error {
         Error::failed(format!(
             "no fleet has ever run in {}; check the name and the prefix",
             self.bucket

@@ -16,6 +16,7 @@ mod verify;
 
 use std::process::ExitCode;
 
+pub use self::bucket::Place;
 use self::error::{Error, Exit, Result};
 use self::output::Output;
 

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
+use roost_cli::Place;
 use roost_host::{
-    CloudBucket, Lanes, Location, OnProbation, PeerServer, Port, Runtimes, ScratchFile, TcpNetwork,
+    CloudBucket, Lanes, OnProbation, PeerServer, Port, Runtimes, ScratchFile, TcpNetwork,
 };
 use roost_node::world::World;
 use roost_node::{Config, Node};
@@ -29,12 +30,8 @@ const FINISH_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The fleet's bucket: s3://NAME[/PREFIX], gs://... or az://...
-    #[arg(long, env = "ROOST_BUCKET", value_name = "URL")]
-    bucket: Location,
-    /// The store's address, if it is not the cloud's own
-    #[arg(long, env = "ROOST_ENDPOINT", value_name = "URL", value_parser = endpoint)]
-    endpoint: Option<String>,
+    #[command(flatten)]
+    place: Place,
     /// Where to listen for clients
     #[arg(long, env = "ROOST_LISTEN", value_name = "ADDR")]
     listen: SocketAddr,
@@ -103,8 +100,9 @@ async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
     let network = Arc::new(TcpNetwork::new(args.peer_listen.ip(), &lanes));
     let disk = ScratchFile::open(&args.data, &lanes)
         .with_context(|| format!("cannot use the directory {}", args.data.display()))?;
-    let unusable = || format!("cannot use the bucket {}", args.bucket);
-    let bucket = CloudBucket::new(args.bucket.clone(), args.endpoint.as_deref(), lanes.clone());
+    let unusable = || format!("cannot use the bucket {}", args.place.bucket);
+    let Place { bucket, endpoint } = &args.place;
+    let bucket = CloudBucket::new(bucket.clone(), endpoint.as_deref(), lanes.clone());
     let bucket = Arc::new(OnProbation::new(Arc::new(bucket.with_context(unusable)?)));
     let world = World {
         host: Arc::new(lanes),
@@ -136,7 +134,7 @@ async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
     let peers = PeerServer::start(peer_listener, key, answer);
     let listener = client_port.listen(max_clients).context("cannot listen for clients")?;
     let clients = roost_api::Server::start(listener, node.clone(), security.guard, security.tls);
-    tracing::info!(name, clients = %client_address, peers = %peer_address, bucket = %args.bucket, "serving");
+    tracing::info!(name, clients = %client_address, peers = %peer_address, bucket = %args.place.bucket, "serving");
     writeln!(stdout(), "listening on {client_address}").ok();
 
     stop.next().await;
@@ -192,12 +190,6 @@ impl Args {
         config.limits.allows_vectors = self.sqlite_vec;
         config
     }
-}
-
-fn endpoint(text: &str) -> Result<String> {
-    let scheme = text.split_once("://").map(|(scheme, _)| scheme);
-    ensure!(matches!(scheme, Some("http" | "https")), "it must start with http:// or https://");
-    Ok(text.to_owned())
 }
 
 fn host_and_port(text: &str) -> Result<String> {
