@@ -7,7 +7,7 @@
 //! The checksum also covers the entity's name and epoch, so damage to an object that many entities
 //! share stops only those whose commits it touches.
 
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::compress::{compress_quickly, decompress_either};
@@ -60,9 +60,9 @@ impl LogRecord {
 
     /// Takes the first record off the front of `bytes`.
     pub(crate) fn take(name: &EntityName, epoch: Epoch, bytes: &mut Bytes) -> Result<Self, Damage> {
-        let header = bytes.first_chunk::<HEADER_BYTES>().ok_or(Damage::Malformed)?;
-        let header = u128::from_le_bytes(*header);
-        let (len, txid) = (HEADER_BYTES + (header >> 32) as u32 as usize, (header >> 64) as u64);
+        let mut after_checksum = bytes.get(4..HEADER_BYTES).ok_or(Damage::Malformed)?;
+        let len = HEADER_BYTES + after_checksum.get_u32_le() as usize;
+        let txid = after_checksum.get_u64_le();
         let frame = bytes.get(..len).ok_or(Damage::Malformed)?;
         if frame[..4] != checksum(name, epoch, frame) {
             return Err(Damage::Checksum);

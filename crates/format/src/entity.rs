@@ -8,7 +8,7 @@ use crate::{TermId, TxId};
 /// A record that would hold more than this sends the colder part to a layer.
 pub const MAX_INLINE_BYTES: usize = 160 << 10;
 /// What stays in the record then.
-pub const HOT_BYTES: usize = 64 << 10;
+const HOT_BYTES: usize = 64 << 10;
 
 /// The entity's state is its layers, then the pages here, then the commits after `txid` that bear
 /// `epoch` in the log of `owner`.

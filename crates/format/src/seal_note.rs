@@ -20,11 +20,11 @@ pub enum Reason {
     Gone,
     Silent,
     Unproven,
-    /// These two hold only if the sealer is on the larger side of the fleet.
+    /// This and the next hold only if the sealer is on the larger side of the fleet.
     Refusing,
     Isolated,
     Unfinished,
-    /// For these two, a node seals its own term.
+    /// For this and the next, a node seals its own term.
     Draining,
     Contradicted,
 }
