@@ -9,7 +9,7 @@ use std::thread::available_parallelism;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::builder::NonEmptyStringValueParser;
+use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
 use roost_cli::Place;
 use roost_host::{
     CloudBucket, Lanes, OnProbation, PeerServer, Port, Runtimes, ScratchFile, TcpNetwork,
@@ -71,7 +71,7 @@ pub struct Args {
     threads: Option<NonZeroUsize>,
     /// Let SQL use sqlite-vec. Only for SQL that you trust: a hostile query can crash the node or
     /// read its memory
-    #[arg(long, env = "ROOST_SQLITE_VEC")]
+    #[arg(long, env = "ROOST_SQLITE_VEC", value_parser = BoolishValueParser::new())]
     sqlite_vec: bool,
     #[command(flatten)]
     security: security::Args,

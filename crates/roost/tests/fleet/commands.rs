@@ -34,6 +34,14 @@ async fn serve_refuses_unsafe_settings_and_says_what_to_do() {
 }
 
 #[tokio::test]
+async fn a_switch_may_be_set_to_1_in_the_environment() {
+    let switches = ["ROOST_INSECURE", "ROOST_SQLITE_VEC"].map(|name| (name, "1"));
+    let mut serve = roost();
+    serve.args(["serve", "--bucket=s3://roost", "--data=unused", "--listen=127.0.0.1:0"]);
+    run(serve.arg("--peer-listen=0.0.0.0:0").envs(switches), "").await.fails(1, "--advertise");
+}
+
+#[tokio::test]
 async fn serve_and_doctor_refuse_a_store_that_ignores_conditions() {
     let store = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("--endpoint=http://{}", store.local_addr().unwrap());
