@@ -18,7 +18,7 @@ mod term;
 pub mod world;
 
 pub use config::Config;
-pub use files::{Export, ReadRange, StoredPages};
+pub use files::Export;
 pub use inspector::{
     Holder, Inspector, LayerOutline, Listing, ListingQuery, Names, Outline, StoredState, Verdict,
 };

@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use roost_format::{Damage, EntityName, EntityRecord, PAGE_BYTES, PackedPage, TxId, keys};
 use tokio::sync::mpsc;
 
-use super::pages::StoredPages;
+use super::pages::{StoredPages, unpack_all};
 use super::{ask, refused, stay, take_turn};
 use crate::fleet::whole::{Answer, Visit, Whole};
 use crate::node::{Node, Shared};
@@ -117,11 +117,8 @@ impl Snapshot {
         let mut stretches = self.stretches();
         while let Some(stretch) = stretches.try_next().await? {
             for pages in stretch.chunks(PAGES_PER_CHUNK) {
-                let mut chunk = Vec::with_capacity(pages.len() * PAGE_BYTES);
-                for page in pages {
-                    chunk.extend_from_slice(&*page.unpack().map_err(Damaged::at(&key))?);
-                }
-                let sent = tasks.within(STALLED, sender.send(Ok(chunk.into()))).await;
+                let chunk = unpack_all(pages).map_err(Damaged::at(&key))?;
+                let sent = tasks.within(STALLED, sender.send(Ok(chunk))).await;
                 sent.and_then(Result::ok).ok_or_else(stalled)?;
                 tasks.yield_now().await;
             }

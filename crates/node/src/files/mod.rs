@@ -17,7 +17,7 @@ use futures::channel::oneshot;
 use roost_format::EntityName;
 
 pub use self::export::Export;
-pub use self::pages::{ReadRange, StoredPages};
+pub(crate) use self::pages::{StoredPages, unpack_all};
 use self::turns::{Turn, Turns};
 use crate::fleet::messages::{Outcome, Work};
 use crate::fleet::router;

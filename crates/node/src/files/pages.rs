@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use roost_format::{Damage, EntityRecord, LayerIndex, PackedPage, PageNo, empty_database, keys};
+use roost_format::{
+    Damage, EntityRecord, LayerIndex, LayerRef, PAGE_BYTES, PackedPage, PageNo, empty_database,
+    keys,
+};
 use rustc_hash::FxHashMap;
 
 use crate::request::Damaged;
@@ -17,8 +20,17 @@ const STRETCHES_AT_ONCE: usize = 4;
 const INDEXES_AT_ONCE: usize = 16;
 
 /// Reads part of the object with this key.
-pub type ReadRange =
+type ReadRange =
     Arc<dyn Fn(String, Range<u64>) -> BoxFuture<'static, Result<Bytes, Damaged>> + Send + Sync>;
+
+/// These pages as they lie in a SQLite file.
+pub fn unpack_all(pages: &[PackedPage]) -> Result<Bytes, Damage> {
+    let mut bytes = Vec::with_capacity(pages.len() * PAGE_BYTES);
+    for page in pages {
+        bytes.extend_from_slice(&*page.unpack()?);
+    }
+    Ok(bytes.into())
+}
 
 /// What a record holds, with its layers. Commits that are still only in a log are no part of it.
 pub struct StoredPages {
@@ -33,7 +45,7 @@ pub struct StoredPages {
 impl StoredPages {
     /// Reads the layers' indexes. An entity that has no pages yet is given an empty database's one.
     pub async fn open(record: &EntityRecord, read: ReadRange) -> Result<Self, Damaged> {
-        let open = |&layer: &roost_format::LayerRef| {
+        let open = |&layer: &LayerRef| {
             let (key, read) = (keys::layer(&record.name, layer.id), read.clone());
             async move {
                 let head = read(key.clone(), 0..layer.index_bytes.into()).await?;

@@ -24,7 +24,7 @@ pub use self::outline::{Holder, LayerOutline, Outline};
 use crate::cache;
 use crate::config::Config;
 use crate::entity::{read_record, replay};
-use crate::files::StoredPages;
+use crate::files::{StoredPages, unpack_all};
 use crate::observe::Metrics;
 use crate::request::Damaged;
 use crate::store::{Purpose, Store};
@@ -111,13 +111,7 @@ impl Inspector {
             async move { store.range(WHY, &key, range).await }.boxed()
         });
         let key = keys::entity(&state.record.name);
-        let unpack = move |pages: Vec<PackedPage>| {
-            let mut bytes = Vec::with_capacity(pages.len() * PAGE_BYTES);
-            for page in pages {
-                bytes.extend_from_slice(&*page.unpack().map_err(Damaged::at(&key))?);
-            }
-            Ok(bytes.into())
-        };
+        let unpack = move |pages: Vec<PackedPage>| unpack_all(&pages).map_err(Damaged::at(&key));
         let pages = Arc::new(StoredPages::open(&state.record, read).await?);
         Ok(pages.stretches().and_then(move |pages| std::future::ready(unpack(pages))).boxed())
     }
