@@ -58,7 +58,7 @@ in `crates/sim/tests/scenarios`.
   after the healing.
 - **Cause.** The log may always write two segments a second, but below 8 writes/s a node its deletes were sure of only one key a second.
 - **Missed** because it takes both that budget and many minutes.
-- **Fix.** A batch of deletes has room for at least four keys. Scenario: `segments_do_not_pile_up_on_a_budget_that_the_log_alone_uses_up`.
+- **Fix.** A batch of deletes has room for at least four keys. Its scenario went with the deleting of segments ([ring-of-slots.md](ring-of-slots.md)).
 
 ## A healthy node was sealed as it joined
 
