@@ -35,6 +35,9 @@ class Faults:
         healed = await until(self.fleet.is_ready, HEAL_LIMIT_S)
         dead = [node.name for node in self.fleet.nodes if node.process.poll() is not None]
         self.record.add("heal", began=began, ended=self.record.now(), healed=healed, dead=dead)
+        for node in self.fleet.nodes:
+            if node.name in dead:
+                print(node.last_words(), flush=True)
 
     @contextlib.contextmanager
     def noted(self, kind, *nodes):

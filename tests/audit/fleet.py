@@ -19,6 +19,7 @@ BUCKET_FLAGS = """--latency=cloud --stall-fraction=0.002 --lost-reply-fraction=0
 # Caches so small that checkpoints, layers, merges and the disk are all in constant use.
 NODE_FLAGS = "--threads=2 --cache-mb=24 --disk-mb=32".split()
 PR_SET_PDEATHSIG = 1
+LAST_LINES = 20
 
 
 def die_with_parent():
@@ -87,6 +88,11 @@ class Node:
 
     def thaw(self):
         self.process.send_signal(signal.SIGCONT)
+
+    def last_words(self):
+        """For a process that has ended unbidden. A negative status is the signal that ended it."""
+        lines = (self.fleet.logs / f"{self.name}.log").read_text(errors="replace").splitlines()
+        return "\n    ".join([f"{self.name} has ended with status {self.process.returncode}:", *lines[-LAST_LINES:]])
 
     def wipe(self):
         shutil.rmtree(self.disk)
