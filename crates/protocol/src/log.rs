@@ -258,7 +258,7 @@ impl<T> Log<T> {
         self.forget_needless_flights();
     }
 
-    /// The term's record now has packs with all that was appended before `landed_to` was `floor`.
+    /// The term's record now has packs with all that was appended while `next_slot` was below `floor`.
     pub fn handle_published(&mut self, floor: Slot, now: Instant) {
         assert!(
             (self.floor.0..=self.landed_to).contains(&floor),
@@ -270,6 +270,10 @@ impl<T> Log<T> {
     /// The slots that may be used before the floor has to move.
     pub fn room(&self) -> u64 {
         self.ring.end(self.floor.0).0 - self.next_slot.0
+    }
+
+    pub fn next_slot(&self) -> Slot {
+        self.next_slot
     }
 
     pub fn landed_to(&self) -> Slot {

@@ -180,8 +180,11 @@ impl Log {
         if now.phase == Phase::Open
             || now.phase == Phase::Sealing && self.has(Flaw::FloorMovesWhileSealing)
         {
-            let packed =
-                if self.has(Flaw::PackOnlyWhatIsDurable) { owner.durable() } else { owner.sent() };
+            let packed = if self.has(Flaw::PackOnlyWhatIsDurable) {
+                owner.durable()
+            } else {
+                owner.packable()
+            };
             let floor = Floor { slot: owner.landed_to() as u8, packed };
             next.step(Step::Roll, |s| s.rolled = floor);
             next.step(Step::Publish, |s| s.published = s.rolled);

@@ -50,7 +50,8 @@ impl<const SLOTS: usize> Owner<SLOTS> {
         self.landed.before_gap()
     }
 
-    pub fn sent(&self) -> Set {
-        self.segments().iter().flat_map(|commits| commits.iter()).collect()
+    /// The least that the next pack holds: what was sent below its floor, landed or not.
+    pub fn packable(&self) -> Set {
+        self.segments[..self.landed_to()].iter().flat_map(|commits| commits.iter()).collect()
     }
 }

@@ -37,6 +37,8 @@ struct State {
     log: Log<Arc<Gate>>,
     /// Waiting for the next pack, durable or not, so that no record can hold the floor back.
     unpacked: Vec<(LogRecord, Arc<Gate>)>,
+    /// The first slot that each of those could be sent in.
+    first_slots: Vec<Slot>,
     /// While the shipper keeps its pace, appending needs to wake no thread.
     idle: bool,
 }
@@ -52,7 +54,12 @@ impl Shipper {
     pub fn new(record: &TermRecord, tasks: Tasks, lease: Duration) -> Self {
         let log = Log::new(record.ring, tasks.now());
         Self {
-            state: Mutex::new(State { log, unpacked: Vec::new(), idle: false }),
+            state: Mutex::new(State {
+                log,
+                unpacked: Vec::new(),
+                first_slots: Vec::new(),
+                idle: false,
+            }),
             cells: Cells::new(record.member.term, record.ring),
             proof: Mutex::default(),
             work_arrived: Notify::new(),
@@ -66,6 +73,7 @@ impl Shipper {
     pub fn append(&self, record: LogRecord, gate: Arc<Gate>) {
         self.give_work(|state| {
             state.unpacked.push((record.clone(), gate.clone()));
+            state.first_slots.push(state.log.next_slot());
             state.log.append(record, gate);
         });
     }
@@ -111,10 +119,16 @@ impl Shipper {
         self.state.lock().log.room()
     }
 
-    /// The records that were appended since the last call, and the floor once they are packed.
+    /// A new floor, and the records that must be packed before it is published.
+    ///
+    /// Those that came after the newest landed segment was sent stay behind. So no commit enters
+    /// the bucket unless the log was alive after it ran, whatever this node's clock says.
     pub(super) fn take_unpacked(&self) -> (Vec<(LogRecord, Arc<Gate>)>, Slot) {
         let mut state = self.state.lock();
-        (std::mem::take(&mut state.unpacked), state.log.landed_to())
+        let floor = state.log.landed_to();
+        let count = state.first_slots.partition_point(|&first| first < floor);
+        state.first_slots.drain(..count);
+        (state.unpacked.drain(..count).collect(), floor)
     }
 
     pub(super) fn handle_published(&self, floor: Slot) {

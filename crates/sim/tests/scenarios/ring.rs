@@ -6,7 +6,7 @@ use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::{BucketFault, Climate};
 
-use crate::stage::{ROUND_TRIP, config, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, config, play, seconds};
 
 /// Every write of the bad spell lands unheard, so a round later every condition is out of date.
 #[test]
@@ -67,5 +67,27 @@ fn damage_to_a_segment_that_was_packed_long_ago_stops_nothing() {
         assert!(old.iter().all(|key| stage.bucket.bytes(key) != b"nonsense"));
         assert_eq!(stage.times(Moment::SealBegun), 0);
         stage.read_back(4).await;
+    });
+}
+
+/// The owner trusts an old proof, since its clock stood still, and its packs get through while its
+/// segments do not. An heir that found the write would answer with a receipt from the old epoch.
+#[test]
+fn a_write_that_ran_after_the_last_segment_stays_out_of_the_packs() {
+    play(1, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let owner = stage.owner(0);
+        let host = stage.host(owner).unwrap();
+        let _no_log = stage.bucket.inject(Some(owner), BucketFault::StallUnder("log/"));
+        let paused = (host.freeze(None), host.stop_clock());
+        stage.sim.sleep(stage.config.lease * 2).await;
+        drop(paused);
+        let replace_the_owner = async {
+            stage.sim.sleep(seconds(8)).await;
+            stage.crash(owner);
+            stage.grow(1).await;
+        };
+        futures::join!(stage.write(0, ROW), replace_the_owner);
+        stage.read_back(1).await;
     });
 }
