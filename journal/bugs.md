@@ -289,3 +289,21 @@ in `crates/sim/tests/scenarios`.
 - **Missed** because the hops are cheap on a fast, busy machine, and no test timed a long scan aside.
 - **Fix.** Aside, a read is first tried on the spot. On the same machines seed 1 then read back in 9.5 s, and `storm` in 86 s and not 210. The audit's quickest scans went from 6 s to under 4.
   Its other two read-backs hardly changed, at 8 to 9 s, so the hops may not be all that went wrong in seed 1.
+
+## A write got into a pack although no segment had landed for over a lease
+
+- **Found** by the simulator's check of P3, in seed 3,098,421 on `2909ef5`. An owner was frozen for 9.6 s with its clock stopped, woke unsealed, ran a write on
+  its old proof, and published it in a pack. It sent no segment in the 2 s before it was sealed, and its heir answered from the receipt. Nothing was lost or applied twice.
+- **Cause.** A pack took every record that had been appended, so it was a second way into the bucket that needed no proof. We first thought the check wrong,
+  since the owner had won a renewal. But the system can keep the stricter promise for nothing, so the check is as it was.
+- **Missed** because it takes a stopped clock, and a log that is silent while the lease is not: one seed in 100,000.
+- **Fix.** A pack takes only the records from before the newest landed segment was sent. The others can only be in slots above its floor.
+  Scenario: `a_write_that_ran_after_the_last_segment_stays_out_of_the_packs`.
+
+## Dead terms stayed listed for minutes too long
+
+- **Found** by the simulator's check of garbage, in five seeds of 141,000. No data was at stake.
+- **Causes.** In seed 3,052,105 a node died as it joined, and its mark landed 108 s later. The term was then sealed, and kept for six more minutes in case of late writes that it could not have made.
+  In seed 7,484 some 200 terms were due for their last sweep at once, on a budget that gives clean-up one turn a second. Each of a sweep's four requests stood in line behind all the other sweeps.
+- **Missed** because the first needs a death within one round trip of joining and a very late write, and the second a long storm on a fleet that has outgrown its budget ninefold.
+- **Fix.** A term that never landed a segment is swept once. A sweep's listings and its last deletion go on the turn of its swap. Scenarios: `sweeps.rs`.

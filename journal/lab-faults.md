@@ -93,10 +93,3 @@ We ran that fault alone as well as the whole workload. Runs that broke P5:
 
 In the long waits, requests time out until about 12 s and are then refused. We first blamed the limit on calls. But each request had also been sent three or four times while it waited, and every copy was run.
 The wider limit helped only once those were gone: the same five machines then passed. It is rarer now, and not cured.
-
-### Open in the simulator
-
-- **Late sweeps** (seeds 7,484 and 7,837 before `42b76b6`, 49,524 on it, and 3,052,105). A dead term was still listed when the check's time ran out. In 7,837 its mark had landed 110 s late, and the last sweep waits 360 s from first sight.
-  In 7,484 sweeps of many terms were still under way, at 34 writes a second. We did not trace the other two. No data is at stake.
-- **Seed 3,098,421, against P3.** A node was frozen for 9.6 s with its clock stopped, and not sealed meanwhile. It woke, ran a write, and published it in a pack by renewing its lease. Only then was it sealed, and its heir answered from the
-  receipt. The check counts only segments as contact with the bucket, so it took that node to be cut off. We think that the check is wrong, and have not changed it. We do not know why the node sent no segment in those 2 s.

@@ -74,7 +74,7 @@ pub(crate) enum Purpose {
     Claim,
     /// A read of a dead term's packs. Many claims wait for each, so it goes ahead of their line.
     Estate,
-    /// Packs, and checkpoints that have had their turn.
+    /// Packs, and checkpoints and sweeps that have had their turn.
     Upkeep,
     Cleanup,
 }

@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use roost_format::{Damage, Stored, TermId, TermRecord, TermState, keys};
+use roost_format::{Damage, Slot, Stored, TermId, TermRecord, TermState, keys};
+use roost_protocol::log::WINDOW;
 
 use super::watch::rank;
 use crate::entity::{self, orphans};
@@ -43,12 +44,11 @@ impl Sweeps {
         self.0.retain(|dead, _| listed.contains(dead));
         let peers = roster.open_terms();
         for &dead in listed {
-            if roster.record(dead).is_none_or(|record| record.state != TermState::Sealed) {
-                continue;
-            }
+            let is_sealed = |record: &Arc<TermRecord>| record.state == TermState::Sealed;
+            let Some(record) = roster.record(dead).filter(is_sealed) else { continue };
             let new = || Sweep {
                 due: now + DELAY,
-                quiet_from: now + LATE_WRITES,
+                quiet_from: now + if never_served(&record) { DELAY } else { LATE_WRITES },
                 has_finished: Arc::default(),
             };
             let Sweep { due, quiet_from, has_finished } = self.0.entry(dead).or_insert_with(new);
@@ -63,7 +63,7 @@ impl Sweeps {
                 term.tasks.spawn(Lane::Background, async move {
                     match (sweep(&node, dead).await, is_last) {
                         (true, true) => {
-                            node.store.delete(Purpose::Cleanup, &[keys::member(dead)]).await;
+                            node.store.delete(Purpose::Upkeep, &[keys::member(dead)]).await;
                         }
                         (finished, _) => has_finished.store(finished, Ordering::Relaxed),
                     }
@@ -71,6 +71,12 @@ impl Sweeps {
             }
         }
     }
+}
+
+/// Such a term had no proof, and so no commit to pack, and every segment that it sent meets a seal.
+/// Its mark may be all that it got into the bucket, minutes after its process had died.
+fn never_served(sealed: &TermRecord) -> bool {
+    sealed.untidy.is_empty() && (0..WINDOW).all(|slot| sealed.seals.contains(&Slot(slot)))
 }
 
 /// For a term that this node went on writing for, perhaps long after it was sealed and swept.
@@ -122,8 +128,10 @@ async fn try_to_sweep(node: &Arc<Shared>, dead: TermId) -> Result<bool, Damaged>
         return Ok(false);
     }
     node.roster.learn(swept);
-    let packs = store.list(Purpose::Cleanup, &keys::packs(dead), None).await;
-    let mut segments = store.list(Purpose::Cleanup, &keys::log(dead), None).await;
+    // The swap was this sweep's turn. On a short budget, with a turn for each request, many sweeps
+    // would all be nearly done and none would finish.
+    let packs = store.list(Purpose::Upkeep, &keys::packs(dead), None).await;
+    let mut segments = store.list(Purpose::Upkeep, &keys::log(dead), None).await;
     let seals: BTreeSet<_> = record.seals.iter().map(|&slot| record.key_of(slot)).collect();
     segments.retain(|key| !seals.contains(key));
     store.delete(Purpose::Cleanup, &[packs, segments].concat()).await;

@@ -11,4 +11,5 @@ mod partitions;
 mod ring;
 mod scans;
 mod stage;
+mod sweeps;
 mod transfers;

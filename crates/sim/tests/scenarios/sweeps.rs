@@ -1,0 +1,45 @@
+//! How soon dead terms leave the list of members.
+
+use roost_format::keys;
+use roost_node::Config;
+use roost_sim::check::Moment;
+use roost_sim::world::{BucketFault, Machine};
+
+use crate::stage::{Stage, config, play, seconds};
+
+fn listed(stage: &Stage) -> usize {
+    stage.bucket.keys(keys::MEMBERS).len()
+}
+
+#[test]
+fn a_term_that_never_served_is_not_listed_for_long_however_late_its_mark_lands() {
+    play(2, config(), async |stage| {
+        let (begun, newcomer) = (stage.audit.next(Moment::TermBegun), Machine(2));
+        stage.start(newcomer);
+        begun.await;
+        let held = stage.bucket.inject(Some(newcomer), BucketFault::StallUnder("members/"));
+        stage.sim.sleep(seconds(1)).await;
+        stage.crash(newcomer);
+        stage.sim.sleep(seconds(100)).await;
+        drop(held);
+        stage.until(|| listed(&stage) == 3).await;
+        assert!(stage.sim.eventually(seconds(90), || listed(&stage) == 2).await);
+    });
+}
+
+#[test]
+fn each_last_sweep_takes_one_turn_of_a_short_budget() {
+    const DEAD: usize = 50;
+    play(1, Config { bucket_writes_per_s: 2.0, ..config() }, async |stage| {
+        let machine = stage.running()[0];
+        for _ in 0..DEAD {
+            stage.crash(machine);
+            stage.start(machine);
+            stage.until(|| stage.has_settled()).await;
+        }
+        stage.sim.sleep(seconds(360)).await;
+        assert!(listed(&stage) > DEAD / 2);
+        let turns = seconds(DEAD as u64 * 3 / 2);
+        assert!(stage.sim.eventually(turns, || listed(&stage) == 1).await, "{}", listed(&stage));
+    });
+}
