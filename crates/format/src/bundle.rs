@@ -51,13 +51,16 @@ pub struct Segment {
     pub slot: Slot,
     /// Earlier slots that have made commits durable. A sealer can tell from this that one was removed.
     pub witnessed: Vec<Slot>,
+    /// From its first send, neither this segment nor an earlier one is trusted as a proof for longer.
+    pub trust_ms: u16,
     pub records: Vec<LogRecord>,
 }
 
 impl Segment {
     /// The same segment always gives the same bytes, which a resend depends on.
     pub fn encode(&self, term: TermId) -> Bytes {
-        assemble(Label::Segment(term, self.slot), self.witnessed.clone(), self.records.iter())
+        let label = Label::Segment(term, self.slot);
+        assemble(label, self.witnessed.clone(), self.trust_ms, self.records.iter())
     }
 }
 
@@ -89,6 +92,7 @@ impl Run {
 #[derive(Serialize, Deserialize)]
 struct StoredIndex {
     witnessed: Vec<Slot>,
+    trust_ms: u16,
     runs: Vec<Run>,
 }
 
@@ -100,6 +104,7 @@ impl Stored for StoredIndex {
 pub struct Index {
     pub label: Label,
     pub witnessed: Vec<Slot>,
+    pub trust_ms: u16,
     /// Each run, with its place in the bundle.
     pub runs: Vec<(Run, Range<u64>)>,
 }
@@ -109,7 +114,7 @@ impl Index {
     pub fn decode(head: &[u8]) -> Result<Self, Damage> {
         let (label, index) = (Label::of(head)?, index_place(head)?);
         let mut offset = index.end as u64;
-        let StoredIndex { witnessed, runs } =
+        let StoredIndex { witnessed, trust_ms, runs } =
             StoredIndex::decode(head.get(index).ok_or(Damage::Malformed)?)?;
         let place = |run: Run| {
             let start = offset;
@@ -119,7 +124,12 @@ impl Index {
                 .ok_or(Damage::Malformed)?;
             Ok((run, start..offset))
         };
-        Ok(Self { label, witnessed, runs: runs.into_iter().map(place).collect::<Result<_, _>>()? })
+        Ok(Self {
+            label,
+            witnessed,
+            trust_ms,
+            runs: runs.into_iter().map(place).collect::<Result<_, _>>()?,
+        })
     }
 }
 
@@ -135,12 +145,13 @@ pub fn index_place(bundle: &[u8]) -> Result<Range<usize>, Damage> {
 }
 
 pub fn encode<'a>(label: Label, records: impl Iterator<Item = &'a LogRecord> + Clone) -> Bytes {
-    assemble(label, Vec::new(), records)
+    assemble(label, Vec::new(), 0, records)
 }
 
 fn assemble<'a>(
     label: Label,
     witnessed: Vec<Slot>,
+    trust_ms: u16,
     records: impl Iterator<Item = &'a LogRecord> + Clone,
 ) -> Bytes {
     let mut runs: Vec<Run> = Vec::new();
@@ -155,7 +166,7 @@ fn assemble<'a>(
         }
     }
     let record_bytes: u64 = runs.iter().map(|run| run.bytes).sum();
-    let (label, index) = (label.encode(), StoredIndex { witnessed, runs }.encode());
+    let (label, index) = (label.encode(), StoredIndex { witnessed, trust_ms, runs }.encode());
     let mut bundle = Vec::with_capacity(index.len() + (Label::BYTES + record_bytes) as usize);
     bundle.put_u8(label.len() as u8);
     bundle.put_slice(&label);

@@ -11,6 +11,7 @@ mod node;
 mod observe;
 mod request;
 mod shares;
+mod steps;
 mod store;
 mod takeover;
 mod tasks;

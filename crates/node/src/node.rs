@@ -161,6 +161,10 @@ impl Node {
                 node.tasks.within(node.config.patience, heard).await;
                 Bytes::new()
             }
+            Some(Message::LastPack(pack)) => {
+                node.estates.expect(pack);
+                Bytes::new()
+            }
             Some(Message::Strays { name, layers }) => {
                 encode(&Box::pin(entity::orphans::remove_as_owner(node, &name, layers)).await)
             }

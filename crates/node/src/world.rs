@@ -123,6 +123,10 @@ pub enum Condition {
 }
 
 impl Condition {
+    pub(crate) fn of(found: Option<Object>) -> Self {
+        found.map_or(Self::Absent, |found| Self::Matches(found.version))
+    }
+
     pub fn holds_for(&self, found: Option<&Object>) -> bool {
         match self {
             Self::Absent => found.is_none(),

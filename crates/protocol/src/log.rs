@@ -27,12 +27,14 @@ const WITNESSED: usize = 16;
 
 /// How long a sealer waits after seeing the newest segment: `F` in the design.
 pub const PROOF_OUTLASTED: Duration = Duration::from_secs(2);
-/// How long the owner trusts a proof. The difference is for clocks that run at different rates.
+/// The longest that the owner trusts a proof. The difference is for clocks that run at different rates.
 pub const PROOF_TRUSTED: Duration = Duration::from_millis(1800);
+/// A busy log has its next proof long before this, so it asks for less, and is sealed sooner.
+pub const PROOF_TRUSTED_WHEN_BUSY: Duration = Duration::from_millis(900);
 
-/// A proof of this age is renewed by an empty segment, which no load can make slow, and that is
-/// tried again at the shorter interval.
-const HEARTBEAT: Duration = Duration::from_millis(800);
+/// A proof that has had this much of its trust is renewed by an empty segment, which no load can
+/// make slow, and that is tried again at the interval.
+const HEARTBEAT_NINTHS: u32 = 4;
 const HEARTBEAT_RETRY: Duration = Duration::from_millis(250);
 
 /// A record rides in this many segments in a row. More would add bytes and hardly any speed.
@@ -79,6 +81,10 @@ pub struct Log<T> {
     wanted_to: Slot,
     /// When the newest segment that landed was first sent.
     proof: Option<Instant>,
+    /// Until when that is trusted.
+    trusted_until: Instant,
+    /// The same for the newest segment that was sent.
+    trust_stated_until: Instant,
     last_sent: Option<Instant>,
     last_bulk_sent: Option<Instant>,
     last_heartbeat: Option<Instant>,
@@ -143,6 +149,8 @@ impl<T> Log<T> {
             landed_to: Slot(0),
             wanted_to: Slot(0),
             proof: None,
+            trusted_until: now,
+            trust_stated_until: now,
             last_sent: None,
             last_bulk_sent: None,
             last_heartbeat: None,
@@ -200,7 +208,8 @@ impl<T> Log<T> {
             }
         }
         let heartbeat_gap = HEARTBEAT_RETRY.max(gap * 2);
-        let heartbeat = after(self.proof, HEARTBEAT).max(after(self.last_heartbeat, heartbeat_gap));
+        let stale = self.proof.map_or(now, |sent| renewal_due(sent, self.trusted_until - sent));
+        let heartbeat = stale.max(after(self.last_heartbeat, heartbeat_gap));
         if now >= heartbeat {
             self.last_heartbeat = Some(now);
             return self.send(&[], now);
@@ -223,6 +232,8 @@ impl<T> Log<T> {
         let Some(flight) = self.flights.remove(&slot) else { return Vec::new() };
         self.landed_to = self.landed_to.max(slot.next());
         self.proof = self.proof.max(Some(flight.first_sent));
+        let trust = Duration::from_millis(flight.segment.trust_ms.into());
+        self.trusted_until = self.trusted_until.max(flight.first_sent + trust);
         self.unanswered_since = None;
         let spell = self.health.filter(|&(_, latest)| now - latest <= HEALTH_GAP);
         self.health = Some((spell.map_or(now, |(first, _)| first), now));
@@ -285,6 +296,15 @@ impl<T> Log<T> {
         self.proof
     }
 
+    /// No seal can end before this time.
+    pub fn trusted_until(&self) -> Instant {
+        self.trusted_until
+    }
+
+    pub fn is_all_durable(&self) -> bool {
+        self.pending.is_empty()
+    }
+
     /// Since when this node's writes have been landing without a break, if they are.
     pub fn healthy_since(&self, now: Instant) -> Option<Instant> {
         self.health.filter(|&(_, latest)| now - latest <= HEALTH_GAP).map(|(first, _)| first)
@@ -340,8 +360,8 @@ impl<T> Log<T> {
             pending.resend_at = now + RESEND + transfer * pending.sends.min(MAX_CARRIES);
         }
         let sequences = chosen.iter().map(|&index| self.pending[index].sequence).collect();
-        let segment =
-            Segment { slot, witnessed: self.witnessed.iter().copied().collect(), records };
+        let witnessed = self.witnessed.iter().copied().collect();
+        let segment = Segment { slot, witnessed, trust_ms: self.state_trust(now), records };
         let flight = Flight {
             first_sent: now,
             last_sent: now,
@@ -352,6 +372,17 @@ impl<T> Log<T> {
         };
         self.flights.insert(slot, flight);
         Step::Send(segment)
+    }
+
+    /// For a segment that is first sent now. A sealer goes by the newest segment alone, so none may
+    /// run out before an earlier one does.
+    fn state_trust(&mut self, now: Instant) -> u16 {
+        let is_fresh = |sent| now < renewal_due(sent, PROOF_TRUSTED_WHEN_BUSY);
+        let is_busy = !self.bucket_is_slow && self.proof.is_some_and(is_fresh);
+        let wanted = if is_busy { PROOF_TRUSTED_WHEN_BUSY } else { PROOF_TRUSTED };
+        let trust_ms = wanted.max(self.trust_stated_until - now).as_nanos().div_ceil(1_000_000);
+        self.trust_stated_until = now + Duration::from_millis(trust_ms as u64);
+        trust_ms as u16
     }
 
     /// At the window's end, only a slot that was already used can move it on.
@@ -371,6 +402,15 @@ impl<T> Log<T> {
     fn forget_needless_flights(&mut self) {
         self.flights.retain(|&slot, flight| slot >= self.landed_to || flight.writes_under_way > 0);
     }
+}
+
+fn renewal_due(sent: Instant, trust: Duration) -> Instant {
+    sent + trust * HEARTBEAT_NINTHS / 9
+}
+
+/// How long a sealer waits after seeing the newest segment, if that states this trust.
+pub fn outlasting(trust_ms: u16) -> Duration {
+    PROOF_OUTLASTED.min(PROOF_OUTLASTED * trust_ms.into() / PROOF_TRUSTED.as_millis() as u32)
 }
 
 #[cfg(test)]

@@ -2,12 +2,13 @@
 //! what is in the others.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{Damage, EntityName, Epoch, LogRecord, Loss, Ring, Slot, TermId, TxId};
 
-use crate::log::WINDOW;
+use crate::log::{PROOF_OUTLASTED, WINDOW, outlasting};
 
 /// A log from its floor on. Any sealer of the same term ends with the same records.
 pub struct Tail {
@@ -20,6 +21,8 @@ pub struct Tail {
     witnessed: BTreeSet<Slot>,
     /// One past the newest slot that holds a segment.
     used_to: Slot,
+    /// The newest segment whose index could be read, and the trust that it states.
+    trust_ms: Option<(Slot, u16)>,
     records: BTreeMap<(EntityName, Epoch, TxId), LogRecord>,
     /// `None` where not even the segment's index could be read.
     damaged: Vec<(Slot, Damage, Option<Run>)>,
@@ -37,6 +40,7 @@ impl Tail {
             seals: BTreeSet::new(),
             witnessed: BTreeSet::new(),
             used_to: sighted.map_or(floor, Slot::next).max(floor),
+            trust_ms: None,
             records: BTreeMap::new(),
             damaged: Vec::new(),
         }
@@ -66,16 +70,32 @@ impl Tail {
                 return self.damaged.push((slot, other.err().unwrap_or(Damage::Misplaced), None));
             }
         };
+        self.trust_ms = self.trust_ms.max(Some((slot, index.trust_ms)));
         self.witnessed.extend(index.witnessed);
         for (run, place) in index.runs {
             let clamp = |offset: u64| offset.min(content.len() as u64) as usize;
             match run.records(content.slice(clamp(place.start)..clamp(place.end))) {
-                Ok(records) => self
-                    .records
-                    .extend(records.into_iter().map(|r| ((r.name.clone(), r.epoch, r.txid), r))),
+                Ok(records) => self.add_records(records),
                 Err(damage) => self.damaged.push((slot, damage, Some(run))),
             }
         }
+    }
+
+    /// For an owner that seals its own log: segments that it knows have landed, and what they hold.
+    pub fn handle_remembered(&mut self, landed: Vec<Slot>, records: Vec<LogRecord>) {
+        self.used_to = landed.iter().map(|slot| slot.next()).fold(self.used_to, Slot::max);
+        self.segments.extend(landed);
+        self.add_records(records);
+    }
+
+    fn add_records(&mut self, records: Vec<LogRecord>) {
+        self.records.extend(records.into_iter().map(|r| ((r.name.clone(), r.epoch, r.txid), r)));
+    }
+
+    /// How long after the newest segment was seen the owner's proofs have all run out.
+    pub fn proof_outlasted(&self) -> Duration {
+        let of_newest = self.trust_ms.filter(|(slot, _)| slot.next() == self.used_to);
+        of_newest.map_or(PROOF_OUTLASTED, |(_, trust_ms)| outlasting(trust_ms))
     }
 
     /// The owner has no proof from this slot or a later one.
@@ -161,12 +181,30 @@ mod tests {
     #[test]
     fn a_segment_that_a_later_one_witnessed_is_missed() {
         let mut tail = Tail::new(TERM, RING, Slot(5), None);
-        let later =
-            Segment { slot: Slot(7), witnessed: vec![Slot(4), Slot(6)], records: Vec::new() };
+        let later = Segment {
+            slot: Slot(7),
+            witnessed: vec![Slot(4), Slot(6)],
+            trust_ms: 0,
+            records: Vec::new(),
+        };
         tail.handle_content(Slot(5), &bundle::seal());
         tail.handle_content(Slot(6), &bundle::seal());
         tail.handle_content(Slot(7), &later.encode(TERM));
         assert_eq!(tail.losses(), [Loss { slot: Slot(6), entity: None }]);
+    }
+
+    #[test]
+    fn only_the_newest_segment_can_shorten_the_wait_for_proofs() {
+        let busy = |slot| {
+            let (witnessed, records) = (Vec::new(), Vec::new());
+            Segment { slot: Slot(slot), witnessed, trust_ms: 900, records }.encode(TERM)
+        };
+        let mut tail = Tail::new(TERM, RING, Slot(5), None);
+        assert_eq!(tail.proof_outlasted(), PROOF_OUTLASTED);
+        tail.handle_content(Slot(5), &busy(5));
+        assert_eq!(tail.proof_outlasted(), Duration::from_secs(1));
+        tail.handle_content(Slot(6), &"nonsense".into());
+        assert_eq!(tail.proof_outlasted(), PROOF_OUTLASTED);
     }
 
     #[test]

@@ -91,11 +91,17 @@ impl Suspicion {
     /// A look at the log was begun at `asked`.
     ///
     /// Silence counts only while our own writes were landing, so a stall of the whole bucket, or a
-    /// pause of this node, accuses nobody.
-    pub fn handle_look(&mut self, found: Sighting, asked: Instant, healthy_since: Option<Instant>) {
+    /// pause of this node, accuses nobody. Returns the first sight of the newest segment.
+    pub fn handle_look(
+        &mut self,
+        found: Sighting,
+        asked: Instant,
+        healthy_since: Option<Instant>,
+    ) -> Sighting {
         let earlier = self.sighting.filter(|earlier| found.newest <= earlier.newest);
         let sighting = *self.sighting.insert(earlier.unwrap_or(found));
         self.silence = healthy_since.map_or(Duration::ZERO, |since| asked - since.max(sighting.at));
+        sighting
     }
 
     pub fn sighting(&self) -> Option<Sighting> {

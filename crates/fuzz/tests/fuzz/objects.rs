@@ -153,7 +153,7 @@ fn a_run_that_claims_gigabytes_takes_no_memory() {
         let Index { witnessed, runs, .. } = Index::decode(stored).unwrap();
         let mut runs: Vec<Value> = runs.iter().map(|(run, _)| json!(run)).collect();
         runs.last_mut().unwrap()["bytes"] = json!(1u64 << 37);
-        let index = forge::BundleIndex(witnessed, serde_json::from_value(runs.into()).unwrap());
+        let index = forge::BundleIndex(witnessed, 0, serde_json::from_value(runs.into()).unwrap());
         let forged = forge::with_index(stored, &index.encode());
         refer_to_pack(&mut objects, stored, &forged);
         objects.insert(key.clone(), forged);

@@ -21,10 +21,10 @@ use super::checkpoint::{is_new_to, pack_pages};
 use super::home::Home;
 use super::layer::Layer;
 use super::resident::Resident;
-use super::steps::Steps;
 use super::table::Absent;
 use crate::node::Shared;
 use crate::request::Damaged;
+use crate::steps::Steps;
 use crate::store::{Purpose, Store, Written};
 use crate::takeover::Unreadable;
 use crate::tasks::{Tasks, unless, until};
@@ -223,8 +223,8 @@ async fn inherit(
     };
     // It goes on beside the read that counts, which would otherwise begin its fetches anew.
     let read_ahead = async {
-        if known.state == TermState::Sealing {
-            let _ = node.estates.commits(node, why, &known, record).await;
+        if known.state == TermState::Sealing && why == Purpose::Estate {
+            node.estates.read_ahead(node, &known, record).await;
         }
         std::future::pending::<()>().await;
     };

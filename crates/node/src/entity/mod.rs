@@ -16,7 +16,6 @@ mod replace;
 mod resident;
 mod serve;
 mod shed;
-mod steps;
 mod table;
 mod visits;
 mod whole;

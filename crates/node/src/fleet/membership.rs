@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use roost_format::{TermId, TermRecord, TermState, keys};
+use roost_format::{Member, PackRef, TermId, TermRecord, TermState, keys};
 
 use super::messages::{Message, encode};
 use super::probe::ping;
@@ -23,6 +23,9 @@ const RENEWED_WITHIN: Duration = Duration::from_secs(6);
 const ANNOUNCEMENTS: usize = 12;
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(250);
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
+/// Peers that are starting too may be between refusing and answering, which passes at once.
+const SECOND_TRIES: u32 = 2;
+const SECOND_TRY_AFTER: Duration = Duration::from_millis(50);
 
 pub(crate) async fn follow(node: Arc<Shared>) {
     let mut sweeps = Sweeps::default();
@@ -50,17 +53,26 @@ pub(crate) async fn refresh(node: &Shared) -> Vec<TermId> {
 }
 
 /// Tells everyone of a change to a term's record.
-///
-/// Those who join in the next seconds are told too, for they may have read the record just too soon.
 pub(crate) fn announce(node: &Arc<Shared>, term: TermId) {
     let Some(record) = node.roster.record(term) else { return };
-    let (sender, message) = (node.clone(), encode(&Message::News(Box::new((*record).clone()))));
+    tell_all(node, &Message::News(Box::new((*record).clone())), Some(record.member.clone()));
+}
+
+/// Lets heirs read a term's last pack while the seal that will name it is finished.
+pub(crate) fn foretell(node: &Arc<Shared>, pack: PackRef) {
+    node.estates.expect(pack);
+    tell_all(node, &Message::LastPack(pack), None);
+}
+
+/// Those who join in the next seconds are told too, for they may have looked just too soon.
+fn tell_all(node: &Arc<Shared>, message: &Message, also: Option<Member>) {
+    let (sender, message) = (node.clone(), encode(message));
     node.tasks.spawn(Lane::Requests, async move {
         let mut told = BTreeSet::new();
         let mut calls = FuturesUnordered::new();
         for _ in 0..ANNOUNCEMENTS {
             let peers = sender.roster.open_terms();
-            let members = peers.iter().map(|peer| &peer.member).chain([&record.member]);
+            let members = peers.iter().map(|peer| &peer.member).chain(&also);
             let new =
                 members.filter(|to| to.address != sender.config.address && told.insert(to.term));
             calls.extend(new.map(|to| sender.network.call(&to.address, message.clone())));
@@ -90,6 +102,7 @@ pub(crate) async fn handle_news(node: &Shared, news: TermRecord) {
 /// are far likelier to be the dead of a fleet that is restarting than a firewall.
 pub(crate) async fn wait_until_reachable(node: &Shared, just_started: bool) {
     let mut last_changes = BTreeMap::new();
+    let mut second_tries = if just_started { SECOND_TRIES } else { 0 };
     loop {
         let mut peers = node.roster.open_terms();
         peers.retain(|peer| peer.member.address != node.config.address);
@@ -116,6 +129,11 @@ pub(crate) async fn wait_until_reachable(node: &Shared, just_started: bool) {
         let confirmed = answers.filter(|&yes| std::future::ready(yes)).take(needed).count();
         if node.tasks.within(ANSWER_LIMIT, confirmed).await == Some(needed) {
             return;
+        }
+        if second_tries > 0 {
+            second_tries -= 1;
+            node.tasks.sleep(SECOND_TRY_AFTER).await;
+            continue;
         }
         tracing::warn!("most of the fleet cannot reach this node, so it takes no entities");
         node.tasks.sleep_about(ANSWER_LIMIT / 2).await;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use roost_engine::Caller;
-use roost_format::{EntityName, LayerId, RequestKey, Slot, TermId, TermRecord};
+use roost_format::{EntityName, LayerId, PackRef, RequestKey, Slot, TermId, TermRecord};
 use roost_hrana::Endpoint;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,8 @@ pub(crate) enum Message {
     Call { to: TermId, call: Call },
     /// A term's record has changed to this.
     News(Box<TermRecord>),
+    /// A sealer has written this pack, and will probably name it.
+    LastPack(PackRef),
     /// The record of this entity of yours does not name these layers. Answered with whether you hold it.
     Strays { name: EntityName, layers: Vec<LayerId> },
     /// Answered with a [`Pong`].

@@ -15,7 +15,7 @@ use crate::node::Shared;
 use crate::world::CallError;
 
 /// How long a direct answer may take before others are asked to try too.
-const HEAD_START: Duration = Duration::from_millis(300);
+pub(crate) const HEAD_START: Duration = Duration::from_millis(300);
 const LIMIT: Duration = Duration::from_millis(500);
 const RELAYS_ASKED: usize = 2;
 
@@ -55,7 +55,7 @@ pub(crate) async fn probe(node: &Shared, peer: &Peer) -> Probe {
         Err(_) => Probe::Unreachable,
     };
     if let Some(pong) = pong.ok().filter(|_| probe != Probe::Gone) {
-        *peer.landed_to.lock() = pong.landed_to;
+        *peer.landed_to.lock() = Some(pong.landed_to);
     }
     let is_unreachable = matches!(probe, Probe::Gone | Probe::Refused | Probe::Unreachable);
     peer.unreachable.store(is_unreachable, Ordering::Relaxed);

@@ -34,7 +34,7 @@ pub(crate) struct Peer {
     pub calls: Calls,
     pub clock: Mutex<PeerClock>,
     /// How far its log had come when it last answered a probe.
-    pub landed_to: Mutex<Slot>,
+    pub landed_to: Mutex<Option<Slot>>,
     shed: AtomicU8,
     route: Mutex<Route>,
 }

@@ -58,6 +58,10 @@ const UNHURRIED: Duration = Duration::from_millis(1500);
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(20);
 /// Transfers are expected to be no slower than this.
 const BYTES_PER_S: f64 = 4e6;
+/// A whole failover waits for the last pack, so on a quick bucket that is expected to go this much faster.
+const SEAL_HASTE: u32 = 8;
+/// A seal waits for the slowest of its writes, so those up to this size are sent twice from the start.
+const SENT_TWICE_BYTES: u64 = 4 << 20;
 /// Deletes go in small batches, because the bucket counts each key.
 const DELETE_BATCH_S: f64 = 0.25;
 /// On the shortest budget deletes get one turn a second, and must still outrun what is written.
@@ -287,14 +291,21 @@ impl Store {
     {
         let hurry = if why.lane() == Lane::Background { UNHURRIED } else { Duration::ZERO };
         let _room = self.wait_for_turn(why, cost).await;
-        let mut slow = self.latency.lock().slow() + hurry + cost.transfer_time();
+        let is_pressed = why == Purpose::Seal && !self.is_slow();
+        let transfer = cost.transfer_time() / if is_pressed { SEAL_HASTE } else { 1 };
+        let mut slow = self.latency.lock().slow() + hurry + transfer;
         if why == Purpose::Claim && cost.pacer.is_throttled() {
             slow *= PATIENCE_WHEN_THROTTLED;
         }
         let mut copies: FuturesUnordered<_> =
             [self.attempt(why.priority(), cost, request())].into_iter().collect();
-        let mut hedge = None;
         let is_read = std::ptr::eq(cost.pacer, &raw const self.reads);
+        // A later copy of a write mostly finds that the slow one has landed, and needs a read as well.
+        if is_pressed && !is_read && cost.bytes <= SENT_TWICE_BYTES && !self.writes.is_throttled() {
+            cost.pacer.spend(Priority::Now, cost.requests).await;
+            copies.push(self.attempt(why.priority(), cost, request()));
+        }
+        let mut hedge = None;
         let longest_pause = match why {
             Purpose::Lease | Purpose::Seal | Purpose::Estate if is_read => {
                 LONGEST_PAUSE_OF_FAILOVER_READS

@@ -5,26 +5,33 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use quick_cache::UnitWeighter;
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
-    Damage, EntityName, EntityRecord, LogRecord, PackId, PackRef, TermRecord, keys,
+    Damage, EntityName, EntityRecord, LogRecord, PackId, PackRef, TermId, TermRecord, keys,
 };
 use roost_protocol::shares::{Share, Shares};
+use tokio::sync::Notify;
 
 use crate::cache::{self, BlockKey, Caches};
 use crate::node::Shared;
 use crate::request::Damaged;
 use crate::store::{Purpose, Store};
+use crate::tasks::until;
 
 /// A larger piece is read in parts of this size.
 const BLOCK_BYTES: u64 = 512 << 10;
 const BLOCKS_AT_ONCE: u64 = 64;
 const INDEXES_KEPT: usize = 512;
 
-/// The indexes of the packs that have been read lately. Each is fetched once however many want it.
-pub(crate) struct Estates(cache::Memory<PackId, Arc<Shares>, UnitWeighter>);
+pub(crate) struct Estates {
+    /// Of the packs that have been read lately. Each is fetched once however many want it.
+    indexes: cache::Memory<PackId, Arc<Shares>, UnitWeighter>,
+    /// The last packs that sealers have told of.
+    expected: cache::Memory<TermId, PackRef, UnitWeighter>,
+    foretold: Notify,
+}
 
 pub(crate) enum Unreadable {
     /// The term's record has changed since it was read, and so may the entity's have.
@@ -34,11 +41,31 @@ pub(crate) enum Unreadable {
 
 impl Default for Estates {
     fn default() -> Self {
-        Self(cache::new(INDEXES_KEPT, INDEXES_KEPT as u64, UnitWeighter))
+        Self {
+            indexes: cache::new(INDEXES_KEPT, INDEXES_KEPT as u64, UnitWeighter),
+            expected: cache::new(INDEXES_KEPT, INDEXES_KEPT as u64, UnitWeighter),
+            foretold: Notify::new(),
+        }
     }
 }
 
 impl Estates {
+    pub fn expect(&self, last_pack: PackRef) {
+        self.expected.insert(last_pack.id.term, last_pack);
+        self.foretold.notify_waiters();
+    }
+
+    /// Brings into the cache what [`Self::commits`] will want once `sealing` is fenced.
+    pub async fn read_ahead(&self, node: &Shared, sealing: &TermRecord, entity: &EntityRecord) {
+        let (store, blocks) = (&node.store, Some(&node.caches));
+        let frozen = self.packed(store, blocks, Purpose::Estate, sealing, entity);
+        let last = async {
+            let pack = until(&self.foretold, || self.expected.get(&sealing.member.term)).await;
+            self.records(store, blocks, Purpose::Estate, &pack, entity).await
+        };
+        let _ = join(frozen, last).await;
+    }
+
     /// The commits that follow `entity` in `dead`'s packs.
     pub async fn commits(
         &self,
@@ -84,7 +111,7 @@ impl Estates {
         pack: &PackRef,
     ) -> Result<Arc<Shares>, Damaged> {
         let fetch = async { Ok(Arc::new(Shares::new(index_of(store, why, pack).await?.runs))) };
-        self.0.get_or_insert_async(&pack.id, fetch).await
+        self.indexes.get_or_insert_async(&pack.id, fetch).await
     }
 
     async fn records(

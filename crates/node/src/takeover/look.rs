@@ -2,7 +2,7 @@
 //!
 //! A look may miss the newest, which only costs time. What it does find was in the bucket when it says.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use roost_format::bundle::Label;
@@ -10,49 +10,61 @@ use roost_format::{Slot, TermRecord};
 use roost_protocol::log::WINDOW;
 use roost_protocol::suspicion::Sighting;
 
+use super::slots::is_free;
 use crate::node::Shared;
 use crate::store::Purpose;
+use crate::world::Condition;
+
+pub(crate) struct Look {
+    pub sighting: Sighting,
+    /// The slots that were found free, and the condition on which a seal would take each.
+    pub free: BTreeMap<Slot, Condition>,
+}
 
 /// `known` is a segment that was seen before.
-pub(super) async fn look(node: &Shared, record: &TermRecord, known: Option<Slot>) -> Sighting {
-    let reported = || node.roster.peer(record.member.term).map(|peer| *peer.landed_to.lock());
-    let first = known.map_or(reported().unwrap_or(record.floor).0.saturating_sub(1), |slot| slot.0);
-    let near = first..first + WINDOW + 1;
-    // The log may have gone far since, and every cell tells roughly where it is.
-    let far = (near.end + WINDOW..first + record.ring.cells()).step_by(WINDOW as usize);
-    let found = newest_among(node, record, near.clone().chain(far)).await;
-    match found.newest {
-        Some(Slot(newest)) if !(first..near.end - 1).contains(&newest) => {
-            let further = newest_among(node, record, window_after(newest)).await;
-            if further.newest > found.newest { further } else { found }
+pub(super) async fn look(node: &Shared, record: &TermRecord, known: Option<Slot>) -> Look {
+    let reported = || *node.roster.peer(record.member.term)?.landed_to.lock();
+    let near = known.or_else(|| Some(Slot(reported()?.0.saturating_sub(1))));
+    let mut look =
+        Look { sighting: Sighting { newest: None, at: node.tasks.now() }, free: BTreeMap::new() };
+    if let Some(Slot(first)) = near {
+        look.read(node, record, first..=first + WINDOW).await;
+        if look.sighting.newest < Some(Slot(first + WINDOW)) {
+            return look;
         }
-        _ => found,
     }
+    // The log may be anywhere, and every cell tells roughly where.
+    let floor = record.floor.0;
+    look.read(node, record, (floor..floor + record.ring.cells()).step_by(WINDOW as usize)).await;
+    let next = look.sighting.newest.map_or(floor, |newest| newest.next().0);
+    look.read(node, record, next..next + WINDOW).await;
+    look
 }
 
-fn window_after(slot: u64) -> Range<u64> {
-    slot + 1..slot + 1 + WINDOW
-}
-
-async fn newest_among(
-    node: &Shared,
-    record: &TermRecord,
-    slots: impl Iterator<Item = u64>,
-) -> Sighting {
-    let segment_at = async |slot: Slot| {
-        let head = node.store.get(Purpose::Seal, &record.key_of(slot), Some(0..Label::BYTES)).await;
-        let newest = match head.map(|head| Label::of(&head.bytes)) {
-            Some(Ok(Label::Segment(term, held)))
-                if term == record.member.term
-                    && record.ring.cell(held) == record.ring.cell(slot) =>
-            {
-                Some(held)
-            }
-            _ => None,
+impl Look {
+    async fn read(&mut self, node: &Shared, record: &TermRecord, slots: impl Iterator<Item = u64>) {
+        let (term, ring) = (record.member.term, record.ring);
+        let head_of = async |slot: Slot| {
+            let key = record.key_of(slot);
+            let head = node.store.get(Purpose::Seal, &key, Some(0..Label::BYTES)).await;
+            (slot, head, node.tasks.now())
         };
-        Sighting { newest, at: node.tasks.now() }
-    };
-    let reads: Vec<_> = slots.map(Slot).map(&segment_at).collect();
-    let sightings = join_all(reads).await.into_iter();
-    sightings.max_by_key(|sighting| sighting.newest).expect("a window has slots")
+        let reads: Vec<_> = slots.map(Slot).map(&head_of).collect();
+        for (slot, head, at) in join_all(reads).await {
+            let newest = match head.as_ref().map(|head| Label::of(&head.bytes)) {
+                Some(Ok(Label::Segment(its_term, held)))
+                    if its_term == term && ring.cell(held) == ring.cell(slot) =>
+                {
+                    Some(held)
+                }
+                _ => None,
+            };
+            if newest > self.sighting.newest || self.sighting.newest.is_none() {
+                self.sighting = Sighting { newest, at };
+            }
+            if is_free(term, slot, head.as_ref()) {
+                self.free.insert(slot, Condition::of(head));
+            }
+        }
+    }
 }

@@ -4,10 +4,13 @@
 mod estate;
 mod look;
 mod seal;
+mod slots;
 mod sweep;
 mod watch;
 
 pub(crate) use estate::{Estates, Unreadable, following, index_of};
-pub(crate) use seal::{Wait, is_free, seal, seal_predecessors};
+pub(crate) use look::Look;
+pub(crate) use seal::{Leads, seal, seal_predecessors};
+pub(crate) use slots::{Remembered, is_free};
 pub(crate) use sweep::{Sweeps, sweep_own};
 pub(crate) use watch::watch;

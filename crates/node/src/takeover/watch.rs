@@ -5,21 +5,24 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::{join_all, join3, select};
+use futures::future::{join, join_all, join3, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use roost_format::TermId;
 use roost_protocol::suspicion::{self, Probe, RANK_STEP, Reason, Suspicion, WATCHERS};
 
-use super::look::look;
-use super::seal::{Wait, seal};
-use crate::fleet::probe::{ping, probe};
+use super::look::{Look, look};
+use super::seal::{Leads, seal};
+use crate::fleet::probe::{HEAD_START, ping, probe};
 use crate::fleet::roster::Peer;
 use crate::tasks::unless;
 use crate::term::Term;
 use crate::world::Instant;
 
+/// Each round pings the terms that this node watches.
+const ROUND: Duration = Duration::from_millis(250);
+/// The same for a term in doubt.
 const PING_EVERY: Duration = Duration::from_millis(400);
 const JUDGE_EVERY: Duration = Duration::from_millis(50);
 /// A term in doubt has its record read this often, in case an announcement was missed.
@@ -41,7 +44,7 @@ pub(crate) async fn watch(term: Arc<Term>) {
         let is_round = term.tasks.now() >= next_round;
         let peers = roster.open_terms();
         if is_round {
-            next_round = term.tasks.now() + PING_EVERY;
+            next_round = term.tasks.now() + ROUND;
             node.store.share_among(peers.len(), roster.sealing_terms().len());
         }
         for peer in peers.iter().filter(|peer| peer.member.term != term.id) {
@@ -84,12 +87,12 @@ fn is_our_turn(term: &Term, subject: TermId, since: Instant) -> bool {
 async fn look_into(term: &Term, peer: Arc<Peer>) {
     let verdict = unless(peer.over.cancelled(), gather_evidence(term, &peer)).await.flatten();
     peer.suspected.store(false, Ordering::Relaxed);
-    if let Some((reason, wait)) = verdict {
-        seal(&term.node, peer.member.term, reason, wait).await;
+    if let Some((reason, leads)) = verdict {
+        seal(&term.node, peer.member.term, reason, leads).await;
     }
 }
 
-async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
+async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Leads)> {
     let (node, subject) = (&term.node, peer.member.term);
     // A peer that answers is left to its watchers. In a stall, everyone would look into everyone.
     let is_cleared = |found| match found {
@@ -99,12 +102,15 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
         }
         Probe::Unreachable | Probe::Refused | Probe::Gone => false,
     };
-    let first = probe(node, peer).await;
+    let (first, glimpse) = probe_and_glimpse(term, peer).await;
     if is_cleared(first) {
         return None;
     }
     let began = term.tasks.now();
     let suspicion = Mutex::new(Suspicion::new(first, began));
+    if let Some((found, asked)) = glimpse {
+        suspicion.lock().handle_look(found.sighting, asked, term.log.healthy_since());
+    }
     // Whoever answers at its address now is the first in line.
     let line_opens = if first == Probe::Gone { began + RANK_STEP } else { began };
 
@@ -143,6 +149,7 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
         }
     };
     let judge = async {
+        let mut leads = Leads::default();
         loop {
             if is_our_turn(term, subject, line_opens) {
                 let verdict = suspicion.lock().verdict(term.tasks.now(), node.config.lease);
@@ -150,16 +157,18 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
                     Some(Reason::Refusing) if !is_outnumbered(term, subject).await => {
                         term.tasks.sleep(PING_EVERY / 2).await;
                     }
-                    Some(reason) => {
-                        return Some((reason, Wait::Since(suspicion.lock().sighting())));
+                    // With any other verdict the log has moved on since the last look.
+                    Some(reason @ (Reason::Silent | Reason::Unproven)) => {
+                        return Some((reason, leads));
                     }
+                    Some(reason) => return Some((reason, Leads::default())),
                     None => {}
                 }
                 let is_due = |since| {
                     suspicion.lock().is_look_due(term.tasks.now(), since, node.config.lease)
                 };
                 if term.log.healthy_since().is_some_and(is_due) {
-                    listen_to_log(term, subject, &suspicion).await;
+                    leads = listen_to_log(term, subject, &suspicion).await;
                     if verdict != suspicion.lock().verdict(term.tasks.now(), node.config.lease) {
                         continue;
                     }
@@ -173,12 +182,38 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Wait)> {
     unless(background, select(keep_probing, judge)).await?.factor_first().0
 }
 
-async fn listen_to_log(term: &Term, subject: TermId, suspicion: &Mutex<Suspicion>) {
-    let Some(record) = term.node.roster.record(subject) else { return };
+/// Silence is counted from the first sight of a log's newest segment. So the first in line looks as
+/// soon as an answer is late, and does not wait for the probe to give up. Also returns when it began to.
+async fn probe_and_glimpse(term: &Term, peer: &Peer) -> (Probe, Option<(Look, Instant)>) {
+    let (node, subject) = (&term.node, peer.member.term);
+    let mut glimpse = None;
+    let look_if_late = async {
+        term.tasks.sleep(HEAD_START).await;
+        // When the trouble may be everyone's, everyone would look.
+        let is_calm = !node.shedder.is_overloaded() && !node.store.is_throttled();
+        if is_calm
+            && peer.route().relay.is_none()
+            && rank(term, &node.roster.open_terms(), subject) == 0
+            && let Some(record) = node.roster.record(subject)
+        {
+            let asked = term.tasks.now();
+            glimpse = Some((look(node, &record, None).await, asked));
+        }
+        std::future::pending::<()>().await;
+    };
+    let found = unless(look_if_late, probe(node, peer)).await;
+    (found.expect("looking never ends"), glimpse)
+}
+
+/// Returns what would let a seal begin at once, should the log have stayed silent.
+async fn listen_to_log(term: &Term, subject: TermId, suspicion: &Mutex<Suspicion>) -> Leads {
+    let node = &term.node;
+    let Some(record) = node.roster.record(subject) else { return Leads::default() };
     let known = suspicion.lock().sighting().and_then(|sighting| sighting.newest);
     let asked = term.tasks.now();
-    let found = look(&term.node, &record, known).await;
-    suspicion.lock().handle_look(found, asked, term.log.healthy_since());
+    let (found, record) = join(look(node, &record, known), node.read_term(subject)).await;
+    let sighting = suspicion.lock().handle_look(found.sighting, asked, term.log.healthy_since());
+    Leads { record, look: Some(Look { sighting, ..found }), ..Leads::default() }
 }
 
 /// Probes everyone, and says whether this node is on the larger side and `subject` on the other.
@@ -211,7 +246,7 @@ async fn see_seal_through(term: &Term, subject: TermId) {
             seal_time = SEAL_TIME_IF_THROTTLED;
         }
         if is_our_turn(term, subject, began + seal_time) {
-            seal(node, subject, Reason::Unfinished, Wait::Since(None)).await;
+            seal(node, subject, Reason::Unfinished, Leads::default()).await;
             term.tasks.sleep_about(READ_EVERY).await;
         }
         term.tasks.sleep_about(READ_EVERY / 5).await;

@@ -1,5 +1,7 @@
 //! What a term knows of the objects in its ring, which it needs to take their places.
 
+use std::collections::BTreeMap;
+
 use parking_lot::Mutex;
 use roost_format::bundle::{Label, Segment};
 use roost_format::{Cell, Damage, Ring, Slot, TermId, TermRecord, TermState, keys};
@@ -66,6 +68,21 @@ impl Cells {
             };
             self.learn(cell, slot, now_holds);
         }
+    }
+
+    /// Splits the ring's slots from `floor` on into those that have landed, and the others, each
+    /// with the condition on which it was last known to be free.
+    pub fn recall(&self, floor: Slot) -> (Vec<Slot>, BTreeMap<Slot, Condition>) {
+        let (known, mut landed, mut free) = (self.known.lock(), Vec::new(), BTreeMap::new());
+        for slot in (floor.0..self.ring.end(floor).0).map(Slot) {
+            let (free_from, when) = &known[usize::from(self.ring.cell(slot).0)];
+            if *free_from > slot {
+                landed.push(slot);
+            } else {
+                free.insert(slot, when.clone());
+            }
+        }
+        (landed, free)
     }
 
     /// The floor, if the term is still open. Then nothing that was found before now was a seal, and

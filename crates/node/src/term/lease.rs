@@ -25,12 +25,12 @@ pub(crate) struct Lease {
 struct State {
     /// What the next renewal will say.
     next: TermRecord,
-    published_revision: u64,
+    published: (TermRecord, Version),
 }
 
 impl Lease {
-    pub fn new(record: &TermRecord) -> Self {
-        let state = State { next: record.revised(), published_revision: record.revision };
+    pub fn new(record: &TermRecord, version: Version) -> Self {
+        let state = State { next: record.revised(), published: (record.clone(), version) };
         Self { state: Mutex::new(state), changed: Notify::new(), renewed: Notify::new() }
     }
 
@@ -55,7 +55,11 @@ impl Lease {
     }
 
     pub fn has_published(&self, revision: u64) -> bool {
-        self.state.lock().published_revision >= revision
+        self.state.lock().published.0.revision >= revision
+    }
+
+    pub(super) fn published(&self) -> (TermRecord, Version) {
+        self.state.lock().published.clone()
     }
 }
 
@@ -64,7 +68,7 @@ pub(super) fn period(lease: Duration) -> Duration {
     (lease * 3 / 10).clamp(MIN_GAP, Duration::from_secs(3))
 }
 
-pub(super) async fn keep(term: Arc<Term>, mut version: Version) {
+pub(super) async fn keep(term: Arc<Term>) {
     let (lease, node, key) = (&term.lease, &term.node, keys::term(term.id));
     loop {
         term.tasks.sleep(MIN_GAP).await;
@@ -73,14 +77,13 @@ pub(super) async fn keep(term: Arc<Term>, mut version: Version) {
             let next = &mut lease.state.lock().next;
             std::mem::replace(next, next.revised())
         };
-        let when = Condition::Matches(version);
-        match node.store.write(Purpose::Lease, &key, record.encode(), when).await {
-            Written::Won(won) => version = won,
+        let when = Condition::Matches(lease.state.lock().published.1.clone());
+        let version = match node.store.write(Purpose::Lease, &key, record.encode(), when).await {
+            Written::Won(won) => won,
             Written::Lost(_) => return term.tasks.end(),
-        }
-        let revision = record.revision;
-        node.roster.learn(record);
-        lease.state.lock().published_revision = revision;
+        };
+        node.roster.learn(record.clone());
+        lease.state.lock().published = (record, version);
         lease.renewed.notify_waiters();
     }
 }

@@ -23,7 +23,7 @@ use crate::admission::Admission;
 use crate::entity::{self, Janitor, Table};
 use crate::node::Shared;
 use crate::store::{Purpose, Written};
-use crate::takeover::{self, Wait};
+use crate::takeover::{self, Leads};
 use crate::tasks::Tasks;
 use crate::world::{Condition, Instant, Lane};
 
@@ -66,7 +66,7 @@ impl Term {
             id,
             began: tasks.now(),
             node: node.clone(),
-            lease: Lease::new(&record),
+            lease: Lease::new(&record, version),
             log: Shipper::new(&record, tasks.clone(), node.config.lease),
             admission: Admission::default(),
             entities: Table::default(),
@@ -79,7 +79,7 @@ impl Term {
         // Listed before it writes anything else, so that whatever it leaves is swept one day.
         mark_member(node, id).await;
         node.roster.learn(record);
-        term.tasks.spawn(Lane::Log, lease::keep(term.clone(), version));
+        term.tasks.spawn(Lane::Log, lease::keep(term.clone()));
         term.tasks.spawn(Lane::Log, shipper::ship(term.clone()));
         term.tasks.spawn(Lane::Log, takeover::watch(term.clone()));
         term.tasks.spawn(Lane::Background, packer::roll_packs(term.clone()));
@@ -94,7 +94,15 @@ impl Term {
         self.tasks.within(DRAIN, self.admission.close()).await;
         self.log.renounce();
         self.tasks.end();
-        takeover::seal(&self.node, self.id, reason, Wait::Renounced).await;
+        let mut leads = Leads { has_renounced: true, ..Leads::default() };
+        // A term that the bucket has contradicted does not trust its memory.
+        if reason == Reason::Draining {
+            let (record, version) = self.lease.published();
+            let (look, remembered) = self.log.recall(record.floor);
+            (leads.record, leads.look, leads.remembered) =
+                (Some((record, version)), Some(look), remembered);
+        }
+        takeover::seal(&self.node, self.id, reason, leads).await;
     }
 
     /// For when the bucket contradicts what this term knows. Its heirs start from the bucket alone.

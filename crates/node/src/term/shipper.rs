@@ -7,11 +7,13 @@ use parking_lot::Mutex;
 use roost_format::bundle::Segment;
 use roost_format::{LogRecord, Slot, TermRecord};
 use roost_protocol::log::{Log, PROOF_TRUSTED, Step};
+use roost_protocol::suspicion::Sighting;
 use tokio::sync::Notify;
 
 use super::Term;
 use super::cells::{Cells, Fate};
 use super::gate::Gate;
+use crate::takeover::{Look, Remembered};
 use crate::tasks::{Tasks, unless, until};
 use crate::world::{Instant, Lane};
 
@@ -39,6 +41,8 @@ struct State {
     unpacked: Vec<(LogRecord, Arc<Gate>)>,
     /// The first slot that each of those could be sent in.
     first_slots: Vec<Slot>,
+    /// In a pack that the term's record does not name yet.
+    unpublished: Vec<(LogRecord, Arc<Gate>)>,
     /// While the shipper keeps its pace, appending needs to wake no thread.
     idle: bool,
 }
@@ -46,6 +50,7 @@ struct State {
 #[derive(Clone, Copy, Default)]
 struct Proof {
     sent: Option<Instant>,
+    trusted_until: Instant,
     landed_to: Slot,
     renounced: bool,
 }
@@ -58,6 +63,7 @@ impl Shipper {
                 log,
                 unpacked: Vec::new(),
                 first_slots: Vec::new(),
+                unpublished: Vec::new(),
                 idle: false,
             }),
             cells: Cells::new(record.member.term, record.ring),
@@ -86,9 +92,11 @@ impl Shipper {
         ProofNeeded { arrived: self.tasks.now(), landed_to }
     }
 
-    /// Whether no other node can be serving this term's entities.
+    /// Whether the log has landed lately. A read may need a fresher proof than this does.
     pub fn is_proven(&self) -> bool {
-        self.has(self.need_proof(false))
+        let Proof { sent, renounced, .. } = *self.proof.lock();
+        let oldest = PROOF_TRUSTED.min(self.oldest_proof);
+        !renounced && sent.is_some_and(|sent| self.tasks.now() - sent < oldest)
     }
 
     /// Returns once it is certain that no other node served this term's entities before the request arrived.
@@ -128,17 +136,37 @@ impl Shipper {
         let floor = state.log.landed_to();
         let count = state.first_slots.partition_point(|&first| first < floor);
         state.first_slots.drain(..count);
-        (state.unpacked.drain(..count).collect(), floor)
+        state.unpublished = state.unpacked.drain(..count).collect();
+        (state.unpublished.clone(), floor)
     }
 
     pub(super) fn handle_published(&self, floor: Slot) {
-        self.state.lock().log.handle_published(floor, self.tasks.now());
+        let mut state = self.state.lock();
+        state.log.handle_published(floor, self.tasks.now());
+        state.unpublished.clear();
+    }
+
+    /// What a sealer would find from `floor` on, as far as the holder knows.
+    ///
+    /// While a record is not durable, only the segments can say whether it is in the log.
+    pub(super) fn recall(&self, floor: Slot) -> (Look, Remembered) {
+        let state = self.state.lock();
+        let (landed, free) = self.cells.recall(floor);
+        let sighting = Sighting { newest: landed.last().copied(), at: self.tasks.now() };
+        let mut remembered = Remembered::default();
+        if state.log.is_all_durable() {
+            let recent = state.unpublished.iter().chain(&state.unpacked);
+            let needed = recent.filter(|(record, gate)| record.txid > gate.checkpointed());
+            remembered =
+                Remembered { landed, records: needed.map(|(record, _)| record.clone()).collect() };
+        }
+        (Look { sighting, free }, remembered)
     }
 
     fn has(&self, needed: ProofNeeded) -> bool {
         let proof = *self.proof.lock();
         let is_fresh = |sent| {
-            needed.arrived - sent < PROOF_TRUSTED && self.tasks.now() - sent < self.oldest_proof
+            needed.arrived < proof.trusted_until && self.tasks.now() - sent < self.oldest_proof
         };
         !proof.renounced && proof.landed_to >= needed.landed_to && proof.sent.is_some_and(is_fresh)
     }
@@ -157,6 +185,7 @@ impl Shipper {
             let durable = state.log.handle_landed(slot, self.tasks.now());
             let mut proof = self.proof.lock();
             (proof.sent, proof.landed_to) = (state.log.proof(), state.log.landed_to());
+            proof.trusted_until = state.log.trusted_until();
             durable
         };
         durable.iter().for_each(|(record, gate)| gate.open_to(record.txid));

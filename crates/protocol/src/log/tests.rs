@@ -106,6 +106,20 @@ fn copies_stay_within(limit: usize, mut log: Log<String>) {
 }
 
 #[test]
+fn a_busy_log_states_less_trust_but_never_less_than_an_earlier_segment_has_left() {
+    let mut log = proven_log();
+    for ms in (50..=1500).step_by(50) {
+        append(&mut log, "a", ms, 100);
+        let Step::Send(segment) = log.poll(at(ms), GAP) else { panic!("nothing to send") };
+        assert_eq!(u64::from(segment.trust_ms), (1800 - ms).max(900));
+        land(&mut log, segment.slot.0, ms + 10);
+    }
+    assert_eq!(log.trusted_until(), at(2400));
+    assert!(matches!(log.poll(at(1600), GAP), Step::Idle(due) if due == at(1900)));
+    assert!(matches!(log.poll(at(1900), GAP), Step::Send(Segment { trust_ms: 1800, .. })));
+}
+
+#[test]
 fn at_the_end_of_the_window_old_slots_are_sent_again_unchanged() {
     let mut log = new_log();
     let mut first_sent = Vec::new();
@@ -161,7 +175,7 @@ fn an_idle_log_keeps_its_proof_fresh() {
     let mut log = new_log();
     send(&mut log, 0);
     land(&mut log, 0, 100);
-    assert!(matches!(log.poll(at(100), GAP), Step::Idle(due) if due == at(0) + HEARTBEAT));
+    assert!(matches!(log.poll(at(100), GAP), Step::Idle(due) if due == at(800)));
     assert_eq!(send(&mut log, 800), (1, "".into()));
 }
 

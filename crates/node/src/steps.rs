@@ -1,4 +1,4 @@
-//! Where a claim's time went, for the debug log.
+//! Where the time of a claim or a seal went, for the log.
 
 use std::fmt;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::node::Shared;
 use crate::world::Instant;
 
-pub(super) struct Steps<'a> {
+pub(crate) struct Steps<'a> {
     node: &'a Shared,
     last_ended: Instant,
     took: Vec<(&'static str, Duration)>,

@@ -1,0 +1,178 @@
+//! The middle of a seal: taking every slot that the holder could still use, and packing what is in
+//! the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::channel::oneshot;
+use futures::future::join;
+use futures::stream::FuturesUnordered;
+use roost_format::bundle::{self, Label};
+use roost_format::{Damage, LogRecord, PackId, PackRef, Slot, TermId, TermRecord};
+use roost_protocol::seal::Tail;
+
+use super::look::Look;
+use crate::fleet::membership::foretell;
+use crate::node::Shared;
+use crate::request::Damaged;
+use crate::store::{Purpose, Written};
+use crate::term::write_pack;
+use crate::world::{Condition, Instant, Object};
+
+/// What a holder need not read back from its own log.
+#[derive(Default)]
+pub(crate) struct Remembered {
+    pub landed: Vec<Slot>,
+    /// All that those slots hold and that neither a published pack nor a checkpoint does.
+    pub records: Vec<LogRecord>,
+}
+
+/// Returns the record that names all of the log, and when the holder's last proof will have run out.
+pub(super) async fn fence(
+    node: &Arc<Shared>,
+    sealing: TermRecord,
+    look: Look,
+    remembered: Remembered,
+) -> Result<(TermRecord, Instant), Damaged> {
+    let Look { sighting, free } = look;
+    let term = sealing.member.term;
+    let mut tail = Tail::new(term, sealing.ring, sealing.floor, sighting.newest);
+    tail.handle_remembered(remembered.landed, remembered.records);
+    let is_sighted = sighting.newest.map(Slot::next) == Some(tail.used_to());
+    let newest_seen = if is_sighted { sighting.at } else { node.tasks.now() };
+    let mut found = Found { tail, newest_seen };
+    let taker = Taker { node, sealing: &sealing, sighted: sighting.newest, free };
+
+    let (read, to_pack) = oneshot::channel();
+    // The slots past the sighting seldom hold anything new, so the pack does not wait for them.
+    let pack_early = async {
+        let records: Vec<_> = to_pack.await.unwrap_or_default();
+        (pack(node, term, &records).await, records.len())
+    };
+    let ((mut last_pack, packed), ()) = join(pack_early, taker.take_all(&mut found, read)).await;
+
+    let Found { tail, newest_seen } = found;
+    if let Some((slot, damage)) = too_new(&tail) {
+        return Err(Damaged::at(&sealing.key_of(slot))(damage));
+    }
+    // The sweep deletes a pack that no record names with the others.
+    if tail.records().count() > packed {
+        last_pack = pack(node, term, &tail.records().cloned().collect::<Vec<_>>()).await;
+    }
+    let mut record = TermRecord { seals: tail.seals(), losses: tail.losses(), ..sealing };
+    record.packs.splice(..0, last_pack);
+    Ok((record, newest_seen + tail.proof_outlasted()))
+}
+
+/// It is no loss, though we cannot read it. A newer node will finish the seal.
+fn too_new(tail: &Tail) -> Option<(Slot, Damage)> {
+    tail.damage().find(|(_, damage)| matches!(damage, Damage::Newer(_)))
+}
+
+/// `None` if there is nothing to pack.
+async fn pack(node: &Arc<Shared>, term: TermId, records: &[LogRecord]) -> Option<PackRef> {
+    records.first()?;
+    loop {
+        // A name that nobody else, and no other attempt of ours, will use.
+        let id = PackId { term, writer: TermId(node.tasks.random()), number: 0 };
+        if let Some(pack) = write_pack(node, Purpose::Seal, id, records.iter().collect()).await {
+            foretell(node, pack);
+            return Some(pack);
+        }
+    }
+}
+
+struct Found {
+    tail: Tail,
+    /// A time by which the newest segment, or a floor just above it, had been seen.
+    newest_seen: Instant,
+}
+
+struct Taker<'a> {
+    node: &'a Shared,
+    sealing: &'a TermRecord,
+    sighted: Option<Slot>,
+    free: BTreeMap<Slot, Condition>,
+}
+
+impl Taker<'_> {
+    fn is_used(&self, slot: Slot) -> bool {
+        Some(slot) <= self.sighted
+    }
+
+    /// `read` is given the records so far, once all slots up to the sighting are known.
+    async fn take_all(&self, found: &mut Found, read: oneshot::Sender<Vec<LogRecord>>) {
+        let take = async |slot| (slot, self.take(slot).await);
+        let (mut takes, mut begun, mut read) =
+            (FuturesUnordered::new(), BTreeSet::new(), Some(read));
+        loop {
+            let (open, tail) = (found.tail.open_slots(), &mut found.tail);
+            if !open.first().is_some_and(|&slot| self.is_used(slot))
+                && let Some(read) = read.take().filter(|_| too_new(tail).is_none())
+            {
+                let _ = read.send(tail.records().cloned().collect());
+            }
+            takes.extend(open.into_iter().filter(|&slot| begun.insert(slot)).map(&take));
+            let Some((slot, content)) = takes.next().await else { return };
+            let used_to = tail.used_to();
+            tail.handle_content(slot, &content);
+            if tail.used_to() > used_to {
+                found.newest_seen = self.node.tasks.now();
+            }
+        }
+    }
+
+    /// Puts a seal in the slot unless it is full.
+    async fn take(&self, slot: Slot) -> Bytes {
+        let (store, key) = (&self.node.store, self.sealing.key_of(slot));
+        let mut held = match self.free.get(&slot) {
+            Some(when) => Held::Nothing(when.clone()),
+            None => self.read(slot, &key).await,
+        };
+        loop {
+            let when = match held {
+                Held::Content(content) => return content,
+                Held::Nothing(when) => when,
+            };
+            held = match store.write(Purpose::Seal, &key, bundle::seal(), when).await {
+                Written::Won(_) => Held::Content(bundle::seal()),
+                // The write of an earlier round may land first, and then the slot is still free.
+                Written::Lost(instead) => self.judge(slot, instead),
+            };
+        }
+    }
+
+    async fn read(&self, slot: Slot, key: &str) -> Held {
+        let read =
+            async |range| self.judge(slot, self.node.store.get(Purpose::Seal, key, range).await);
+        if !self.is_used(slot)
+            && let nothing @ Held::Nothing(_) = read(Some(0..Label::BYTES)).await
+        {
+            return nothing;
+        }
+        read(None).await
+    }
+
+    fn judge(&self, slot: Slot, found: Option<Object>) -> Held {
+        match found {
+            Some(full) if !is_free(self.sealing.member.term, slot, Some(&full)) => {
+                Held::Content(full.bytes)
+            }
+            free => Held::Nothing(Condition::of(free)),
+        }
+    }
+}
+
+enum Held {
+    Content(Bytes),
+    /// With the condition on which it can be written.
+    Nothing(Condition),
+}
+
+/// Whether a slot whose cell holds this has yet to be written.
+pub(crate) fn is_free(term: TermId, slot: Slot, found: Option<&Object>) -> bool {
+    let gives_way = |label: Label| label.gives_way_to(term, slot);
+    found.is_none_or(|found| Label::of(&found.bytes).is_ok_and(gives_way))
+}
