@@ -244,7 +244,8 @@ fn former_home(term: &Term, name: &EntityName) -> Option<TermId> {
     }
     let (view, us) = (term.node.roster.view(), term.node.roster.peer(term.id)?);
     let former = &view.peers[view.heir(name, term.id)?].member;
-    let was_here_first = former.started_ms + JOINED_TOGETHER_MS < us.member.started_ms;
+    let was_here_first =
+        former.started_ms.saturating_add(JOINED_TOGETHER_MS) < us.member.started_ms;
     was_here_first.then_some(former.term)
 }
 
