@@ -5,6 +5,7 @@ use std::time::Duration;
 
 pub use roost_format::Reason;
 use roost_format::{Slot, TermId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Instant;
 
@@ -144,6 +145,11 @@ pub fn is_majority(ours: &[TermId], theirs: &[TermId]) -> bool {
 pub fn rank(me: TermId, subject: TermId, able: impl Iterator<Item = TermId>) -> usize {
     let distance = |term: TermId| term.0.wrapping_sub(subject.0);
     able.filter(|&other| other != subject && distance(other) < distance(me)).count()
+}
+
+/// Which of `able` sweeps `dead`. On the ring, one node would often get a third of all dead terms.
+pub fn sweeper(dead: TermId, able: impl Iterator<Item = TermId>) -> Option<TermId> {
+    able.max_by_key(|term| xxh3_64_with_seed(&term.0.to_le_bytes(), dead.0))
 }
 
 #[cfg(test)]

@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use roost_format::{Damage, Slot, Stored, TermId, TermRecord, TermState, keys};
 use roost_protocol::log::WINDOW;
+use roost_protocol::suspicion::sweeper;
 
-use super::watch::rank;
 use crate::entity::{self, orphans};
 use crate::node::Shared;
 use crate::request::Damaged;
@@ -38,11 +38,12 @@ struct Sweep {
 }
 
 impl Sweeps {
-    /// Only the first in rank sweeps. Should two ever do, they do no harm.
+    /// One node sweeps each. Should two ever do, they do no harm.
     pub fn begin_those_due(&mut self, term: &Arc<Term>, listed: &[TermId]) {
         let (roster, now) = (&term.node.roster, term.tasks.now());
         self.0.retain(|dead, _| listed.contains(dead));
         let peers = roster.open_terms();
+        let able = || peers.iter().filter(|peer| peer.is_reachable()).map(|peer| peer.member.term);
         for &dead in listed {
             let is_sealed = |record: &Arc<TermRecord>| record.state == TermState::Sealed;
             let Some(record) = roster.record(dead).filter(is_sealed) else { continue };
@@ -55,7 +56,9 @@ impl Sweeps {
             if has_finished.swap(false, Ordering::Relaxed) {
                 *due = *quiet_from;
             }
-            if now >= *due && Arc::strong_count(has_finished) == 1 && rank(term, &peers, dead) == 0
+            if now >= *due
+                && Arc::strong_count(has_finished) == 1
+                && sweeper(dead, able()) == Some(term.id)
             {
                 let is_last = now >= *quiet_from;
                 *due = if is_last { now + AGAIN } else { (now + AGAIN).min(*quiet_from) };

@@ -72,7 +72,7 @@ pub(crate) async fn watch(term: Arc<Term>) {
     }
 }
 
-pub(super) fn rank(term: &Term, peers: &[Arc<Peer>], subject: TermId) -> usize {
+fn rank(term: &Term, peers: &[Arc<Peer>], subject: TermId) -> usize {
     let able = peers.iter().filter(|peer| peer.is_reachable()).map(|peer| peer.member.term);
     suspicion::rank(term.id, subject, able)
 }
