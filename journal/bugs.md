@@ -302,7 +302,7 @@ in `crates/sim/tests/scenarios`.
 
 ## Dead terms stayed listed for minutes too long
 
-- **Found** by the simulator's check of garbage, in five seeds of 141,000. No data was at stake.
+- **Found** by the simulator's check of garbage, in four seeds of 141,000. No data was at stake.
 - **Causes.** In seed 3,052,105 a node died as it joined, and its mark landed 108 s later. The term was then sealed, and kept for six more minutes in case of late writes that it could not have made.
   In seed 7,484 some 200 terms were due for their last sweep at once, on a budget that gives clean-up one turn a second. Each of a sweep's four requests stood in line behind all the other sweeps.
 - **Missed** because the first needs a death within one round trip of joining and a very late write, and the second a long storm on a fleet that has outgrown its budget ninefold.

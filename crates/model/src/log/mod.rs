@@ -99,6 +99,7 @@ enum Phase {
     #[default]
     Open,
     Sealing,
+    /// Fenced too. The wait between the two changes nothing in the log, and is in `proofs`.
     Sealed(Findings),
     Swept(Findings),
 }

@@ -30,9 +30,9 @@ pub enum Flaw {
     PublishBeforeThePackIsWritten,
     DeleteBeforeTheRenewalWins,
     DeleteAfterALostRenewal,
-    SealedBeforeTheLastPackIsWritten,
+    FencedBeforeTheLastPackIsWritten,
     SweepDeletesBeforeItsSwap,
-    HeirReadsBeforeTheSeal,
+    HeirReadsBeforeTheFence,
     HeirClaimsWithoutACondition,
     MissingPackIsDamage,
 }
@@ -50,7 +50,8 @@ pub enum Step {
     Delete(usize),
     Freeze,
     WriteLastPack { sealer: usize },
-    Finish { sealer: usize },
+    Fence { sealer: usize },
+    Finish,
     Settle,
     DropPacks,
     ReadTerm,
@@ -96,6 +97,8 @@ enum Phase {
     #[default]
     Open,
     Sealing,
+    /// The packs hold the whole log. Heirs may read them, and may not claim yet.
+    Fenced,
     Sealed,
     /// Still sealed, as far as its record says. The sweep has seen to the entity.
     Settled,
@@ -140,7 +143,7 @@ impl State {
         if self.entity.is_claimed {
             return self.entity.database;
         }
-        let has_segments = self.term.phase < Phase::Sealed;
+        let has_segments = self.term.phase < Phase::Fenced;
         let tail = if has_segments { self.durable - self.term.below_floor } else { Set::EMPTY };
         (self.entity.database | self.commits_in(self.term.packs & self.stored) | tail).before_gap()
     }
@@ -153,7 +156,7 @@ impl Packs {
 
     fn hold(&self, now: &State, next: &mut Next<'_, Self>) {
         if now.durable.len() < self.commits
-            && now.term.phase < Phase::Sealed
+            && now.term.phase < Phase::Fenced
             && now.sealers.is_empty()
         {
             next.step(Step::Commit, |s| s.durable |= Set::of(s.durable.len()));
@@ -251,10 +254,10 @@ impl Packs {
             }
             if now.term.phase == Phase::Sealing
                 && (now.sealers.contains(sealer)
-                    || self.has(Flaw::SealedBeforeTheLastPackIsWritten))
+                    || self.has(Flaw::FencedBeforeTheLastPackIsWritten))
             {
-                next.step(Step::Finish { sealer }, |s| {
-                    s.term.phase = Phase::Sealed;
+                next.step(Step::Fence { sealer }, |s| {
+                    s.term.phase = Phase::Fenced;
                     s.term.packs |= Set::of(pack);
                 });
             }
@@ -263,6 +266,8 @@ impl Packs {
         match now.term.phase {
             Phase::Open => next.step(Step::Freeze, |s| s.term.phase = Phase::Sealing),
             Phase::Sealing | Phase::Swept => {}
+            // By either sealer. One with no wait left makes the two swaps as one.
+            Phase::Fenced => next.step(Step::Finish, |s| s.term.phase = Phase::Sealed),
             // The races of this swap are in the model of ownership.
             Phase::Sealed => next.step(Step::Settle, |s| {
                 s.term.phase = Phase::Settled;
@@ -281,7 +286,7 @@ impl Packs {
 
     fn inherit(&self, now: &State, next: &mut Next<'_, Self>) {
         let first =
-            if self.has(Flaw::HeirReadsBeforeTheSeal) { Phase::Sealing } else { Phase::Sealed };
+            if self.has(Flaw::HeirReadsBeforeTheFence) { Phase::Sealing } else { Phase::Fenced };
         match now.heir {
             Heir::Idle if now.term.phase >= first => {
                 next.step(Step::ReadTerm, |s| s.heir = Heir::Knows(s.term.packs));
@@ -308,7 +313,7 @@ impl Packs {
                     };
                     next.step(Step::ReadPack(pack), |s| s.heir = heir);
                 }
-                if unread.is_empty() {
+                if unread.is_empty() && now.term.phase >= Phase::Sealed {
                     let database = (entity.database | found).before_gap();
                     let wins = now.entity == entity || self.has(Flaw::HeirClaimsWithoutACondition);
                     next.step(Step::Claim, |s| {
@@ -367,6 +372,10 @@ impl Protocol for Packs {
                 "a pack goes while an heir is reading",
                 |_, s| matches!(s.heir, Heir::Reading { unread, .. } if !s.stored.includes(unread)),
             ),
+            P::sometimes("a checkpoint lands between an heir's reading and the seal", |_, s| {
+                let is_outdated = |entity| s.term.phase == Phase::Fenced && entity != s.entity;
+                matches!(s.heir, Heir::Reading { entity, unread, .. } if unread.is_empty() && is_outdated(entity))
+            }),
             P::sometimes("an heir claims from three packs", |_, s| {
                 s.heir == Heir::Done && s.term.packs.len() >= 3
             }),

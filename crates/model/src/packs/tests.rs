@@ -15,9 +15,9 @@ fn every_flaw_is_caught() {
         (Flaw::PublishBeforeThePackIsWritten, DURABLE),
         (Flaw::DeleteBeforeTheRenewalWins, DURABLE),
         (Flaw::DeleteAfterALostRenewal, PRESENT),
-        (Flaw::SealedBeforeTheLastPackIsWritten, DURABLE),
+        (Flaw::FencedBeforeTheLastPackIsWritten, DURABLE),
         (Flaw::SweepDeletesBeforeItsSwap, NO_ALARM),
-        (Flaw::HeirReadsBeforeTheSeal, DURABLE),
+        (Flaw::HeirReadsBeforeTheFence, DURABLE),
         (Flaw::HeirClaimsWithoutACondition, DURABLE),
         (Flaw::MissingPackIsDamage, NO_ALARM),
     ] {
