@@ -5,9 +5,11 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::time::Duration;
 
-use roost_format::bundle::{self, Label};
+use roost_format::bundle::{self, Segment};
 use roost_format::{Age, Commit, Epoch, LogRecord, Receipt, RequestKey, Ring, Slot, TermId, TxId};
+use roost_protocol::log::{PROOF_TRUSTED, PROOF_TRUSTED_WHEN_BUSY};
 use roost_protocol::seal::Tail;
 
 use super::cells::{Cells, Content};
@@ -24,6 +26,8 @@ pub struct Scan {
     pub floor: u8,
     pub sighted: Option<u8>,
     pub seen: [Option<Content>; SLOTS + WINDOW],
+    /// The segments that state the shorter trust of a busy log.
+    pub busy: Set,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -32,11 +36,13 @@ pub struct Findings {
     pub seals: Set,
     pub used_to: u8,
     pub commits: Set,
+    /// How long the sealer must wait after it saw the newest segment.
+    pub wait_ms: u16,
 }
 
 impl Scan {
     pub fn new(floor: u8, sighted: Option<u8>) -> Self {
-        Self { ring: super::RING as u8, floor, sighted, seen: Default::default() }
+        Self { ring: super::RING as u8, floor, sighted, seen: Default::default(), busy: Set::EMPTY }
     }
 
     /// Puts a seal in the slot, or else reads what is there.
@@ -64,8 +70,13 @@ impl Scan {
             let bytes = match content {
                 Content::Seal => bundle::seal(),
                 Content::Segment(its_block, commits) => {
-                    let records: Vec<_> = commits.iter().map(|n| record(n, Vec::new())).collect();
-                    bundle::encode(Label::Segment(TERM, last_of(its_block.into())), records.iter())
+                    let segment = Segment {
+                        slot: last_of(its_block.into()),
+                        witnessed: Vec::new(),
+                        trust_ms: trust(self.busy, its_block.into()).as_millis() as u16,
+                        records: commits.iter().map(|n| record(n, Vec::new())).collect(),
+                    };
+                    segment.encode(TERM)
                 }
             };
             tail.handle_content(last, &bytes);
@@ -83,8 +94,14 @@ impl Scan {
             seals: blocks(tail.seals()),
             used_to: block_of(tail.used_to()) as u8,
             commits: tail.records().map(number_of).collect(),
+            wait_ms: tail.proof_outlasted().as_millis() as u16,
         }
     }
+}
+
+/// What a segment states, and so how long its owner trusts it.
+pub fn trust(busy: Set, slot: usize) -> Duration {
+    if busy.contains(slot) { PROOF_TRUSTED_WHEN_BUSY } else { PROOF_TRUSTED }
 }
 
 /// The real record for a model's commit.

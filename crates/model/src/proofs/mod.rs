@@ -1,7 +1,9 @@
 //! Read proofs against the sealer's wait.
 //!
 //! Heirs may write as soon as a term is sealed, so no read that arrives later may ever pass its gate.
-//! The two waits are the real constants, and the sealer's earlier sighting is kept by the real [`Suspicion`].
+//! While it is only fenced, its log is over but its holder may still answer reads.
+//! Each segment states one of the two real trusts, the sealer asks the real `Tail` how long to wait,
+//! and its earlier sighting is kept by the real [`Suspicion`].
 //!
 //! Times are kept as ages, which stop growing once they exceed every wait, so runs may be of any
 //! length. The holder's clock runs at its slowest throughout: any faster, and it only trusts less.
@@ -10,14 +12,14 @@ use std::time::Duration;
 
 use roost_format::Slot;
 use roost_protocol::Instant;
-use roost_protocol::log::{PROOF_OUTLASTED, PROOF_TRUSTED};
+use roost_protocol::log::PROOF_OUTLASTED;
 use roost_protocol::suspicion::{Probe, Sighting, Suspicion};
 use stateright::Property;
 
 use crate::check::{Checked, Next, Protocol};
 use crate::log::cells::{Cells, Content};
 use crate::log::owner::Owner;
-use crate::log::scan::Scan;
+use crate::log::scan::{Scan, trust};
 use crate::log::{RING, SLOTS, WINDOW};
 use crate::set::Set;
 
@@ -31,6 +33,8 @@ const FRESH: &str = "no read is answered that arrived after the seal";
 pub struct Proofs {
     pub slots: usize,
     pub reads: Reads,
+    /// Whether segments may state the shorter trust, which makes many times the states.
+    pub is_ever_busy: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -52,12 +56,19 @@ pub enum Flaw {
     LaterSegmentDoesNotRestartTheWait,
     SealItselfWithTheGateOpen,
     StrictReadTakesASegmentInFlight,
+    TrustRunsOutBeforeAnEarlierOne,
+    ShortWaitWithNoSegmentAboveTheFloor,
+    ClaimOnceFenced,
+    FenceBeforeEverySlotIsTaken,
+    ShortWaitAfterAnothersFence,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     Tick,
-    Send,
+    Send {
+        busy: bool,
+    },
     Land(usize),
     Hear(usize),
     RaiseFloor(usize),
@@ -68,6 +79,9 @@ pub enum Step {
     Freeze,
     Begin,
     Take(usize),
+    Fence,
+    /// Another sealer, which finds the term fenced and reads no slot.
+    StepIn,
     Finish,
 }
 
@@ -93,6 +107,8 @@ pub struct State {
     owner: Owner<SLOTS>,
     /// Since each segment was first sent.
     ages: [Age; SLOTS],
+    /// The segments that state the shorter trust.
+    busy: Set,
     renounced: bool,
     /// Of a read that arrived after the seal: the slots whose segments it would take for a proof.
     read: Option<Set>,
@@ -102,6 +118,8 @@ pub struct State {
     phase: Phase,
     sighting: Option<(Option<u8>, Age)>,
     sealer: Option<Sealer>,
+    /// Since the sealer that took its place found the term fenced.
+    stepped_in: Option<Age>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -116,6 +134,7 @@ enum Phase {
     #[default]
     Open,
     Sealing,
+    Fenced,
     Sealed(Wait),
 }
 
@@ -123,11 +142,18 @@ enum Phase {
 enum Wait {
     Whole,
     CutShortBySighting,
+    CutShortByTrust,
+    AfterAnothersFence,
     Skipped,
     Renounced,
 }
 
 impl State {
+    fn finish(&mut self, wait: Wait) {
+        self.phase = Phase::Sealed(wait);
+        (self.sighting, self.sealer, self.stepped_in) = (None, None, None);
+    }
+
     fn has_proof(&self, trusted: Set) -> bool {
         self.owner.landed_to().checked_sub(1).is_some_and(|newest| trusted.contains(newest))
     }
@@ -142,7 +168,7 @@ impl Proofs {
     fn trusted(&self, s: &State) -> Set {
         let is_trusted = |&slot: &usize| match self.reads {
             Reads::Ordinary { clock_percent } => {
-                s.ages[slot].elapsed() * clock_percent / 100 < PROOF_TRUSTED
+                s.ages[slot].elapsed() * clock_percent / 100 < trust(s.busy, slot)
             }
             Reads::Strict if self.has(Flaw::StrictReadTakesASegmentInFlight) => {
                 slot >= s.owner.landed_to()
@@ -152,12 +178,25 @@ impl Proofs {
         (0..SLOTS).filter(is_trusted).collect()
     }
 
+    /// The shorter trust is a tick less, and may not run out before that of the segment before.
+    fn may_state_less_trust(&self, s: &State) -> bool {
+        let last = s.owner.next_slot().checked_sub(1);
+        let outlasts = last.is_none_or(|last| s.busy.contains(last) || s.ages[last] > Age(0));
+        self.is_ever_busy && (outlasts || self.has(Flaw::TrustRunsOutBeforeAnEarlierOne))
+    }
+
     fn hold(&self, now: &State, next: &mut Next<'_, Self>) {
         let owner = &now.owner;
         if owner.next_slot() < self.slots.min(usize::from(now.floor) + RING)
             && owner.is_within(WINDOW)
         {
-            next.step(Step::Send, |s| s.owner.send(Set::EMPTY));
+            next.step(Step::Send { busy: false }, |s| s.owner.send(Set::EMPTY));
+            if self.may_state_less_trust(now) {
+                next.step(Step::Send { busy: true }, |s| {
+                    s.busy |= Set::of(owner.next_slot());
+                    s.owner.send(Set::EMPTY);
+                });
+            }
         }
         for slot in (0..owner.next_slot()).filter(|&slot| now.bucket.is_free(slot)) {
             next.step(Step::Land(slot), |s| {
@@ -180,7 +219,9 @@ impl Proofs {
                 next.step(Step::RaiseFloor(floor), |s| s.floor = floor as u8);
             }
         }
-        if matches!(now.phase, Phase::Sealed(_)) && now.read.is_none() {
+        let may_be_claimed = matches!(now.phase, Phase::Sealed(_))
+            || now.phase == Phase::Fenced && self.has(Flaw::ClaimOnceFenced);
+        if may_be_claimed && now.read.is_none() {
             next.step(Step::ReadArrives, |s| s.read = Some(self.trusted(now)));
         }
     }
@@ -188,15 +229,14 @@ impl Proofs {
     /// A holder that resigns, perhaps while a peer is sealing it too. Its scan is one step here.
     fn resign(&self, now: &State, next: &mut Next<'_, Self>) {
         next.step(Step::Renounce, |s| s.renounced = true);
-        if now.phase == Phase::Sealing
-            && (now.renounced || self.has(Flaw::SealItselfWithTheGateOpen))
+        if now.phase != Phase::Open && (now.renounced || self.has(Flaw::SealItselfWithTheGateOpen))
         {
             next.step(Step::SealItself, |s| {
                 let mut scan = Scan::new(s.floor, None);
                 while let Some(slot) = scan.findings().open.last() {
                     scan.take(slot, &mut s.bucket);
                 }
-                (s.phase, s.sighting, s.sealer) = (Phase::Sealed(Wait::Renounced), None, None);
+                s.finish(Wait::Renounced);
             });
         }
     }
@@ -225,6 +265,9 @@ impl Proofs {
             next.step(Step::Take(slot), |s| {
                 let Some(sealer) = &mut s.sealer else { return };
                 sealer.scan.take(slot, &mut s.bucket);
+                if s.bucket[slot] != Some(Content::Seal) {
+                    sealer.scan.busy |= s.busy & Set::of(slot);
+                }
                 if self.has(Flaw::SealOnlyEmptyCells) && now.bucket[slot].is_some() {
                     s.bucket = now.bucket;
                 }
@@ -235,16 +278,41 @@ impl Proofs {
                 }
             });
         }
-        let has_waited = newest_seen.elapsed() >= PROOF_OUTLASTED;
+        if now.phase == Phase::Sealing
+            && (found.open.is_empty() || self.has(Flaw::FenceBeforeEverySlotIsTaken))
+        {
+            next.step(Step::Fence, |s| s.phase = Phase::Fenced);
+        }
+        let wait = match Duration::from_millis(found.wait_ms.into()) {
+            _ if found.used_to == now.floor
+                && self.has(Flaw::ShortWaitWithNoSegmentAboveTheFloor) =>
+            {
+                TICK
+            }
+            wait => wait,
+        };
+        let has_waited = newest_seen.elapsed() >= wait;
         if found.open.is_empty()
             && (has_waited || self.reads == Reads::Strict || self.has(Flaw::NoWait))
         {
             let wait = match (has_waited, is_sighted) {
-                (true, false) => Wait::Whole,
-                (true, true) => Wait::CutShortBySighting,
                 (false, _) => Wait::Skipped,
+                _ if newest_seen.elapsed() < PROOF_OUTLASTED => Wait::CutShortByTrust,
+                (true, true) => Wait::CutShortBySighting,
+                (true, false) => Wait::Whole,
             };
-            next.step(Step::Finish, |s| (s.phase, s.sealer) = (Phase::Sealed(wait), None));
+            next.step(Step::Finish, |s| s.finish(wait));
+        }
+    }
+
+    /// It runs beside the first sealer, but neither changes the log, so each is followed alone.
+    fn step_in(&self, now: &State, next: &mut Next<'_, Self>) {
+        let Some(age) = now.stepped_in else {
+            return next.step(Step::StepIn, |s| (s.sealer, s.stepped_in) = (None, Some(Age(0))));
+        };
+        let wait = if self.has(Flaw::ShortWaitAfterAnothersFence) { TICK } else { PROOF_OUTLASTED };
+        if age.elapsed() >= wait || self.reads == Reads::Strict {
+            next.step(Step::Finish, |s| s.finish(Wait::AfterAnothersFence));
         }
     }
 }
@@ -273,6 +341,7 @@ impl Protocol for Proofs {
                 s.ages[..s.owner.next_slot()].iter_mut().for_each(Age::grow);
                 s.sighting.iter_mut().for_each(|(_, age)| age.grow());
                 s.sealer.iter_mut().for_each(|sealer| sealer.newest_seen.grow());
+                s.stepped_in.iter_mut().for_each(Age::grow);
             });
         }
         self.hold(now, next);
@@ -281,7 +350,12 @@ impl Protocol for Proofs {
         }
         if !matches!(now.phase, Phase::Sealed(_)) {
             self.resign(now, next);
-            self.seal(now, next);
+            if now.stepped_in.is_none() {
+                self.seal(now, next);
+            }
+        }
+        if now.phase == Phase::Fenced {
+            self.step_in(now, next);
         }
     }
 
@@ -292,10 +366,14 @@ impl Protocol for Proofs {
             P::sometimes("a sighting shortens the wait", |_, s| {
                 s.phase == Phase::Sealed(Wait::CutShortBySighting)
             }),
-            P::sometimes("a read is answered when every slot is already taken", |m, s| {
-                let is_through =
-                    s.sealer.is_some_and(|sealer| sealer.scan.findings().open.is_empty());
-                is_through && !s.renounced && s.has_proof(m.protocol.trusted(s))
+            P::sometimes("a busy log's trust shortens the wait", |_, s| {
+                s.phase == Phase::Sealed(Wait::CutShortByTrust)
+            }),
+            P::sometimes("a sealer finishes what another has fenced", |_, s| {
+                s.phase == Phase::Sealed(Wait::AfterAnothersFence)
+            }),
+            P::sometimes("a fenced term answers a read", |m, s| {
+                s.phase == Phase::Fenced && !s.renounced && s.has_proof(m.protocol.trusted(s))
             }),
             P::sometimes("a term seals itself while its proof is fresh", |m, s| {
                 s.phase == Phase::Sealed(Wait::Renounced) && s.has_proof(m.protocol.trusted(s))
@@ -311,47 +389,4 @@ impl Protocol for Proofs {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::check::{assert_breaks, assert_holds};
-
-    const DRIFTING: Proofs =
-        Proofs { slots: SLOTS, reads: Reads::Ordinary { clock_percent: 90 }, flaw: None };
-    const NO_CLOCKS: Proofs = Proofs { slots: SLOTS, reads: Reads::Strict, flaw: None };
-
-    #[test]
-    fn the_wait_outlasts_every_proof_on_a_clock_that_is_a_tenth_slower() {
-        assert_holds(DRIFTING, &[]);
-    }
-
-    #[test]
-    fn a_clock_that_is_any_slower_allows_a_stale_read() {
-        assert_breaks(Proofs { reads: Reads::Ordinary { clock_percent: 89 }, ..DRIFTING }, FRESH);
-    }
-
-    #[test]
-    fn a_strict_read_needs_no_clock() {
-        let needing_clocks = [
-            "a sighting shortens the wait",
-            "a read is answered when every slot is already taken",
-            "a term seals itself while its proof is fresh",
-        ];
-        assert_holds(NO_CLOCKS, &needing_clocks);
-    }
-
-    #[test]
-    fn every_flaw_is_caught() {
-        for (size, flaw) in [
-            (DRIFTING, Flaw::NoWait),
-            (DRIFTING, Flaw::ProofDatedFromItsReply),
-            (DRIFTING, Flaw::AnySightingCounts),
-            (DRIFTING, Flaw::EmptySightingCounts),
-            (DRIFTING, Flaw::SealOnlyEmptyCells),
-            (DRIFTING, Flaw::LaterSegmentDoesNotRestartTheWait),
-            (DRIFTING, Flaw::SealItselfWithTheGateOpen),
-            (NO_CLOCKS, Flaw::StrictReadTakesASegmentInFlight),
-        ] {
-            assert_breaks(Proofs { flaw: Some(flaw), ..size }, FRESH);
-        }
-    }
-}
+mod tests;
