@@ -14,13 +14,14 @@ and was replaced may pass for lost, as it does in `Store::write`.
 
 | model | size | states | seconds |
 |---|---|--:|--:|
-| log | window 2, a ring of 3, 4 slots, 2 commits, 1 sealer | 244,292 | 0.6 |
-| | 2 slots, 2 commits, 2 sealers | 235,938 | 0.8 |
-| | 4 slots, 1 commit, 2 sealers | 960,680 | 3.3 |
+| log | window 2, a ring of 3, 4 slots, 2 commits, 1 sealer | 149,479 | 0.8 |
+| | 2 slots, 2 commits, 2 sealers | 113,851 | 0.7 |
+| | 4 slots, 1 commit, 2 sealers | 635,195 | 4.2 |
 | conformance | every run of 6 events | 201,294 | 4.3 |
-| proofs | a ring of 3, 5 slots, a clock a tenth slower | 379,428 | 1.2 |
-| | 5 slots, strict reads, no clocks | 14,636 | 0.04 |
-| packs | 3 commits, 2 sealers, an heir, the sweep | 2,873,709 | 7.7 |
+| proofs | a ring of 3, 5 slots, a clock a tenth slower | 427,176 | 2.6 |
+| | 3 slots, each with either trust | 480,133 | 2.3 |
+| | 5 slots, strict reads, no clocks | 17,400 | 0.1 |
+| packs | 3 commits, 2 sealers, an heir, the sweep | 3,058,453 | 14 |
 | ownership | 2 terms, 3 commits, 3 epochs with 2 checkpoints each, the sweep | 5,604,486 | 15.1 |
 | | 3 terms, 2 commits, 3 epochs with 1 checkpoint each, no sweep | 2,987,175 | 9.7 |
 | | 2 terms, 3 commits or deletions, 3 epochs with 1 checkpoint each, the sweep | 2,836,017 | 20 |
@@ -28,10 +29,11 @@ and was replaced may pass for lost, as it does in `Store::write`.
 | **with `--ignored`** | | | |
 | log | 4 slots, 3 commits, 1 sealer | 2,370,014 | 6.7 |
 | | 4 slots, 2 commits, 2 sealers | 9,712,632 | 62 |
+| proofs | 5 slots, each with either trust | 8,857,947 | 45 |
 | conformance | every run of 7 events | 2,091,338 | 60 |
 | ownership | 3 terms, with the sweep | 34,702,352 | 177 |
 
-Each is one run on one thread of a busy machine. Before the log had a ring, `cargo test -p roost-model` took 32 s on 2 cores.
+Each is one run on one thread of a busy machine; the two large logs were counted when a pack still took every commit. Before the log had a ring, `cargo test -p roost-model` took 32 s on 2 cores.
 
 Every model also has `sometimes` properties, and a test fails if one is not reached: an heir of an
 heir with no checkpoint between, a swept term's claim, a slow sealer that finds less after the sweep, and so on.
@@ -42,7 +44,7 @@ heir with no checkpoint between, a swept term's claim, a slow sealer that finds 
   model's slot stands for 16 real ones.
 - `Log` cannot be hashed, and what it carries depends on time. The model's owner may carry anything, and `conformance`
   shows on every short run that the real `Log`, with its real window, sends, acknowledges and keeps to its ring within that.
-- The proofs use the real two waits and the real `Suspicion`.
+- The proofs use the real trusts and the real `Suspicion`, and the sealer asks the real `Tail` how long to wait.
 - Claims, checkpoints, packs, the sweep, the janitor and the choice of a sealer's wait are asynchronous code in `node`.
   They were copied into the models by hand, so **a change to them does not show here** until someone makes it twice.
 
@@ -58,8 +60,8 @@ a proof dated from its resend, and one trusted for 1.85 s. In `Suspicion`: a sig
 | | no write succeeds that the seal did not find | a sweep that deletes seals |
 | | sealers find the same commits | gaps left open; sealing only empty cells |
 | conformance | the real log is within the model | a stand-in with a narrower window, durable past a gap, or a smaller ring |
-| proofs | no read is answered that arrived after the seal | no wait; a proof dated from its reply; counting a sighting of an older slot, or of none; not waiting anew for a later segment; sealing only empty cells; sealing itself with the gate open; a strict read that takes a segment in flight; a clock at 89% of the sealer's |
-| packs | every durable commit can be recovered | leaving out before the checkpoint wins; publishing or sealing before the pack is written; deleting before the renewal wins; an heir that reads before the seal, or claims with no condition |
+| proofs | no read is answered that arrived after the seal | no wait; a proof dated from its reply; counting a sighting of an older slot, or of none; not waiting anew for a later segment; sealing only empty cells; sealing itself with the gate open; a strict read that takes a segment in flight; a clock at 89% of the sealer's; a trust that runs out before an earlier one; a short wait with no segment above the floor, or after another's fence; fencing before every slot is taken; a claim of a term that is only fenced |
+| packs | every durable commit can be recovered | leaving out before the checkpoint wins; publishing or fencing before the pack is written; deleting before the renewal wins; an heir that reads before the fence, or claims with no condition |
 | | every named pack is there | deleting after a lost renewal |
 | | no false alarm of damage | a sweep that deletes before its swap; not reading the term again on a missing pack |
 | ownership | every acknowledged commit can be recovered | a claim without a seal, or that keeps its replay in memory; resuming after an unknown release; packing before the checkpoint wins; a sweep that does not settle, or gives up on a lost swap |
@@ -86,7 +88,8 @@ a proof dated from its resend, and one trusted for 1.85 s. In `Suspicion`: a sig
 
 The layers that another node writes for an import. Liveness of any kind, and who decides to seal. Damage and losses.
 Pages, receipts, transactions and batons: a commit is a number. More than one entity in a log.
-The *fenced* state, which only splits a seal's last swap in two. Which version a write to a cell names: it is always the right one.
+The *fenced* state is in the packs and the proofs; to the log it is the same as sealed, and to ownership as sealing.
+A drain's packing from memory. Which version a write to a cell names: it is always the right one.
 Two sweeps at once. A late copy that brings back a deleted pack or layer (one that brings back a segment
 is covered). The roster's forgetting of sealed terms. Time finer than a second. `stateright` tells states apart by a
 64-bit hash, so a collision could hide one.
