@@ -24,9 +24,10 @@ use crate::timeline::Timeline;
 use crate::workload::Workload;
 
 /// The files that a report may write.
-pub const FILES: [&str; 4] = [JSON, HTML, LONGEST_WAITS, VIOLATIONS];
+pub const FILES: [&str; 5] = [JSON, HTML, POINTS, LONGEST_WAITS, VIOLATIONS];
 const JSON: &str = "report.json";
 const HTML: &str = "report.html";
+const POINTS: &str = "plots.tsv";
 const LONGEST_WAITS: &str = "longest-waits.txt";
 const VIOLATIONS: &str = "violations.txt";
 
@@ -140,6 +141,7 @@ impl<'a> Report<'a> {
         };
         write(JSON, serde_json::to_string_pretty(self)? + "\n")?;
         write(HTML, html::Page(self).to_string())?;
+        write(POINTS, html::Points(self).to_string())?;
         write(LONGEST_WAITS, text::LongestWaits(self).to_string())?;
         let violations = &self.evidence.verdict.examples;
         if !violations.is_empty() {

@@ -77,6 +77,17 @@ impl<'a> Chart<'a> {
         Self { frame, title, unit, shape, series, ticks }
     }
 
+    pub fn write_points(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        for (index, Series { name, points }) in self.series.iter().enumerate() {
+            let below = index.checked_sub(1).filter(|_| self.shape == Shape::Stacked);
+            for (at, (second, top)) in points.iter().enumerate() {
+                let value = top - below.map_or(0.0, |below| self.series[below].points[at].1);
+                writeln!(f, "{}\t{name}\t{second:.1}\t{value:.2}", self.title)?;
+            }
+        }
+        Ok(())
+    }
+
     fn x(&self, seconds: f64) -> f64 {
         let Frame { from_s, to_s, .. } = self.frame;
         LEFT + (RIGHT - LEFT) * ((seconds - from_s) / (to_s - from_s)).clamp(0.0, 1.0)

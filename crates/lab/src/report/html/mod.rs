@@ -36,6 +36,16 @@ const GROUP_COLUMNS: [Column; 8] = [
     ("wake_p99_ms", "wake p99", "ms"),
 ];
 
+/// What the page's plots show, with a point on each line, for other tools to read.
+pub struct Points<'a>(pub &'a Report<'a>);
+
+impl Display for Points<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "plot\tseries\tsecond\tvalue")?;
+        Plots::new(self.0).charts().iter().try_for_each(|chart| chart.write_points(f))
+    }
+}
+
 pub struct Page<'a>(pub &'a Report<'a>);
 
 impl Display for Page<'_> {
