@@ -1,4 +1,6 @@
-# Refusing work
+# More work than a node can do
+
+The first design refused work, and [the second](#waiting-in-place-of-refusing) lets it wait. The first is whole in `74bfdb1`.
 
 ## The problem
 
@@ -29,7 +31,7 @@ That was not enough. The test, `tests/faults/spike.toml`: 3 nodes of 2 threads o
 
 The controller ran in the queue that it was measuring. With the queue at 2 s it made one cut every 2 s. The paper queue had sampled on time.
 
-## Now: no controller
+## Second try: no controller
 
 The log's thread puts a marker in the request queue every 50 ms. The age of the oldest that has not come out *is* the length of the queue, and can be
 read at any moment. A request is refused if that is too long when its turn comes. Refusals are cheap, so the queue shortens at
@@ -78,8 +80,45 @@ count the wait so far. A million attempts then ran into the client's 3 s and cam
 
 It is better on every one, and not enough on the slowest. Where all were answered, the longest wait was 43 to 57 s. A fast machine had once taken 32 s with the short hold.
 
+## Waiting in place of refusing
+
+Refusing kept a node alive, but every fault run that broke P5 did so in the same way. A busy entity came out of a failover with some thousands of requests, which is
+one second of work, and took ten to clear them. Second by second, its heir was mostly idle. Three things did that:
+
+- The backlog went into the threads' queue at once. That queue then stood, so the node refused, and went on refusing the retries.
+- A refused request is away for 0.4 to 3 s, whether or not there is room meanwhile.
+- The limit on calls to a node that had refused counted those at the gate too, so it set the rate: 256 calls of 0.45 s are 570 a second, for an entity that is offered 800.
+
+We had taken a refusal to be the cheap way. But a client that gives an attempt 3 s cannot be made to come round more slowly than that by any answer. Keeping its request costs the same
+one attempt in 3 s, and lets it be run at any moment. So nothing is refused now until time or memory runs out ([the design](../docs/design.md#overload)).
+
+One entity with 3,000 commits a second, its owner frozen for 8 s; 8 nodes of one thread on 4 cores, with other work on the machine's other cores. Longest wait, s:
+
+| | runs | |
+|---|---|---|
+| refusing (`74bfdb1`) | 10 | 7.3, 7.5, 7.8, 12.0, 12.8, 14.6, 15.4, 15.6, 16.1, 18.8 |
+| **waiting** | 8 | 6.5 to 6.8, of which about 4.5 are the failover |
+
+When the whole fleet is out of CPU the gain is small, since taking 40,000 attempts a second uses a third of it either way. `spike`, cut to 10 s, on 8 cores, one run each:
+
+| | longest wait, s | answers a second at the worst | attempts that failed |
+|---|---|---|---|
+| refusing | 27.8 | 8,800 | 464,000 |
+| waiting, with a round that ends when the thread's own queue is empty | 30.0 | 6,000 | 558,000 |
+| **waiting, with a round that goes through the shared queue too** | 24.8 | 9,300 | 314,000 |
+
+The middle row was our first version, and with the spike at its full 15 s it left 13,541 requests unanswered. Tokio keeps what other threads wake, such as the replies that pass the gate, in a queue that it looks
+at seldom. Rounds were quick while that queue was 100 ms long, and the fleet forwarded three calls for each one that it ran.
+
+Weighed and not built:
+
+- **A queue for each entity, served in turn.** With tens of thousands of entities the turn itself takes longer than a client waits. A small room before one queue gives nearly the same fairness.
+- **A window for each peer, set by its answers.** Calls that wait for a claim or for a transaction would fill it, and shut out the peer's other entities.
+- **Refusing what has waited a second.** A burst of two seconds' work would be half refused, and the node would then stand idle.
+
+The room was 512, and is 64. A read can now wait behind writers that are waiting for a transaction, if there are 64 of them.
+
 ## What is left
 
-A refusal still costs an HTTP request. Clients that retry for ever, with a backlog large enough, can use up a node with those alone.
-On real machines the forwards did just that, and are now limited: see [real-machines.md](real-machines.md).
-The longest waits above belong to requests that were refused many times; there is no fairness between them.
+An attempt still costs an HTTP request. Clients that retry for ever, with a backlog large enough, can use up a node with those alone.
+A node does not know how long a retry's first attempt has waited, so the longest wait is as long as the whole backlog lasts.

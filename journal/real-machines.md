@@ -65,7 +65,7 @@ When all 80 were restarted for the read-back, with no budget but the bucket stil
 We had taken refusals to be cheap ([overload.md](overload.md)). But every retry was forwarded to the owner, and to take a call from the network and refuse it costs a good part
 of serving it. Shedding cannot help: it moves whole entities, and a node that inherits the busy one falls in turn.
 
-So the node that takes the request now refuses it (`protocol::restraint`). The limit is on calls *under way*, so it also holds when the owner
+So the node that took the request refused it (`protocol::restraint`, in `74bfdb1`; [a window](overload.md#waiting-in-place-of-refusing) has since replaced that). The limit is on calls *under way*, so it also holds when the owner
 is too far behind to refuse. It is for each *entity*, or the busy one's retries would take the places of its neighbours.
 
 `tests/faults/hot-spike.toml` offers one entity 4,800 commits a second for 6 s, and otherwise 800. On 8 machines of one core:

@@ -34,5 +34,5 @@ pub use import::{ImportError, Imported};
 pub use limits::Limits;
 pub use outside::{Environment, PageReader, PageSource, SourceError, Spool};
 pub use pages::Cut;
-pub use stream::{Executed, Write, baton_holds_connection};
+pub use stream::{Executed, Write, baton_holds_connection, continues_a_stream};
 pub use vfs::Recycler;

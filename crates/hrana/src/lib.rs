@@ -10,7 +10,9 @@ mod value;
 use serde::{Deserialize, Serialize};
 
 pub use reply::{BatchReply, Column, Description, Effect, Error, Reply, Rows, TooLarge};
-pub use request::{Batch, Condition, NamedArg, Pipeline, Sql, Statement, Step, StreamRequest};
+pub use request::{
+    Batch, Condition, NamedArg, Pipeline, Sql, Statement, Step, StreamRequest, skim_baton,
+};
 pub use value::{Value, ValueRef};
 
 /// Where a request was posted, which decides the shape of its body and of its reply.

@@ -28,6 +28,15 @@ impl Pipeline {
     }
 }
 
+/// A body's baton, for a node that only passes the request on.
+pub fn skim_baton(body: &[u8]) -> Option<&str> {
+    #[derive(Deserialize)]
+    struct Skimmed<'a> {
+        baton: Option<&'a str>,
+    }
+    serde_json::from_slice::<Skimmed<'_>>(body).ok()?.baton
+}
+
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "WireRequest")]
 pub enum StreamRequest {

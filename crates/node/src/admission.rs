@@ -1,18 +1,16 @@
-//! The bounds on what a node takes on, so that past its capacity it refuses early and keeps working.
+//! The bounds on what a node takes on, past which it refuses requests and keeps working.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use parking_lot::Mutex;
 use roost_format::EntityName;
-use roost_protocol::overload::{MARKER_EVERY, Overload, refusal_held};
+use roost_protocol::overload::refusal_held;
+use roost_protocol::window;
 use tokio::sync::Notify;
 
-use crate::node::Shared;
 use crate::request::Failure;
 use crate::shares::Shares;
 use crate::tasks::{Tasks, until};
-use crate::world::{Instant, Lane};
+use crate::world::Instant;
 
 /// What the requests that are waiting, in one place, may hold between them.
 const MAX_HELD_BYTES: usize = 256 << 20;
@@ -34,6 +32,8 @@ pub(crate) struct Ticket<'a> {
     admission: &'a Admission,
     name: &'a EntityName,
     bytes: usize,
+    /// Its database has more inside than any window would hold back.
+    pub is_in_a_crowd: bool,
 }
 
 impl Admission {
@@ -44,8 +44,10 @@ impl Admission {
     ) -> Result<Ticket<'a>, Failure> {
         let bytes = REQUEST_BYTES + body_bytes;
         let held = self.held_bytes.fetch_add(bytes, Ordering::SeqCst);
-        let ticket = Ticket { admission: self, name, bytes };
-        if self.shares.add(name, bytes) > MAX_HELD_BYTES_PER_DATABASE {
+        let share = self.shares.add(name, bytes);
+        let is_in_a_crowd = share > window::SMALLEST * REQUEST_BYTES;
+        let ticket = Ticket { admission: self, name, bytes, is_in_a_crowd };
+        if share > MAX_HELD_BYTES_PER_DATABASE {
             return Err(Failure::overloaded("Too many requests are waiting for this database"));
         }
         if held > MAX_HELD_BYTES {
@@ -75,29 +77,6 @@ impl Drop for Ticket<'_> {
     }
 }
 
-/// Turns new requests away while the threads that run them are behind.
-#[derive(Default)]
-pub(crate) struct Shedder {
-    overload: Mutex<Overload>,
-    /// A copy, so that a node that is keeping up takes no lock.
-    is_overloaded: AtomicBool,
-}
-
-impl Shedder {
-    pub fn admit(&self, tasks: &Tasks) -> Result<(), Failure> {
-        if self.is_overloaded()
-            && self.overload.lock().refuse_from().is_some_and(|from| tasks.now() >= from)
-        {
-            return Err(Failure::overloaded("The node has more work than it can do"));
-        }
-        Ok(())
-    }
-
-    pub fn is_overloaded(&self) -> bool {
-        self.is_overloaded.load(Ordering::Relaxed)
-    }
-}
-
 /// Counts the refusals that are being held back.
 #[derive(Default)]
 pub(crate) struct Refusals(AtomicUsize);
@@ -112,22 +91,6 @@ impl Refusals {
         }
         let (others, _counted) = (self.0.fetch_add(1, Ordering::Relaxed), Counted(&self.0));
         tasks.sleep(refusal_held(others, tasks.now() - arrived, tasks.random())).await;
-    }
-}
-
-pub(crate) async fn send_markers(node: Arc<Shared>) {
-    loop {
-        node.tasks.sleep(MARKER_EVERY).await;
-        let mut overload = node.shedder.overload.lock();
-        if overload.handle_tick(node.tasks.now()) {
-            let marked = node.clone();
-            node.tasks.spawn(Lane::Requests, async move {
-                // A runtime may keep tasks from other threads and its own in different queues.
-                marked.tasks.yield_now().await;
-                marked.shedder.overload.lock().handle_marker_out();
-            });
-        }
-        node.shedder.is_overloaded.store(overload.is_overloaded(), Ordering::Relaxed);
     }
 }
 

@@ -24,6 +24,8 @@ pub struct Config {
     pub sleep_after: Duration,
     /// How long a request is held and retried before its client is told to come back.
     pub patience: Duration,
+    /// How many requests may begin while the threads go once through their queue.
+    pub requests_per_round: usize,
     pub limits: roost_engine::Limits,
 }
 
@@ -41,6 +43,7 @@ impl Config {
             bucket_reads_per_s: 5500.0,
             sleep_after: Duration::from_secs(60),
             patience: Duration::from_secs(20),
+            requests_per_round: 128,
             limits: roost_engine::Limits::default(),
         }
     }

@@ -1,6 +1,7 @@
 //! A Roost node: the protocol and the engine, run against a bucket and peers that are all behind traits.
 
 mod admission;
+mod backlog;
 mod cache;
 mod config;
 mod entity;

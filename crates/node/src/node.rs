@@ -7,18 +7,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use roost_engine::Engine;
+use roost_engine::{Engine, continues_a_stream};
 use roost_format::{
     Cell, Damage, EntityName, FleetRecord, Reason, RequestKey, Slot, Stored, TermId, TermRecord,
     bundle, keys,
 };
 
-use crate::admission::{self, Admission, Refusals, Shedder};
+use crate::admission::{Admission, Refusals};
+use crate::backlog::{self, Lines, Windows};
 use crate::cache::Caches;
 use crate::config::Config;
 use crate::entity::{self, Prefetcher};
 use crate::files::Transfers;
-use crate::fleet::messages::{Call, Message, Outcome, Pong, Sql, Work, decode, encode};
+use crate::fleet::messages::{Call, Ending, Message, Outcome, Pong, Sql, Work, decode, encode};
 use crate::fleet::roster::{Peer, Roster};
 use crate::fleet::{membership, router};
 use crate::observe::{self, History, Metrics};
@@ -46,7 +47,8 @@ pub(crate) struct Shared {
     pub caches: Caches,
     pub estates: Estates,
     pub prefetcher: Prefetcher,
-    pub shedder: Shedder,
+    pub lines: Lines,
+    pub windows: Windows,
     refusals: Refusals,
     pub transfers: Transfers,
     pub metrics: Arc<Metrics>,
@@ -77,6 +79,7 @@ impl Node {
             engine: Engine::new(Arc::new(tasks.clone()), baton_key, config.limits.clone()),
             caches: Caches::new(&config, world.disk.clone()),
             disk: world.disk,
+            lines: Lines::new(config.requests_per_round),
             config,
             tasks,
             store,
@@ -84,7 +87,7 @@ impl Node {
             roster: Roster::default(),
             estates: Estates::default(),
             prefetcher: Prefetcher::default(),
-            shedder: Shedder::default(),
+            windows: Windows::default(),
             refusals: Refusals::default(),
             transfers: Transfers::default(),
             metrics,
@@ -94,7 +97,7 @@ impl Node {
             damage_logged: Mutex::default(),
             draining: AtomicBool::new(false),
         });
-        node.tasks.spawn(Lane::Log, admission::send_markers(node.clone()));
+        node.tasks.spawn(Lane::Log, backlog::send_markers(node.clone()));
         node.tasks.spawn(Lane::Background, entity::prefetch(node.clone()));
         node.tasks.spawn(Lane::Background, observe::keep_history(node.clone()));
         node.tasks.spawn(Lane::Log, membership::follow(node.clone()));
@@ -105,17 +108,26 @@ impl Node {
     /// Runs a request wherever its entity is, and returns the body of the response.
     pub async fn request(&self, request: Request) -> Result<Bytes, Failure> {
         let arrived = self.0.tasks.now();
-        let Request { name, caller, endpoint, body, idempotency_key, strict } = request;
-        let key_is_clients = idempotency_key.is_some();
-        let key = self.0.request_key(idempotency_key.as_deref());
-        let routed = async {
-            let _inside = self.0.clients.admit(&name, body.len())?;
-            let work = Work::Sql(Sql { caller, endpoint, body, key, key_is_clients, strict });
-            router::route(&self.0, name.clone(), work).await
-        };
-        let ended = self.reply(routed.await, arrived).await;
+        let ended = self.reply(self.send(request, arrived).await, arrived).await;
         self.0.metrics.count_request(ended.as_ref().err(), self.0.tasks.now() - arrived);
         ended
+    }
+
+    async fn send(&self, request: Request, arrived: Instant) -> Result<Outcome, Failure> {
+        let (node, name) = (&self.0, &request.name);
+        let inside = node.clients.admit(name, request.body.len())?;
+        // The crowd may be waiting for the transaction that this request would end.
+        let is_held_back = inside.is_in_a_crowd && !continues_a_stream(&request.body);
+        let _member = backlog::wait_to_send(node, name, is_held_back).await?;
+        let sql = Sql {
+            caller: request.caller,
+            endpoint: request.endpoint,
+            body: request.body,
+            key: node.request_key(request.idempotency_key.as_deref()),
+            key_is_clients: request.idempotency_key.is_some(),
+            strict: request.strict,
+        };
+        router::route(node, name.clone(), Work::Sql(sql), arrived).await
     }
 
     async fn reply(
@@ -136,7 +148,7 @@ impl Node {
 
     /// `None` if the entity has never been used, or is deleted. One that is asleep stays so.
     pub async fn describe(&self, name: &EntityName) -> Result<Option<Description>, Failure> {
-        match router::route(&self.0, name.clone(), Work::Describe).await {
+        match router::route(&self.0, name.clone(), Work::Describe, self.0.tasks.now()).await {
             Ok(Outcome::Described(description)) => Ok(description),
             Ok(_) | Err(Failure::OutcomeUnknown(_)) => {
                 Err(Failure::retry("The database's owner did not answer"))
@@ -149,11 +161,9 @@ impl Node {
         let node = &self.0;
         match decode(&message) {
             Some(Message::Call { to, call }) => {
-                let outcome = match node.shedder.admit(&node.tasks) {
-                    Ok(()) => node.serve(to, call, Some(hang_up)).await,
-                    Err(refusal) => Outcome::Failed(refusal),
-                };
-                encode(&(node.tasks.now(), outcome))
+                let outcome = node.serve(to, call, Some(hang_up)).await;
+                let (clock, overloaded) = (node.tasks.now(), node.lines.is_overloaded());
+                encode(&Ending { clock, overloaded, outcome })
             }
             Some(Message::News(news)) => {
                 // The rare cases are boxed, or every request's task would have room for them.

@@ -10,12 +10,12 @@ pub mod overload;
 pub mod peer_clock;
 pub mod placement;
 pub mod receipts;
-pub mod restraint;
 pub mod scan;
 pub mod seal;
 pub mod shares;
 pub mod shedding;
 pub mod suspicion;
 mod time;
+pub mod window;
 
 pub use time::Instant;

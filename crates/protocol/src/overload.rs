@@ -1,8 +1,7 @@
-//! Refusing work early when the node's threads cannot keep up.
+//! Telling when a node's threads cannot keep up, and how long a refusal is held back.
 //!
-//! Markers are sent through the queue that requests stand in, and the oldest that has not come out
-//! shows how long that queue is. Refusing is much cheaper than serving, so refusing whenever the
-//! queue is too long soon shortens it, and every moment that is left goes to useful work.
+//! Markers are sent through the threads' queue, and the oldest that has not come out shows how long
+//! that queue is.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,7 +11,7 @@ use crate::Instant;
 pub const MARKER_EVERY: Duration = Duration::from_millis(50);
 const TOO_LONG: Duration = Duration::from_millis(200);
 /// A burst, a long statement or a pause of the process is over in fewer markers than this. Only a
-/// queue that stands is a reason to give clients errors.
+/// queue that stands is an overload.
 const STANDING_MARKERS: u32 = 12;
 /// The overload is over once this many markers in a row have found the queue short.
 const CALM_MARKERS: u32 = 40;
@@ -45,10 +44,12 @@ pub struct Overload {
 
 impl Overload {
     /// Call every [`MARKER_EVERY`], from a thread that requests cannot hold up. Says whether to send a marker.
-    pub fn handle_tick(&mut self, now: Instant) -> bool {
-        // Refusals hold the queue at the limit, which must not pass for calm.
+    ///
+    /// `in_line` is the longest that a request has waited to be let into the queue.
+    pub fn handle_tick(&mut self, now: Instant, in_line: Duration) -> bool {
         let limit = if self.overloaded { TOO_LONG / 2 } else { TOO_LONG };
-        let is_long = self.queued.front().is_some_and(|&sent| now - sent > limit);
+        let in_queue = self.queued.front().map_or(Duration::ZERO, |&sent| now - sent);
+        let is_long = in_line + in_queue > limit;
         self.against = if is_long == self.overloaded { 0 } else { self.against + 1 };
         if self.against >= if self.overloaded { CALM_MARKERS } else { STANDING_MARKERS } {
             (self.overloaded, self.against) = (!self.overloaded, 0);
@@ -65,11 +66,6 @@ impl Overload {
     pub fn is_overloaded(&self) -> bool {
         self.overloaded
     }
-
-    /// Requests are to be refused from this time on, until the next marker comes out.
-    pub fn refuse_from(&self) -> Option<Instant> {
-        self.queued.front().filter(|_| self.overloaded).map(|&sent| sent + TOO_LONG)
-    }
 }
 
 #[cfg(test)]
@@ -81,11 +77,11 @@ mod tests {
     }
 
     #[test]
-    fn a_pause_of_the_process_refuses_nothing() {
+    fn a_pause_of_the_process_is_no_overload() {
         let mut overload = Overload::default();
         for ms in [0, 15_000, 15_050, 15_100] {
-            overload.handle_tick(at(ms));
-            assert_eq!(overload.refuse_from(), None);
+            overload.handle_tick(at(ms), Duration::ZERO);
+            assert!(!overload.is_overloaded());
         }
     }
 
@@ -99,28 +95,15 @@ mod tests {
         assert_eq!([700, 9_000].map(|waited| held(99_000, waited)), [1_200, 400]);
     }
 
-    /// One thread, on which serving takes a millisecond and refusing no time.
     #[test]
-    fn at_three_times_capacity_the_queue_stays_short_and_the_thread_busy() {
-        let (mut overload, mut queue, mut served) = (Overload::default(), VecDeque::new(), 0);
-        for ms in 0..25_000 {
-            if ms % 50 == 0 && overload.handle_tick(at(ms)) {
-                queue.push_back(None);
-            }
-            queue.extend(vec![Some(ms); if ms < 20_000 { 3 } else { 0 }]);
-            while let Some(next) = queue.pop_front() {
-                match next {
-                    None => overload.handle_marker_out(),
-                    Some(_) if overload.refuse_from().is_some_and(|from| at(ms) >= from) => {}
-                    Some(arrived) => {
-                        assert!(ms < 3_000 || ms - arrived <= 300, "{arrived} {ms}");
-                        served += 1;
-                        break;
-                    }
-                }
-            }
-        }
-        assert!(served >= 20_000, "{served}");
-        assert!(!overload.is_overloaded());
+    fn a_line_that_stands_is_an_overload_until_it_has_been_short_for_a_while() {
+        let mut overload = Overload::default();
+        let mut tick = |ms| {
+            overload.handle_tick(at(ms), Duration::from_millis(if ms < 3_000 { 900 } else { 0 }));
+            overload.handle_marker_out();
+            overload.is_overloaded().then_some(ms)
+        };
+        let overloaded: Vec<u64> = (0..9_000).step_by(50).filter_map(&mut tick).collect();
+        assert_eq!((overloaded.first(), overloaded.last()), (Some(&550), Some(&4_900)));
     }
 }

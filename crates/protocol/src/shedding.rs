@@ -25,7 +25,7 @@ pub struct Outlook {
     /// Those of them that are at home elsewhere.
     pub leaving: usize,
     pub peers: usize,
-    pub peers_refusing: usize,
+    pub peers_overloaded: usize,
 }
 
 #[derive(Debug, Default)]
@@ -55,9 +55,9 @@ impl Shedding {
         (std::mem::replace(&mut self.shed, wanted) != wanted).then_some(wanted)
     }
 
-    fn more(&self, Outlook { entities, leaving, peers, peers_refusing }: Outlook) -> u8 {
+    fn more(&self, Outlook { entities, leaving, peers, peers_overloaded }: Outlook) -> u8 {
         // Moving entities costs work, and gains nothing when there is nowhere better for them to go.
-        if peers_refusing * 4 >= peers || leaving * STRAGGLER_DIVISOR > entities {
+        if peers_overloaded * 4 >= peers || leaving * STRAGGLER_DIVISOR > entities {
             return self.shed;
         }
         let kept = 256 - u32::from(self.shed);
@@ -70,7 +70,7 @@ impl Shedding {
 mod tests {
     use super::*;
 
-    const ROOM: Outlook = Outlook { entities: 100, leaving: 0, peers: 9, peers_refusing: 0 };
+    const ROOM: Outlook = Outlook { entities: 100, leaving: 0, peers: 9, peers_overloaded: 0 };
 
     /// The seconds at which something changed, in `all` of which the first `overloaded` are.
     fn steps(overloaded: u64, all: u64, outlook: Outlook) -> Vec<(u64, u8)> {
@@ -97,7 +97,7 @@ mod tests {
     #[test]
     fn nothing_more_goes_while_entities_are_leaving_or_peers_have_no_room() {
         assert_eq!(steps(60, 60, Outlook { leaving: 10, ..ROOM }), []);
-        assert_eq!(steps(60, 60, Outlook { peers_refusing: 3, ..ROOM }), []);
+        assert_eq!(steps(60, 60, Outlook { peers_overloaded: 3, ..ROOM }), []);
         assert_eq!(steps(60, 60, Outlook { peers: 0, ..ROOM }), []);
     }
 }

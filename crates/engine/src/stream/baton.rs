@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use roost_format::{EntityName, Epoch};
+use roost_hrana::skim_baton;
 use serde::{Deserialize, Serialize};
 
 use crate::sql::Settings;
@@ -47,6 +48,12 @@ pub fn baton_holds_connection(text: &str) -> bool {
     let bytes = URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
     let baton = bytes.strip_prefix(&[FORMAT_VERSION]).map(postcard::from_bytes::<Baton>);
     !matches!(baton, Some(Ok(Baton { hold: Hold::Nothing | Hold::LostTransaction, .. })))
+}
+
+/// Whether a request's body has such a baton. Anyone can make it seem so, and a large one is taken to.
+pub fn continues_a_stream(body: &[u8]) -> bool {
+    const MAX_SKIMMED_BYTES: usize = 256 << 10;
+    body.len() > MAX_SKIMMED_BYTES || skim_baton(body).is_some_and(baton_holds_connection)
 }
 
 pub struct BatonKey([u8; 32]);

@@ -12,12 +12,13 @@ use roost_format::{
     ReceiptBlock, RequestKey, TxId,
 };
 use roost_protocol::receipts::Receipts;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 
 use super::image::Image;
 use super::layer::Layer;
 use super::visits::Visits;
 use crate::Config;
+use crate::backlog::Places;
 use crate::fleet::messages::Sql;
 use crate::request::Failure;
 use crate::tasks::until;
@@ -28,6 +29,9 @@ use crate::world::{Instant, Version};
 /// the node that took it knows whether its client is still there, and one that has gone must not
 /// take the writer's turn long afterwards.
 const REPEAT_WAIT: Duration = Duration::from_secs(1);
+/// A busy entity comes out of a failover with thousands of requests. Each that runs has a stack and
+/// a connection, even if it only waits for the writer's turn, and stands in line ahead of other entities'.
+const ROOM: usize = 64;
 
 pub(super) struct Resident {
     pub name: EntityName,
@@ -38,8 +42,8 @@ pub(super) struct Resident {
     state: Mutex<State>,
     key_freed: Notify,
     chore_ended: Notify,
-    /// A busy entity comes out of a failover with thousands of requests, more than the engine takes at once.
-    room: Semaphore,
+    /// For the requests that are running, or in line to.
+    pub room: Places,
     woke: Instant,
     age_at_wake: Age,
 }
@@ -149,7 +153,7 @@ impl Resident {
             }),
             key_freed: Notify::new(),
             chore_ended: Notify::new(),
-            room: Semaphore::new(term.node.config.limits.requests_per_database.div_ceil(2)),
+            room: Places::new(ROOM),
             woke: now,
             age_at_wake: age,
         }
@@ -255,8 +259,6 @@ impl Resident {
         // would be told that the transaction was lost, and the client would run it again.
         let step = request.transaction_step().filter(|_| !sql.key_is_clients);
         let key = step.map_or(sql.key, RequestKey);
-        // The others may all be waiting for a transaction, so that never waits for them.
-        let _room = if request.in_transaction() { None } else { self.room.acquire().await.ok() };
         let held = term.tasks.within(REPEAT_WAIT, self.hold_key(key, term.tasks.now())).await;
         let _running = held.ok_or_else(|| Failure::unknown("An earlier copy is still running"))?;
         let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&sql.body, sql.endpoint as u64);

@@ -10,6 +10,7 @@ use super::claim::read_record;
 use super::resident::{Resident, Ungated};
 use super::table::{Absent, IfUnused};
 use super::whole;
+use crate::backlog;
 use crate::fleet::messages::{Addressee, Call, Outcome, Sql, Work};
 use crate::request::{Description, Failure};
 use crate::store::Purpose;
@@ -76,6 +77,13 @@ async fn run(
         // A failover outlasts several attempts of each request, and only the last is worth running.
         let entered = term.entities.enter(term, &call.name, call.addressee, if_unused);
         let in_use = unless(&mut hang_up, entered).await.ok_or_else(hung_up)??;
+        // The others may all be waiting for a transaction, so that never waits for them.
+        let _place = if request.in_transaction() {
+            None
+        } else {
+            let let_in = backlog::wait_to_run(&term.node, &in_use.room, call.deadline);
+            Some(unless(&mut hang_up, let_in).await.ok_or_else(hung_up)??)
+        };
         // A transaction whose baton nobody gets would hold the writer's turn until it was evicted.
         // Any other request runs on, so that its repeat finds the work done.
         let hang_up =

@@ -15,7 +15,7 @@ pub(super) async fn shed_when_overloaded(term: &Term) {
     let mut shedding = Shedding::default();
     loop {
         term.tasks.sleep(TICK).await;
-        let is_overloaded = term.node.shedder.is_overloaded();
+        let is_overloaded = term.node.lines.is_overloaded();
         if let Some(shed) = shedding.handle_tick(term.tasks.now(), is_overloaded, || outlook(term))
         {
             tracing::warn!(shed, "changing how many 256ths of its entities this node passes on");
@@ -33,6 +33,6 @@ fn outlook(term: &Term) -> Outlook {
         entities: residents.len(),
         leaving: homes.filter(|home| home.member.term != term.id && home.is_reachable()).count(),
         peers: peers().count(),
-        peers_refusing: peers().filter(|peer| peer.refused.swap(false, Ordering::Relaxed)).count(),
+        peers_overloaded: peers().filter(|peer| peer.overloaded.load(Ordering::Relaxed)).count(),
     }
 }

@@ -71,7 +71,7 @@ async fn take_turn(node: &Shared, turns: &Turns, name: &EntityName) -> Result<Tu
 
 async fn ask(node: &Arc<Shared>, name: &EntityName, what: Whole) -> Result<Answer, Failure> {
     let changes = matches!(what, Whole::Replace(..));
-    match router::route(node, name.clone(), Work::Whole(Box::new(what))).await {
+    match router::route(node, name.clone(), Work::Whole(Box::new(what)), node.tasks.now()).await {
         Ok(Outcome::Whole(answer)) => Ok(*answer),
         Ok(_) | Err(Failure::OutcomeUnknown(_)) if !changes => {
             Err(Failure::retry("The database's owner did not answer"))

@@ -14,7 +14,7 @@ use crate::world::Instant;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// Answered with the time on the answerer's clock, and an [`Outcome`].
+    /// Answered with an [`Ending`].
     Call { to: TermId, call: Call },
     /// A term's record has changed to this.
     News(Box<TermRecord>),
@@ -76,6 +76,14 @@ pub(crate) enum Addressee {
     Owner,
     /// Perhaps its owner, on the home's guess. If not, it says so without looking in the bucket.
     Guessed,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Ending {
+    /// The answerer's.
+    pub clock: Instant,
+    pub overloaded: bool,
+    pub outcome: Outcome,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,7 +3,6 @@
 pub(crate) mod membership;
 pub(crate) mod messages;
 pub(crate) mod probe;
-mod restraint;
 pub(crate) mod roster;
 pub(crate) mod router;
 pub(crate) mod whole;

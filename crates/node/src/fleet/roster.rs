@@ -12,8 +12,6 @@ use roost_protocol::placement::Placement;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use super::restraint::Calls;
-
 /// Sealed terms that are remembered. A forgotten one costs a read of its record.
 const SEALED_KEPT: usize = 1024;
 
@@ -29,9 +27,8 @@ pub(crate) struct Peer {
     pub suspected: AtomicBool,
     /// By the latest probe, directly or through others.
     pub unreachable: AtomicBool,
-    /// It has called itself overloaded since this was last cleared.
-    pub refused: AtomicBool,
-    pub calls: Calls,
+    /// By its latest answer.
+    pub overloaded: AtomicBool,
     pub clock: Mutex<PeerClock>,
     /// How far its log had come when it last answered a probe.
     pub landed_to: Mutex<Option<Slot>>,
@@ -57,8 +54,7 @@ impl Peer {
             over,
             suspected: AtomicBool::new(false),
             unreachable: AtomicBool::new(false),
-            refused: AtomicBool::new(false),
-            calls: Calls::default(),
+            overloaded: AtomicBool::new(false),
             clock: Mutex::default(),
             landed_to: Mutex::default(),
             shed: AtomicU8::new(0),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_format::{EntityName, TermId};
 
-use super::messages::{Addressee, Call, Message, Outcome, Work, decode, encode};
+use super::messages::{Addressee, Call, Ending, Message, Outcome, Work, decode, encode};
 use super::probe;
 use super::roster::Peer;
 use crate::node::Shared;
@@ -66,9 +66,10 @@ pub(crate) async fn route(
     node: &Arc<Shared>,
     name: EntityName,
     work: Work,
+    arrived: Instant,
 ) -> Result<Outcome, Failure> {
-    node.shedder.admit(&node.tasks)?;
-    let (now, patience) = (node.tasks.now(), node.config.patience);
+    let now = node.tasks.now();
+    let patience = node.config.patience.saturating_sub(now - arrived);
     let mut journey = Journey {
         node,
         name,
@@ -155,9 +156,6 @@ impl Journey<'_> {
     }
 
     async fn attempt(&mut self, peer: &Peer) -> Outcome {
-        let Ok(_counted) = peer.calls.begin(self.node, &self.name) else {
-            return Outcome::Failed(Failure::overloaded("The database's owner is overloaded"));
-        };
         let to = peer.member.term;
         let call = Call {
             name: self.name.clone(),
@@ -174,16 +172,8 @@ impl Journey<'_> {
             forward(self.node, peer, encode(&Message::Call { to, call }), is_guess).await
         };
         self.attempt_under_way = false;
-        match outcome {
-            Outcome::TermOver => self.node.roster.suspect(peer),
-            Outcome::Failed(Failure::Overloaded(_)) => {
-                peer.refused.store(true, Ordering::Relaxed);
-                // Transfers have limits of their own, which say nothing of the peer's load.
-                if !matches!(self.work, Work::Whole(_)) {
-                    peer.calls.handle_refusal(self.node.tasks.now());
-                }
-            }
-            _ => {}
+        if let Outcome::TermOver = outcome {
+            self.node.roster.suspect(peer);
         }
         outcome
     }
@@ -208,10 +198,13 @@ async fn forward(node: &Shared, peer: &Peer, message: Bytes, is_guess: bool) -> 
     };
     let doubt = || Outcome::Failed(Failure::unknown("The database's owner was lost"));
     match unless(route.abandoned.cancelled(), answered).await {
-        Some(Ok(answer)) => decode(&answer).map_or_else(doubt, |(clock, outcome)| {
-            peer.clock.lock().handle_reading(clock, node.tasks.now());
-            outcome
-        }),
+        Some(Ok(answer)) => {
+            decode(&answer).map_or_else(doubt, |Ending { clock, overloaded, outcome }| {
+                peer.overloaded.store(overloaded, Ordering::Relaxed);
+                peer.clock.lock().handle_reading(clock, node.tasks.now());
+                outcome
+            })
+        }
         Some(Err(CallError::Refused | CallError::NotSent)) => Outcome::TermOver,
         Some(Err(CallError::Broken)) | None => {
             node.roster.suspect(peer);

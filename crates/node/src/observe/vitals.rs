@@ -44,7 +44,7 @@ impl State {
             None => Self::Joining,
             Some(term) if !term.log.is_proven() => Self::NoProof,
             Some(term) if term.entities.is_backlogged() => Self::Overloaded,
-            Some(_) if node.shedder.is_overloaded() => Self::Overloaded,
+            Some(_) if node.lines.is_overloaded() => Self::Overloaded,
             Some(_) => Self::Serving,
         }
     }

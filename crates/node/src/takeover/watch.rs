@@ -190,7 +190,7 @@ async fn probe_and_glimpse(term: &Term, peer: &Peer) -> (Probe, Option<(Look, In
     let look_if_late = async {
         term.tasks.sleep(HEAD_START).await;
         // When the trouble may be everyone's, everyone would look.
-        let is_calm = !node.shedder.is_overloaded() && !node.store.is_throttled();
+        let is_calm = !node.lines.is_overloaded() && !node.store.is_throttled();
         if is_calm
             && peer.route().relay.is_none()
             && rank(term, &node.roster.open_terms(), subject) == 0
@@ -219,7 +219,7 @@ async fn listen_to_log(term: &Term, subject: TermId, suspicion: &Mutex<Suspicion
 /// Probes everyone, and says whether this node is on the larger side and `subject` on the other.
 async fn is_outnumbered(term: &Term, subject: TermId) -> bool {
     // Answers come through the threads that are behind, so their silence may be our own.
-    if term.node.shedder.is_overloaded() {
+    if term.node.lines.is_overloaded() {
         return false;
     }
     let mut peers = term.node.roster.open_terms();

@@ -1,0 +1,76 @@
+//! A [`Window`] for each entity that has a crowd of requests at this node.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_format::EntityName;
+use roost_protocol::window::{Change, Window};
+use rustc_hash::FxHashMap;
+
+use super::Places;
+use crate::node::Shared;
+use crate::world::Instant;
+
+#[derive(Default)]
+pub(crate) struct Windows(Mutex<FxHashMap<EntityName, Counted>>);
+
+struct Counted {
+    crowd: Arc<Crowd>,
+    members: usize,
+}
+
+struct Crowd {
+    name: EntityName,
+    places: Places,
+    window: Mutex<Window>,
+}
+
+/// One request of a crowd. Its place, once it has one, is free again when this is dropped.
+pub(crate) struct Member<'a> {
+    node: &'a Shared,
+    crowd: Arc<Crowd>,
+    entered: Option<Instant>,
+}
+
+impl Windows {
+    pub async fn enter<'a>(&self, node: &'a Shared, name: &EntityName) -> Member<'a> {
+        let gather = || {
+            let window = Window::new(node.roster.view().peers.len());
+            let places = Places::new(window.size());
+            let crowd = Crowd { name: name.clone(), places, window: Mutex::new(window) };
+            Counted { crowd: Arc::new(crowd), members: 0 }
+        };
+        let crowd = {
+            let mut crowds = self.0.lock();
+            let counted = crowds.entry(name.clone()).or_insert_with(gather);
+            counted.members += 1;
+            counted.crowd.clone()
+        };
+        let mut member = Member { node, crowd, entered: None };
+        member.crowd.places.take(&node.tasks).await.keep();
+        member.entered = Some(node.tasks.now());
+        member
+    }
+}
+
+impl Drop for Member<'_> {
+    fn drop(&mut self) {
+        let (Crowd { name, places, window }, tasks) = (&*self.crowd, &self.node.tasks);
+        if let Some(entered) = self.entered {
+            let now = tasks.now();
+            let is_full = places.longest_wait(now).is_some();
+            let freed = match window.lock().handle_ended(entered, now, is_full) {
+                Change::Shrinks => 0,
+                Change::Stays => 1,
+                Change::Grows => 2,
+            };
+            places.add(freed, tasks);
+        }
+        let mut crowds = self.node.windows.0.lock();
+        let counted = crowds.get_mut(name).expect("a crowd is listed while it has members");
+        counted.members -= 1;
+        if counted.members == 0 {
+            crowds.remove(name);
+        }
+    }
+}

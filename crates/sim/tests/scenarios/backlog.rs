@@ -1,0 +1,37 @@
+//! More requests for one entity than are let in at once.
+
+use futures::future::{join, join_all};
+use roost_sim::clients::Manner;
+
+use crate::stage::{ROUND_TRIP, ROW, config, name, play, seconds};
+
+#[test]
+fn a_crowd_that_a_failover_holds_up_is_delayed_and_not_refused() {
+    play(4, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let victim = stage.owner(0);
+        let manner = Manner::once_via(stage.all_but(victim)[0]);
+        stage.crash(victim);
+        let write = async |_| stage.clients.write(&name(0), ROW, manner).await.unwrap();
+        join_all((0..1_500).map(write)).await;
+    });
+}
+
+#[test]
+fn a_crowd_that_waits_for_a_transaction_holds_up_neither_its_end_nor_other_entities() {
+    play(4, config(), async |stage| {
+        stage.write_all(8, Manner::DOGGED).await;
+        let manner = Manner::once_via(stage.owner(0));
+        let write = async |entity| stage.clients.write(&name(entity), ROW, manner).await.unwrap();
+        let others = async {
+            stage.sim.sleep(seconds(1)).await;
+            let neighbours = stage.timed(join_all((1..8).map(&write)));
+            let (_, (_, took)) = join(join_all((0..1_000).map(|_| write(0))), neighbours).await;
+            assert!(took < ROUND_TRIP * 2, "{took:?}");
+        };
+        let busy = name(0);
+        let transaction = stage.clients.transact(&busy, ROW, seconds(2), manner);
+        let ((committed, took), ()) = join(stage.timed(transaction), others).await;
+        assert!(committed.is_some() && took < seconds(2) + ROUND_TRIP * 3, "{took:?}");
+    });
+}
