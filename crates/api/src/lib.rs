@@ -6,6 +6,7 @@ mod admin;
 mod body;
 mod browser;
 mod console;
+mod cork;
 mod files;
 mod handler;
 mod listing;

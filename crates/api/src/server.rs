@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::access::Guard;
+use crate::cork::Corked;
 use crate::handler::Handler;
 use crate::socket::Upgrade;
 use crate::streams::ConnectionStreams;
@@ -148,9 +149,13 @@ async fn serve_http(
     closing: &CancellationToken,
 ) {
     let streams = ConnectionStreams::new(handler.streams.clone());
+    let socket = Corked::new(stream);
     let service = service_fn(|request: Request<_>| {
         activity.note();
-        let stream = (request.version() == Version::HTTP_2).then(|| streams.open());
+        let stream = (request.version() == Version::HTTP_2).then(|| {
+            socket.note_multiplexing();
+            streams.open()
+        });
         let (handler, activity) = (handler.clone(), activity.clone());
         async move {
             let reply = handler.handle(request, &activity).await;
@@ -169,10 +174,10 @@ async fn serve_http(
 
     let protocols = protocols();
     let mut connection =
-        pin!(protocols.serve_connection_with_upgrades(TokioIo::new(stream), service));
+        pin!(protocols.serve_connection_with_upgrades(TokioIo::new(socket.clone()), service));
     tokio::select! {
         biased;
-        ended = &mut connection => {
+        ended = socket.drive(&mut connection) => {
             if let Err(error) = ended {
                 tracing::debug!(%error, "a client's connection failed");
             }
@@ -183,7 +188,7 @@ async fn serve_http(
         () = idle => {}
     }
     connection.as_mut().graceful_shutdown();
-    timeout(CLOSING_TIMEOUT, connection).await.ok();
+    timeout(CLOSING_TIMEOUT, socket.drive(connection)).await.ok();
 }
 
 fn protocols() -> Builder<TokioExecutor> {
