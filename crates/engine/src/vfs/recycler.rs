@@ -42,12 +42,10 @@ unsafe impl GlobalAlloc for Recycler {
     #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let class = Class::of(layout);
-        // SAFETY: the caller gives the block up, and it was allocated with its class's layout.
-        unsafe {
-            let keep = |class: Class| SPARES.try_with(|all| all.0[class.0].push(block, class));
-            if class.map(keep) != Some(Ok(true)) {
-                MiMalloc.dealloc(block, class.map_or(layout, Class::layout));
-            }
+        let keep = |class: Class| SPARES.try_with(|all| all.0[class.0].push(block, class));
+        if class.map(keep) != Some(Ok(true)) {
+            // SAFETY: the caller gives the block up, and it was allocated with its class's layout.
+            unsafe { MiMalloc.dealloc(block, class.map_or(layout, Class::layout)) };
         }
     }
 
@@ -125,33 +123,29 @@ impl Drop for Spares {
     }
 }
 
-/// Spare blocks of one class. Each begins with the address of the one below it.
+/// Spare blocks of one class. They are not linked through themselves, since reading a link would
+/// wait for any block that has left the cache after all.
 struct Stack {
-    top: Cell<*mut u8>,
     count: Cell<usize>,
+    blocks: [Cell<*mut u8>; MAX_SPARE_BLOCKS],
 }
 
 impl Stack {
     const fn new() -> Self {
-        Self { top: Cell::new(ptr::null_mut()), count: Cell::new(0) }
+        Self { count: Cell::new(0), blocks: [const { Cell::new(ptr::null_mut()) }; _] }
     }
 
     fn pop(&self) -> Option<*mut u8> {
         self.count.set(self.count.get().checked_sub(1)?);
-        // SAFETY: the stack is not empty, and `push` wrote this address.
-        Some(self.top.replace(unsafe { self.top.get().cast::<*mut u8>().read() }))
+        self.blocks.get(self.count.get()).map(Cell::get)
     }
 
     /// Returns whether there was room.
-    ///
-    /// # Safety
-    /// `block` has the layout of `class`, which is this stack's, and nobody else will use it.
-    unsafe fn push(&self, block: *mut u8, class: Class) -> bool {
+    fn push(&self, block: *mut u8, class: Class) -> bool {
         let count = self.count.get();
         let has_room = count < MAX_SPARE_BLOCKS && (count + 1) * class.bytes() <= MAX_SPARE_BYTES;
         if has_room {
-            // SAFETY: every class has the room and the alignment for an address.
-            unsafe { block.cast::<*mut u8>().write(self.top.replace(block)) };
+            self.blocks[count].set(block);
             self.count.set(count + 1);
         }
         has_room
