@@ -1,17 +1,17 @@
 //! How much of something node-wide each database has, so that one cannot take it all.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::hash_map::Entry;
 
 use parking_lot::Mutex;
 use roost_format::EntityName;
+use rustc_hash::FxHashMap;
 
 /// Every request comes here, so they should seldom meet at a lock.
 const SHARDS: usize = 32;
 
 /// Lists only the databases that have something.
 #[derive(Default)]
-pub struct Shares([Mutex<BTreeMap<EntityName, usize>>; SHARDS]);
+pub struct Shares([Mutex<FxHashMap<EntityName, usize>>; SHARDS]);
 
 impl Shares {
     /// Returns what the database has now.
@@ -31,7 +31,7 @@ impl Shares {
         }
     }
 
-    fn shard(&self, name: &EntityName) -> &Mutex<BTreeMap<EntityName, usize>> {
+    fn shard(&self, name: &EntityName) -> &Mutex<FxHashMap<EntityName, usize>> {
         &self.0[name.spread() as usize % SHARDS]
     }
 }
