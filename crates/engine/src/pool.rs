@@ -4,6 +4,7 @@
 //! few applications, so a request usually gets a connection that is still in the processor's cache.
 
 use std::sync::Arc;
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,6 +20,8 @@ use crate::vfs::Connection;
 const MAX_CONNECTIONS: usize = 1024;
 /// A connection counts as one more for each so much that it weighs.
 const SLOT_BYTES: usize = 256 << 10;
+/// How far a thread looks for a connection that is in its own processor's cache.
+const MAX_PASSED_OVER: usize = 16;
 
 /// All the pools of a node. Each lasts as long as some database holds it.
 pub struct Pools {
@@ -51,12 +54,17 @@ pub struct Pool {
 pub struct Unused {
     connection: Connection,
     since: Duration,
+    last_user: ThreadId,
     _slots: [OwnedSemaphorePermit; 2],
 }
 
 impl Pool {
     pub fn take(&self) -> Option<Connection> {
-        self.unused.lock().pop().map(|unused| unused.connection)
+        let (this_thread, mut unused) = (thread::current().id(), self.unused.lock());
+        let latest = unused.len().checked_sub(1)?;
+        let mut recent = (0..=latest).rev().take(MAX_PASSED_OVER);
+        let own = recent.find(|&index| unused[index].last_user == this_thread);
+        Some(unused.remove(own.unwrap_or(latest)).connection)
     }
 
     /// Hands the connection back if there is no room for it, here or in the node's quota.
@@ -65,7 +73,8 @@ impl Pool {
         let draw = |quota: &Arc<Semaphore>| quota.clone().try_acquire_many_owned(slots);
         match (draw(&self.quota), draw(&self.pools.quota)) {
             (Ok(own), Ok(nodes)) => {
-                self.unused.lock().push(Unused { connection, since: now, _slots: [own, nodes] });
+                let (last_user, _slots) = (thread::current().id(), [own, nodes]);
+                self.unused.lock().push(Unused { connection, since: now, last_user, _slots });
                 None
             }
             _ => Some(connection),
