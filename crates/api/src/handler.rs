@@ -27,6 +27,7 @@ pub const MAX_KEY_BYTES: usize = 128;
 
 pub static IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 static ROOST_READ: HeaderName = HeaderName::from_static("roost-read");
+static ROOST_ROUTE: HeaderName = HeaderName::from_static("roost-route");
 
 /// Exactly this, with no charset, or the JavaScript client drops an error's code.
 const JSON: &str = "application/json";
@@ -121,6 +122,7 @@ impl Handler {
     ) -> Result<Reply, Problem> {
         let caller = self.guard.admit_bearer(&headers)?.sql(&name)?;
         let (idempotency_key, strict) = (idempotency_key(&headers, caller)?, is_strict(&headers)?);
+        let wants_route = headers.contains_key(&ROOST_ROUTE);
         // They can be large, and are not counted.
         drop(headers);
         let (body, _charge) = self.memory.read(&name, body).await?;
@@ -128,7 +130,11 @@ impl Handler {
         let request =
             Request { name: name.clone(), caller, endpoint, body, idempotency_key, strict };
         let answer = self.node.request(request).await?;
-        Ok(reply(content_type, self.memory.hold(&name, answer)?))
+        let mut reply = reply(content_type, self.memory.hold(&name, answer)?);
+        if wants_route && let Some(nodes) = self.node.way_to(&name) {
+            reply.headers_mut().insert(&ROOST_ROUTE, route(nodes));
+        }
+        Ok(reply)
     }
 
     async fn describe(&self, name: EntityName) -> Result<Reply, Problem> {
@@ -163,6 +169,12 @@ pub fn is_strict(headers: &HeaderMap) -> Result<bool, Problem> {
         Some(mode) if mode.as_bytes().eq_ignore_ascii_case(b"strict") => Ok(true),
         Some(_) => Err(Problem::BadReadMode),
     }
+}
+
+/// A node's name may be any text, so each is given as a tag.
+fn route(nodes: [String; 2]) -> HeaderValue {
+    let [here, home] = nodes.map(|node| blake3::hash(node.as_bytes()).to_hex());
+    format!("{here:.16} {home:.16}").try_into().expect("hexadecimal digits and a space")
 }
 
 pub fn json_reply(value: &impl Serialize) -> Reply {

@@ -196,6 +196,12 @@ impl Node {
         }
     }
 
+    /// The names of this node and of the entity's home, which most likely owns it.
+    pub fn way_to(&self, name: &EntityName) -> Option<[String; 2]> {
+        let home = self.0.roster.view().home(name)?.member.name.to_string();
+        Some([self.0.config.name.clone(), home])
+    }
+
     /// Whether a client would do well to send its requests here.
     pub fn is_ready(&self) -> bool {
         let is_serving = |term: Arc<Term>| term.log.is_proven() && !term.admission.is_closed();

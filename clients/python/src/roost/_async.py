@@ -24,6 +24,7 @@ class AsyncClient:
         token: A token, or a function that is asked for one before each request.
         ca: A PEM file of the authorities to trust, in place of the public ones.
         deadline_s: How long a call goes on retrying; at most 300.
+        direct: Send SQL straight to each database's node, if it is among `urls`.
     """
 
     def __init__(
@@ -33,8 +34,9 @@ class AsyncClient:
         token: Token | None = None,
         ca: FilePath | None = None,
         deadline_s: float = DEFAULT_DEADLINE_S,
+        direct: bool = False,
     ) -> None:
-        self._fleet = Fleet(urls, token, deadline_s)
+        self._fleet = Fleet(urls, token, deadline_s, direct)
         self._http = httpx.AsyncClient(verify=trust(ca), limits=POOL)
 
     def database(self, name: str, *, strict: bool = False) -> "AsyncDatabase":

@@ -13,6 +13,7 @@ from typing import BinaryIO
 
 import httpx
 
+from . import _routes as routes
 from ._errors import NotExecuted, OutcomeUnknown, Rejected
 from ._plan import CHUNK_BYTES, Plan, Send, Sleep, Token
 
@@ -34,6 +35,8 @@ class Call:
     method: str
     path: str
     body: bytes | BinaryIO = b""
+    database: str | None = None
+    """Set if the call is best sent to that database's home."""
     sink: BinaryIO | None = None
     strict: bool = False
     answers: tuple[str, ...] = ()
@@ -74,9 +77,14 @@ class Deadline:
 
 
 class Fleet:
-    """The nodes that a client knows. It keeps to one of them until that one fails."""
+    """The nodes that a client knows. It keeps to one of them until that one fails.
 
-    def __init__(self, urls: str | Sequence[str], token: Token | None, deadline_s: float) -> None:
+    A direct client first tries the database's home, once it knows that.
+    """
+
+    def __init__(
+        self, urls: str | Sequence[str], token: Token | None, deadline_s: float, direct: bool
+    ) -> None:
         self._urls = [_node_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
         if not self._urls:
             raise ValueError("give the URL of at least one node")
@@ -85,10 +93,12 @@ class Fleet:
         self._token = token
         self._deadline_s = deadline_s
         self._preferred = random.randrange(len(self._urls))
+        self._direct = direct
+        self._routes = routes.Routes(len(self._urls))
 
     def call(self, call: Call) -> Plan[httpx.Response]:
         deadline, key = Deadline(min(self._deadline_s, call.deadline_s)), uuid.uuid4().hex
-        node, patience_s, pause_s = self._preferred, call.patience_s, FIRST_PAUSE_S
+        node, patience_s, pause_s = self._first_node(call), call.patience_s, FIRST_PAUSE_S
         attempts, in_doubt = 0, False
         while True:
             wait_s = patience_s if call.is_bulk else max(0.001, min(patience_s, deadline.left_s()))
@@ -96,6 +106,8 @@ class Fleet:
             failure = _judge(outcome)
             if failure is None or failure.code in call.answers:
                 assert isinstance(outcome, httpx.Response)
+                if call.database and (route := outcome.headers.get(routes.HEADER)):
+                    self._routes.handle_reply(call.database, node, route)
                 return outcome
             if failure.code == "REPLY_DELETED":
                 raise OutcomeUnknown(failure.code, failure.message)
@@ -111,6 +123,7 @@ class Fleet:
                 raise (OutcomeUnknown if in_doubt else Rejected)(failure.code, message)
 
             log.info("%s %s failed: %s: %s", call.method, call.path, failure.code, message)
+            self._routes.handle_failure(node)
             node = self._preferred = (node + 1) % len(self._urls)
             if isinstance(outcome, httpx.ReadTimeout):
                 patience_s *= 2
@@ -124,6 +137,10 @@ class Fleet:
             if sleep_s >= deadline.left_s():
                 raise (OutcomeUnknown if in_doubt else NotExecuted)(failure.code, message)
 
+    def _first_node(self, call: Call) -> int:
+        home = self._routes.node_for(call.database) if call.database else None
+        return self._preferred if home is None else home
+
     def _send(
         self, call: Call, node: int, key: str, wait_s: float, repeat_by: Deadline | None
     ) -> Send:
@@ -133,6 +150,8 @@ class Fleet:
             headers["Authorization"] = f"Bearer {_token_text(token)}"
         if call.strict:
             headers["Roost-Read"] = "strict"
+        if self._direct:
+            headers[routes.HEADER] = "wanted"
         if call.sink is not None:
             call.sink.seek(0)
             call.sink.truncate()

@@ -42,7 +42,13 @@ class Operations:
     ) -> Plan[Json]:
         path = f"{self._path}/v3/pipeline"
         call = Call(
-            "POST", path, body, strict=self._strict, patience_s=patience_s, deadline_s=deadline_s
+            "POST",
+            path,
+            body,
+            database=self.name,
+            strict=self._strict,
+            patience_s=patience_s,
+            deadline_s=deadline_s,
         )
         response = yield from self._fleet.call(call)
         try:

@@ -1,0 +1,47 @@
+"""A direct client finds each database's owner, and does without it when it must."""
+
+import logging
+import time
+
+import pytest
+
+import roost
+from roost.testing import LocalFleet
+
+NAMES = [f"direct-{number}" for number in range(12)]
+
+
+def asked_for(db: roost.Database, caplog: pytest.LogCaptureFixture) -> list[str]:
+    """The URLs that one read went to."""
+    caplog.clear()
+    with caplog.at_level(logging.INFO, "httpx"):
+        db.execute("SELECT 1")
+    return [record.getMessage().split()[3].partition("/db/")[0] for record in caplog.records]
+
+
+def test_requests_come_to_go_straight_to_the_owner(
+    fleet: LocalFleet, caplog: pytest.LogCaptureFixture
+) -> None:
+    with roost.Client(fleet.urls, direct=True) as client:
+        for db in map(client.database, NAMES):
+            db.execute("CREATE TABLE t (n)")
+            # A database that was made while the fleet was forming has yet to move home.
+            deadline = time.monotonic() + 30
+            while any(asked_for(db, caplog) != [fleet.owner(db).url] for _ in range(2)):
+                assert time.monotonic() < deadline
+
+
+def test_a_dead_owner_is_tried_once_and_every_write_applies_once(
+    own_fleet: LocalFleet, caplog: pytest.LogCaptureFixture
+) -> None:
+    with roost.Client(own_fleet.urls, direct=True) as client:
+        databases = [client.database(name) for name in NAMES]
+        for db in databases:
+            db.batch(["CREATE TABLE t (n)", "INSERT INTO t VALUES (1)"])
+            db.execute("INSERT INTO t VALUES (2)")
+        own_fleet.owner(databases[0]).kill()
+        with caplog.at_level(logging.INFO, "roost"):
+            for db in databases:
+                db.execute("INSERT INTO t VALUES (3)")
+                assert db.execute("SELECT n FROM t").rows == [(1,), (2,), (3,)]
+        assert sum(" failed: " in message for message in caplog.messages) <= 1
