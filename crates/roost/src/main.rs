@@ -47,6 +47,7 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    roost_engine::Recycler::keep_freed_memory_longer();
     let cli = Cli::parse();
     // The client commands say what went wrong in their own words.
     if !matches!(cli.command, Command::Client(_)) {

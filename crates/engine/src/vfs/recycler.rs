@@ -6,6 +6,7 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::ffi::c_long;
 use std::ptr;
 
 use mimalloc::MiMalloc;
@@ -19,6 +20,8 @@ const CLASSES: usize = 1 + STEPS * (LARGEST_BYTES / SMALLEST_BYTES).ilog2() as u
 /// For each class. In all, a thread holds less than 4 MiB.
 const MAX_SPARE_BLOCKS: usize = 64;
 const MAX_SPARE_BYTES: usize = 128 << 10;
+/// mimalloc waits four times as long with whole regions.
+const PURGE_DELAY_MS: c_long = 5_000;
 
 thread_local! {
     static SPARES: Spares = const { Spares([const { Stack::new() }; CLASSES]) };
@@ -26,6 +29,13 @@ thread_local! {
 
 /// mimalloc, behind a few spare blocks of each size for each thread.
 pub struct Recycler;
+
+impl Recycler {
+    /// By default, freed memory goes back to the system so soon that each pack is built in fresh pages.
+    pub fn keep_freed_memory_longer() {
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    }
+}
 
 // SAFETY: a layout always has the same class, whose blocks are large and aligned enough for it. A
 // block is with its user, in one thread's stack, or with mimalloc, and never in two of them.
