@@ -8,11 +8,12 @@ use super::{Finding, require};
 
 type Checker = fn(&Ledger, &Change<'_>) -> Finding;
 
-pub const RULES: [(&str, Checker); 9] = [
+pub const RULES: [(&str, Checker); 10] = [
     ("an epoch is taken only from a released, sealed or own term", claims),
     ("a record holds only what is durable, and a claim all of it", checkpoints),
     ("no two versions of a record have the same bytes", revisions),
     ("a record names only what is there", references),
+    ("an owner changes layers only of an entity that it lists as untidy", tidiness),
     ("a birth mark comes after its record, and before its entity sleeps", births),
     ("nothing that a record names is deleted, nor a seal", deletions),
     ("a segment or seal takes the place only of a segment below the floor", reuse),
@@ -80,6 +81,14 @@ fn references(ledger: &Ledger, change: &Change<'_>) -> Finding {
         _ => None,
     };
     missing.map_or(Ok(()), Err)
+}
+
+/// Otherwise a death at the wrong moment leaves an orphan, which few runs would come upon.
+fn tidiness(ledger: &Ledger, change: &Change<'_>) -> Finding {
+    let Change::Entity(new) = change else { return Ok(()) };
+    let Some(old) = ledger.entities.get(&new.name) else { return Ok(()) };
+    let Some(owner) = old.owner.filter(|_| new.layers != old.layers) else { return Ok(()) };
+    require(ledger.terms[&owner].untidy.contains(&new.name), || brief(new))
 }
 
 fn births(ledger: &Ledger, change: &Change<'_>) -> Finding {
