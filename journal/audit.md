@@ -178,5 +178,19 @@ buckets now judge a condition with the node's own `Condition::holds_for`, so a m
 
 ## An open failure
 
-On `340f3ea`, seeds 1 and 2 passed all 29 checks. **Seed 3 failed `the_fleet_heals` five times**, and passed the other 28: after "a cut from everything while another freezes",
-the fleet was not all ready again in time for five scenes running. Its longest failover was 10.1 s, and no thread waited long for a core. The same seed had passed on `45ee8db`. We have not found the cause.
+On `340f3ea`, seeds 1 and 2 passed all 29 checks. **Seed 3 failed `the_fleet_heals` five times**, and passed the other 28. The same seed had passed on `45ee8db`.
+The process of n3 had ended, between 25 and 79 s into the run, and the audit started no other until a later scene killed that node. In that time n3 was frozen for 6 s, while n4 was cut off from everything.
+The other four served every database, and the longest failover was 10.1 s. Neither n3's log nor its exit status was kept. The kernel logged no segmentation fault and no kill for
+want of memory, which leaves a panic, or a signal from outside on a shared machine.
+
+**We have not found the cause.** We read what a thawed node can reach in `node`, `engine`, `host` and `api` for assertions and for arithmetic that can panic, and then
+tried to make it happen again on `74bfdb1`, which has the same code but for one limit. Two or three fleets shared six cores with a compiler. No node ended in any of these:
+
+| what was played, under the audit's clients | how often |
+|---|--:|
+| seed 3's first two scenes, as they were | 36 runs |
+| the same scene with other victims, half of them after a stall | 24 scenes |
+| every node frozen for 3 to 7 s, over and over for 170 s | 9 runs |
+| the same, on a build with overflow checks whose threads pause at random, and whose SQL is cancelled, interrupted or refused memory at random | 4 runs, 174 terms lost |
+
+The audit now prints the exit status and the end of the log of a node that has ended.
