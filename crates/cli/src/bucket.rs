@@ -162,10 +162,6 @@ impl Bucket for Watched {
         })
     }
 
-    fn list(&self, lane: Lane, prefix: &str, after: Option<&str>) -> Answer<Vec<String>> {
-        self.list_page(lane, prefix, after, usize::MAX)
-    }
-
     fn list_page(
         &self,
         lane: Lane,

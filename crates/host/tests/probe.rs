@@ -93,7 +93,7 @@ impl Bucket for Store {
         Box::pin(ready(Ok(())))
     }
 
-    fn list(&self, _: Lane, _: &str, _: Option<&str>) -> Answer<Vec<String>> {
+    fn list_page(&self, _: Lane, _: &str, _: Option<&str>, _: usize) -> Answer<Vec<String>> {
         unreachable!("the probe lists nothing")
     }
 }

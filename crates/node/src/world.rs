@@ -73,24 +73,23 @@ pub trait Bucket: Send + Sync {
 
     fn put(&self, lane: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put>;
 
-    /// All keys under `prefix` (which ends in `/`) that sort after `after`, in order.
-    fn list(
-        &self,
-        lane: Lane,
-        prefix: &str,
-        after: Option<&str>,
-    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>>;
-
-    /// The first `limit` of those. A bucket that may hold millions must not gather them all.
+    /// The first `limit` keys under `prefix` (which ends in `/`) that sort after `after`, in order.
     fn list_page(
         &self,
         lane: Lane,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
+    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>>;
+
+    /// All such keys. It is not for a prefix that may hold millions.
+    fn list(
+        &self,
+        lane: Lane,
+        prefix: &str,
+        after: Option<&str>,
     ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
-        let all = self.list(lane, prefix, after);
-        Box::pin(async move { Ok(all.await?.into_iter().take(limit).collect()) })
+        self.list_page(lane, prefix, after, usize::MAX)
     }
 
     /// Succeeds if all the keys (at most 1,000) are gone, whether or not they were there.

@@ -63,14 +63,15 @@ impl world::Bucket for Bucket {
         })
     }
 
-    fn list(
+    fn list_page(
         &self,
         _: Lane,
         prefix: &str,
         after: Option<&str>,
+        limit: usize,
     ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
         let is_listed = |key: &&String| key.starts_with(prefix) && Some(key.as_str()) > after;
-        self.answer(|objects| Ok(objects.keys().filter(is_listed).cloned().collect()))
+        self.answer(|objects| Ok(objects.keys().filter(is_listed).take(limit).cloned().collect()))
     }
 
     fn delete(&self, _: Lane, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {

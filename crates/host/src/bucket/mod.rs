@@ -97,15 +97,6 @@ impl Bucket for CloudBucket {
         })
     }
 
-    fn list(
-        &self,
-        lane: Lane,
-        prefix: &str,
-        after: Option<&str>,
-    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
-        self.list_page(lane, prefix, after, usize::MAX)
-    }
-
     fn list_page(
         &self,
         lane: Lane,

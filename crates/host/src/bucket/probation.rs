@@ -51,15 +51,6 @@ impl Bucket for OnProbation {
         self.bucket.get(lane, key, range)
     }
 
-    fn list(
-        &self,
-        lane: Lane,
-        prefix: &str,
-        after: Option<&str>,
-    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
-        self.bucket.list(lane, prefix, after)
-    }
-
     fn list_page(
         &self,
         lane: Lane,

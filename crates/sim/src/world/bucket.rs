@@ -129,7 +129,7 @@ impl Bucket {
     }
 
     pub fn keys(&self, prefix: &str) -> Vec<String> {
-        self.0.list(prefix, None)
+        self.0.list(prefix, None, usize::MAX)
     }
 
     pub fn bytes(&self, key: &str) -> Vec<u8> {
@@ -167,11 +167,11 @@ fn object(bytes: Bytes) -> Object {
 }
 
 impl Shared {
-    fn list(&self, prefix: &str, after: Option<&str>) -> Vec<String> {
+    fn list(&self, prefix: &str, after: Option<&str>, limit: usize) -> Vec<String> {
         let start = after.map_or(Bound::Included(prefix), Bound::Excluded);
         let objects = self.objects.lock();
         let keys = objects.range::<str, _>((start, Bound::Unbounded)).map(|(key, _)| key);
-        keys.take_while(|key| key.starts_with(prefix)).cloned().collect()
+        keys.take_while(|key| key.starts_with(prefix)).take(limit).cloned().collect()
     }
 
     fn put(&self, from: Machine, key: String, bytes: Bytes, when: &Condition) -> Put {
@@ -321,14 +321,15 @@ impl world::Bucket for Port {
         .boxed()
     }
 
-    fn list(
+    fn list_page(
         &self,
         _: Lane,
         prefix: &str,
         after: Option<&str>,
+        limit: usize,
     ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
         let (under, after) = (prefix.to_owned(), after.map(str::to_owned));
-        self.ask(Verb::List, prefix, 0, move |bucket| bucket.list(&under, after.as_deref()))
+        self.ask(Verb::List, prefix, 0, move |bucket| bucket.list(&under, after.as_deref(), limit))
     }
 
     fn delete(&self, _: Lane, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {
