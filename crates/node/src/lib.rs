@@ -24,7 +24,7 @@ pub use files::Export;
 pub use inspector::{
     Holder, Inspector, LayerOutline, Listing, ListingQuery, Names, Outline, StoredState, Verdict,
 };
-pub use node::{Node, StartError};
+pub use node::Node;
 pub use observe::{
     Fleet, FleetNode, Levels, Load, Point, Rates, State, Survey, SurveyedNode, Takeover,
 };

@@ -60,15 +60,9 @@ pub(crate) struct Shared {
     draining: AtomicBool,
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    #[error(transparent)]
-    Damaged(#[from] Damaged),
-}
-
 impl Node {
     /// Returns once the node has the fleet's secret. It joins the fleet in the background.
-    pub async fn start(config: Config, world: World) -> Result<Self, StartError> {
+    pub async fn start(config: Config, world: World) -> Result<Self, Damaged> {
         let tasks = Tasks::new(world.host);
         let metrics = Arc::new(Metrics::new());
         let store = Store::new(world.bucket, tasks.clone(), metrics.clone(), &config);

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use roost_node::world::{Lane, World};
-use roost_node::{Config, Failure, Node, Request, StartError};
+use roost_node::{Config, Damaged, Failure, Node, Request};
 
 use crate::Sim;
 use crate::check::Audit;
@@ -97,7 +97,7 @@ impl Fleet {
     }
 
     /// Why a node on a new machine would refuse to start, if it would.
-    pub async fn refusal_to_start(&self) -> Option<StartError> {
+    pub async fn refusal_to_start(&self) -> Option<Damaged> {
         let (machine, process) = (Machine(self.machines().len()), self.sim.new_process("trial"));
         let world = self.world(machine, &Host::new(&self.sim, process));
         let start = Node::start(self.config.clone(), world).map(Result::err);

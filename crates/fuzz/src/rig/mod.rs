@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_hrana::Endpoint;
 use roost_node::world::{Lane, World};
-use roost_node::{Caller, Config, Failure, Node, Request, StartError};
+use roost_node::{Caller, Config, Damaged, Failure, Node, Request};
 use roost_sim::world::{Disk, Host};
 use roost_sim::{Logs, Sim};
 use serde_json::{Value, json};
@@ -53,7 +53,7 @@ impl Rig {
     }
 
     /// The name is also the node's address.
-    pub async fn start(&self, name: &str) -> Result<Node, StartError> {
+    pub async fn start(&self, name: &str) -> Result<Node, Damaged> {
         let process = self.sim.new_process(name);
         let world = World {
             host: Arc::new(Host::new(&self.sim, process)),
