@@ -51,7 +51,7 @@ pub enum Problem {
     Full,
     #[error("this node is starting, stopping or cut off; use another")]
     NotReady,
-    #[error("{}", explanation(.0))]
+    #[error(transparent)]
     Node(#[from] Failure),
 }
 
@@ -116,15 +116,5 @@ fn status_of(code: &str) -> StatusCode {
         Failure::REPLY_DELETED => StatusCode::GONE,
         Failure::FILE_TOO_LARGE => StatusCode::PAYLOAD_TOO_LARGE,
         _ => StatusCode::BAD_REQUEST,
-    }
-}
-
-fn explanation(failure: &Failure) -> &str {
-    match failure {
-        Failure::BadRequest { message, .. }
-        | Failure::Retry(message)
-        | Failure::Overloaded(message)
-        | Failure::OutcomeUnknown(message)
-        | Failure::Damaged(message) => message,
     }
 }
