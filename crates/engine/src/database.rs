@@ -76,9 +76,9 @@ impl Database {
         let _slot = shared.engine.request_quota.try_acquire().or(Err(ExecuteError::Busy))?;
         match Ticket::admit(shared, request, key).await? {
             stream::Admitted::Repeat(answer) => Ok(answer.into()),
-            stream::Admitted::Run(ticket, start) => {
+            stream::Admitted::Run(ticket, held) => {
                 let request = request.clone();
-                let run = move || stream::run(&request, ticket, start);
+                let run = move || stream::run(&request, ticket, held);
                 vfs::run(&shared.engine, &shared.allowance, run)
                     .await
                     .or(Err(ExecuteError::Busy))?

@@ -69,7 +69,7 @@ fn create(empty: &Connection, text: &str) -> Result<(), String> {
     }
     sql::compile_afresh(empty, text, Kind::Schema)
         .and_then(|statement| sql::run(empty, statement, Kind::Schema, None))
-        .map_err(|failure| explain(empty, failure))?;
+        .map_err(|failure| sql::explain(empty, failure).message)?;
     if empty.context().sandbox.used_temp() { Err("it is a TEMP object".into()) } else { Ok(()) }
 }
 
@@ -83,13 +83,5 @@ fn stays_inside(empty: &Connection, text: &str) -> Result<(), String> {
             Err(error.message)
         }
         _ => Ok(()),
-    }
-}
-
-fn explain(connection: &Connection, failure: Failure) -> String {
-    match failure {
-        Failure::Sqlite(error) => sql::explain(connection, error).message,
-        Failure::TooLarge(too_large) => roost_hrana::Error::from(too_large).message,
-        Failure::Invalid(error) => error.message,
     }
 }

@@ -2,6 +2,7 @@
 
 use roost_hrana::Error;
 
+use super::Failure;
 use crate::Limits;
 use crate::vfs::{Connection, SqliteError, codes};
 
@@ -13,7 +14,15 @@ pub fn may_end_transaction(error: &SqliteError) -> bool {
     error.code() != codes::SQLITE_CONSTRAINT
 }
 
-pub fn explain(connection: &Connection, error: SqliteError) -> Error {
+pub fn explain(connection: &Connection, failure: Failure) -> Error {
+    match failure {
+        Failure::Sqlite(error) => explain_sqlite(connection, error),
+        Failure::TooLarge(too_large) => too_large.into(),
+        Failure::Invalid(error) => error,
+    }
+}
+
+fn explain_sqlite(connection: &Connection, error: SqliteError) -> Error {
     let mut context = connection.context();
     let denial = context.sandbox.denial.take();
     let limits = &context.view.shared().engine.limits;

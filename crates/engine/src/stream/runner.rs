@@ -166,7 +166,7 @@ impl<'a> Runner<'a> {
         self.begin_statement()?;
         self.trace.touched_data = true;
         let compiled = sql::compile_afresh(self.connection, sql, Kind::of(sql));
-        let statement = compiled.map_err(|failure| self.explain(failure))?;
+        let statement = compiled.map_err(|failure| sql::explain(self.connection, failure))?;
         let parameters = 0..statement.parameter_count();
         reply.describe(&Description {
             parameters: parameters.map(|index| statement.parameter_name(index)).collect(),
@@ -232,7 +232,7 @@ impl<'a> Runner<'a> {
             // A statement that fails the same way on any database has not tried to write.
             writes &= !matches!(failure, Failure::Invalid(_));
             self.note(&failure, was_in_transaction && !controls);
-            let error = self.explain(failure);
+            let error = sql::explain(self.connection, failure);
             writes &= error.code != sql::PARSE_ERROR;
             error
         });
@@ -290,14 +290,6 @@ impl<'a> Runner<'a> {
         // Otherwise the transaction's remaining statements would each commit by themselves.
         if inside_transaction && may_end_transaction && self.connection.is_autocommit() {
             self.trace.status = Status::LostTransaction;
-        }
-    }
-
-    fn explain(&self, failure: Failure) -> Error {
-        match failure {
-            Failure::Sqlite(error) => sql::explain(self.connection, error),
-            Failure::TooLarge(too_large) => too_large.into(),
-            Failure::Invalid(error) => error,
         }
     }
 

@@ -1,5 +1,6 @@
-//! SQLite's C interface, made safe. No other module of the project has `unsafe` code, and this one
-//! decides nothing: each callback goes straight to a connection's [`Context`](crate::sql::Context).
+//! SQLite's C interface, made safe. No other module of the project has `unsafe` code, so the
+//! allocators and the fibers are here too. What SQL may do is not decided here: each callback goes
+//! straight to a connection's [`Context`](crate::sql::Context).
 
 mod connection;
 mod fiber;
