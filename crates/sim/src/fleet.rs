@@ -11,7 +11,7 @@ use roost_node::world::{Lane, World};
 use roost_node::{Config, Damaged, Failure, Node, Request};
 
 use crate::Sim;
-use crate::check::Audit;
+use crate::check::{Audit, require};
 use crate::record::Logs;
 use crate::world::{Bucket, Climate, Disk, Host, Machine, Network};
 
@@ -121,7 +121,7 @@ impl Fleet {
         let new: Vec<_> = (first..first + count).map(Machine).collect();
         new.iter().for_each(|&machine| drop(self.start(machine)));
         let has_settled = self.sim.eventually(JOIN_LIMIT, || self.has_settled()).await;
-        let finding = has_settled.then_some(()).ok_or_else(|| "they do not agree on it".into());
+        let finding = require(has_settled, || "they do not agree on it".into());
         self.sim.uphold("nodes form a fleet", finding);
         new
     }

@@ -19,6 +19,7 @@ pub(crate) use self::pair::Pair;
 pub use self::sql::{Effect, State};
 use self::sql::{Reply, Write};
 use crate::check::history::{Fate, History};
+use crate::check::require;
 use crate::record::Logs;
 use crate::world::Machine;
 use crate::{Fleet, Sim, Unanswered};
@@ -113,7 +114,7 @@ impl Clients {
         let state = self.commit(name, write, write.closing(&opened.baton?), began, manner).await?;
         let (before, _) = opened.state?;
         let is_next = state.writes == before.writes + 1;
-        let finding = is_next.then_some(()).ok_or_else(|| format!("{name}: {before:?}, {state:?}"));
+        let finding = require(is_next, || format!("{name}: {before:?}, {state:?}"));
         self.sim().uphold("P2: nothing comes into the middle of a transaction", finding);
         self.sim().reach("client: an interactive transaction committed");
         Some(state)
@@ -150,7 +151,7 @@ impl Clients {
         };
         let Some(Answered { request, reply: first, .. }) = chosen else { return };
         let Ok(again) = self.send(&request, manner).await else { return };
-        let finding = (again == first).then_some(()).ok_or_else(|| format!("{first:?}, {again:?}"));
+        let finding = require(again == first, || format!("{first:?}, {again:?}"));
         self.sim().uphold("a repeated key gets its first reply", finding);
         self.sim().reach("client: a repeated key got its first reply");
     }

@@ -144,10 +144,6 @@ impl Bucket {
         }
     }
 
-    pub fn object(&self, key: &str) -> Bytes {
-        self.0.objects.lock()[key].bytes.clone()
-    }
-
     /// Changes an object behind everyone's back, or with `None` removes it. It ends the audit.
     pub fn tamper(&self, key: &str, change: impl FnOnce(Vec<u8>) -> Option<Vec<u8>>) {
         self.0.audit.stop();

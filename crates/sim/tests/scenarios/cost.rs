@@ -10,14 +10,10 @@ use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketRequest, Machine, Verb};
 
-use crate::stage::{ROUND_TRIP, ROW, config, name, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, config, name, play, seconds, sleepy};
 
 /// What is not a round trip: the wait for the next segment, and transfers.
 const SLACK: Duration = Duration::from_millis(60);
-
-fn sleepy() -> Config {
-    Config { sleep_after: seconds(2), ..config() }
-}
 
 fn count(requests: &[BucketRequest], verb: Verb, prefix: &str) -> usize {
     requests

@@ -3,14 +3,13 @@
 use futures::future::join;
 use roost_format::bundle::Index;
 use roost_format::{EntityName, keys};
-use roost_hrana::Endpoint;
-use roost_node::{Caller, Config, Failure, Request};
+use roost_node::{Config, Failure};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault;
 
-use crate::stage::{ROW, Stage, config, name, play, seconds};
+use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 
 type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
 
@@ -32,23 +31,10 @@ fn flip_commit_of(entity: &EntityName, bytes: Vec<u8>) -> Option<Vec<u8>> {
     }
 }
 
-fn sleepy() -> Config {
-    Config { sleep_after: seconds(2), ..config() }
-}
-
 /// Reads every page of the first entity, which must fail and name `object`.
 pub async fn expect_damage(stage: &Stage, object: &str) {
     let body = r#"{"requests":[{"type":"execute","stmt":{"sql":"PRAGMA integrity_check"}}]}"#;
-    let (name, endpoint, body) = (name(0), Endpoint::PipelineV3, body.into());
-    let request = Request {
-        name,
-        caller: Caller::ANY_WRITER,
-        endpoint,
-        body,
-        idempotency_key: None,
-        strict: false,
-    };
-    match stage.request(stage.running()[0], request).await {
+    match stage.request(stage.running()[0], pipeline(0, body)).await {
         Err(Unanswered::Failed(Failure::Damaged(why))) => assert!(why.contains(object), "{why}"),
         other => panic!("{object}: {other:?}"),
     }

@@ -5,14 +5,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_format::bundle::Index;
 use roost_format::{EntityRecord, ReceiptBlock, Stored, keys};
-use roost_hrana::Endpoint;
-use roost_node::{Caller, Config, Request};
+use roost_node::Config;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::BucketFault;
 use serde_json::json;
 
-use crate::stage::{Stage, config, name, play, seconds};
+use crate::stage::{Stage, config, name, pipeline, play, seconds};
 
 const GONE_WITHIN: Duration = Duration::from_secs(15 * 60);
 const SECRET: &str = "a-secret-of-the-deleted";
@@ -28,17 +27,8 @@ async fn tell(stage: &Stage, rows: usize) {
     );
     let execute = |sql| json!({"type": "execute", "stmt": {"sql": sql}});
     let create = "CREATE TABLE IF NOT EXISTS told (secret, filler)";
-    let body = json!({"requests": [execute(create), execute(&insert)]}).to_string().into();
-    let (name, endpoint) = (name(DOOMED), Endpoint::PipelineV3);
-    let request = Request {
-        name,
-        caller: Caller::ANY_WRITER,
-        endpoint,
-        body,
-        idempotency_key: None,
-        strict: false,
-    };
-    stage.request(stage.running()[0], request).await.unwrap();
+    let body = json!({"requests": [execute(create), execute(&insert)]}).to_string();
+    stage.request(stage.running()[0], pipeline(DOOMED, body)).await.unwrap();
 }
 
 async fn delete(stage: &Stage) {
@@ -48,7 +38,7 @@ async fn delete(stage: &Stage) {
 
 /// All that an object holds, unpacked.
 fn contents(stage: &Stage, key: &str) -> Vec<Bytes> {
-    let stored = stage.bucket.object(key);
+    let stored = Bytes::from(stage.bucket.bytes(key));
     let replies = |blocks: Vec<ReceiptBlock>| {
         blocks.into_iter().flat_map(|block| block.unpack().unwrap()).map(|receipt| receipt.reply)
     };

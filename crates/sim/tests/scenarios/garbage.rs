@@ -1,21 +1,16 @@
 //! Layers that no record names. Each way of leaving one is played, and then it must go.
 
 use roost_format::keys;
-use roost_hrana::Endpoint;
-use roost_node::{Caller, Config, Request};
+use roost_node::Config;
 use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
 use roost_sim::world::BucketFault;
 
-use crate::stage::{ROW, Stage, config, name, play, seconds};
+use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 
 const SMALL: Effect = Effect::Blob { bytes: 300_000 };
 /// Its layer absorbs that of the small one.
 const LARGE: Effect = Effect::Blob { bytes: 1_000_000 };
-
-fn sleepy() -> Config {
-    Config { sleep_after: seconds(2), ..config() }
-}
 
 fn has_orphans(stage: &Stage) -> bool {
     let named = stage.audit.record(&name(0)).unwrap().layers;
@@ -102,16 +97,7 @@ fn a_search_spares_a_dropped_layer_that_an_old_snapshot_may_read() {
         stage.sim.sleep(seconds(15)).await;
         let body =
             r#"{"requests":[{"type":"sequence","sql":"BEGIN; SELECT * FROM sqlite_schema"}]}"#;
-        let (name, endpoint, body) = (name(0), Endpoint::PipelineV3, body.into());
-        let begin = Request {
-            name,
-            caller: Caller::ANY_WRITER,
-            endpoint,
-            body,
-            idempotency_key: None,
-            strict: false,
-        };
-        stage.request(stage.running()[0], begin).await.unwrap();
+        stage.request(stage.running()[0], pipeline(0, body)).await.unwrap();
 
         stage.write(0, LARGE).await;
         stage.audit.next(Moment::LayersMerged).await;

@@ -4,9 +4,11 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use roost_format::EntityName;
-use roost_node::Config;
+use roost_hrana::Endpoint;
+use roost_node::{Caller, Config, Request};
 use roost_sim::check::Moment;
 use roost_sim::clients::{Clients, Effect, Manner};
 use roost_sim::world::{Climate, Machine};
@@ -27,6 +29,22 @@ pub fn name(number: usize) -> EntityName {
 
 pub fn config() -> Config {
     Config::new("", "")
+}
+
+pub fn sleepy() -> Config {
+    Config { sleep_after: seconds(2), ..config() }
+}
+
+/// A keyless request, for SQL that the clients do not send.
+pub fn pipeline(entity: usize, body: impl Into<Bytes>) -> Request {
+    Request {
+        name: name(entity),
+        caller: Caller::ANY_WRITER,
+        endpoint: Endpoint::PipelineV3,
+        body: body.into(),
+        idempotency_key: None,
+        strict: false,
+    }
 }
 
 pub struct Stage {
