@@ -1,5 +1,6 @@
 //! The commands that speak to a running fleet.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::Stdio;
 
@@ -185,20 +186,12 @@ async fn a_listing_goes_through_many_pages_and_leaves_out_what_is_deleted() {
     fleet.db(0, "new-read").run(&["SELECT 1"]).await;
     fleet.db(0, "new-back").create_notes().await;
     expected.push("new-back".into());
-    expected.sort();
 
     let list = async |args: &[&str]| -> Vec<String> {
         fleet.roost(&[&["list"], args].concat()).await.ok().lines().map(String::from).collect()
     };
     let all = list(&[]).await;
-    assert_eq!(
-        all.iter()
-            .cloned()
-            .collect::<std::collections::BTreeSet<_>>()
-            .into_iter()
-            .collect::<Vec<_>>(),
-        expected
-    );
+    assert_eq!(BTreeSet::from_iter(&all), BTreeSet::from_iter(&expected));
     assert_eq!(list(&["--after", &all[9], "--limit=3"]).await, all[10..13]);
     let bucket = format!("--bucket={}", fleet.setting("ROOST_BUCKET").unwrap());
     assert_eq!(list(&["--prefix=new", &bucket]).await, ["new-back"]);
