@@ -44,7 +44,7 @@ A1 to A3 were found by reading and then reproduced; each now has a check that fa
 - **A5. A bucket that took over 1.8 s for every write was a total outage.** By reading only. Fixed; the audit has no such scene.
 - **A6. `GET /db/NAME` claims a database whose owner has died**, though it was said to wake nothing. Harmless.
 - **A7. `DELETE` and `VACUUM` on a database larger than the disk cache held up its writes for 15 s**, twice, with a healthy
-  owner. Probably its cold chunks are fetched one after another; that was not traced. Open. At 20 s it would fail P5's check.
+  owner. Probably its cold chunks are fetched one after another; that was not traced. At 20 s it would fail P5's check. Fixed later, with A8 and A9.
 
 ## Whether the checks can fail
 
@@ -76,7 +76,7 @@ built, and each given one short run:
 - **Bad SQL may raise `txid`: as strict as it needs to be.** A key binds a request that tries to write, so the receipt is required.
   Rows and schema are still compared, and the tests of 4xx still require an unchanged `txid`.
 - **`BEGIN TRANSACTION READONLY` forbids nothing: none of P1 to P5 needs it**, and `docs/api.md` says so. But a write in such a
-  transaction does commit, which a JavaScript user who asks for `"read"` will not expect, and no test pins either behaviour.
+  transaction does commit, which a JavaScript user who asks for `"read"` will not expect, and no test pins either behaviour. Such a write is now refused.
 
 ## The second audit, after the last fixes
 
@@ -87,11 +87,11 @@ By someone who wrote none of the code or of the audit. Node 2a6d7c9; both runs s
 | seed 1 | 93,202 | 36,404 | 14.2 s | none; 31 of 31 forgeries caught |
 | seed 3 | 98,726 | 38,502 | **22.5 s** | **P5 once, and one database of 51 was not read back**; 30 of 31 |
 
-- **A8. P5 was broken. Open.** `bulky-1` had grown to 60.6 MB, on nodes with 32 MB of disk cache. It took no write from 160.7 to
+- **A8. P5 was broken. Fixed [later](scans.md).** `bulky-1` had grown to 60.6 MB, on nodes with 32 MB of disk cache. It took no write from 160.7 to
   197.0 s, across a kill of the fleet (166.5 s) and the loss of its owner (174.5 s). The heir had it by about 180 s, but writers
   then waited for their turn until 197 s, or got 429. A `DELETE` of all its blobs was being sent again and again, and never
   committed. This looks like A7; it was not traced inside the node.
-- **A9. The same database could not be read back. Open.** All 40 attempts at its log and `integrity_check` met the client's
+- **A9. The same database could not be read back. Fixed with A8.** All 40 attempts at its log and `integrity_check` met the client's
   timeout, which is at most 8 s. All 401 "lost" writes and 628 "vanished" states are this one missing reading, so **P1 is
   unverified for it, and not shown false**: no two replies disagreed on any of 400 positions, and all 17 old keys that were
   repeated after the last wipe got their first reply. The bucket goes with the run, so it could not be read again.
@@ -101,7 +101,7 @@ By someone who wrote none of the code or of the audit. Node 2a6d7c9; both runs s
 - **A10. A query plan could pass the gate. Fixed in `906037e`.** With the bucket stalled, `EXPLAIN QUERY PLAN` showed the plan of a second
   `ANALYZE` that was not durable: a pooled connection counts as having seen only the last change of schema. So the design's rule 3 is
   false in this case. Rows, `page_count`, "no such column", `EXPLAIN` and `describe` were all held when they depended on such a commit.
-- **A11. `PRAGMA data_version` moves when another entity uses the shared connection. Open.** No row, TEMP table, setting, count or rowid crossed.
+- **A11. `PRAGMA data_version` moves when another entity uses the shared connection. Fixed [later](bugs.md#data_version-the-temp-header-and-readonly).** No row, TEMP table, setting, count or rowid crossed.
 
 The README's "a delay and not an error" is too strong: an open transaction is lost, and 25 of about 20,600 probes through unharmed
 nodes got 504 and 39 got 429. No audit client changes a schema under faults, and the audit does not tell P3's "after a lease says nothing" from its 2 s.

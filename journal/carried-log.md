@@ -88,3 +88,4 @@ Later runs are in [lab-faults.md](lab-faults.md).
 The wait is half a gap between segments plus the fastest write, so at peak it is set by the budget. Half of the
 log's share goes on deleting segments. Reusing slots with a conditional overwrite would double the pace. From the two
 tables that should put p99 between 316 and 178 ms, but it changes the seal, and it raises the bill, since deletes are free and writes are not.
+It was built later: see [ring-of-slots.md](ring-of-slots.md).

@@ -26,7 +26,7 @@ An honest history of 3.9 million requests is checked in 61 ms on 32 cores (`exam
 P3's rule on cuts and P5 need to know whose owner a fault hit. Polling `GET /db/NAME` for 60,000 entities would be a load
 of its own, and would take the fleet's word for it. The check uses placement and the epochs in replies instead, as
 `docs/lab.md` describes, and applies the rule on cuts only where the owner is certain. The rule that epochs never go back
-needs no owner and applies everywhere. This will need another look if entities come to live away from their homes.
+needs no owner and applies everywhere. A node that sheds entities reports how many, and the check then places them as the fleet does.
 
 A write with an old epoch can rightly be *acknowledged* late, by an heir that replays its reply. So the rule on cuts
 asks when a write was first *sent*.

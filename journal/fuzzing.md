@@ -37,5 +37,4 @@ Each case now has its own loopback address (36 s; then 200,000 more in 120 s, al
 **Frames that expand.** A frame may state no more than its place ever holds: 104 MiB for a commit, 40 MiB for a block of receipts, a page for a page;
 and a window of 8 MiB. Finding those figures showed that a reply had no bound at all ([bugs.md](bugs.md)).
 
-**Not covered.** A stray key under `log/` with a huge slot
-number would make a sealer list every slot below it. HTTP itself is left to `hyper`.
+**Not covered.** HTTP itself is left to `hyper`.

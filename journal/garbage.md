@@ -25,7 +25,7 @@ Seeding 120,001 entities of `soak`, once each way on a machine with a load of 14
 
 That would be about 0.6 GB of memory and 0.8 GB of disk for three million.
 
-An owner that finds its record removed or set back writes it again, after a fresh proof. I first allowed that only if the
+An owner that finds its record removed or set back writes it again, after a fresh proof. We first allowed that only if the
 release had been sent once, since one that had landed might have had a successor. But a refused write takes two round trips, so it is always hedged,
 and the repair never happened. The race that is left needs the tampering to fall within one release in doubt.
 

@@ -6,7 +6,7 @@ were reasoned and then tested for behaviour; no alternative was built and timed.
 
 ## Peer calls
 
-One TCP connection to each peer, with a 17-byte frame of our own. HTTP/2 was the obvious library,
+One TCP connection to each peer, with frames of our own, each with a header of 13 bytes. HTTP/2 was the obvious library,
 but it hands every message to a connection task, and cannot say which messages never left. At first a
 sender wrote to the socket itself when it was free. Now the connection's task writes what has gathered, which
 [costs less](cpu-per-request.md#the-second-round).

@@ -39,7 +39,7 @@ instructions run on cold memory and each entity's changed pages take fresh memor
 
 ## Memory, and a wrong guess
 
-I expected an idle connection to need a few cached pages to be fast. Those pages are as cold as ours,
+We expected an idle connection to need a few cached pages to be fast. Those pages are as cold as ours,
 and keeping them bought nothing (10,000 entities, two runs each, before the clock was read at each tick):
 
 | SQLite's cache between requests | KiB a connection | append, µs | update | read |
