@@ -256,7 +256,7 @@ impl Layer {
         self.index.page_count().div_ceil(CHUNK_PAGES)
     }
 
-    fn place(&self, chunks: Range<usize>) -> Range<u64> {
+    pub(super) fn place(&self, chunks: Range<usize>) -> Range<u64> {
         let end = (chunks.end * CHUNK_PAGES).min(self.index.page_count());
         self.index.place(chunks.start * CHUNK_PAGES..end)
     }

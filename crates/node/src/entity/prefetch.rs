@@ -22,6 +22,10 @@ const URGENT_READS: usize = 8;
 const MAX_QUEUED: usize = 100_000;
 /// How long the requests that piled up in a failover take to run, once their entity is claimed.
 const BACKLOG_TIME: Duration = Duration::from_secs(2);
+/// For this long after that, every heir has much to fetch, and each keeps to the rate.
+const AFTERMATH: Duration = Duration::from_secs(60);
+/// About what a busy node's log takes, so that the bucket's traffic doubles and no more.
+const AFTERMATH_BYTES_PER_S: f64 = 4e6;
 
 #[derive(Default)]
 pub(crate) struct Prefetcher {
@@ -33,14 +37,14 @@ pub(crate) struct Prefetcher {
 struct Queue {
     spans: Mutex<VecDeque<(Weak<Layer>, Range<usize>)>>,
     added: Notify,
-    held_until: Mutex<Instant>,
+    last_failover: Mutex<Option<Instant>>,
 }
 
 impl Prefetcher {
     /// A failover has brought an entity here. Its heirs would all fetch gigabytes just when the
     /// bucket and their own threads have the most to do for clients, so what can wait does.
     pub(super) fn make_way(&self, now: Instant) {
-        *self.later.held_until.lock() = now + BACKLOG_TIME;
+        *self.later.last_failover.lock() = Some(now);
     }
 
     pub(super) fn add(&self, layer: &Arc<Layer>, urgency: Urgency) {
@@ -63,15 +67,25 @@ impl Queue {
     async fn work(&self, node: &Shared, why: Purpose) {
         loop {
             let (wanted, span) = until(&self.added, || self.spans.lock().pop_front()).await;
-            while node.tasks.now() < *self.held_until.lock() {
+            while self.is_within(BACKLOG_TIME, node.tasks.now()) {
                 // Unevenly, so that the heirs do not all begin together.
                 node.tasks.sleep_about(BACKLOG_TIME * 2).await;
             }
-            if let Some(layer) = wanted.upgrade()
-                && !layer.prefetch(span, why).await
-            {
+            let Some(layer) = wanted.upgrade() else { continue };
+            let Some(span) = layer.missing_of(span) else { continue };
+            let (began, place) = (node.tasks.now(), layer.place(span.clone()));
+            if !layer.prefetch(span, why).await {
                 self.spans.lock().retain(|(other, _)| !other.ptr_eq(&wanted));
             }
+            drop(layer);
+            if self.is_within(AFTERMATH, began) {
+                let takes = (place.end - place.start) as f64 / AFTERMATH_BYTES_PER_S;
+                node.tasks.sleep(began + Duration::from_secs_f64(takes) - node.tasks.now()).await;
+            }
         }
+    }
+
+    fn is_within(&self, of_failover: Duration, now: Instant) -> bool {
+        self.last_failover.lock().is_some_and(|last| now - last < of_failover)
     }
 }
