@@ -24,6 +24,8 @@ const STARVATION: Duration = Duration::from_secs(1);
 const BACK_OFF: f64 = 0.85;
 const BACK_OFF_EVERY: Duration = Duration::from_millis(300);
 const RECOVERY_PER_S: f64 = 0.05;
+/// A failover's claims are over once the bucket has refused nothing for this long after the last seal.
+const FAILOVER_PASSED: Duration = Duration::from_secs(1);
 const THROTTLED_FOR: Duration = Duration::from_secs(2);
 
 /// What a request is for, most pressing first.
@@ -56,6 +58,8 @@ pub struct Budget {
     /// How much of the share the bucket seems willing to give, from its 503s.
     willingness: f64,
     throttled_at: Option<Instant>,
+    /// When a term was last being sealed, and the willingness before that began.
+    failover: Option<(Instant, f64)>,
     balance: f64,
     claims: ClaimPace,
     /// The rate of all but the log's writes, as each ceiling sees it.
@@ -71,6 +75,7 @@ impl Budget {
             nodes: 1,
             willingness: 1.0,
             throttled_at: None,
+            failover: None,
             balance: 0.0,
             claims: ClaimPace::default(),
             other_per_s: [(STEADY, 0.0), (BURST, 0.0)],
@@ -81,6 +86,17 @@ impl Budget {
 
     pub fn set_nodes(&mut self, nodes: usize) {
         self.nodes = nodes.max(1);
+    }
+
+    /// Some terms are being sealed, so all nodes are about to claim at once. The 503s that this may
+    /// draw say nothing of what the bucket will give afterwards.
+    pub fn handle_failover(&mut self, terms: usize, now: Instant) {
+        self.advance(now);
+        self.failover = Some((now, self.failover.map_or(self.willingness, |(_, before)| before)));
+        // The bucket absorbs the claims of one node's entities in a burst, and no more.
+        if terms > 1 {
+            self.claims.keep_to_share();
+        }
     }
 
     /// Requests a second that this node may make.
@@ -158,6 +174,12 @@ impl Budget {
         let elapsed_s = (now - self.updated).as_secs_f64();
         self.updated = self.updated.max(now);
         self.willingness = (self.willingness + RECOVERY_PER_S * elapsed_s).min(1.0);
+        let has_passed = |(sealing, _): &mut (Instant, f64)| {
+            now - self.throttled_at.map_or(*sealing, |at| at.max(*sealing)) >= FAILOVER_PASSED
+        };
+        if let Some((_, before)) = self.failover.take_if(has_passed) {
+            self.willingness = self.willingness.max(before);
+        }
         self.other_per_s
             .iter_mut()
             .for_each(|(ceiling, per_s)| *per_s *= (-elapsed_s / ceiling.over_s).exp());
@@ -209,6 +231,17 @@ mod tests {
     fn a_flood_of_claims_starves_neither_the_log_nor_checkpoints() {
         let [segments, checkpoints, _] = run(80, 1000, true);
         assert!(segments >= 9.0 && (0.9..2.0).contains(&checkpoints), "{segments} {checkpoints}");
+    }
+
+    #[test]
+    fn the_share_is_back_a_second_after_a_failovers_last_refusal() {
+        let at = |ms| Instant::from_origin(Duration::from_millis(ms));
+        let mut budget = Budget::new(100.0, at(0));
+        budget.handle_failover(1, at(0));
+        (1..10).for_each(|n| budget.handle_throttled(at(n * 300)));
+        assert!(budget.share() < 50.0);
+        budget.segment_gap(at(3700));
+        assert_eq!(budget.share(), 100.0);
     }
 
     #[test]

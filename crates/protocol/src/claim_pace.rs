@@ -72,6 +72,14 @@ impl ClaimPace {
         self.calm_in = self.calm_in.max(CALM_AFTER);
     }
 
+    /// For when every node has a line, and so none has a share to spare.
+    pub fn keep_to_share(&mut self) {
+        if self.calm_in.is_zero() {
+            self.pace = self.pace.min(1.0);
+        }
+        self.calm_in = self.calm_in.max(CALM_AFTER);
+    }
+
     pub fn advance(&mut self, elapsed: Duration, share: f64) {
         let draw = |value: f64, to: f64, over_s: f64| {
             to * (value / to).powf((-elapsed.as_secs_f64() / over_s).exp())

@@ -155,10 +155,8 @@ impl Store {
 
     /// Takes this node's share of the limits, from the terms that are open and being sealed.
     pub fn share_among(&self, open: usize, being_sealed: usize) {
-        // In a restart, the terms that are being sealed stand for nodes that are about to join.
-        let nodes = open.max(being_sealed);
-        self.writes.share_among(nodes);
-        self.reads.share_among(nodes);
+        self.writes.share_among(open, being_sealed);
+        self.reads.share_among(open, being_sealed);
     }
 
     /// The time between segments. On a slow bucket, a fast pace would add many bytes and little speed.

@@ -81,8 +81,13 @@ impl Pacer {
         self.budget.lock().full_share()
     }
 
-    pub fn share_among(&self, nodes: usize) {
-        self.budget.lock().set_nodes(nodes);
+    pub fn share_among(&self, open: usize, being_sealed: usize) {
+        let mut budget = self.budget.lock();
+        // In a restart, the terms that are being sealed stand for nodes that are about to join.
+        budget.set_nodes(open.max(being_sealed));
+        if being_sealed > 0 {
+            budget.handle_failover(being_sealed, self.tasks.now());
+        }
     }
 
     pub fn share(&self) -> f64 {

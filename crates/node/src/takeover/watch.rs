@@ -45,8 +45,8 @@ pub(crate) async fn watch(term: Arc<Term>) {
         let peers = roster.open_terms();
         if is_round {
             next_round = term.tasks.now() + ROUND;
-            node.store.share_among(peers.len(), roster.sealing_terms().len());
         }
+        node.store.share_among(peers.len(), roster.sealing_terms().len());
         for peer in peers.iter().filter(|peer| peer.member.term != term.id) {
             let is_due =
                 || rank(&term, &peers, peer.member.term) < WATCHERS || peer.route().relay.is_some();
