@@ -1,6 +1,6 @@
 //! A bucket that may be read while its [probe](super::probe) is still running.
 //!
-//! A node that restarts must look at its last log, and then wait two seconds, before anything can
+//! A node that restarts must look at its last log, and then wait out its proofs, before anything can
 //! be served. This way the probe's round trips are not added to that.
 
 use std::ops::Range;

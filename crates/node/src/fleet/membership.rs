@@ -23,9 +23,9 @@ const RENEWED_WITHIN: Duration = Duration::from_secs(6);
 const ANNOUNCEMENTS: usize = 12;
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(250);
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
-/// Peers that are starting too may be between refusing and answering, which passes at once.
-const SECOND_TRIES: u32 = 2;
-const SECOND_TRY_AFTER: Duration = Duration::from_millis(50);
+/// A process begins to listen when the bucket has passed its probe, which seldom takes longer.
+const LISTENING_EXPECTED: Duration = Duration::from_secs(3);
+const LISTENING_TRIED_EVERY: Duration = Duration::from_millis(25);
 
 pub(crate) async fn follow(node: Arc<Shared>) {
     let mut sweeps = Sweeps::default();
@@ -102,7 +102,7 @@ pub(crate) async fn handle_news(node: &Shared, news: TermRecord) {
 /// are far likelier to be the dead of a fleet that is restarting than a firewall.
 pub(crate) async fn wait_until_reachable(node: &Shared, just_started: bool) {
     let mut last_changes = BTreeMap::new();
-    let mut second_tries = if just_started { SECOND_TRIES } else { 0 };
+    let mut may_be_early = just_started;
     loop {
         let mut peers = node.roster.open_terms();
         peers.retain(|peer| peer.member.address != node.config.address);
@@ -130,14 +130,19 @@ pub(crate) async fn wait_until_reachable(node: &Shared, just_started: bool) {
         if node.tasks.within(ANSWER_LIMIT, confirmed).await == Some(needed) {
             return;
         }
-        if second_tries > 0 {
-            second_tries -= 1;
-            node.tasks.sleep(SECOND_TRY_AFTER).await;
+        if std::mem::take(&mut may_be_early) {
+            node.tasks.within(LISTENING_EXPECTED, until_listening(node)).await;
             continue;
         }
         tracing::warn!("most of the fleet cannot reach this node, so it takes no entities");
         node.tasks.sleep_about(ANSWER_LIMIT / 2).await;
         join_all(peers.iter().map(|peer| node.read_term(peer.member.term))).await;
         refresh(node).await;
+    }
+}
+
+async fn until_listening(node: &Shared) {
+    while ping(node, &node.config.address, None).await.is_err() {
+        node.tasks.sleep(LISTENING_TRIED_EVERY).await;
     }
 }
