@@ -9,13 +9,14 @@ use std::time::Duration;
 
 /// Claims are uneven across nodes, so they may reach this many times the share while the bucket does not mind.
 const AIM_WHEN_CALM: f64 = 3.0;
-/// With the step, this settles at the share when about one request in twelve is refused.
+/// With the step, this settles at the share when about one request in twenty is refused.
 const AIM_WHEN_REFUSED: f64 = 1.5;
-/// What the aim is multiplied by with no line, and with one that takes `LONG_WAIT_S` or more.
-const HURRY: (f64, f64) = (0.8, 1.4);
+/// What the aim is multiplied by with no line, and with one that takes `LONG_WAIT_S` or more. Between
+/// them each second of wait counts for the same factor, about a ninth.
+const HURRY: (f64, f64) = (0.75, 1.8);
 const LONG_WAIT_S: f64 = 8.0;
 /// Requests a second that one refusal takes off the pace.
-const STEP_PER_S: f64 = 5.0;
+const STEP_PER_S: f64 = 8.0;
 const DRAWN_BACK_OVER_S: f64 = 1.0;
 /// A pace that stays far below its aim shows that the limit is not what the fleet was told. The
 /// aim then follows it, slowly enough that a burst of refusals does not count.
@@ -89,7 +90,7 @@ impl ClaimPace {
             AIM_WHEN_CALM / AIM_WHEN_REFUSED
         } else {
             let wait_s = self.waiting as f64 / (share * self.pace);
-            HURRY.0 + (HURRY.1 - HURRY.0) * (wait_s / LONG_WAIT_S).min(1.0)
+            HURRY.0 * (HURRY.1 / HURRY.0).powf((wait_s / LONG_WAIT_S).min(1.0))
         };
         self.pace = draw(self.pace, self.aim * boost, DRAWN_BACK_OVER_S);
         self.aim =

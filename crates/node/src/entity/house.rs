@@ -134,7 +134,7 @@ fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
 /// own budget. In a large fleet that is less than one a round, so the fraction is drawn.
 fn moves_per_home(term: &Term, nodes: usize) -> usize {
     // A move would put an entity that is being served into a line of claims, twice.
-    if term.node.store.writes.is_throttled() {
+    if term.node.store.writes.is_throttled() || term.node.store.has_long_line() {
         return 0;
     }
     let most = if term.node.store.is_slow() { MOVES_PER_S_WHEN_SLOW } else { f64::INFINITY };

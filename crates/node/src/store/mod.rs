@@ -165,10 +165,14 @@ impl Store {
         if self.is_swamped() { gap.max(SEGMENT_GAP_WHEN_SWAMPED) } else { gap }
     }
 
-    /// The bucket is at a limit, and the claims in line will need over a second of our writes.
     fn is_swamped(&self) -> bool {
-        let (swaps, reads) = (self.writes.claims_waiting(), self.reads.claims_waiting());
-        swaps > 0 && (swaps + reads) as f64 > self.writes.full_share() && self.is_throttled()
+        self.writes.claims_waiting() > 0 && self.has_long_line() && self.is_throttled()
+    }
+
+    /// The claims in line will need over a second of our writes.
+    pub fn has_long_line(&self) -> bool {
+        (self.writes.claims_waiting() + self.reads.claims_waiting()) as f64
+            > self.writes.full_share()
     }
 
     pub fn is_slow(&self) -> bool {
@@ -349,6 +353,7 @@ impl Store {
             cost.pacer.spend_ahead(why.priority(), cost.requests).await;
             return room;
         }
+        self.writes.expect_claims(self.reads.claims_waiting());
         cost.pacer.spend(why.priority(), cost.requests).await;
         match why {
             Purpose::Claim => self.claim_requests.acquire_many(weight(2)).await.ok(),

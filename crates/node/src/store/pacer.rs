@@ -11,6 +11,8 @@ use crate::tasks::Tasks;
 pub(crate) struct Pacer {
     budget: Mutex<Budget>,
     lines: [Line; Priority::COUNT],
+    /// Claims that wait elsewhere, and will join the line here next.
+    expected_claims: AtomicUsize,
     tasks: Tasks,
 }
 
@@ -47,7 +49,7 @@ fn may_wait(priority: Priority) -> bool {
 impl Pacer {
     pub fn new(fleet_per_s: f64, tasks: Tasks) -> Self {
         let budget = Mutex::new(Budget::new(fleet_per_s, tasks.now()));
-        Self { budget, lines: Default::default(), tasks }
+        Self { budget, lines: Default::default(), expected_claims: AtomicUsize::new(0), tasks }
     }
 
     pub async fn spend(&self, priority: Priority, requests: usize) {
@@ -62,7 +64,8 @@ impl Pacer {
         let line = &self.lines[priority as usize];
         let _first = if may_wait(priority) { Some(line.front.lock().await) } else { None };
         if priority == Priority::Claim {
-            self.budget.lock().set_claims_waiting(self.claims_waiting());
+            let claims = self.claims_waiting() + self.expected_claims.load(Ordering::Relaxed);
+            self.budget.lock().set_claims_waiting(claims);
         }
         loop {
             let spent = self.budget.lock().spend(priority, requests as f64, self.tasks.now());
@@ -71,6 +74,10 @@ impl Pacer {
                 Err(wait) => self.tasks.sleep(wait).await,
             }
         }
+    }
+
+    pub fn expect_claims(&self, claims: usize) {
+        self.expected_claims.store(claims, Ordering::Relaxed);
     }
 
     pub fn claims_waiting(&self) -> usize {
