@@ -1,6 +1,6 @@
 # CPU per request
 
-There were two rounds. The first gained 3%; [the second](#the-second-round) gained 26%, or 34% with a guided build.
+There were three rounds. The first gained 3%; [the second](#the-second-round) gained 26%, or 34% with a guided build; [the third](#the-third-round) gained 7 to 10%.
 
 ## The problem
 
@@ -58,7 +58,7 @@ at that hour, so trust the table more. Neither workload was run in full for this
   value counts as a change. A peer message was copied as its buffer grew (1%). An entity's first request gives up its
   new connection for a warm one, once the schema is known.
 - **Fat LTO with one codegen unit**, the largest single gain. A clean build of the node and the lab took 4 minutes
-  against 2, on a busy machine, so it is a profile of its own, `production`.
+  against 2, on a busy machine, so it was a profile of its own until the third round.
 
 ## Not kept
 
@@ -165,3 +165,62 @@ Each step's own figure is from one run, side by side with its neighbour; only th
 **A cause of collapses.** The first run on a fresh VM collapsed, old and new binaries alike, while its CPUs waited 1,286 s for the host's. Later runs
 waited 3 to 242 s and were healthy, and so was a first run after 64 GB had been touched once. In collapsed runs on the shared machine up to a third of the
 nodes' CPU went into clearing fresh pages. So the first touch of memory that the host has yet to supply is the likely cause.
+
+# The third round
+
+## The result
+
+`dense` in full, 35 + 20 s, by the plain release build, on a fresh 32-core AMD EPYC VM. Three runs each, alternately, all given in order.
+The later commit also has other work, which was not aimed at CPU. No run had a violation or an unanswered request.
+
+| | before, `74bfdb1` | after, `be8a0d8` |
+|---|---|---|
+| µs a request (mark 200) | 396, 355, 366 | 334, 328, 331 |
+| commits/s | **34,078**, 40,258, 40,281 | 40,238, 40,396, 40,312 |
+| commit p50, ms (140) | **226**, 134, **141** | 135, 132, 132 |
+| commit p99, ms (250) | **11,386**, 230, 239 | 233, 225, 228 |
+| read p50, ms | 102, 6.9, 10.7 | 7.2, 6.0, 6.2 |
+| largest node, MB | 1,811, 1,470, 1,472 | 1,493, 1,500, 1,470 |
+| the VM's wait for its host's CPUs, s | 256, 5, 52 | 75, 10, 6 |
+
+The medians differ by 10%, but the first run fell behind on a contended host, and against the best run before the gain is 7%. **The mark is still missed.**
+This VM was slower than the one on which an earlier commit cost 288 µs, so the two figures cannot be compared.
+
+## How each step was judged
+
+One node loaded as in `dense`, with four threads, patched to pass three quarters or seven eighths of its requests to itself over several peer connections.
+Two or three such fleets ran side by side on eight cores of a busy Xeon VM, where one binary cost from 194 to 233 µs at different times. So each row is
+one run of each side, and 2% is noise.
+
+| µs a request | without | with | |
+|---|---|---|---|
+| fat LTO and one codegen unit | 207 | 194 | kept: it is now `release`, and the tests use `quick` |
+| four small things, below; twice | 251, 247 | 247, 241 | kept |
+| the same, with one thread and the load of `peak` | 309 | 309 | |
+| mimalloc never gives memory back | 233 | 227 | kept as a delay of 5 s, which was not timed alone |
+| every request sent to its owner | 276 | 225 | offered to clients, below |
+| mimalloc keeps its full pages | 233 | 229 | 5% more memory |
+| LTO, with most Rust optimised for size and SQLite at `-O2` | 194 | 205 | |
+| a checkpoint leaves its pages unpacked in the cache | 276 | 275 | |
+| rounds of 7 ms and not 4 (read p50 3.6 and 4.4 ms) | 202 | 196 | |
+| two threads and not four (3.5 and 5.1 ms) | 243 | 212 | |
+| the same, with rounds of 2 ms (3.4 and 3.7 ms) | 198 | 184 | |
+| a scheduler of our own, below (3.5 and 6.2 ms) | 206 | 180 | |
+| the same, quicker to call for help (3.4 and 3.7 ms) | 198 | 184 | |
+
+- **The small things.** HTTP/2 replies that are ready together leave in one write (`api/src/cork.rs`). Spare blocks are kept in an array. Shares are found by hash.
+  A thread takes the pooled connection that it used last, and SQLite counts its pages under no lock. The profile promised 8%, and they gave 2%: a wait for
+  memory that is taken out of one function mostly turns up in the next that touches the same bytes.
+- **`Roost-Route`** tells a client that asks where a database's home is, and the Python client goes there with `direct=True`. The 18% is from the patched node,
+  not from that client. The lab's clients go to any node, so it counts for no mark.
+- **A scheduler of our own** ran everything on one thread, and woke the others only when tasks had waited. At the same latency it was no better than two threads.
+  It left all sockets to one thread, which would lower a node's ceiling, to save CPU only when there is some to spare.
+- **Huge pages** gained nothing. On two nodes, one run after the other, a request cost 240 µs with them and 214 and 220 without, and 6% went into clearing them.
+- **Cheaper packing of pages**, timed in a loop on text like the lab's and on prose. LZ4 packs in 45% of the time and unpacks in 25%, which would save about 5%,
+  but stores 43 to 45% more. zstd at level -1 stores 29 to 33% more for about 3%. Wakes and failovers would read those bytes.
+
+## What is left
+
+By the profile, with callees, so that the shares overlap: SQL and its reply 26% (reading pages 7%), the kernel 15%, the background lane 15%, zstd 10%,
+peer connections 8%, publishing 7%, the allocator 6%, the bucket's client 5%, parsing 4%; spawning, timers, cancellation and the round 1 to 2% each.
+A thread that has rested begins cold, which is probably why fewer threads cost less. No step that we know of reaches 200 µs with clients that go to any node.
