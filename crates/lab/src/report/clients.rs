@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::figures::Figures;
 use super::waits::{Waits, millis};
-use crate::history::{EntityHistory, Failure, History, ReadBack, Request, Role, Time};
+use crate::history::{EntityHistory, Failure, History, Op, ReadBack, Request, Role, Time};
 use crate::workload::Workload;
 
 const SMALL_BYTES: u64 = 2_000_000;
@@ -50,6 +50,8 @@ pub struct Clients {
     pub steps: Vec<Tally>,
     /// Longest first.
     pub longest: Vec<LongWait>,
+    /// The commits of each group and kind.
+    pub kinds: BTreeMap<(usize, Op), Waits>,
     timed_from: Time,
     timed_to: Time,
     groups: Vec<Tally>,
@@ -130,6 +132,9 @@ impl Clients {
         self.lags.add(Some(Duration::from_micros(request.lag_us.into())));
         if request.role == Role::Create {
             self.creates.add(request.wait());
+        }
+        if request.op.is_write() {
+            self.kinds.entry((group, request.op)).or_default().add(request.wait());
         }
         if request.op.is_write() && !moved {
             self.bystander_commits.add(request.wait());
@@ -234,7 +239,7 @@ pub fn add_percentiles(name: &str, waits: &mut Waits, figures: &mut Figures) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::history::{EntityId, Op, Outcome, Seen};
+    use crate::history::{EntityId, Outcome, Seen};
 
     /// Its warm-up ends at 3 s, and its load at 48 s.
     const SMOKE: &str = include_str!("../../../../workloads/smoke.toml");

@@ -142,7 +142,7 @@ impl<'a> Report<'a> {
         write(JSON, serde_json::to_string_pretty(self)? + "\n")?;
         write(HTML, html::Page(self).to_string())?;
         write(POINTS, html::Points(self).to_string())?;
-        write(LONGEST_WAITS, text::LongestWaits(self).to_string())?;
+        write(LONGEST_WAITS, format!("{}\n{}", text::LongestWaits(self), text::Tail(self)))?;
         let violations = &self.evidence.verdict.examples;
         if !violations.is_empty() {
             write(

@@ -77,3 +77,28 @@ impl Display for LongestWaits<'_> {
         Ok(())
     }
 }
+
+/// Which commits make up the slowest hundredth and thousandth.
+pub struct Tail<'a>(pub &'a Report<'a>);
+
+impl Display for Tail<'_> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self(Report { clients, figures, evidence, .. }) = self;
+        let edges = [0.0, figures.get("commit_p99_ms").0, figures.get("commit_p999_ms").0];
+        let all = |ms| clients.kinds.values().map(|waits| waits.count_from(ms)).sum::<usize>();
+        let totals = edges.map(|ms| all(ms).max(1) as f64);
+        writeln!(f, "% of all  past p99 past p999   p50_ms   p99_ms  p999_ms  commits")?;
+        for (&(group, op), waits) in &clients.kinds {
+            for (ms, total) in edges.into_iter().zip(totals) {
+                write!(f, "{:>8.1}  ", 100.0 * waits.count_from(ms) as f64 / total)?;
+            }
+            let mut waits = waits.clone();
+            for fraction in [0.5, 0.99, 0.999] {
+                write!(f, "{:>7}  ", Figure(waits.quantile(fraction)))?;
+            }
+            let op = format!("{op:?}").to_lowercase();
+            writeln!(f, "{} {op}", evidence.workload.groups[group].name)?;
+        }
+        Ok(())
+    }
+}

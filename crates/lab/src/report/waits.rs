@@ -19,6 +19,10 @@ impl Waits {
         self.0.extend(&other.0);
     }
 
+    pub fn count_from(&self, ms: f64) -> usize {
+        self.0.iter().filter(|&&wait| f64::from(wait) >= ms).count()
+    }
+
     /// The least wait that `fraction` of them do not exceed; NaN if there are none.
     pub fn quantile(&mut self, fraction: f64) -> f64 {
         if self.0.is_empty() {
