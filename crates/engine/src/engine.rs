@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_format::{EntityName, Epoch, TxId};
-use roost_hrana::{Endpoint, Pipeline, StreamRequest};
+use roost_hrana::{Endpoint, Pipeline, Sql, StreamRequest};
 use tokio::sync::Semaphore;
 
 use crate::allowance::Allowances;
 use crate::pages::History;
 use crate::pool::Pools;
+use crate::sql::Kind;
 use crate::stream::{Baton, BatonKey, Hold};
 use crate::{BadRequest, Caller, Database, Environment, ExecuteError, Limits, PageSource, vfs};
 
@@ -122,6 +123,17 @@ impl Request {
     /// Whether it could begin a transaction and leave it open.
     pub fn may_open_transaction(&self) -> bool {
         !self.in_transaction() && !matches!(self.requests.last(), Some(StreamRequest::Close))
+    }
+
+    /// Whether a statement of it begins like one that does. That is a good sign of a new database.
+    pub fn changes_schema(&self) -> bool {
+        let does = |sql: &Sql| matches!(sql, Sql::Text(text) if Kind::of(text) == Kind::Schema);
+        self.requests.iter().any(|request| match request {
+            StreamRequest::Execute(statement) => does(&statement.sql),
+            StreamRequest::Batch(batch) => batch.steps.iter().any(|step| does(&step.statement.sql)),
+            StreamRequest::Sequence(sql) => does(sql),
+            _ => false,
+        })
     }
 
     /// Names this step of an interactive transaction, which only one request can take.

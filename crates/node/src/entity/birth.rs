@@ -4,6 +4,7 @@
 //! which is written after it, so that no crash can leave a mark alone.
 
 use bytes::Bytes;
+use futures::channel::oneshot;
 use roost_format::{EntityName, EntityRecord, keys};
 
 use crate::node::Shared;
@@ -13,6 +14,28 @@ use crate::world::{Condition, Lane};
 
 pub(crate) async fn is_marked(store: &Store, why: Purpose, name: &EntityName) -> bool {
     store.get(why, &keys::birth(name), None).await.is_some()
+}
+
+/// The same, begun at once if the entity `looks_new`, which saves its creation a round trip.
+pub(super) fn look_for_mark(
+    term: &Term,
+    name: &EntityName,
+    looks_new: bool,
+) -> impl Future<Output = bool> {
+    let (tell, told) = oneshot::channel();
+    if looks_new {
+        // A task, since a read that is dropped takes its connection with it.
+        let (node, name) = (term.node.clone(), name.clone());
+        let look =
+            async move { _ = tell.send(is_marked(&node.store, Purpose::Claim, &name).await) };
+        term.tasks.spawn(Lane::Requests, look);
+    }
+    async move {
+        match told.await {
+            Ok(is_marked) => is_marked,
+            Err(oneshot::Canceled) => is_marked(&term.node.store, Purpose::Claim, name).await,
+        }
+    }
 }
 
 /// For a claim that has won. No commit waits for this.

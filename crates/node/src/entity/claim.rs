@@ -40,6 +40,7 @@ pub(super) async fn wake(
     term: &Term,
     name: &EntityName,
     may_claim: bool,
+    looks_new: bool,
 ) -> Result<Resident, Absent> {
     let node = &term.node;
     let home = may_claim.then(|| Home::of(term, name));
@@ -49,7 +50,9 @@ pub(super) async fn wake(
         || until(&node.roster.changed, || home?.has_moved_from_newcomer().then_some(()));
     loop {
         let mut steps = Steps::begin(node);
-        let read = unless(home_moves(), read_record(&node.store, Purpose::Claim, name)).await;
+        let is_marked = birth::look_for_mark(term, name, looks_new);
+        let read = read_record_or_mark(&node.store, Purpose::Claim, name, is_marked);
+        let read = unless(home_moves(), read).await;
         let (mut record, when) = read.ok_or(Absent::HomeMoved)??;
         steps.end("record");
         let previous = record.owner;
@@ -175,9 +178,18 @@ pub(crate) async fn read_record(
     why: Purpose,
     name: &EntityName,
 ) -> Result<(EntityRecord, Condition), Damaged> {
+    read_record_or_mark(store, why, name, birth::is_marked(store, why, name)).await
+}
+
+async fn read_record_or_mark(
+    store: &Store,
+    why: Purpose,
+    name: &EntityName,
+    is_marked: impl Future<Output = bool>,
+) -> Result<(EntityRecord, Condition), Damaged> {
     let key = keys::entity(name);
     let mut found = store.read::<EntityRecord>(why, &key).await?;
-    if found.is_none() && birth::is_marked(store, why, name).await {
+    if found.is_none() && is_marked.await {
         // Someone may have created both since the first read. A record is older than its mark.
         let again = store.read(why, &key).await?;
         found = Some(again.ok_or_else(|| Damaged::at(&key)(Damage::Missing))?);

@@ -71,7 +71,11 @@ async fn run(
     admit(term, request.in_transaction(), call.deadline).await?;
     let proof = term.log.need_proof(sql.strict);
     let (resident, ungated) = {
-        let if_unused = if sql.caller.read_only { IfUnused::Refuse } else { IfUnused::Create };
+        let if_unused = match () {
+            () if sql.caller.read_only => IfUnused::Refuse,
+            () if request.changes_schema() => IfUnused::Expect,
+            () => IfUnused::Create,
+        };
         let mut hang_up = hang_up.map_or(Either::Left(pending()), Either::Right);
         let hung_up = || Failure::unknown("Its caller hung up");
         // A failover outlasts several attempts of each request, and only the last is worth running.

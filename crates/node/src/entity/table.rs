@@ -76,6 +76,8 @@ impl Deref for InUse {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum IfUnused {
     Create,
+    /// The same, and it probably has none.
+    Expect,
     Refuse,
 }
 
@@ -122,10 +124,10 @@ impl Table {
                 let (change, is_ours) = match table.seats.get(name) {
                     Some(Seat::Held(held)) => return Ok(InUse(held.clone())),
                     Some(Seat::Changing(change)) => (change.clone(), false),
-                    None => (table.begin_wake(term, name, addressee)?, true),
+                    None => (table.begin_wake(term, name, addressee, if_unused)?, true),
                 };
                 match if_unused {
-                    IfUnused::Create => _ = table.not_to_create.remove(name),
+                    IfUnused::Create | IfUnused::Expect => _ = table.not_to_create.remove(name),
                     IfUnused::Refuse if is_ours => _ = table.not_to_create.insert(name.clone()),
                     IfUnused::Refuse => {}
                 }
@@ -137,7 +139,7 @@ impl Table {
                 // Someone who might not claim began that wake. We may.
                 Ok(Err(Absent::Unclaimed)) if addressee != Addressee::Owner => {}
                 // We may create it, or someone may have done so since that wake looked.
-                Ok(Err(Absent::Unused)) if if_unused == IfUnused::Create || !is_news => {}
+                Ok(Err(Absent::Unused)) if if_unused != IfUnused::Refuse || !is_news => {}
                 Ok(Err(absent)) => return Err(absent),
                 Err(oneshot::Canceled) => {
                     return Err(Failure::retry("The node lost its lease").into());
@@ -255,6 +257,7 @@ impl Seats {
         term: &Arc<Term>,
         name: &EntityName,
         addressee: Addressee,
+        if_unused: IfUnused,
     ) -> Result<Change, Absent> {
         if let (Some(&owner), Addressee::Home { not }) = (self.elsewhere.get(name), addressee)
             && let Some(peer) = term.node.roster.peer(owner)
@@ -281,10 +284,10 @@ impl Seats {
         self.seats.insert(name.clone(), Seat::Changing(change.clone()));
 
         // A task of its own, because a claim must be seen through even if its client leaves.
-        let (owner, name) = (term.clone(), name.clone());
+        let (owner, name, looks_new) = (term.clone(), name.clone(), if_unused == IfUnused::Expect);
         term.tasks.spawn(Lane::Requests, async move {
             let began = owner.tasks.now();
-            let woken = claim::wake(&owner, &name, addressee != Addressee::Owner).await;
+            let woken = claim::wake(&owner, &name, addressee != Addressee::Owner, looks_new).await;
             if woken.is_ok() {
                 owner.node.metrics.wakes.observe((owner.tasks.now() - began).as_secs_f64());
             }

@@ -51,15 +51,22 @@ fn a_small_entity_wakes_and_sleeps_with_one_read_and_two_writes() {
         assert_eq!(count(&requests, Verb::Get, "entities/"), 1);
         assert_eq!(count(&requests, Verb::Put, "entities/"), 2);
         assert!(requests.iter().all(|request| !request.key.starts_with("layers/")));
+        // These writes create their tables if need be, as a new entity's would.
+        assert_eq!(count(&requests, Verb::Get, "births/"), 1);
+        assert_eq!(count(&requests, Verb::Put, "births/"), 0);
+        let entity = name(0);
+        let read = async { _ = stage.clients.read(&entity, false, Manner::DOGGED).await };
+        let requests = stage.bucket.requests_during(read).await;
         assert!(requests.iter().all(|request| !request.key.starts_with("births/")));
     });
 }
 
 #[test]
-fn a_creation_costs_one_write_more_than_a_wake() {
+fn a_creation_costs_one_write_more_than_a_wake_and_no_more_time() {
     play(3, sleepy(), async |stage| {
         let create_and_sleep = async {
-            stage.write(0, ROW).await;
+            let ((), took) = stage.timed(stage.write(0, ROW)).await;
+            assert!(took < ROUND_TRIP * 3 + SLACK, "{took:?}");
             stage.until_asleep(0).await;
         };
         let requests = stage.bucket.requests_during(create_and_sleep).await;
@@ -136,6 +143,8 @@ fn an_entity_that_cannot_sleep_for_an_open_transaction_is_still_checkpointed() {
     let config = Config { cache_bytes: 1 << 20, sleep_after: ROUND_TRIP, ..config() };
     play(1, config, async |stage| {
         stage.write(0, ROW).await;
+        // Between two rounds, so that the transaction opens before the debt has been counted.
+        stage.sim.sleep(ROUND_TRIP).await;
         let debt = stage.write(0, Effect::Blob { bytes: 2 << 20 });
         let left_open = async {
             stage.sim.sleep(Duration::from_millis(1)).await;
