@@ -306,4 +306,7 @@ in `crates/sim/tests/scenarios`.
 - **Causes.** In seed 3,052,105 a node died as it joined, and its mark landed 108 s later. The term was then sealed, and kept for six more minutes in case of late writes that it could not have made.
   In seed 7,484 some 200 terms were due for their last sweep at once, on a budget that gives clean-up one turn a second. Each of a sweep's four requests stood in line behind all the other sweeps.
 - **Missed** because the first needs a death within one round trip of joining and a very late write, and the second a long storm on a fleet that has outgrown its budget ninefold.
-- **Fix.** A term that never landed a segment is swept once. A sweep's listings and its last deletion go on the turn of its swap. Seed 7,484 then failed once more, with a third of its dead terms on one node, so sweeps are now shared out by a hash. Scenarios: `sweeps.rs`.
+- **Fix.** A term that never landed a segment is swept once. A sweep's listings and its last deletion first went on the turn of its swap. Seed 7,484 then failed once more, with a third of its dead terms on one node, so sweeps are shared out by a hash.
+  That was not enough for seed 49,524, with over 400 dead terms whose
+  six minutes began anew with each process. So a sweep that finds nothing now makes no swap, and only its work for entities and its deletes wait for turns. With the check forced on,
+  that seed's garbage then went in 396 s of the 450 allowed. Scenarios: `sweeps.rs`.

@@ -123,21 +123,24 @@ async fn try_to_sweep(node: &Arc<Shared>, dead: TermId) -> Result<bool, Damaged>
         return Err(Damaged::at(&record.key_of(loss.slot))(Damage::Checksum));
     }
 
-    let swept = TermRecord { packs: Vec::new(), ..record.revised() };
-    let (store, when) = (&node.store, Condition::Matches(version));
-    if let Written::Lost(_) =
-        store.write(Purpose::Cleanup, &keys::term(dead), swept.encode(), when).await
-    {
-        return Ok(false);
-    }
-    node.roster.learn(swept);
-    // The swap was this sweep's turn. On a short budget, with a turn for each request, many sweeps
-    // would all be nearly done and none would finish.
+    // A term's few requests of its own wait for no turn. After many deaths on a short budget, its
+    // last sweep would otherwise stand behind the deletes of all the others.
+    let store = &node.store;
     let packs = store.list(Purpose::Upkeep, &keys::packs(dead), None).await;
     let mut segments = store.list(Purpose::Upkeep, &keys::log(dead), None).await;
     let seals: BTreeSet<_> = record.seals.iter().map(|&slot| record.key_of(slot)).collect();
     segments.retain(|key| !seals.contains(key));
-    store.delete(Purpose::Cleanup, &[packs, segments].concat()).await;
+    let garbage = [packs, segments].concat();
+    // Most second sweeps find nothing.
+    if !garbage.is_empty() || !record.packs.is_empty() {
+        let swept = TermRecord { packs: Vec::new(), ..record.revised() };
+        let (key, when) = (keys::term(dead), Condition::Matches(version));
+        if let Written::Lost(_) = store.write(Purpose::Upkeep, &key, swept.encode(), when).await {
+            return Ok(false);
+        }
+        node.roster.learn(swept);
+        store.delete(Purpose::Cleanup, &garbage).await;
+    }
     tracing::info!(term = %dead, entities = names.len(), "swept");
     Ok(!searched.contains(&false))
 }

@@ -28,7 +28,7 @@ fn a_term_that_never_served_is_not_listed_for_long_however_late_its_mark_lands()
 }
 
 #[test]
-fn each_last_sweep_takes_one_turn_of_a_short_budget() {
+fn many_last_sweeps_finish_soon_on_a_short_budget() {
     const DEAD: usize = 50;
     play(1, Config { bucket_writes_per_s: 2.0, ..config() }, async |stage| {
         let machine = stage.running()[0];
