@@ -1,0 +1,35 @@
+# The slowest commits
+
+## The problem
+
+At peak the p99.9 was 424 ms, where [carried segments](ring-of-slots.md) alone would give 270. We had guessed at page misses and at the largest commits.
+The lab's report now says which kinds of commit make up the tail. A fifth of `peak` (16 nodes, a fifth of the bucket's limits, 90 + 80 s, `a00e2aa`, one run):
+
+| | % of commits | % of those past the p99 | past the p99.9 | p50, ms | p99 | p99.9 |
+|---|---|---|---|---|---|---|
+| an agent's append, update, transfer or trim | 82 | 50 | 0 | 132 | 238 | 281 |
+| the same in the entity with 800 a second | 10 | 14 | 0 | 139 | 256 | 304 |
+| an interactive transaction | 7 | 23 | 4 | 144 | 300 | 408 |
+| a checkpoint of up to 2 MB | 0.5 | 0.5 | 0.3 | 135 | 247 | 374 |
+| **the first commit of a new entity** | 0.12 | 13 | **95** | 487 | 886 | 1,114 |
+
+Both guesses were wrong. Step by step:
+
+- **An ordinary commit** waits half a gap of 46 ms for its segment, and then for the fastest of the writes that carry it. A draw of those two gives 230 ms at p99. Forwarding, SQL and the threads' rests add 8.
+- **An interactive one** reads first, and that reply waits at the gate if its entity has a commit on the way. So it sometimes waits for two segments in a row.
+- **A creation** was four round trips: the record, the birth mark, the claim, the segment. There are just over one in a thousand, so they *are* the p99.9.
+
+## Options for a creation
+
+| | |
+|---|---|
+| **Read the mark beside the record, if the request changes the schema** | Built. Three round trips, as for a wake. A client that begins every wake with `CREATE TABLE IF NOT EXISTS` costs one read more, and does not wait for it. |
+| Read both in every wake | Doubles the reads of a failover, which are at the bucket's limit when many nodes die. |
+| Read both while many recent wakes were creations | A failover's wakes all begin before the first has shown that it is no creation. |
+| Create the record without reading | Two round trips. But a record that had been removed would be replaced by an empty one before the mark showed it. |
+
+## The log's pace, again
+
+Sending sooner when a write is overdue had [gained nothing](ring-of-slots.md#options) with simple rules. We also drew a rule that sends when one more
+write would most lower the chance of missing a target, knowing the true distribution. At 21 segments a second it gave a p99 of 233 ms, and so did an even pace; at 10, 323 and 323;
+on the `harsh` bucket at 12, 561 against 567. So an ordinary commit's p99 is set by the writes that a node may make, and by little else.
