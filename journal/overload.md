@@ -118,6 +118,21 @@ Weighed and not built:
 
 The room was 512, and is 64. A read can now wait behind writers that are waiting for a transaction, if there are 64 of them.
 
+## A window too wide for a slow owner
+
+[On 80 machines](real-machines.md#the-third-round) the owner of 800 commits a second fell behind in a failover of other nodes, and stayed behind: one request waited 50 s. On the same CPU as before it made
+550 to 820 commits a second, where it had made 1,200. The windows let 2,240 calls reach it, which is more than it could run in a client's 3 s. It paid for taking each of them, and then dropped most.
+
+A smaller window would starve a fast owner on a slow bucket, as the limit of 256 did. Closing at every timeout would close it in each failover, just before it is needed. So a window now closes, to a quarter,
+only for a call that is given up although the owner was answering others from before it was made until after. An entity gets a window from 8 requests at a node, and not from 32.
+
+Eight machines of one core, with two thirds of the owner's taken by another process; 1,100 commits a second for one entity, and 2,750 for 4 s. Alternately, three runs each:
+
+| | longest wait, s | attempts that timed out | had caught up 34 s later |
+|---|---|---|---|
+| `615a1b2` | 48.9, 41.0, 40.3 | 192,000, 72,000, 78,000 | in none |
+| **closing** | 19.6, 20.9, 16.6 | 21,000, 21,000, 14,000 | in two |
+
 ## What is left
 
 An attempt still costs an HTTP request. Clients that retry for ever, with a backlog large enough, can use up a node with those alone.

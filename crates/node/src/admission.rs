@@ -45,7 +45,7 @@ impl Admission {
         let bytes = REQUEST_BYTES + body_bytes;
         let held = self.held_bytes.fetch_add(bytes, Ordering::SeqCst);
         let share = self.shares.add(name, bytes);
-        let is_in_a_crowd = share > window::SMALLEST * REQUEST_BYTES;
+        let is_in_a_crowd = share > window::NARROWEST * REQUEST_BYTES;
         let ticket = Ticket { admission: self, name, bytes, is_in_a_crowd };
         if share > MAX_HELD_BYTES_PER_DATABASE {
             return Err(Failure::overloaded("Too many requests are waiting for this database"));

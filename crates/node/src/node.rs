@@ -112,7 +112,7 @@ impl Node {
         let inside = node.clients.admit(name, request.body.len())?;
         // The crowd may be waiting for the transaction that this request would end.
         let is_held_back = inside.is_in_a_crowd && !continues_a_stream(&request.body);
-        let _member = backlog::wait_to_send(node, name, is_held_back).await?;
+        let member = backlog::wait_to_send(node, name, is_held_back).await?;
         let sql = Sql {
             caller: request.caller,
             endpoint: request.endpoint,
@@ -121,7 +121,11 @@ impl Node {
             key_is_clients: request.idempotency_key.is_some(),
             strict: request.strict,
         };
-        router::route(node, name.clone(), Work::Sql(sql), arrived).await
+        let outcome = router::route(node, name.clone(), Work::Sql(sql), arrived).await?;
+        if let Some(member) = member {
+            member.leave_answered();
+        }
+        Ok(outcome)
     }
 
     async fn reply(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roost_format::EntityName;
-use roost_protocol::window::{Change, Window};
+use roost_protocol::window::{Change, End, Window};
 use rustc_hash::FxHashMap;
 
 use super::Places;
@@ -30,6 +30,7 @@ pub(crate) struct Member<'a> {
     node: &'a Shared,
     crowd: Arc<Crowd>,
     entered: Option<Instant>,
+    end: End,
 }
 
 impl Windows {
@@ -46,10 +47,16 @@ impl Windows {
             counted.members += 1;
             counted.crowd.clone()
         };
-        let mut member = Member { node, crowd, entered: None };
+        let mut member = Member { node, crowd, entered: None, end: End::Unanswered };
         member.crowd.places.take(&node.tasks).await.keep();
         member.entered = Some(node.tasks.now());
         member
+    }
+}
+
+impl Member<'_> {
+    pub fn leave_answered(mut self) {
+        self.end = End::Answered;
     }
 }
 
@@ -59,7 +66,7 @@ impl Drop for Member<'_> {
         if let Some(entered) = self.entered {
             let now = tasks.now();
             let is_full = places.longest_wait(now).is_some();
-            let freed = match window.lock().handle_ended(entered, now, is_full) {
+            let freed = match window.lock().handle_ended(self.end, entered, now, is_full) {
                 Change::Shrinks => 0,
                 Change::Stays => 1,
                 Change::Grows => 2,
