@@ -38,7 +38,7 @@ const COLUMNS = [
   ["Reads/s", "", load("reads_per_s"), count],
   ["Budget", "Bucket writes, of its share", budget, meter],
   ["Log/s", "Segments sent", load("segments_per_s"), count],
-  ["Proof", "The age of its newest proof. Past 1.8 s it answers nothing", load("proof_age_ms"), wait],
+  ["Proof", "The age of its newest proof. Past 1.8 s, or 0.9 s if its log was busy, it answers nothing", load("proof_age_ms"), wait],
   ["In log", "Commits that are not checkpointed", load("uncheckpointed_bytes"), bytes],
   ["CPU", "Of one core", load("cpu_cores"), percent],
   ["Memory", "Resident", load("memory_bytes"), bytes],

@@ -25,7 +25,7 @@ pub const RING: Ring = Ring::of(512);
 /// Each segment names this many of those before it.
 const WITNESSED: usize = 16;
 
-/// How long a sealer waits after seeing the newest segment: `F` in the design.
+/// The longest that a sealer waits after seeing the newest segment.
 pub const PROOF_OUTLASTED: Duration = Duration::from_secs(2);
 /// The longest that the owner trusts a proof. The difference is for clocks that run at different rates.
 pub const PROOF_TRUSTED: Duration = Duration::from_millis(1800);

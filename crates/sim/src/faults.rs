@@ -13,7 +13,7 @@ use crate::sim::Process;
 use crate::world::{BucketFault, Cut, DiskFault, Host, Machine};
 use crate::{Fleet, Sim};
 
-/// A proof is trusted for 1.8 s and outlasted for 2 s, which holds while rates are this close to true.
+/// A sealer waits ten ninths of a proof's trust, which is enough while rates are this close to true.
 const MAX_DRIFT: f64 = 0.04;
 const MAX_MACHINES: usize = 9;
 const PREFIXES: [&str; 7] =

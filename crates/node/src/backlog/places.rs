@@ -16,9 +16,9 @@ const STALE: Duration = Duration::from_secs(1);
 pub(crate) struct Places(Mutex<Queue>);
 
 struct Queue {
-    /// None while anyone waits.
+    /// Zero while anyone waits.
     free: usize,
-    /// In order of arrival. Those that have given up stay until they come to an end.
+    /// In order of arrival. Those that have given up stay until they are first or last.
     waiting: VecDeque<(Instant, oneshot::Sender<()>)>,
 }
 

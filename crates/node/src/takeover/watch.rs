@@ -22,7 +22,7 @@ use crate::world::Instant;
 
 /// Each round pings the terms that this node watches.
 const ROUND: Duration = Duration::from_millis(250);
-/// The same for a term in doubt.
+/// A term in doubt is pinged this often.
 const PING_EVERY: Duration = Duration::from_millis(400);
 const JUDGE_EVERY: Duration = Duration::from_millis(50);
 /// A term in doubt has its record read this often, in case an announcement was missed.
