@@ -1,6 +1,7 @@
 //! The bucket as the rest of the node uses it: one budget, one way to retry, and one way to write.
 
 mod pacer;
+mod purpose;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use roost_protocol::latency::Latency;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::pacer::Pacer;
+pub(crate) use self::purpose::Purpose;
 use crate::config::Config;
 use crate::observe::{Answer, Metrics, Trip, Verb};
 use crate::request::Damaged;
@@ -66,40 +68,6 @@ const SENT_TWICE_BYTES: u64 = 4 << 20;
 const DELETE_BATCH_S: f64 = 0.25;
 /// On the shortest budget deletes get one turn a second, and must still outrun what is written.
 const MIN_DELETE_BATCH: usize = 4;
-
-/// Why a request is made, which decides its lane, its turn in the budget, and how soon it is sent again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Purpose {
-    /// Leases, and the term records of others.
-    Lease,
-    /// Looking at a peer's log, and taking its slots.
-    Seal,
-    /// Anything that a client is waiting for.
-    Claim,
-    /// A read of a dead term's packs. Many claims wait for each, so it goes ahead of their line.
-    Estate,
-    /// Packs, and checkpoints and sweeps that have had their turn.
-    Upkeep,
-    Cleanup,
-}
-
-impl Purpose {
-    fn lane(self) -> Lane {
-        match self {
-            Self::Lease | Self::Seal => Lane::Log,
-            Self::Claim | Self::Estate => Lane::Requests,
-            Self::Upkeep | Self::Cleanup => Lane::Background,
-        }
-    }
-
-    fn priority(self) -> Priority {
-        match self {
-            Self::Lease | Self::Seal | Self::Upkeep => Priority::Now,
-            Self::Claim | Self::Estate => Priority::Claim,
-            Self::Cleanup => Priority::Cleanup,
-        }
-    }
-}
 
 /// How a conditional write ended, once all doubt is gone.
 pub(crate) enum Written {
