@@ -310,3 +310,10 @@ in `crates/sim/tests/scenarios`.
   That was not enough for seed 49,524, with over 400 dead terms whose
   six minutes began anew with each process. So a sweep that finds nothing now makes no swap, and only its work for entities and its deletes wait for turns. With the check forced on,
   that seed's garbage then went in 396 s of the 450 allowed. Scenarios: `sweeps.rs`.
+
+## A node took a sealed term for open for 105 s, and so swept it late
+
+- **Found** by the simulator's check of garbage, in seed 4,106,877 on `0b2160d`, one of 15,600 run after the fixes above. No data was at stake.
+- **Cause.** The node was itself sealed when the news went round, and no request led it to that term. It read one open term's record every 5 s, drawn at random, and took 105 s to draw that one. It was also the one to sweep it.
+- **Missed** because any call to such a term, or a turn as its watcher, ends the mistake at once.
+- **Fix.** The records are read in turn, so the wait is at most 5 s for each node in the fleet. Scenario: in `sweeps.rs`.

@@ -85,6 +85,7 @@ On 8 threads of a busy 32-core machine, with the `sim` profile.
 | 41,000 from 0 up, on four builds between `a597336` and `42b76b6` | 2,800 h | | 5 (two waits counted as running time; three late sweeps) |
 | **3,000,000 to 3,099,999 on `2909ef5`**, on 6 machines | 6,884 h | 15 min | **2** (a late sweep; seed 3,098,421). Both are fixed: see [bugs.md](bugs.md#a-write-got-into-a-pack-although-no-segment-had-landed-for-over-a-lease) |
 | 2,000 with `--sql`, on the same | 85 h | 13 s | none |
+| 15,600 from 0 and from 4,000,000 up, on three builds from `adb2fd3` to `0b2160d`, on 6 cores | 1,082 h | 22 min | 1 (a seal that its sweeper had missed) |
 
 The crate's tests took 66 s on 8 of those cores, and 186 s of CPU, in the `dev` profile.
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use roost_format::{Member, PackRef, TermId, TermRecord, TermState, keys};
@@ -29,12 +29,23 @@ const LISTENING_TRIED_EVERY: Duration = Duration::from_millis(25);
 
 pub(crate) async fn follow(node: Arc<Shared>) {
     let mut sweeps = Sweeps::default();
+    let mut last_read = TermId(node.tasks.random());
     loop {
         node.tasks.sleep_about(LIST_EVERY).await;
-        let listed = refresh(&node).await;
+        let (listed, ()) = join(refresh(&node), read_in_turn(&node, &mut last_read)).await;
         if let Some(term) = node.term() {
             sweeps.begin_those_due(&term, &listed);
         }
+    }
+}
+
+/// One open term's record in each round, so that no missed change to one stays missed for long.
+async fn read_in_turn(node: &Shared, last_read: &mut TermId) {
+    let open = node.roster.open_terms();
+    let terms = || open.iter().map(|peer| peer.member.term);
+    if let Some(next) = terms().filter(|term| term > last_read).min().or_else(|| terms().min()) {
+        *last_read = next;
+        node.read_term(next).await;
     }
 }
 
@@ -45,10 +56,7 @@ pub(crate) async fn refresh(node: &Shared) -> Vec<TermId> {
     let new = listed.iter().copied().filter(|&term| node.roster.record(term).is_none());
     let open = node.roster.open_terms();
     let gone = open.iter().map(|peer| peer.member.term).filter(|term| !listed.contains(term));
-    // One other in each round as well, so that no missed change to a record stays missed.
-    let any = open.get(node.tasks.random() as usize % open.len().max(1));
-    let stale = new.chain(gone).chain(any.map(|peer| peer.member.term));
-    join_all(stale.map(|term| node.read_term(term))).await;
+    join_all(new.chain(gone).map(|term| node.read_term(term))).await;
     listed
 }
 

@@ -1,9 +1,11 @@
 //! How soon dead terms leave the list of members.
 
+use std::collections::BTreeSet;
+
 use roost_format::keys;
 use roost_node::Config;
 use roost_sim::check::Moment;
-use roost_sim::world::{BucketFault, Machine};
+use roost_sim::world::{BucketFault, Machine, Verb};
 
 use crate::stage::{Stage, config, play, seconds};
 
@@ -41,5 +43,18 @@ fn many_last_sweeps_finish_soon_on_a_short_budget() {
         assert!(listed(&stage) > DEAD / 2);
         let turns = seconds(DEAD as u64 * 3 / 2);
         assert!(stage.sim.eventually(turns, || listed(&stage) == 1).await, "{}", listed(&stage));
+    });
+}
+
+/// A node that missed the news of a seal may be the one to sweep, and its six minutes begin when it knows.
+#[test]
+fn every_node_reads_every_open_terms_record_in_as_many_rounds_as_there_are_nodes() {
+    const NODES: usize = 8;
+    play(NODES, config(), async |stage| {
+        let rounds = stage.sim.sleep(seconds(8 * NODES as u64));
+        let mut reads = stage.bucket.requests_during(rounds).await;
+        reads.retain(|read| read.verb == Verb::Get && read.key.starts_with("terms/"));
+        let pairs: BTreeSet<_> = reads.iter().map(|read| (read.from, &read.key)).collect();
+        assert_eq!(pairs.len(), NODES * NODES);
     });
 }
