@@ -24,8 +24,8 @@ const MAX_QUEUED: usize = 100_000;
 const BACKLOG_TIME: Duration = Duration::from_secs(2);
 /// For this long after that, every heir has much to fetch, and each keeps to the rate.
 const AFTERMATH: Duration = Duration::from_secs(60);
-/// About what a busy node's log takes, so that the bucket's traffic doubles and no more.
-const AFTERMATH_BYTES_PER_S: f64 = 4e6;
+/// About half of what a node moves at peak, so that all heirs together add half to the bucket's traffic.
+const AFTERMATH_BYTES_PER_S: f64 = 2e6;
 
 #[derive(Default)]
 pub(crate) struct Prefetcher {
