@@ -71,10 +71,33 @@ At full size, just before the last row's last two changes, the longest wait was 
 6 s to 21 s. The seals ended between 4 and 6 s. The fleet needs 14 cores meanwhile. Three runs that got far fewer (load 35 to 65; one of the first row, two of the last)
 took 52, 25 and 35 s.
 
-## What is left
+The seals were then made shorter ([quick-seals.md](quick-seals.md)), and ended 3.2 to 4.2 s after the kill. At full size, with other work on the machine:
 
-Sealers read about 6,000 cells after a restart, a second of the whole read limit, and a seal cannot end until 2 s after a new process has looked.
-Letting the swap go at *fenced*, and holding back only the replies, would gain about 4,000 claims. A second heir would then have to know to wait too.
+| | longest wait | entities that broke P5 |
+|---|---|---|
+| shorter seals | 17.3 s | 1 |
+| a node joins as soon as it listens; a longer line counts for more, and includes the claims that wait to read; no move beside a long line | **9.7 s** | **0** |
+
+- Three nodes had asked whether they could be reached before their own port was open, which waits for the bucket's probe. They slept for two seconds, and never made that up.
+- The 17 s waits were entities that a neighbour claimed meanwhile and then moved.
+- **The margin is about half a second.** The last lines emptied 19 to 20 s after the kill, with the bucket at its limit from the fourth second. A quarter and a half of the fleet, on as much of the limits, were done about a second sooner.
+- Hurrying a line by its age as well as its length gained nothing (half size, one run each), and was dropped.
+- Letting the swap go at *fenced* was not built. With a wait of one second that is now only 0.3 s before *sealed*, and a second heir would have to know to wait too.
+
+## Several nodes die
+
+To repeat the loss of ten of 80 on nine cores, we killed 4 of 24 nodes with 15,000 entities, on a bucket limited to 900 writes and 900 reads a second. One run each:
+
+| | segments a second, from 460: 3, 5, 7 and 11 s after the kill | requests refused | longest wait |
+|---|---|---|---|
+| before | 108, 141, 250, 396 | 4.5% | 4.3 s |
+| after | 130, 280, 396, 441 | 2.8% | 3.3 s |
+
+We had blamed the refused reads for the slow logs. It was the refused *writes*: every heir claimed at three times its share, each 503 shrank the share, and that grew back by a twentieth a second.
+Now claims keep to the share while several terms are being sealed, and the share is restored a second after the last refusal.
+
+**Prefetch.** In `peak-kill` at 0.15 (12 nodes), heirs read up to 59 MB a second from the sixth second on. Held to 4 MB a second each, it was 47; at 2, which we kept, 32, for longer.
+Bystanders' p99 was 178 to 184 ms in all three, so that size cannot show whether it helps at 80 nodes. `storm`'s longest wait was 9.4 s, against 9.1 at 4.
 
 ## Eighty nodes restart
 

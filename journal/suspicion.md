@@ -20,9 +20,9 @@ to seal will, on a bad day, seal everyone. Each rule below was changed by someth
 With rendezvous hashing each term has three watchers, but a node may have nobody to watch. If all but that node die, and no request
 comes, nothing is ever sealed. On a ring every node watches the three before it, and looks further as those turn out dead.
 
-## Where the time goes
+## Where the time went
 
-From the nodes' logs, one run each on 8-core virtual machines:
+This was before [quick-seals.md](quick-seals.md). From the nodes' logs, one run each on 8-core virtual machines:
 
 | | until *sealing* | the seal | longest wait |
 |---|---|---|---|
