@@ -66,10 +66,11 @@ class Clients:
     def begin(self, db, kind, parts=0, **more):
         return self.record.add("op", id=f"{kind}-{next(self.ids)}", db=db, kind=kind, parts=parts, **more)
 
-    async def send(self, request, node, timeout=PATIENT_S, strict=False):
+    async def send(self, request, node, timeout=PATIENT_S, strict=False, route=False):
         """Returns the recorded call, and the reply's baton."""
         headers = {"idempotency-key": request.key} if request.key else {}
         headers |= {"roost-read": "strict"} if strict else {}
+        headers |= {"roost-route": "yes"} if route else {}
         op, sent, baton = request.op, self.record.now(), None
         status, fields, body = await node.http.send(
             "POST", f"/db/{op['db']}/{request.path}", request.body, headers, timeout
@@ -82,6 +83,8 @@ class Clients:
             baton, results = wire.decode(request.form, len(request.roles), body)
             steps = [list(step) for step in zip(request.roles, results)]
             call.update(steps=steps, reply=wire.digest(body), baton_missing=not (baton or request.close))
+            if route:
+                call["route"] = fields.get("roost-route", "").split()
         elif body:
             call.update(json.loads(body), retry_after="retry-after" in fields)
         return call, baton
@@ -197,7 +200,12 @@ class Clients:
         sent = self.record.now()
         status, _, body = await rng.choice(self.fleet.nodes).http.send("GET", f"/db/{db}", timeout=2)
         if status == 200:
-            self.record.add("description", sent=sent, done=self.record.now(), **json.loads(body))
+            return self.record.add("description", sent=sent, done=self.record.now(), **json.loads(body))
+
+    async def owner(self, db):
+        """None if it has none, or nobody says."""
+        description = await self.describe(db, self.rng(db, "owner")) or {}
+        return next((node for node in self.fleet.nodes if node.name == description.get("owner")), None)
 
     async def grow(self, db, rng):
         body = rng.randbytes(rng.choice([3_000, 40_000, 150_000, 400_000, 1_100_000]))

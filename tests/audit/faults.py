@@ -82,6 +82,11 @@ class Faults:
             await sleep(seconds)
         node.cut_from.clear()
 
+    async def refuse_peers(self, node, seconds):
+        node.refuse_peers()
+        await self.cut_peers(node, self.fleet.nodes, seconds)
+        await node.admit_peers()
+
     async def corrupt_caches(self, rng):
         """Runs beside every scene, because a cache holds nothing until its node has been up a while."""
         while True:

@@ -59,7 +59,7 @@ class Node:
         self.http = Http(self.host, self.port, bearer(fleet.admin))
         self.disk = fleet.data / self.name
         self.process = self.proxy = None
-        self.cut_from = set()
+        self.cut_from, self.links = set(), set()
 
     async def start(self):
         fleet = self.fleet
@@ -69,7 +69,17 @@ class Node:
         command += [f"--advertise={self.host}:{self.proxy_port}", f"--data={self.disk}"]
         command += [f"--keys={fleet.data / 'ours.pub'}"]
         self.process = spawn(command, fleet.logs / f"{self.name}.log", env=credentials(self.name))
+        await self.admit_peers()
+
+    async def admit_peers(self):
         self.proxy = self.proxy or await asyncio.start_server(self.relay, self.host, self.proxy_port)
+
+    def refuse_peers(self):
+        """To them it is as if the process had ended."""
+        self.proxy.close()
+        self.proxy = None
+        for link in self.links:
+            link.transport.abort()
 
     async def stop(self, how=signal.SIGKILL, refuse=True):
         """Returns the exit status. With `refuse`, peers find its port closed afterwards."""
@@ -116,10 +126,12 @@ class Node:
                     await sink.drain()
                 await passable()
 
+        self.links.add(writer)
         with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
             await passable()
             inner_reader, inner_writer = await asyncio.open_connection(self.host, self.peer_port)
             await asyncio.gather(pump(reader, inner_writer), pump(inner_reader, writer))
+        self.links.remove(writer)
 
 
 class Fleet:

@@ -20,6 +20,7 @@ from collections import Counter
 from pathlib import Path
 
 import checks
+import crowd_checks
 import doctored
 import faults
 import feature_checks
@@ -27,7 +28,9 @@ import feature_forgeries  # noqa: F401 (it adds to doctored.FORGERIES)
 import order_checks
 import record
 from clients import BULKY, BUSY, QUIET, SLEEPY, Clients
+from crowds import Crowds
 from fleet import Fleet
+from handovers import Handovers
 from history import History
 from intruders import Intruders
 from large import Large
@@ -37,7 +40,7 @@ from sockets import Sockets
 
 ROOT = Path(__file__).resolve().parents[2]
 EXAMPLES = 3
-CHECKS = checks.CHECKS + feature_checks.CHECKS + order_checks.CHECKS
+CHECKS = checks.CHECKS + feature_checks.CHECKS + order_checks.CHECKS + crowd_checks.CHECKS
 assert {check for _, check in doctored.FORGERIES} == set(CHECKS), "a check has no forgery"
 
 
@@ -52,11 +55,22 @@ async def watch_machine(fleet, log):
         log.add("machine", at=log.now(), load=os.getloadavg()[0], audit_late=late, waited=waited)
 
 
+def scenes_with_their_own_clients(crowds, handovers, is_short):
+    short = [crowds.a_crowd_whose_owner_is_killed, handovers.a_node_seems_dead_while_it_still_trusts_its_proof]
+    more = [
+        crowds.a_crowd_whose_owner_freezes,
+        handovers.a_node_seems_dead_and_is_frozen_for_as_long_as_its_proof_lasts,
+        handovers.freezes_that_end_as_the_seal_does,
+    ]
+    return short if is_short else short + more
+
+
 async def run(args, data):
     fleet, log = Fleet(args.binaries, data, args.out), record.Record()
     driver = faults.Faults(fleet, log, random.Random(args.seed))
     clients, databases = Clients(fleet, driver, log, args.seed), BUSY + BULKY + QUIET + SLEEPY
-    keepers = [keeper(clients) for keeper in (Migrations, Large, Orders)]
+    crowds, handovers = Crowds(clients), Handovers(clients)
+    keepers = [keeper(clients) for keeper in (Migrations, Large, Orders)] + [crowds]
     try:
         await fleet.start()
         watching = asyncio.create_task(watch_machine(fleet, log))
@@ -65,6 +79,7 @@ async def run(args, data):
             group.start_load()
         await asyncio.sleep(4)
         await driver.play(faults.SHORT if args.short else faults.ALL)
+        await driver.play(scenes_with_their_own_clients(crowds, handovers, args.short))
         # The last kill too finds the fleet under load.
         stopping = asyncio.create_task(clients.stop_load())
         await driver.kill_all(0)
@@ -93,6 +108,7 @@ def print_figures(h):
     figures = {
         "calls": dict(Counter(call["status"] for call in h.calls)),
         "probes through unharmed nodes": dict(Counter(c["status"] for c in h.calls if kind(c) == "probe")),
+        "calls in crowds": dict(Counter(c["status"] for c in h.calls if kind(c) == "crowd")),
         "SQL errors": dict(Counter(error for call in h.calls for error in record.errors(call))),
         "writes acknowledged": len(h.acknowledged),
         "writes left in doubt, and of those applied": (len(in_doubt), sum(bool(h.rows_of[op]) for op in in_doubt)),
@@ -139,7 +155,7 @@ def judge(entries):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--short", action="store_true", help="three scenes in a minute, not eleven in four")
+    parser.add_argument("--short", action="store_true", help="five scenes in 90 s, not sixteen in five minutes")
     parser.add_argument("--binaries", type=Path, default=ROOT / "target/release")
     parser.add_argument("--out", type=Path, default=ROOT / "out/audit", help="for the record and the nodes' logs")
     parser.add_argument("--check", type=Path, metavar="RECORD", help="only check the record of an earlier run")
