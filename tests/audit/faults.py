@@ -21,13 +21,13 @@ class Faults:
         self.fleet, self.record, self.rng = fleet, record, rng
         self.struck = []
 
-    async def play(self, scenes):
+    async def play(self, scenes, calm_s=CALM_S):
         corrupting = asyncio.create_task(self.corrupt_caches(random.Random(self.rng.random())))
         for scene in self.rng.sample(scenes, len(scenes)):
             print(f"{self.record.now():6.1f} s  {scene.__name__.replace('_', ' ')}", flush=True)
             await scene(self, *self.rng.sample(self.fleet.nodes, 3))
             await self.heal()
-            await sleep(CALM_S)
+            await sleep(calm_s)
         corrupting.cancel()
 
     async def heal(self):

@@ -32,8 +32,11 @@ def credentials(caller):
 
 
 def spawn(command, log, **options):
+    """In a session of its own. In ours it would get SIGHUP, were it frozen when the shell that started us ended."""
     with open(log, "ab") as out:
-        return subprocess.Popen(command, stdout=out, stderr=out, preexec_fn=die_with_parent, **options)
+        return subprocess.Popen(
+            command, stdout=out, stderr=out, preexec_fn=die_with_parent, start_new_session=True, **options
+        )
 
 
 def free_ports(host, count):

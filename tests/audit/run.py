@@ -79,7 +79,8 @@ async def run(args, data):
             group.start_load()
         await asyncio.sleep(4)
         await driver.play(faults.SHORT if args.short else faults.ALL)
-        await driver.play(scenes_with_their_own_clients(crowds, handovers, args.short))
+        more_scenes = scenes_with_their_own_clients(crowds, handovers, args.short)
+        await driver.play(more_scenes, calm_s=0 if args.short else faults.CALM_S)
         # The last kill too finds the fleet under load.
         stopping = asyncio.create_task(clients.stop_load())
         await driver.kill_all(0)
