@@ -176,14 +176,14 @@ Nobody had flagged these, and none is looser. The model of layers now deletes on
 models keep their sizes. The simulator's plans and scenarios keep their slices' sizes. The lab's count of lost terms was only moved. The simulator's and the fuzzer's
 buckets now judge a condition with the node's own `Condition::holds_for`, so a mistake in its two lines would blind both; the test bucket does not use it.
 
-## An open failure
+## A node that ended
 
 On `340f3ea`, seeds 1 and 2 passed all 29 checks. **Seed 3 failed `the_fleet_heals` five times**, and passed the other 28. The same seed had passed on `45ee8db`.
 The process of n3 had ended, between 25 and 79 s into the run, and the audit started no other until a later scene killed that node. In that time n3 was frozen for 6 s, while n4 was cut off from everything.
 The other four served every database, and the longest failover was 10.1 s. Neither n3's log nor its exit status was kept. The kernel logged no segmentation fault and no kill for
 want of memory, which leaves a panic, or a signal from outside on a shared machine.
 
-**We have not found the cause.** We read what a thawed node can reach in `node`, `engine`, `host` and `api` for assertions and for arithmetic that can panic, and then
+**The cause was found only [later](#the-fourth-audit-crowds-and-the-shorter-seal).** We read what a thawed node can reach in `node`, `engine`, `host` and `api` for assertions and for arithmetic that can panic, and then
 tried to make it happen again on `74bfdb1`, which has the same code but for one limit. Two or three fleets shared six cores with a compiler. No node ended in any of these:
 
 | what was played, under the audit's clients | how often |
@@ -194,3 +194,37 @@ tried to make it happen again on `74bfdb1`, which has the same code but for one 
 | the same, on a build with overflow checks whose threads pause at random, and whose SQL is cancelled, interrupted or refused memory at random | 4 runs, 174 terms lost |
 
 The audit now prints the exit status and the end of the log of a node that has ended.
+
+## The fourth audit: crowds and the shorter seal
+
+By someone who wrote none of the code, nor the earlier audits. The eleven scenes and their order are as they were. Five more follow them, and there are
+32 checks and 59 forgeries. Each run was made once.
+
+| node | run | writes acknowledged | longest failover | violations |
+|---|---|--:|--:|---|
+| `4aa92e5` | short, on 8 cores; on 2 | 16,059; 18,987 | 6.1 s | none |
+| `4aa92e5` | seed 17 | 59,829 | 8.5 s | none |
+| `4aa92e5` | seed 3 | 88,421 | 8.4 s | **`the_fleet_heals`, three times** (A13) |
+
+- **A13. The node that ended was hung up on, and the fault was the audit's.** This time its status was kept: SIGHUP, while it was frozen, in the second in which the shell
+  that had put the audit in the background ended. That orphans the process group, and the kernel then sends SIGHUP if a member is stopped. Ours sends it to that member alone:
+  of two `sleep`s started in the same way, the stopped one died and the other did not. In sessions of their own both lived, so nodes now have one each.
+  The earlier failure also took a node that had been frozen, and left no trace in the kernel's log. Its status is lost, so that it was the same is only very likely.
+- **A14. A read waits behind 64 writers.** With a transaction open and 60 writers waiting, a read took 2 ms. With 70 it took 4.6 s, until the transaction had been
+  evicted for idling. The limit used to be 512. It gives no wrong answer, and is now a [known gap](../docs/guarantees.md#known-gaps).
+
+Reading found nothing wrong in the trust that segments state, a drain's seal from memory, packs that leave records behind, the sweep, the early birth mark,
+the places of windows, rooms and lines, or the gathering of HTTP/2's writes.
+
+### The tests that had been changed since `74bfdb1`
+
+| test | verdict |
+|---|---|
+| `a_scan_of_more_than_the_caches_hold_…` | **Looser**: a `DELETE` may take 50 round trips, where it had 40. It bounds a cost and injects no fault. Its author saw 25 to 45 on other seeds. |
+| `an_entity_that_cannot_sleep_…` | Its timing changed: it waits a round trip, to set up its case. It asserts the same. |
+| `a_small_entity_wakes_and_sleeps_…` | **Looser**, by design: a wake by a write that has `CREATE TABLE` now reads the birth mark. One by a read still may not. |
+| the simulator's `Plan` | One more die, drawn before the load. No limit changed, but **the seeds that once failed now play other runs**, and guard their bugs only by chance. |
+| `at_three_times_capacity_…`, and the tests of restraint | Gone with the refusals that they tested. Nothing as strict bounds the threads' queue outside the lab. |
+| `scripts/test` | It builds with the old settings, so the release build's whole-program optimisation is not what it tests. |
+| the rule `tidiness`, `a_creation_costs_…`, two more old seeds, five new scenarios | Stricter. |
+| the lab's checker and load, the workloads, the audit's checks, the other scenarios, the breaks | Unchanged, or only moved. |
