@@ -16,7 +16,12 @@ use crate::term::Term;
 use crate::world::Lane;
 
 const ROUND: Duration = Duration::from_millis(500);
-const CHORES_AT_ONCE: usize = 64;
+/// With a round trip each, these set how much one node can take in.
+const CHORES_AT_ONCE: usize = 256;
+/// One that may hold megabytes, or that shares a slow bucket with clients, counts as this many.
+const HEAVY_CHORE: u32 = 4;
+const LIGHT_PAGES: u32 = 256;
+const MAX_PLANNED: usize = 1024;
 /// A move delays the entity's requests by three round trips, so only a few go at a time.
 const MOVES_PER_ROUND: usize = 12;
 /// Chores that touch layers wait for a renewal, so this many rounds of them are made ready.
@@ -39,7 +44,11 @@ async fn do_chores(term: &Arc<Term>) {
         let next_round = term.tasks.now() + ROUND;
         let begin_chores = async {
             for (resident, then) in plan(term) {
-                let permit = running.clone().acquire_owned().await.expect("never closed");
+                let is_heavy =
+                    resident.database.page_count() > LIGHT_PAGES || term.node.store.is_slow();
+                let weight = if is_heavy { HEAVY_CHORE } else { 1 };
+                let permit =
+                    running.clone().acquire_many_owned(weight).await.expect("never closed");
                 writes.spend(Priority::Checkpoint, 0).await;
                 let Some(chore) = Chore::begin(resident) else { continue };
                 term.tasks.spawn(Lane::Background, {
@@ -124,7 +133,7 @@ fn plan(term: &Term) -> Vec<(Arc<Resident>, Then)> {
     }
     let first_kind = term.tasks.random().is_multiple_of(2);
     turns.sort_by_key(|(turn, (_, then))| (*turn, (*then == Then::Keep) == first_kind));
-    let chores = turns.into_iter().map(|(_, chore)| chore).take(CHORES_AT_ONCE * ROUNDS_AHEAD * 2);
+    let chores = turns.into_iter().map(|(_, chore)| chore).take(MAX_PLANNED);
     // With requests being refused, an early renewal is worth its write.
     let is_urgent = term.entities.is_backlogged();
     chores.filter(|(resident, _)| is_ready(resident) || is_urgent).collect()
