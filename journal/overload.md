@@ -99,6 +99,15 @@ One entity with 3,000 commits a second, its owner frozen for 8 s; 8 nodes of one
 | refusing (`74bfdb1`) | 10 | 7.3, 7.5, 7.8, 12.0, 12.8, 14.6, 15.4, 15.6, 16.1, 18.8 |
 | **waiting** | 8 | 6.5 to 6.8, of which about 4.5 are the failover |
 
+**On a quiet machine that gain did not show.** The same workload on 4 of its 32 cores, alternately, three runs each with fresh seeds. Medians, with ranges:
+
+| | longest wait, s | commit p99, s | attempts that timed out | largest node, MiB |
+|---|---|---|---|---|
+| refusing (`8719ff6`) | 5.5 (5.2-6.0) | 5.0 (4.9-5.1) | 5,967 (5,962-6,594) | 338 (327-346) |
+| waiting (`a00e2aa`) | 6.2 (5.6-6.2) | 5.4 (4.8-5.7) | 9,187 (7,667-9,946) | 225 (215-300) |
+
+No run had a violation, and neither build refused a request. So the case that waiting is meant for did not arise, and there it was a little slower, with 4% more CPU a request and less memory.
+
 When the whole fleet is out of CPU the gain is small, since taking 40,000 attempts a second uses a third of it either way. `spike`, cut to 10 s, on 8 cores, one run each:
 
 | | longest wait, s | answers a second at the worst | attempts that failed |

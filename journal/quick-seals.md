@@ -3,7 +3,7 @@
 ## The problem
 
 A drain missed `deploy`'s 4 s in three runs of five, a silent death took over 3 s to notice, and no seal after a kill could take under 2 s.
-Each figure below is one run on nine cores of a shared machine, with `cloud` latency unless it says otherwise. The line `sealed` in a node's log gives a seal's steps.
+Until the last section, each figure is one run on nine cores of a shared machine, with `cloud` latency unless it says otherwise. The line `sealed` in a node's log gives a seal's steps.
 
 One request takes 100 ms, but **the slowest of 32 takes 300 to 450**, even when hedged. A seal had three or four such waves in a row, and five single requests.
 
@@ -49,3 +49,17 @@ The cost is that when a busy log stalls, reads begin to wait after 0.9 s and not
 
 With 3 of 24 nodes killed, the seals ended after 1.2 to 1.3 s and the longest wait was 2.1 s. The wait for proofs is now 0.2 to 0.3 s longer than the seal's own work, so less trust would gain little.
 On `storm`'s slow bucket nothing is shortened but the round trips; its longest wait was 9.1 s.
+
+## All of it, on a quiet machine
+
+The commit before and the commit itself ran alternately, three times each with fresh seeds. `deploy` was cut to its first three drains, the busy entity's owner first, on 8 cores.
+Beside it, on the other 24, `freeze` was cut to 42 timed seconds. Medians, with ranges:
+
+| | before (`cfcc236`) | after (`3cec3c1`) |
+|---|---|---|
+| `deploy`: longest wait, s | 2.86 (2.77-3.16) | **1.93** (1.79-2.05) |
+| `deploy`: bystanders' p99, ms | 180 (177-181) | 179 (177-179) |
+| `freeze`: longest wait, s | 5.27 (5.19-6.30) | **4.33** (3.98-4.44) |
+| `freeze`: bystanders' p99, ms | 187 (183-188) | 184 (184-187) |
+
+No run had a violation or a healthy takeover.

@@ -28,6 +28,16 @@ Both guesses were wrong. Step by step:
 | Read both while many recent wakes were creations | A failover's wakes all begin before the first has shown that it is no creation. |
 | Create the record without reading | Two round trips. But a record that had been removed would be replaced by an empty one before the mark showed it. |
 
+The same fifth of `peak`, for 45 + 25 s on a quiet machine of 32 cores. The two commits ran alternately, three times each with fresh seeds, and without a violation. Medians, with ranges:
+
+| | four round trips (`810b560`) | three (`d3e6090`) |
+|---|---|---|
+| creation p50, ms | 495 (471-501) | **401** (400-401) |
+| commit p50 | 136.8 (136.7-137.5) | 137.3 (137.0-137.5) |
+| commit p99 | 254 (254-258) | 256 (254-262) |
+| commit p99.9 | 418 (393-420) | **371** (357-374) |
+| dollars per million commits | 0.271 (0.268-0.271) | 0.268 (0.267-0.269) |
+
 ## The log's pace, again
 
 Sending sooner when a write is overdue had [gained nothing](ring-of-slots.md#options) with simple rules. We also drew a rule that sends when one more
