@@ -93,3 +93,22 @@ We ran that fault alone as well as the whole workload. Runs that broke P5:
 
 In the long waits, requests time out until about 12 s and are then refused. We first blamed the limit on calls. But each request had also been sent three or four times while it waited, and every copy was run.
 The wider limit helped only once those were gone: the same five machines then passed. It is rarer now, and not cured.
+
+## A third round
+
+`1e251f9`, each run alone on an 8-core virtual machine, and not on the machines of the earlier rounds. These are all the runs that were made. None had a violation, an unanswered request or a healthy takeover, or missed a mark.
+
+| | seeds | longest wait, s | |
+|---|---|---|---|
+| `random`, 100 faults each | 21 to 25 | 20.2, 12.8, 16.6, 18.3, 13.1 | P5's 20 s leave out stalls of the bucket, and begin again with each fault |
+| `storm` | 1, 22, 23 | 7.7, 10.4, 8.5 (14) | bystanders' p99 624, 714, 663 ms (1,200) |
+| `freeze` | 1, 22 | 4.5, 4.9 (9) | bystanders' p99 176, 178 ms (500) |
+| `deploy` | 1, 22, 23 | 1.9, 1.8, 1.9 (4) | |
+| `partitions` | 1, 22 to 25 | 12.7, 13.4, 14.3, 15.2, 12.6 (30) | |
+| `wake` | 1 | 1.1 | p50 373 ms (550), p99 719 (1,500). Under 2 MB: 371 and 698; over 20 MB: 453 and 887 |
+| `smoke` | 1 | 5.1 | |
+| `spike` | 1, 22 | 34.2, 32.6 | |
+| `hot-spike`, `shed` | 1 | 0.2, 0.2 | these machines are too fast for either to hold a request up |
+| `soak`, on `d02777d`* | 1 | 1.8 (7) | commit p99 175 ms (450), wake p99 680 (1,500); largest node 1,046 MB (1,200); 0.82 bytes stored for each live one (1) |
+
+\* With thin link-time optimisation, and without the last commit's limit on checkpoints.

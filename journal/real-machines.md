@@ -107,3 +107,38 @@ stayed overloaded long enough to shed. **The run failed all the same**, with 36 
 - The hot entities' commit p99 was 15.2 s, and the bystanders' over the whole run 917 ms. From outside the median CPU was 78% after the last fault, and the largest node took 1,323 MiB.
 - **The load was at least partly to blame.** Twelve of the fifteen entities that the report names are interactive ones whose numbers are equal modulo 13, so one machine of the thirteen sent them all. Their
   timeouts of 3 s fired up to 0.8 s late, and together, and five machines of the load were at 98 to 100%. We cannot show that the fleet alone would have kept P5. The next run needs more cores for the load.
+
+## The third round
+
+The load now had 16 machines of 4 cores, and its lag had a p99 of under 2 ms. The nodes and the bucket were as before. One run each.
+
+**The four faults passed twice**, with no violation in 148,422 entities, no request unanswered and no healthy node taken over. The two runs were on different machines, and **the second's were much faster**.
+In the first a node's process took a median of 0.34 cores before any fault, and up to 0.85 of a machine's two were stolen. In the second it was 0.20, and at most 0.05. So the gain between them is not all the code's.
+
+| seal begun after; sealed after; longest wait, s | `be8a0d8`, logging every claim | `1e251f9` |
+|---|---|---|
+| power cut of the machine with 2,000 full-size entities | 2.7; 4.6; 7.1 | 2.8; 4.4; 5.4 |
+| freeze for 15 s | 2.3; 3.1; 6.2 | 2.3; 2.8; 6.8 |
+| cut from peers and bucket for 20 s | 2.9; 3.9; 6.2 | 2.9; 3.7; 6.2 |
+| power cut of ten | 2.4 to 4.0; 4.5 to 8.1; 16.2, and **50 for a bystander** | 2.6 to 3.0; 3.1 to 3.8; 10.9 |
+| commit p99 over the whole run, and the bystanders', ms | 1,319; 937 | 314; 288 |
+| bucket requests throttled | 0.8% | 0.07% |
+| from outside, in the 30 s after the ten: median CPU; the busiest node's; median memory | 77%; 99%; 11% | 53%; 73%; 11% |
+| the largest node, MiB | 1,287 | 1,279 |
+
+- **The bystander** had 800 commits a second, and an owner with no CPU to spare. It had not caught up when the load ended. No promise covers that, but in ten more seconds its requests would have gone unanswered.
+  [A window that closes](overload.md#a-window-too-wide-for-a-slow-owner) came of it. No owner was that short in the second run, so that run did not test it.
+- In the first run the heirs' reads again ran into the bucket's limit, and a seal took up to 5.4 s. [Heirs now keep to their share](failover.md) while several terms are sealed.
+
+**`peak`** (`1e251f9`, on the faster machines) met every mark, with no violation in 141,507 entities and no failed attempt.
+
+| | |
+|---|---|
+| commits | 40,343 a second; p50 140 ms, p99 256, p99.9 398; worst group's p99 320 |
+| reads, wakes | p50 4.8 ms, p99 181; p50 386 ms, p99 733 |
+| longest wait | 1.7 s |
+| bucket | 2,629 writes a second, none throttled; $0.327 a million commits. A bare PUT's median was 106 ms |
+| from outside | median CPU 52%, memory 9% |
+| from inside, a node | median 0.19 cores and 505 MiB; at most 0.30 and 816. That is 298 µs a request |
+
+On `1e251f9` the medians from outside take in 13 machines that ran other tests, beside the 109 of this one.
