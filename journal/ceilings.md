@@ -1,30 +1,46 @@
 # Ceilings
 
-The workloads are in `tests/ceilings`. Each figure is one run of `e400167` on a 32-core machine that was also running tests, with the `cloud` bucket.
-**This is a first survey.** We have loads that were carried and loads that were not, and have not closed in between them on a quiet machine.
+The workloads are in `tests/ceilings`. Each figure is one run with the `cloud` bucket, on nine cores of a virtual machine whose other cores were busy.
+The commit is `4aa92e5` unless another is named.
 
 | | carried | not carried | what sets it |
 |---|---|---|---|
-| commits to one entity | 5,000 a second, p99 227 ms, 125 µs each | 10,000: 5,500 got through | One writer's turn at a time, so 8,000 a second at that cost. |
-| commits on one node, with 12 cores shared with the load | 26,900 a second on 3.6 cores, p99 405 ms. At 18,000, p99 335 | 42,000: 23,900 got through | Not found. The wait grows long before the CPU runs out, and the 8 MiB of copies in flight would explain that. |
-| wakes on one node | 430 a second | 1,700 | 128 requests in flight, two for each wake: about 530 a second. |
-| entities awake on one node | 40,000, p99 185 ms | Not known. That run collapsed at 44,000, as other work stalled the machine, and grew to 10.7 GB | Memory, and the checkpoints that keep it bounded. |
-| wakes in a fleet | 3,380 claims a second for 15 s ([failover.md](failover.md)) | | The bucket's limit on writes. In the long run each also costs a release, so 1,300 a second. |
-| commits in a fleet | 40,000 a second | not tried | Not the bucket's limit on requests, since a faster fleet only fills its segments. Bytes: about 10 KB a commit, copies and packs included. |
+| commits to one entity | 6,000 a second, p99 377 ms | 8,000: 7,500 got through. Of 10,000, 7,100 | One writer's turn at a time, at about 130 µs. |
+| commits on one node | 24,000 a second on 3.0 cores, p99 398 ms. At `1e251f9`, 30,000 on 3.6, p99 804 | 30,000 before that commit, with refusals | Checkpoints, below. The p99 passes 300 ms long before, probably because of the 8 MiB of copies in flight. |
+| entities awake on one node, each committing every 12 s | 42,000 in 3.1 GB, p99 201 ms | from about 44,000 | Checkpoints again. |
+| wakes on one node (`e400167`) | 430 a second | 1,700 | 128 requests in flight, two for each wake: about 530 a second. |
+| wakes in a fleet (`906037e` on) | 3,380 claims a second for 15 s ([failover.md](failover.md)) | | The bucket's limit on writes. In the long run each also costs a release, so 1,300 a second. |
+| commits in a fleet | 40,000 a second | not tried, for want of cores | On paper: not the bucket's limit on requests, since a busier fleet only fills its segments. Bytes, at about 10 KB a commit with copies and packs; or checkpoints, once there are more than 1,000 a second. |
 
-A node recovers from a backlog more slowly than it keeps up. At 5,000 commits a second to one entity, a pause of 5 s left it at 3,000 a second among the retries, and
-one request waited 27 s. A first run at that rate, which met a stall of the machine, never recovered.
+## Checkpoints set a node's ceiling
+
+An earlier run with 60,000 entities had collapsed at 44,000, and we had blamed other work on the machine. It collapsed there again. Second by second, the node had
+cores to spare, and while it refused everything it made 430 to 500 checkpoints a second: 64 at a time, at a round trip each. So the commits that were not checkpointed had reached their limit.
+
+| checkpoints at once | 30,000 commits a second on 10,000 entities | 60,000 entities, brought in over 200 s |
+|---|---|---|
+| 64 | 78,000 refusals, longest wait 12 s | falls over at about 44,000 |
+| 256 | no refusal, p99 424 ms, 2.1 GB | at about 52,000 |
+| **256 of entities up to 1 MB on a quick bucket, and otherwise 64** | no refusal, p99 804 ms, 2.6 GB | not run |
+
+We kept the last, because 256 merges of large entities could hold gigabytes, and would take a narrow bucket from its clients. The next limit is the timer between two checkpoints, at about 700 a second.
+
+Past this ceiling a node refuses reads as well as writes, in spells, and the retries then use up its threads. It does not recover while the load lasts. A larger `--cache-mb` should move the ceiling; we have not run that.
 
 ## More nodes
 
-A fifth of `peak`'s load, and the whole bucket's limit:
+A fifth of `peak`'s load, and the whole of the bucket's limit; 65 + 25 s. No run had a violation.
 
-| nodes | commit p50, ms | p99 | bucket writes a second | CPU a request, µs |
-|---|---|---|---|---|
-| 80 | 121 | 214 | 2,504 | 574 |
-| 160 | 148 | 288 | 2,530 | 666 |
+| nodes | commit p50, ms | p99 | p99.9 | bucket writes a second | CPU a request, µs |
+|---|---|---|---|---|---|
+| 10 | 112 | 182 | 311 | 628 | 235 |
+| 20 | 109 | 180 | 303 | 1,135 | 317 |
+| 40 | 107 | 176 | 319 | 2,149 | 417 |
+| 80 | 120 | 210 | 321 | 2,575 | 507 |
+N160
 
-The runs with 10, 20 and 40 shared the machine with the tests and with each other, fell behind in their warm-up, and say nothing. At 160 the test bucket ran out of file descriptors while the fleet restarted for the read-back.
+Up to about 48 nodes each log runs at its fastest, 50 segments a second, so more nodes only cost more. From there on they share the budget, and commits get slower.
+The cost of a request doubles from 10 nodes to 80, because a thread with little to do is woken for each one.
 
 ## What breaks first at 1,000 nodes
 

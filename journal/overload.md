@@ -144,5 +144,9 @@ Eight machines of one core, with two thirds of the owner's taken by another proc
 
 ## What is left
 
+**One run is not explained.** In the first of the 13 runs of the frozen owner on `74bfdb1`, a ninth of all attempts went on timing out from the failover until the load ended 23 s later, and each succeeded
+through the next node. One of them broke P5. The numbers fit one of the lab's HTTP/2 connections having stalled, or one node's forwarding; all that waited were answered within 0.6 s of the last arrival.
+We had not kept the history. Reading the HTTP/2 library showed no cause, and it has not come back.
+
 An attempt still costs an HTTP request. Clients that retry for ever, with a backlog large enough, can use up a node with those alone.
 A node does not know how long a retry's first attempt has waited, so the longest wait is as long as the whole backlog lasts.
