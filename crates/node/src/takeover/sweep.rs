@@ -16,6 +16,7 @@ use crate::entity::{self, orphans};
 use crate::node::Shared;
 use crate::request::Damaged;
 use crate::store::{LATE_WRITES, Purpose, Written};
+use crate::tasks::Tasks;
 use crate::term::{Term, mark_member};
 use crate::world::{Condition, Instant, Lane};
 
@@ -35,6 +36,8 @@ struct Sweep {
     quiet_from: Instant,
     /// Shared with the task that sweeps, for as long as there is one.
     has_finished: Arc<AtomicBool>,
+    /// That task, alone in its group.
+    sweeping: Option<Tasks>,
 }
 
 impl Sweeps {
@@ -51,19 +54,26 @@ impl Sweeps {
                 due: now + DELAY,
                 quiet_from: now + if never_served(&record) { DELAY } else { LATE_WRITES },
                 has_finished: Arc::default(),
+                sweeping: None,
             };
-            let Sweep { due, quiet_from, has_finished } = self.0.entry(dead).or_insert_with(new);
+            let Sweep { due, quiet_from, has_finished, sweeping } =
+                self.0.entry(dead).or_insert_with(new);
             if has_finished.swap(false, Ordering::Relaxed) {
                 *due = *quiet_from;
             }
-            if now >= *due
-                && Arc::strong_count(has_finished) == 1
-                && sweeper(dead, able()) == Some(term.id)
-            {
+            let is_under_way = Arc::strong_count(has_finished) > 1;
+            if sweeper(dead, able()) != Some(term.id) {
+                // A node that was alone for a moment would otherwise spend minutes of its budget on
+                // what its peers are doing too.
+                if let Some(tasks) = sweeping.take().filter(|_| is_under_way) {
+                    tasks.end();
+                    *due = now;
+                }
+            } else if now >= *due && !is_under_way {
                 let is_last = now >= *quiet_from;
                 *due = if is_last { now + AGAIN } else { (now + AGAIN).min(*quiet_from) };
                 let (node, has_finished) = (term.node.clone(), has_finished.clone());
-                term.tasks.spawn(Lane::Background, async move {
+                sweeping.insert(term.tasks.subgroup()).spawn(Lane::Background, async move {
                     match (sweep(&node, dead).await, is_last) {
                         (true, true) => {
                             node.store.delete(Purpose::Upkeep, &[keys::member(dead)]).await;

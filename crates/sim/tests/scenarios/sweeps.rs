@@ -1,6 +1,6 @@
 //! How soon dead terms leave the list of members.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roost_format::keys;
 use roost_node::Config;
@@ -56,5 +56,29 @@ fn every_node_reads_every_open_terms_record_in_as_many_rounds_as_there_are_nodes
         reads.retain(|read| read.verb == Verb::Get && read.key.starts_with("terms/"));
         let pairs: BTreeSet<_> = reads.iter().map(|read| (read.from, &read.key)).collect();
         assert_eq!(pairs.len(), NODES * NODES);
+    });
+}
+
+#[test]
+fn a_node_that_was_alone_gives_up_the_sweeps_that_fall_to_newcomers() {
+    const DEAD: usize = 30;
+    play(1, Config { bucket_writes_per_s: 4.0, ..config() }, async |stage| {
+        let alone = stage.running()[0];
+        for _ in 0..DEAD {
+            stage.sim.sleep(seconds(20)).await;
+            stage.crash(alone);
+            stage.start(alone);
+            stage.until(|| stage.has_settled()).await;
+        }
+        stage.sim.sleep(seconds(45)).await;
+        stage.grow(3).await;
+        stage.sim.sleep(seconds(15)).await;
+        let requests = stage.bucket.requests_during(stage.sim.sleep(seconds(60))).await;
+        let mut sweepers = BTreeMap::new();
+        for delete in requests.iter().filter(|request| request.verb == Verb::Delete) {
+            let term = delete.key.split('/').nth(1).unwrap().to_owned();
+            assert_eq!(*sweepers.entry(term).or_insert(delete.from), delete.from);
+        }
+        assert!(sweepers.len() > DEAD / 2, "{}", sweepers.len());
     });
 }
