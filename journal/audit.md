@@ -205,6 +205,8 @@ By someone who wrote none of the code, nor the earlier audits. The eleven scenes
 | `4aa92e5` | short, on 8 cores; on 2 | 16,059; 18,987 | 6.1 s | none |
 | `4aa92e5` | seed 17 | 59,829 | 8.5 s | none |
 | `4aa92e5` | seed 3 | 88,421 | 8.4 s | **`the_fleet_heals`, three times** (A13) |
+| `cb5177f` | short, on 2 cores: 95 s, where it had taken 71 | 16,021 | 6.2 s | none |
+| `beae5f5`, with A13 fixed | seed 3 | 64,409 | 8.5 s | none |
 
 - **A13. The node that ended was hung up on, and the fault was the audit's.** This time its status was kept: SIGHUP, while it was frozen, in the second in which the shell
   that had put the audit in the background ended. That orphans the process group, and the kernel then sends SIGHUP if a member is stopped. Ours sends it to that member alone:
@@ -216,6 +218,10 @@ By someone who wrote none of the code, nor the earlier audits. The eleven scenes
 Reading found nothing wrong in the trust that segments state, a drain's seal from memory, packs that leave records behind, the sweep, the early birth mark,
 the places of windows, rooms and lines, or the gathering of HTTP/2's writes.
 
+One node was built with three breaks, and given a short run. A transaction whose steps wait in the window was caught. So was an owner that trusts its proof 0.9 s longer
+than it says: two stale reads, as it seemed dead. An honest owner's last read had come 0.6 to 0.9 s before its heir's first reply, so a smaller lie would pass.
+A window that refuses after 6 s and not 15 was **not caught**: the crowd was through it sooner.
+
 ### The tests that had been changed since `74bfdb1`
 
 | test | verdict |
@@ -226,5 +232,5 @@ the places of windows, rooms and lines, or the gathering of HTTP/2's writes.
 | the simulator's `Plan` | One more die, drawn before the load. No limit changed, but **the seeds that once failed now play other runs**, and guard their bugs only by chance. |
 | `at_three_times_capacity_…`, and the tests of restraint | Gone with the refusals that they tested. Nothing as strict bounds the threads' queue outside the lab. |
 | `scripts/test` | It builds with the old settings, so the release build's whole-program optimisation is not what it tests. |
-| the rule `tidiness`, `a_creation_costs_…`, two more old seeds, five new scenarios | Stricter. |
+| the rule `tidiness`, `a_creation_costs_…`, three more old seeds, six new scenarios | Stricter. |
 | the lab's checker and load, the workloads, the audit's checks, the other scenarios, the breaks | Unchanged, or only moved. |
