@@ -234,3 +234,14 @@ A window that refuses after 6 s and not 15 was **not caught**: the crowd was thr
 | `scripts/test` | It builds with the old settings, so the release build's whole-program optimisation is not what it tests. |
 | the rule `tidiness`, `a_creation_costs_…`, three more old seeds, six new scenarios | Stricter. |
 | the lab's checker and load, the workloads, the audit's checks, the other scenarios, the breaks | Unchanged, or only moved. |
+
+### After this round's last fixes
+
+Each was run once, side by side with the others of its commit. All 32 checks passed, and all 59 forgeries were caught.
+
+| node | seeds | writes acknowledged | longest failover |
+|---|---|---|---|
+| `1e251f9`, the release build | 1, 2, 3, 29 | 63,376; 64,365; 62,934; 61,790 | 9.4; 8.9; 8.4; 8.5 s |
+| `a114e40`, the quick build | 3, 31 | 66,839; 64,434 | 8.7; 8.3 s |
+
+The second lets a node give up a sweep at any point, as the end of its term already could. The audit is too short for a term's last sweep, and does not look for garbage.
