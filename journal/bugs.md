@@ -309,7 +309,8 @@ in `crates/sim/tests/scenarios`.
 - **Fix.** A term that never landed a segment is swept once. A sweep's listings and its last deletion first went on the turn of its swap. Seed 7,484 then failed once more, with a third of its dead terms on one node, so sweeps are shared out by a hash.
   That was not enough for seed 49,524, with over 400 dead terms whose
   six minutes began anew with each process. So a sweep that finds nothing now makes no swap, and only its work for entities and its deletes wait for turns. With the check forced on,
-  that seed's garbage then went in 396 s of the 450 allowed. Scenarios: `sweeps.rs`.
+  that seed's garbage then went in 396 s of the 450 allowed. Seed 5,059,121 showed one more cause: a node went on with sweeps that had since fallen to
+  others, and spent its budget on keys that were gone. It now gives those up. Scenarios: `sweeps.rs`.
 
 ## A node took a sealed term for open for 105 s, and so swept it late
 

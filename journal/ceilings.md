@@ -37,7 +37,7 @@ A fifth of `peak`'s load, and the whole of the bucket's limit; 65 + 25 s. No run
 | 20 | 109 | 180 | 303 | 1,135 | 317 |
 | 40 | 107 | 176 | 319 | 2,149 | 417 |
 | 80 | 120 | 210 | 321 | 2,575 | 507 |
-N160
+| 160 (`1e251f9`, on 32 quiet cores) | 145 | 288 | 388 | 2,584 | 715 |
 
 Up to about 48 nodes each log runs at its fastest, 50 segments a second, so more nodes only cost more. From there on they share the budget, and commits get slower.
 The cost of a request doubles from 10 nodes to 80, because a thread with little to do is woken for each one.

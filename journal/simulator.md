@@ -89,8 +89,10 @@ On 8 threads of a busy 32-core machine, with the `sim` profile.
 | **5,000,000 to 5,099,999 on `1e251f9`**, on 6 machines | 6,880 h | 11 min | **1** (a late sweep; not fixed) |
 | 2,000 with `--sql`, on the same | 84 h | 53 s | none |
 
-That one is seed 5,059,121. Nine nodes share a budget of 68 writes a second, and 249 terms die. One node is dealt about twice the others' sweeps, and can delete 1.4 keys a second.
-It does so steadily, and has eight terms left when the check's 450 s are up. Sweeps would have to be dealt by how much each node has to do, or a budget that is not used lent to those who need it.
+That one is seed 5,059,121. Nine nodes share a budget of 68 writes a second, and 249 terms die. One node had eight terms left to sweep when the check's 450 s were up.
+We first took it for bad luck in the dealing. But that node was sweeping 65 terms, and its peers had swept 61 of those too: it had begun them while it was nearly alone, and never gave them up ([bugs.md](bugs.md)).
+
+CAMPAIGN
 
 The crate's tests took 66 s on 8 of those cores, and 186 s of CPU, in the `dev` profile.
 

@@ -43,3 +43,17 @@ The same fifth of `peak`, for 45 + 25 s on a quiet machine of 32 cores. The two 
 Sending sooner when a write is overdue had [gained nothing](ring-of-slots.md#options) with simple rules. We also drew a rule that sends when one more
 write would most lower the chance of missing a target, knowing the true distribution. At 21 segments a second it gave a p99 of 233 ms, and so did an even pace; at 10, 323 and 323;
 on the `harsh` bucket at 12, 561 against 567. So an ordinary commit's p99 is set by the writes that a node may make, and by little else.
+
+## The longest wait of a failover
+
+In the full `peak-kill` (`1e251f9`, one run) the longest wait was 3.75 s, against a goal of 3. From the sealer's log and the bucket's counts for each second:
+
+| after the kill | |
+|---|---|
+| 0 to 1.3 s | the seal: 0.3 s to swap the record, 0.75 to take the slots, 0.1 for the last proof, 0.2 to swap it again |
+| 1 to 2 s | heirs read 2,200 records, 1,600 layers' heads and 560 MB, and replay |
+| 2 to 3 s | 2,200 claims |
+| 3 to 4 s | 900 reads of layers, and the backlog's commits |
+
+The four longest waits were all updates of an old row in a large database, so we take their last second to be page misses, one after another. A shorter seal had the most to give, and
+[has been built](quick-seals.md). The same goes for p99.9 at full size: it fell from 424 ms to 364, and creations are still 83% of what lies past it.
