@@ -102,12 +102,12 @@ impl Node {
     /// Runs a request wherever its entity is, and returns the body of the response.
     pub async fn request(&self, request: Request) -> Result<Bytes, Failure> {
         let arrived = self.0.tasks.now();
-        let ended = self.reply(self.send(request, arrived).await, arrived).await;
+        let ended = self.reply(self.send(&request, arrived).await, arrived).await;
         self.0.metrics.count_request(ended.as_ref().err(), self.0.tasks.now() - arrived);
         ended
     }
 
-    async fn send(&self, request: Request, arrived: Instant) -> Result<Outcome, Failure> {
+    async fn send(&self, request: &Request, arrived: Instant) -> Result<Outcome, Failure> {
         let (node, name) = (&self.0, &request.name);
         let inside = node.clients.admit(name, request.body.len())?;
         // The crowd may be waiting for the transaction that this request would end.
@@ -116,7 +116,7 @@ impl Node {
         let sql = Sql {
             caller: request.caller,
             endpoint: request.endpoint,
-            body: request.body,
+            body: request.body.clone(),
             key: node.request_key(request.idempotency_key.as_deref()),
             key_is_clients: request.idempotency_key.is_some(),
             strict: request.strict,
