@@ -92,7 +92,7 @@ On 8 threads of a busy 32-core machine, with the `sim` profile.
 That one is seed 5,059,121. Nine nodes share a budget of 68 writes a second, and 249 terms die. One node had eight terms left to sweep when the check's 450 s were up.
 We first took it for bad luck in the dealing. But that node was sweeping 65 terms, and its peers had swept 61 of those too: it had begun them while it was nearly alone, and never gave them up ([bugs.md](bugs.md)).
 
-CAMPAIGN
+With that fixed (`a114e40`), **the same 100,000 seeds passed, and so did 102,000 new ones** from 7,000,000, and the 2,000 with `--sql`.
 
 The crate's tests took 66 s on 8 of those cores, and 186 s of CPU, in the `dev` profile.
 
