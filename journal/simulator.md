@@ -86,7 +86,7 @@ On 8 threads of a busy 32-core machine, with the `sim` profile.
 | **3,000,000 to 3,099,999 on `2909ef5`**, on 6 machines | 6,884 h | 15 min | **2** (a late sweep; seed 3,098,421). Both are fixed: see [bugs.md](bugs.md#a-write-got-into-a-pack-although-no-segment-had-landed-for-over-a-lease) |
 | 2,000 with `--sql`, on the same | 85 h | 13 s | none |
 | 15,600 from 0 and from 4,000,000 up, on three builds from `adb2fd3` to `0b2160d`, on 6 cores | 1,082 h | 22 min | 1 (a seal that its sweeper had missed) |
-| **5,000,000 to 5,099,999 on `1e251f9`**, on 6 machines | 6,880 h | 11 min | **1** (a late sweep; not fixed) |
+| **5,000,000 to 5,099,999 on `1e251f9`**, on 6 machines | 6,880 h | 11 min | **1** (a late sweep; fixed since) |
 | 2,000 with `--sql`, on the same | 84 h | 53 s | none |
 
 That one is seed 5,059,121. Nine nodes share a budget of 68 writes a second, and 249 terms die. One node had eight terms left to sweep when the check's 450 s were up.
