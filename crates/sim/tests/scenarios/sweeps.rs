@@ -13,6 +13,13 @@ fn listed(stage: &Stage) -> usize {
     stage.bucket.keys(keys::MEMBERS).len()
 }
 
+/// Leaves one more dead term.
+async fn restart(stage: &Stage, machine: Machine) {
+    stage.crash(machine);
+    stage.start(machine);
+    stage.until(|| stage.has_settled()).await;
+}
+
 #[test]
 fn a_term_that_never_served_is_not_listed_for_long_however_late_its_mark_lands() {
     play(2, config(), async |stage| {
@@ -35,9 +42,7 @@ fn many_last_sweeps_finish_soon_on_a_short_budget() {
     play(1, Config { bucket_writes_per_s: 2.0, ..config() }, async |stage| {
         let machine = stage.running()[0];
         for _ in 0..DEAD {
-            stage.crash(machine);
-            stage.start(machine);
-            stage.until(|| stage.has_settled()).await;
+            restart(&stage, machine).await;
         }
         stage.sim.sleep(seconds(360)).await;
         assert!(listed(&stage) > DEAD / 2);
@@ -66,9 +71,7 @@ fn a_node_that_was_alone_gives_up_the_sweeps_that_fall_to_newcomers() {
         let alone = stage.running()[0];
         for _ in 0..DEAD {
             stage.sim.sleep(seconds(20)).await;
-            stage.crash(alone);
-            stage.start(alone);
-            stage.until(|| stage.has_settled()).await;
+            restart(&stage, alone).await;
         }
         stage.sim.sleep(seconds(45)).await;
         stage.grow(3).await;
