@@ -11,33 +11,64 @@ use tokio::net::TcpListener;
 
 const CLOUDS: [&str; 3] = ["s3://b", "gs://b", "az://b"];
 const BODY: &str = "<payload>";
+const PAGE: &str = "<html><body>Please sign in</body></html>";
 
 type Seen = Arc<Mutex<Vec<String>>>;
 
+/// A store's error with this code, or no body if there is no code.
+fn error(code: &str) -> String {
+    let body = format!("<Error><Code>{code}</Code><Key>NoSuchKey.SlowDown</Key></Error>");
+    if code.is_empty() { String::new() } else { body }
+}
+
+fn reply(status: u16, headers: &str, body: &str) -> String {
+    let version = "etag: \"tag\"\r\nx-goog-generation: 42\r\n\
+                   last-modified: Mon, 04 Jan 2027 00:00:00 GMT";
+    let length = format!("content-length: {}", body.len());
+    format!(
+        "HTTP/1.1 {status} X\r\nconnection: close\r\n{version}\r\n{headers}{length}\r\n\r\n{body}"
+    )
+}
+
 /// With no status, the server hangs up instead of replying.
 async fn canned(cloud: &str, status: Option<u16>, code: &str) -> (CloudBucket, Seen) {
+    let reply = status.map_or(String::new(), |status| reply(status, "", &error(code)));
+    serving(cloud, move |_| reply.clone()).await
+}
+
+async fn always(cloud: &str, status: u16, body: &str) -> CloudBucket {
+    let reply = reply(status, "", body);
+    serving(cloud, move |_| reply.clone()).await.0
+}
+
+async fn serving(
+    cloud: &str,
+    answer: impl Fn(&str) -> String + Send + 'static,
+) -> (CloudBucket, Seen) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
-    let body = format!("<Error><Code>{code}</Code><Key>NoSuchBucket.SlowDown</Key></Error>");
-    let reply = status.map_or(String::new(), |status| {
-        let headers = "connection: close\r\netag: \"tag\"\r\nx-goog-generation: 42";
-        format!("HTTP/1.1 {status} X\r\n{headers}\r\ncontent-length: {}\r\n\r\n{body}", body.len())
-    });
     let seen = Seen::default();
     let requests = seen.clone();
     tokio::spawn(async move {
         while let Ok((mut stream, _)) = listener.accept().await {
             let mut request = Vec::new();
-            let ending =
-                |request: &[u8]| if request.starts_with(b"PUT") { BODY } else { "\r\n\r\n" };
-            while !request.ends_with(ending(&request).as_bytes()) {
+            while !is_whole(&request) {
                 assert_ne!(stream.read_buf(&mut request).await.unwrap(), 0);
             }
-            requests.lock().push(String::from_utf8(request).unwrap());
+            let request = String::from_utf8(request).unwrap();
+            let reply = answer(&request);
+            requests.lock().push(request);
             stream.write_all(reply.as_bytes()).await.unwrap();
         }
     });
     (CloudBucket::new(cloud.parse().unwrap(), Some(&endpoint), Lanes::shared()).unwrap(), seen)
+}
+
+fn is_whole(request: &[u8]) -> bool {
+    let request = String::from_utf8_lossy(request);
+    let Some((head, body)) = request.split_once("\r\n\r\n") else { return false };
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+    body.len() >= length.map_or(0, |length| length.parse().unwrap())
 }
 
 async fn put(bucket: &CloudBucket, when: Condition) -> Put {
@@ -59,13 +90,15 @@ async fn every_reply_to_a_write_has_one_outcome_after_one_attempt() {
     let replies = [
         // What the store says; what that means for a create; and for a swap.
         (Some(200), "", "won", "won"),
+        (Some(200), "InternalError", "unknown", "unknown"),
+        (Some(412), "ConditionNotMet", "lost", "lost"),
         (Some(412), "PreconditionFailed", "lost", "lost"),
         (Some(409), "ConditionalRequestConflict", "try again", "try again"),
         (Some(409), "BlobAlreadyExists", "lost", "lost"),
         (Some(404), "NoSuchKey", "try again", "lost"),
         (Some(404), "NoSuchBucket", "try again", "try again"),
         (Some(403), "AccessDenied", "try again", "try again"),
-        (Some(429), "", "slow down", "slow down"),
+        (Some(429), "TooManyRequests", "slow down", "slow down"),
         (Some(503), "SlowDown", "slow down", "slow down"),
         (Some(503), "a proxy lost its upstream", "unknown", "unknown"),
         (Some(500), "InternalError", "unknown", "unknown"),
@@ -105,6 +138,67 @@ async fn a_missing_bucket_is_not_a_missing_object() {
         assert!(bucket.get(Lane::Log, "key", None).await.unwrap().is_none());
         let (bucket, _) = canned(cloud, Some(404), "NoSuchBucket").await;
         assert!(bucket.get(Lane::Log, "key", None).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_reply_that_is_not_the_stores_own_proves_nothing() {
+    let statuses = [200, 202, 204, 206, 304, 400, 401, 403, 404, 409, 412, 416, 429];
+    for cloud in CLOUDS {
+        for (status, body) in statuses.into_iter().flat_map(|s| [(s, PAGE), (s, "{}"), (s, "")]) {
+            let case = format!("{cloud} {status} {body:?}");
+            let bucket = always(cloud, status, body).await;
+            assert!(bucket.list(Lane::Log, "log/", None).await.is_err(), "{case}");
+            assert!(bucket.delete(Lane::Log, vec!["key".into()]).await.is_err(), "{case}");
+            for range in [0..4, 1..1] {
+                assert!(bucket.get(Lane::Log, "key", Some(range)).await.is_err(), "{case}");
+            }
+            // With a version and no body, these are just what a store says.
+            if (200..300).contains(&status) && (body.is_empty() || status == 204) {
+                continue;
+            }
+            assert!(bucket.get(Lane::Log, "key", None).await.is_err(), "{case}");
+            for when in [Condition::Absent, Condition::Matches(Version("1".into()))] {
+                assert_eq!(kind(&put(&bucket, when).await), "unknown", "{case}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_listing_that_was_cut_short_fails() {
+    let listing = |key: &str, end: &str| {
+        let entry = "<Size>1</Size><LastModified>2027-01-04T00:00:00Z</LastModified>";
+        format!("<ListBucketResult><Contents><Key>{key}</Key>{entry}</Contents>{end}")
+    };
+    let last = "<IsTruncated>false</IsTruncated></ListBucketResult>";
+    for cloud in ["s3://b", "gs://b"] {
+        let list = async |body: String| {
+            always(cloud, 200, &body).await.list(Lane::Log, "log/", None).await.ok()
+        };
+        assert_eq!(list(listing("log/1", last)).await.unwrap(), ["log/1"]);
+        assert_eq!(list(listing("other/1", last)).await, None);
+        for end in ["", "</ListBucketResult>", &last.replace("false", "true")] {
+            assert_eq!(list(listing("log/1", end)).await, None, "{cloud} {end}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_range_comes_whole_or_fails() {
+    for cloud in CLOUDS {
+        let short = reply(206, "content-range: bytes 0-7/10\r\n", "0123");
+        let (bucket, _) = serving(cloud, move |_| short.clone()).await;
+        assert!(bucket.get(Lane::Log, "key", Some(0..8)).await.is_err());
+
+        // The range is refused, although the object's size shows that it holds those bytes.
+        let answer = |request: &str| match request.starts_with("HEAD") {
+            true => reply(200, "", "0123456789"),
+            false => reply(416, "", &error("InvalidRange")),
+        };
+        let (bucket, _) = serving(cloud, answer).await;
+        assert!(bucket.get(Lane::Log, "key", Some(0..8)).await.is_err());
+        assert_eq!(bucket.get(Lane::Log, "key", Some(10..18)).await.unwrap().unwrap().bytes, "");
     }
 }
 

@@ -11,7 +11,9 @@ use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::{ClientConfigKey, ObjectStore, Result, RetryConfig};
 
 use super::aws_profile::Profile;
+use super::credentials::renewed_in_background;
 use super::location::{Cloud, Location};
+use super::vetting::VettingConnector;
 
 /// Only a backstop: the node gives up on a request long before this.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -20,12 +22,29 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_IDLE_CONNECTIONS: usize = 32;
 
-pub(super) fn build(location: &Location, endpoint: Option<&str>) -> Result<Arc<dyn ObjectStore>> {
-    Ok(match location.cloud {
-        Cloud::Amazon => Arc::new(amazon(&location.bucket, endpoint).build()?),
-        Cloud::Google => Arc::new(google(&location.bucket, endpoint).build()?),
-        Cloud::Azure => Arc::new(azure(&location.bucket, endpoint).build()?),
-    })
+/// `N` clients that share their credentials, and no connections.
+///
+/// A builder reveals which source of credentials it chose only once it is built, so one more client
+/// is built just for that. Its connections to the credential service are not vetted.
+pub(super) fn build<const N: usize>(
+    location: &Location,
+    endpoint: Option<&str>,
+) -> Result<[Arc<dyn ObjectStore>; N]> {
+    macro_rules! clients {
+        ($builder:expr) => {{
+            let builder = $builder;
+            let credentials = renewed_in_background(builder.clone().build()?.credentials());
+            let builder =
+                builder.with_credentials(credentials).with_http_connector(VettingConnector);
+            (0..N).map(|_| Ok(Arc::new(builder.clone().build()?) as _)).collect::<Result<_>>()?
+        }};
+    }
+    let clients: Vec<Arc<dyn ObjectStore>> = match location.cloud {
+        Cloud::Amazon => clients!(amazon(&location.bucket, endpoint)),
+        Cloud::Google => clients!(google(&location.bucket, endpoint)),
+        Cloud::Azure => clients!(azure(&location.bucket, endpoint)),
+    };
+    Ok(clients.try_into().expect("N were built"))
 }
 
 /// A retry would report a write that had in fact landed as a conflict, and hide that it was in doubt.

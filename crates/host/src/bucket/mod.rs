@@ -2,10 +2,12 @@
 
 mod aws_profile;
 mod client;
+mod credentials;
 mod location;
-mod outcome;
+pub mod outcome;
 mod probation;
 pub mod probe;
+mod vetting;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,14 +15,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{GetOptions, GetRange, ObjectStore, PutMode, UpdateVersion};
+use object_store::{GetOptions, GetRange, ObjectMeta, ObjectStore, PutMode, UpdateVersion};
 use roost_node::world::{BoxFuture, Bucket, BucketError, Condition, Lane, Object, Put, Version};
 
 use self::location::Cloud;
 pub use self::location::{BadLocation, Location};
-use self::outcome::Cause;
+use self::outcome::{Request, Verdict};
 pub use self::probation::OnProbation;
 pub use self::probe::{ProbeError, probe};
+use self::vetting::{failure, verdict};
 use crate::Lanes;
 
 /// The real [`Bucket`]. Each lane has a client, and so connections, of its own.
@@ -39,8 +42,8 @@ impl CloudBucket {
         endpoint: Option<&str>,
         lanes: Lanes,
     ) -> object_store::Result<Self> {
-        let client = || client::build(&location, endpoint);
-        Ok(Self { log: client()?, requests: client()?, background: client()?, location, lanes })
+        let [log, requests, background] = client::build(&location, endpoint)?;
+        Ok(Self { location, lanes, log, requests, background })
     }
 
     fn store(&self, lane: Lane) -> Arc<dyn ObjectStore> {
@@ -66,13 +69,8 @@ impl Bucket for CloudBucket {
     ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
         let (store, path, cloud) = (self.store(lane), self.path(key), self.location.cloud);
         self.lanes.within(lane, async move {
-            match read(&*store, &path, range).await {
-                Ok((meta, bytes)) => {
-                    Ok(Some(Object { bytes, version: version(cloud, meta.e_tag, meta.version)? }))
-                }
-                Err(error) if Cause::of(&error) == Cause::NoSuchKey => Ok(None),
-                Err(error) => Err(outcome::failure(&error)),
-            }
+            let Some((meta, bytes)) = read(&*store, &path, range).await? else { return Ok(None) };
+            Ok(Some(Object { bytes, version: version(cloud, meta.e_tag, meta.version)? }))
         })
     }
 
@@ -92,7 +90,9 @@ impl Bucket for CloudBucket {
                 Ok(put) => {
                     version(cloud, put.e_tag, put.version).map_or_else(Put::Unknown, Put::Won)
                 }
-                Err(error) => outcome::of_failed_put(&error, &when),
+                Err(error) => {
+                    verdict(Request::Write, &error).failed_put(&when, vetting::reason(&error))
+                }
             }
         })
     }
@@ -112,9 +112,13 @@ impl Bucket for CloudBucket {
                 Some(after) => store.list_with_offset(Some(&prefix), after),
                 None => store.list(Some(&prefix)),
             };
-            let mut listing = listing
-                .map_ok(|meta| meta.location.as_ref()[fleet_prefix_bytes..].to_owned())
-                .map_err(|error| outcome::failure(&error));
+            let mut listing = listing.map(|entry| match entry {
+                Ok(ObjectMeta { location, .. }) if location.prefix_matches(&prefix) => {
+                    Ok(location.as_ref().get(fleet_prefix_bytes..).unwrap_or_default().to_owned())
+                }
+                Ok(_) => Err(BucketError::Failed("the listing is of another prefix".into())),
+                Err(error) => Err(failure(Request::List, &error)),
+            });
             let mut keys: Vec<String> = listing.by_ref().take(limit).try_collect().await?;
             // Not every store lists in order, and then the first keys may come anywhere.
             if keys.len() == limit && !keys.is_sorted() {
@@ -139,9 +143,9 @@ impl Bucket for CloudBucket {
             let mut results = store.delete_stream(stream::iter(paths).boxed());
             while let Some(result) = results.next().await {
                 if let Err(error) = result
-                    && Cause::of(&error) != Cause::NoSuchKey
+                    && verdict(Request::Delete, &error) != Verdict::NoSuchKey
                 {
-                    return Err(outcome::failure(&error));
+                    return Err(failure(Request::Delete, &error));
                 }
             }
             Ok(())
@@ -153,18 +157,38 @@ async fn read(
     store: &dyn ObjectStore,
     path: &Path,
     range: Option<Range<u64>>,
-) -> object_store::Result<(object_store::ObjectMeta, Bytes)> {
-    if range.as_ref().is_none_or(|range| !range.is_empty()) {
-        let options = GetOptions { range: range.map(GetRange::Bounded), ..GetOptions::default() };
-        match store.get_opts(path, options).await {
-            Ok(found) => return Ok((found.meta.clone(), found.bytes().await?)),
-            Err(error) if Cause::of(&error) == Cause::PastTheEnd => {}
-            Err(error) => return Err(error),
+) -> Result<Option<(ObjectMeta, Bytes)>, BucketError> {
+    let failed = |error| failure(Request::Read, &error);
+    // Stores refuse a range that holds no bytes, and a HEAD cannot prove absence: its 404 has no body.
+    let asked = range.clone().map(|range| range.start..range.end.max(range.start + 1));
+    let options = GetOptions { range: asked.map(GetRange::Bounded), ..GetOptions::default() };
+    let found = match store.get_opts(path, options).await {
+        Ok(found) => found,
+        Err(error) => {
+            return match (verdict(Request::Read, &error), range) {
+                (Verdict::NoSuchKey, _) => Ok(None),
+                (Verdict::PastTheEnd, Some(range)) => {
+                    let head = GetOptions { head: true, ..GetOptions::default() };
+                    let meta = store.get_opts(path, head).await.map_err(failed)?.meta;
+                    let is_past = meta.size <= range.start;
+                    if is_past { Ok(Some((meta, Bytes::new()))) } else { Err(failed(error)) }
+                }
+                _ => Err(failed(error)),
+            };
         }
+    };
+    let (meta, promised) = (found.meta.clone(), found.range.end - found.range.start);
+    let bytes = found.bytes().await.map_err(failed)?;
+    if bytes.len() as u64 != promised {
+        return Err(BucketError::Failed(format!("got {} bytes of {promised}", bytes.len())));
     }
-    // Stores refuse a range that holds no bytes, so all that is left to learn is the version.
-    let found = store.get_opts(path, GetOptions { head: true, ..GetOptions::default() }).await?;
-    Ok((found.meta, Bytes::new()))
+    match range {
+        Some(range) if range.is_empty() => return Ok(Some((meta, Bytes::new()))),
+        Some(_) => {}
+        None => vetting::vet_success(Request::Read, 200, &bytes)
+            .map_err(|error| BucketError::Failed(error.to_string()))?,
+    }
+    Ok(Some((meta, bytes)))
 }
 
 /// Google compares generations in a conditional write, and the others ETags.

@@ -1,98 +1,136 @@
-//! What a failed request proves.
+//! What a reply proves.
 //!
-//! `object_store`'s own error kinds blur what matters most here: it calls a 409 "already exists"
-//! although nothing was written, and a missing bucket "not found". So we go by the HTTP reply.
+//! A status alone proves nothing, because the store is not the only party that sends them. A proxy
+//! that has lost its route says 404, and so does a credential service while a role is being
+//! attached. So a reply counts as the store's word only if it answers a request that was sent to
+//! the store, and has the body that the store would give: one of its error codes, a whole listing,
+//! or nothing at all after a write. Every other reply leaves the request in doubt, which is always
+//! safe, because it is then sent again.
+//!
+//! `object_store`'s own error kinds go by the status, so they are not used. [`Verdict::of`] does no
+//! I/O, which lets the simulator run it too.
 
-use std::error::Error;
-use std::iter;
-
-use object_store::RetryError;
-use object_store::client::{HttpError, HttpErrorKind};
 use roost_node::world::{BucketError, Condition, Put};
 
+/// What was asked of the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Cause {
+pub enum Request {
+    Read,
+    Write,
+    List,
+    Delete,
+    DeleteBatch,
+}
+
+/// Whom we were talking to when the reply came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// The store, or whatever stands between us and it.
+    Endpoint,
+    /// The service that hands out credentials. The request itself was never sent.
+    CredentialService,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Reply<'a> {
+    pub origin: Origin,
+    pub status: u16,
+    pub body: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The store did what was asked.
+    Done,
     ConditionFailed,
     NoSuchKey,
+    /// The range is said to start past the object's end. The object's size must confirm that.
     PastTheEnd,
     /// The store itself turned the request away because of its rate.
     SlowDown,
-    /// A 503 that may be a proxy's, given after it had passed the request on.
+    /// A 429 or 503 that may be a proxy's, given after it had passed the request on.
     Unavailable,
-    /// Never sent, or rejected for some other reason.
+    /// Never sent, or rejected by the store for some other reason.
     NotApplied,
     InDoubt,
 }
 
-impl Cause {
-    pub fn of(error: &object_store::Error) -> Self {
-        if let Some(reply) = find::<RetryError>(error)
-            && let Some(status) = reply.status()
-        {
-            return Self::of_reply(status.as_u16(), reply.body().unwrap_or_default());
+impl Verdict {
+    pub fn of(request: Request, reply: Reply<'_>) -> Self {
+        if reply.origin == Origin::CredentialService {
+            return Self::NotApplied;
         }
-        match (find::<HttpError>(error).map(HttpError::kind), error) {
-            (Some(HttpErrorKind::Connect), _) => Self::NotApplied,
-            // One key of a batch, which has no reply of its own.
-            (None, object_store::Error::NotFound { .. }) => Self::NoSuchKey,
-            (None, _) if error.to_string().contains("(code: SlowDown)") => Self::SlowDown,
-            // Azurite answers a range that starts at the very end with no bytes, and not with a 416.
-            (None, _) if error.to_string().contains("Wanted range starting at") => Self::PastTheEnd,
-            _ => Self::InDoubt,
+        if (200..300).contains(&reply.status) {
+            return if is_success(request, reply) { Self::Done } else { Self::InDoubt };
         }
-    }
-
-    fn of_reply(status: u16, body: &str) -> Self {
-        // Only the code counts. The rest quotes the key, and so whatever a client named its entity.
-        let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<'));
-        let says = |codes: &[&str]| code.is_some_and(|(code, _)| codes.contains(&code));
-        match status {
-            304 | 412 => Self::ConditionFailed,
+        let names_a_key = !matches!(request, Request::List | Request::DeleteBatch);
+        // S3 and Google share their codes. The second of each pair is Azure's.
+        match (reply.status, error_code(reply.body)) {
+            (404, Some("NoSuchKey" | "BlobNotFound")) if names_a_key => Self::NoSuchKey,
+            (412, Some("PreconditionFailed" | "ConditionNotMet")) => Self::ConditionFailed,
             // Azure's answer to a second create. Any other 409 is a race that decided nothing.
-            409 if says(&["BlobAlreadyExists"]) => Self::ConditionFailed,
-            404 if says(&["NoSuchBucket", "ContainerNotFound"]) => Self::NotApplied,
-            404 => Self::NoSuchKey,
-            416 => Self::PastTheEnd,
-            429 => Self::SlowDown,
-            503 if says(&["SlowDown", "ServerBusy"]) => Self::SlowDown,
-            503 => Self::Unavailable,
-            400 | 401 | 403 | 409 => Self::NotApplied,
+            (409, Some("BlobAlreadyExists")) => Self::ConditionFailed,
+            (416, _) if request == Request::Read => Self::PastTheEnd,
+            (429, Some(_)) | (503, Some("SlowDown" | "ServerBusy")) => Self::SlowDown,
+            (429 | 503, _) => Self::Unavailable,
+            (400 | 401 | 403 | 404 | 409, Some(_)) => Self::NotApplied,
             _ => Self::InDoubt,
         }
     }
-}
 
-pub(super) fn of_failed_put(error: &object_store::Error, when: &Condition) -> Put {
-    match (Cause::of(error), when) {
-        // Stores disagree on whether swapping a missing object is a 404 or a 412.
-        (Cause::ConditionFailed, _) | (Cause::NoSuchKey, Condition::Matches(_)) => Put::Lost,
-        (Cause::SlowDown | Cause::NotApplied | Cause::NoSuchKey, _) => {
-            Put::TryAgain(failure(error))
+    /// The outcome of a write that was not [`Done`](Self::Done).
+    pub fn failed_put(self, when: &Condition, reason: String) -> Put {
+        match (self, when) {
+            // Stores disagree on whether swapping a missing object is a 404 or a 412.
+            (Self::ConditionFailed, _) | (Self::NoSuchKey, Condition::Matches(_)) => Put::Lost,
+            (Self::SlowDown | Self::NotApplied | Self::NoSuchKey, _) => {
+                Put::TryAgain(self.failure(reason))
+            }
+            _ => Put::Unknown(self.failure(reason)),
         }
-        (Cause::Unavailable | Cause::InDoubt | Cause::PastTheEnd, _) => {
-            Put::Unknown(failure(error))
+    }
+
+    /// The error of a request that this verdict does not answer.
+    pub fn failure(self, reason: String) -> BucketError {
+        match self {
+            Self::SlowDown | Self::Unavailable => BucketError::Throttled,
+            _ => BucketError::Failed(reason),
         }
     }
 }
 
-pub(super) fn failure(error: &object_store::Error) -> BucketError {
-    if matches!(Cause::of(error), Cause::SlowDown | Cause::Unavailable) {
-        return BucketError::Throttled;
+/// Whether a reply with a status of 2xx has the body that a store gives.
+fn is_success(request: Request, Reply { status, body, .. }: Reply<'_>) -> bool {
+    let text = || str::from_utf8(body).unwrap_or_default().trim();
+    match request {
+        // Part of an object may hold any bytes, and its headers are checked against the range asked for.
+        Request::Read if status == 206 => true,
+        // No object of ours starts as HTML, XML or JSON do.
+        Request::Read => status == 200 && !matches!(body.trim_ascii_start(), [b'<' | b'{', ..]),
+        Request::Write => matches!(status, 200 | 201) && body.trim_ascii().is_empty(),
+        Request::List => status == 200 && is_whole_listing(text()),
+        Request::Delete => body.trim_ascii().is_empty(),
+        // S3 answers in XML, and the others with one MIME part for each key.
+        Request::DeleteBatch => text().contains("<DeleteResult") || text().starts_with("--"),
     }
-    // The outer errors stop short of the reason, such as "connection refused".
-    let mut message = error.to_string();
-    if let Some(reason) = chain(error).last().map(ToString::to_string)
-        && !message.contains(&reason)
-    {
-        message = format!("{message}: {reason}");
-    }
-    BucketError::Failed(message)
 }
 
-fn find<T: Error + 'static>(error: &object_store::Error) -> Option<&T> {
-    chain(error).find_map(|error| error.downcast_ref())
+/// An XML parser would read any page at all as a listing with no keys, and one that lacks its
+/// continuation token as the last.
+fn is_whole_listing(text: &str) -> bool {
+    let is_last = element(text, "IsTruncated") == Some("false");
+    let goes_on = element(text, "NextContinuationToken").is_some_and(|token| !token.is_empty());
+    (text.ends_with("</ListBucketResult>") && (is_last || goes_on))
+        || text.ends_with("</EnumerationResults>")
 }
 
-fn chain(error: &object_store::Error) -> impl Iterator<Item = &(dyn Error + 'static)> {
-    iter::successors(Some(error as &dyn Error), |&error| error.source())
+/// Only the code counts. The rest quotes the key, and so whatever a client named its database.
+fn error_code(body: &[u8]) -> Option<&str> {
+    let text = str::from_utf8(body).ok()?;
+    element(&text[text.find("<Error")?..], "Code")
+}
+
+fn element<'a>(text: &'a str, name: &str) -> Option<&'a str> {
+    let (_, rest) = text.split_once(&format!("<{name}>"))?;
+    Some(rest.split_once('<')?.0.trim())
 }

@@ -1,0 +1,122 @@
+//! Puts every reply that `object_store` gets before [`Verdict::of`].
+//!
+//! A failure carries its reply, and is judged afterwards. A success does not, so it is judged on
+//! the way in, by a layer around the HTTP client.
+
+use std::error::Error;
+use std::iter;
+
+use async_trait::async_trait;
+use http::Method;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
+};
+use object_store::{ClientOptions, RetryError};
+use roost_node::world::BucketError;
+
+use super::credentials::NoCredentials;
+use super::outcome::{Origin, Reply, Request, Verdict};
+
+/// How much of a stranger's reply is quoted in an error.
+const QUOTED_BYTES: usize = 120;
+
+#[derive(Debug, thiserror::Error)]
+#[error("a reply of {status} is not the store's own: {start:?}")]
+pub(super) struct NotTheStore {
+    status: u16,
+    start: String,
+}
+
+pub(super) fn vet_success(request: Request, status: u16, body: &[u8]) -> Result<(), NotTheStore> {
+    if Verdict::of(request, Reply { origin: Origin::Endpoint, status, body }) == Verdict::Done {
+        return Ok(());
+    }
+    let start = String::from_utf8_lossy(&body[..body.len().min(QUOTED_BYTES)]).into_owned();
+    Err(NotTheStore { status, start })
+}
+
+#[derive(Debug)]
+pub(super) struct VettingConnector;
+
+impl HttpConnector for VettingConnector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(VettingClient(ReqwestConnector::default().connect(options)?)))
+    }
+}
+
+#[derive(Debug)]
+struct VettingClient(HttpClient);
+
+#[async_trait]
+impl HttpService for VettingClient {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let kind = kind_of(&request);
+        let response = self.0.execute(request).await?;
+        // An object may be large, so it is vetted by its reader, which gathers it anyway.
+        if kind == Request::Read || !response.status().is_success() {
+            return Ok(response);
+        }
+        let (head, body) = response.into_parts();
+        let body = body.bytes().await?;
+        vet_success(kind, head.status.as_u16(), &body)
+            .map_err(|error| HttpError::new(HttpErrorKind::Decode, error))?;
+        Ok(HttpResponse::from_parts(head, body.into()))
+    }
+}
+
+fn kind_of(request: &HttpRequest) -> Request {
+    let mut query = request.uri().query().unwrap_or_default().split('&');
+    match *request.method() {
+        Method::PUT => Request::Write,
+        Method::DELETE => Request::Delete,
+        Method::POST => Request::DeleteBatch,
+        _ if query.any(|pair| matches!(pair, "list-type=2" | "comp=list")) => Request::List,
+        _ => Request::Read,
+    }
+}
+
+/// What a failed request proves.
+pub(super) fn verdict(request: Request, error: &object_store::Error) -> Verdict {
+    let has_credentials = find::<NoCredentials>(error).is_none();
+    if let Some(reply) = find::<RetryError>(error)
+        && let Some(status) = reply.status().filter(|status| !status.is_success())
+    {
+        let origin = if has_credentials { Origin::Endpoint } else { Origin::CredentialService };
+        let body = reply.body().unwrap_or_default().as_bytes();
+        return Verdict::of(request, Reply { origin, status: status.as_u16(), body });
+    }
+    match (find::<HttpError>(error).map(HttpError::kind), error) {
+        _ if !has_credentials => Verdict::NotApplied,
+        (Some(HttpErrorKind::Connect), _) => Verdict::NotApplied,
+        // One key of a batch, inside a reply that has been vetted.
+        (None, object_store::Error::NotFound { .. }) if request == Request::Delete => {
+            Verdict::NoSuchKey
+        }
+        (None, _) if error.to_string().contains("(code: SlowDown)") => Verdict::SlowDown,
+        // Azurite answers a range that starts at the very end with no bytes, and not with a 416.
+        (None, _) if error.to_string().contains("Wanted range starting at") => Verdict::PastTheEnd,
+        _ => Verdict::InDoubt,
+    }
+}
+
+pub(super) fn failure(request: Request, error: &object_store::Error) -> BucketError {
+    verdict(request, error).failure(reason(error))
+}
+
+/// The outer errors stop short of the reason, such as "connection refused".
+pub(super) fn reason(error: &object_store::Error) -> String {
+    let message = error.to_string();
+    match chain(error).last().map(ToString::to_string) {
+        Some(reason) if !message.contains(&reason) => format!("{message}: {reason}"),
+        _ => message,
+    }
+}
+
+fn find<T: Error + 'static>(error: &object_store::Error) -> Option<&T> {
+    chain(error).find_map(|error| error.downcast_ref())
+}
+
+fn chain(error: &object_store::Error) -> impl Iterator<Item = &(dyn Error + 'static)> {
+    iter::successors(Some(error as &dyn Error), |&error| error.source())
+}
