@@ -8,11 +8,12 @@ use std::rc::Rc;
 use roost_format::PAGE_BYTES;
 use rusqlite::ffi::{self, SQLITE_OK};
 
+use super::arena::Arena;
 use super::file::{File, VFS_NAME};
+use super::hooks;
 use super::statement::StatementCache;
-use super::{heap, hooks};
+use crate::Limits;
 use crate::sql::{ChangeCounts, Context};
-use crate::{ExecuteError, Limits};
 
 /// LIKE and GLOB recurse at each wildcard, and SQLite's own limit would let them overflow a fiber's stack.
 const MAX_PATTERN_BYTES: usize = 4096;
@@ -29,9 +30,11 @@ impl SqliteError {
     }
 }
 
+/// Dropping it runs no code of SQLite's: see [`Arena`]. What it has not published is gone with its context.
 pub struct Connection {
     pub(super) db: *mut ffi::sqlite3,
     pub(super) statements: RefCell<StatementCache>,
+    pub(super) arena: Arena,
     /// SQLite keeps pointers to it, which would not survive the move of a `Box`.
     context: Rc<RefCell<Context>>,
 }
@@ -43,7 +46,7 @@ impl Connection {
     /// Reads nothing.
     pub fn open(context: Context, limits: &Limits) -> Result<Self, SqliteError> {
         let connection = Self::open_on(VFS_NAME, VFS_NAME, Rc::new(RefCell::new(context)), limits)?;
-        // SAFETY: the connection is open and its main file is ours. It is closed before its
+        // SAFETY: the connection is open and its main file is ours. It is not used after its
         // context is dropped.
         unsafe {
             let mut file = ptr::null_mut::<File>();
@@ -64,11 +67,14 @@ impl Connection {
             | ffi::SQLITE_OPEN_CREATE
             | ffi::SQLITE_OPEN_NOMUTEX
             | ffi::SQLITE_OPEN_EXRESCODE;
-        let mut db = ptr::null_mut();
-        // SAFETY: the names are strings. Whatever the result, `db` is fit to be closed.
+        let (mut db, arena) = (ptr::null_mut(), Arena::new());
+        let entered = arena.enter();
+        // SAFETY: the names are strings. Whatever the result, `db` can be asked for its message.
         let opened = unsafe { ffi::sqlite3_open_v2(file.as_ptr(), &mut db, flags, vfs.as_ptr()) };
-        let connection = Self { db, statements: RefCell::default(), context };
+        drop(entered);
+        let connection = Self { db, statements: RefCell::default(), arena, context };
         connection.check(opened)?;
+        let entered = connection.arena.enter();
 
         let context = Rc::as_ptr(&connection.context);
         let lengths = [
@@ -76,7 +82,7 @@ impl Connection {
             (ffi::SQLITE_LIMIT_SQL_LENGTH, limits.statement_bytes),
             (ffi::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN_BYTES),
         ];
-        // SAFETY: the connection is open, and is closed before its context is dropped. Each option
+        // SAFETY: the connection is open, and is not used after its context is dropped. Each option
         // is given the arguments that SQLite documents.
         connection.check(unsafe {
             for (limit, bytes) in lengths {
@@ -89,6 +95,7 @@ impl Connection {
             // SAFETY: the connection is open.
             connection.check(unsafe { hooks::install_vectors(db) })?;
         }
+        drop(entered);
         Ok(connection)
     }
 
@@ -142,6 +149,7 @@ impl Connection {
         if result == SQLITE_OK {
             return Ok(());
         }
+        let _entered = self.arena.enter();
         // SAFETY: there is always a message, even for a connection that failed to open, and it
         // lasts until the next call.
         let message = unsafe { CStr::from_ptr(ffi::sqlite3_errmsg(self.db)) };
@@ -155,17 +163,5 @@ pub(super) unsafe fn change_counts(db: *mut ffi::sqlite3) -> ChangeCounts {
     // SAFETY: as the caller promises.
     unsafe {
         ChangeCounts { latest: ffi::sqlite3_changes64(db), total: ffi::sqlite3_total_changes64(db) }
-    }
-}
-
-impl Drop for Connection {
-    /// Rolls back, and neither waits nor takes the database's lock.
-    fn drop(&mut self) {
-        self.context().view.fail(ExecuteError::Closed);
-        heap::without_growth(|| {
-            drop(self.statements.take());
-            // SAFETY: statements borrow the connection or were in its cache, so none is left.
-            assert_eq!(unsafe { ffi::sqlite3_close(self.db) }, SQLITE_OK);
-        });
     }
 }

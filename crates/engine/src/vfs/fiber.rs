@@ -20,6 +20,7 @@ use corosensei::stack::{DefaultStack, Stack};
 use corosensei::{Coroutine, CoroutineResult, Yielder};
 use tokio::sync::oneshot;
 
+use super::arena;
 use super::heap::Heap;
 use crate::allowance::Allowance;
 use crate::engine::Common;
@@ -148,6 +149,7 @@ impl Fiber<'_> {
 
     fn pause(&self, pause: Pause) {
         if !self.cancelled.get() {
+            let _outside = arena::leave();
             let began = self.engine.env.now();
             self.cancelled.set(self.yielder.suspend(pause).is_err());
             self.waited.set(self.waited.get() + self.engine.env.now().saturating_sub(began));

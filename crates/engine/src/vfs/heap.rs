@@ -5,7 +5,6 @@
 //!
 //! It is also the one place that SQLite keeps coming to while it compiles, or runs one long step.
 
-use std::alloc::{self, Layout};
 use std::cell::{Cell, RefCell};
 use std::ffi::{c_int, c_void};
 use std::ptr;
@@ -13,12 +12,10 @@ use std::sync::Arc;
 
 use rusqlite::ffi;
 
+use super::arena;
 use super::fiber::{self, Fiber};
 use crate::allowance::{Allowance, Grant, PIECE_BYTES};
 use crate::sql::Pace;
-
-/// Each block begins with its size. SQLite needs no more alignment than this.
-const HEADER_BYTES: usize = size_of::<u64>();
 
 const ALLOCATIONS_PER_LOOK: u32 = 512;
 /// A little more than `sqlite-vec` can ask for between compiling a search and reading its first row.
@@ -80,11 +77,9 @@ pub fn take_growth() -> isize {
     fiber::with_current(|fiber| fiber.heap.growth_bytes.take()).unwrap_or(0)
 }
 
-/// For freeing one connection, which must not make another look smaller.
-pub(super) fn without_growth(work: impl FnOnce()) {
-    let before = take_growth();
-    work();
-    fiber::with_current(|fiber| fiber.heap.growth_bytes.set(before));
+/// For the memory of a whole connection, which must not make another look smaller.
+pub(super) fn release(bytes: usize) {
+    fiber::with_current(|fiber| fiber.heap.spare_bytes.update(|spare| spare + bytes));
 }
 
 /// For code that does not survive a failed allocation. One that should fail is granted instead, and
@@ -161,69 +156,37 @@ fn refund(bytes: usize) {
     });
 }
 
-fn layout(bytes: usize) -> Layout {
-    Layout::from_size_align(HEADER_BYTES + bytes, HEADER_BYTES).expect("under 2 GiB")
-}
-
-/// # Safety
-/// `block` is null, or has the layout for `bytes`.
-unsafe fn label(block: *mut u8, bytes: usize) -> *mut c_void {
-    if block.is_null() {
-        return ptr::null_mut();
-    }
-    // SAFETY: the block has room and alignment for its header.
-    unsafe {
-        block.cast::<u64>().write(bytes as u64);
-        block.add(HEADER_BYTES).cast()
-    }
-}
-
-/// # Safety
-/// `memory` came from [`label`] and has not been freed.
-unsafe fn unlabel(memory: *mut c_void) -> (*mut u8, usize) {
-    // SAFETY: the header lies just before the memory, in the same block.
-    unsafe {
-        let block = memory.cast::<u8>().sub(HEADER_BYTES);
-        (block, block.cast::<u64>().read() as usize)
-    }
-}
-
 extern "C" fn allocate(bytes: c_int) -> *mut c_void {
     let bytes = bytes as usize;
-    if !charge(bytes, bytes) {
-        return ptr::null_mut();
-    }
-    // SAFETY: the layout is not empty, and is the one for `bytes`.
-    unsafe { label(alloc::alloc(layout(bytes)), bytes) }
+    if charge(bytes, bytes) { arena::allocate(bytes) } else { ptr::null_mut() }
 }
 
 unsafe extern "C" fn reallocate(memory: *mut c_void, bytes: c_int) -> *mut c_void {
     // SAFETY: SQLite passes only live memory of ours, and never null.
-    let (block, old_bytes) = unsafe { unlabel(memory) };
-    let bytes = bytes as usize;
+    let (old_bytes, bytes) = (unsafe { arena::size(memory) }, bytes as usize);
     if !charge(bytes, bytes.saturating_sub(old_bytes)) {
         return ptr::null_mut();
     }
     refund(old_bytes.saturating_sub(bytes));
-    // SAFETY: the block was allocated with the old layout, and the new size is not zero.
-    unsafe { label(alloc::realloc(block, layout(old_bytes), layout(bytes).size()), bytes) }
+    // SAFETY: as above.
+    unsafe { arena::reallocate(memory, bytes) }
 }
 
 unsafe extern "C" fn free(memory: *mut c_void) {
     // SAFETY: SQLite passes only live memory of ours, and never null.
-    let (block, bytes) = unsafe { unlabel(memory) };
-    refund(bytes);
-    // SAFETY: the block was allocated with this layout.
-    unsafe { alloc::dealloc(block, layout(bytes)) };
+    unsafe {
+        refund(arena::size(memory));
+        arena::free(memory);
+    }
 }
 
 unsafe extern "C" fn size(memory: *mut c_void) -> c_int {
     // SAFETY: SQLite passes only live memory of ours, and never null.
-    unsafe { unlabel(memory) }.1 as c_int
+    unsafe { arena::size(memory) as c_int }
 }
 
 extern "C" fn round_up(bytes: c_int) -> c_int {
-    (bytes as usize).next_multiple_of(HEADER_BYTES) as c_int
+    (bytes as usize).next_multiple_of(arena::ALIGNMENT) as c_int
 }
 
 extern "C" fn start(_: *mut c_void) -> c_int {

@@ -2,6 +2,7 @@
 //! allocators and the fibers are here too. What SQL may do is not decided here: each callback goes
 //! straight to a connection's [`Context`](crate::sql::Context).
 
+mod arena;
 mod connection;
 mod fiber;
 mod file;

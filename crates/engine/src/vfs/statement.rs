@@ -17,19 +17,13 @@ const MAX_CACHED_SQL_BYTES: usize = 2048;
 /// The most recently used is last.
 pub(super) type StatementCache = Vec<(Box<str>, Compiled)>;
 
+/// One that is not given to [`Connection::finalize`] lasts as long as its connection.
 pub(super) struct Compiled {
     raw: NonNull<ffi::sqlite3_stmt>,
     /// The integer that is bound to each parameter, if one is. SQLite compiles a statement again
     /// whenever an argument that it planned by is bound, as in `LIMIT ?`, even to the same value.
     integers: Vec<Option<i64>>,
     hazard: Hazard,
-}
-
-impl Drop for Compiled {
-    fn drop(&mut self) {
-        // SAFETY: we own the statement, and its connection is still open.
-        unsafe { ffi::sqlite3_finalize(self.raw.as_ptr()) };
-    }
 }
 
 pub struct Statement<'c> {
@@ -49,7 +43,13 @@ impl Connection {
     }
 
     pub fn forget_statements(&self) {
-        self.statements.borrow_mut().clear();
+        self.statements.take().into_iter().for_each(|(_, compiled)| self.finalize(compiled));
+    }
+
+    fn finalize(&self, compiled: Compiled) {
+        let _entered = self.arena.enter();
+        // SAFETY: we own the statement, which is one of this connection's.
+        unsafe { ffi::sqlite3_finalize(compiled.raw.as_ptr()) };
     }
 
     /// Compiles the first statement of `sql`, if it has one, and returns the text after it.
@@ -59,6 +59,7 @@ impl Connection {
     ) -> Result<(Option<Statement<'_>>, &'s str), SqliteError> {
         let (start, len) = (sql.as_ptr().cast(), c_int::try_from(sql.len()).unwrap_or(c_int::MAX));
         let (mut raw, mut tail) = (ptr::null_mut(), start);
+        let _entered = self.arena.enter();
         // SAFETY: the text has at least `len` bytes, and both answers have a place.
         self.check(unsafe {
             ffi::sqlite3_prepare_v3(self.db, start, len, 0, &mut raw, &mut tail)
@@ -117,6 +118,7 @@ impl Statement<'_> {
             return Ok(());
         }
         let (raw, at, copy) = (self.raw(), index as c_int + 1, ffi::SQLITE_TRANSIENT());
+        let _entered = self.connection.arena.enter();
         // SAFETY: the statement is live, and SQLite checks the index and copies the bytes.
         self.connection.check(unsafe {
             match value {
@@ -136,6 +138,7 @@ impl Statement<'_> {
 
     /// Returns whether there is a row.
     pub fn step(&mut self) -> Result<bool, SqliteError> {
+        let _entered = self.connection.arena.enter();
         // SAFETY: the statement is live.
         match unsafe { ffi::sqlite3_step(self.raw()) } {
             ffi::SQLITE_ROW => Ok(true),
@@ -156,9 +159,12 @@ impl Statement<'_> {
         let raw = self.raw();
         // SAFETY: the statement is live, and keeps the names until it is next stepped.
         unsafe {
-            (0..ffi::sqlite3_column_count(raw)).map(move |index| Column {
-                name: text(ffi::sqlite3_column_name(raw, index)),
-                declared_type: text(ffi::sqlite3_column_decltype(raw, index)),
+            (0..ffi::sqlite3_column_count(raw)).map(move |index| {
+                let _entered = self.connection.arena.enter();
+                Column {
+                    name: text(ffi::sqlite3_column_name(raw, index)),
+                    declared_type: text(ffi::sqlite3_column_decltype(raw, index)),
+                }
             })
         }
     }
@@ -170,6 +176,7 @@ impl Statement<'_> {
         // where it is until the next step.
         unsafe {
             (0..ffi::sqlite3_data_count(raw)).map_while(move |index| {
+                let _entered = self.connection.arena.enter();
                 let bytes = |start: *const u8| match ffi::sqlite3_column_bytes(raw, index) {
                     0 => Some(&[][..]),
                     _ if start.is_null() => None,
@@ -197,9 +204,9 @@ impl Statement<'_> {
 
 impl Drop for Statement<'_> {
     fn drop(&mut self) {
-        let (Some(sql), Some(compiled)) = (self.cache_as.take(), self.compiled.take()) else {
-            return;
-        };
+        let Some(compiled) = self.compiled.take() else { return };
+        let Some(sql) = self.cache_as.take() else { return self.connection.finalize(compiled) };
+        let _entered = self.connection.arena.enter();
         // SAFETY: the statement is live, and SQLite checks the index.
         unsafe {
             ffi::sqlite3_reset(compiled.raw.as_ptr());
@@ -210,7 +217,7 @@ impl Drop for Statement<'_> {
         }
         let mut cache = self.connection.statements.borrow_mut();
         if cache.len() == MAX_CACHED {
-            cache.remove(0);
+            self.connection.finalize(cache.remove(0).1);
         }
         cache.push((sql, compiled));
     }

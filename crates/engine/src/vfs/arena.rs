@@ -1,0 +1,175 @@
+//! All the memory that SQLite has allocated for one connection. Freeing it is how a connection ends.
+//!
+//! `sqlite3_close` is never called, because SQL decides what it does. Virtual tables keep statements,
+//! and statements keep the virtual tables that they read. Two full-text tables that take their content
+//! from each other therefore keep each other alive, and the connection cannot be closed by any means
+//! that SQLite offers. A long chain of them is taken apart by a recursion as deep as the chain.
+//!
+//! Freeing the memory is enough, because a connection has nothing else. Its files are views that
+//! belong to its context, and it has no lock or thread. Nor does anything outside it point into it:
+//! SQLite's globals are allocated when it is initialised, in no arena, and the two features that link
+//! connections together (the shared cache and unlock notification) are not compiled in.
+
+use std::alloc::{self, Layout};
+use std::cell::Cell;
+use std::ffi::c_void;
+use std::marker::PhantomData;
+use std::ptr::{self, NonNull};
+
+/// SQLite needs no more alignment than this.
+pub const ALIGNMENT: usize = 8;
+
+thread_local! {
+    /// The head of the arena that is in use, or null.
+    static CURRENT: Cell<*mut Header> = const { Cell::new(ptr::null_mut()) };
+}
+
+/// Lies before each block, and links it into its arena's ring. A block of no arena has null links.
+#[repr(C, align(8))]
+struct Header {
+    previous: *mut Header,
+    next: *mut Header,
+    bytes: usize,
+}
+
+/// A ring of blocks, which begins with an empty one. Only the holder of the connection touches it.
+pub struct Arena(NonNull<Header>);
+
+/// Until it is dropped, SQLite's allocations on this thread belong to one arena.
+pub struct Entered<'a> {
+    outer: *mut Header,
+    _arena: PhantomData<&'a Arena>,
+}
+
+impl Arena {
+    pub fn new() -> Self {
+        let (previous, next) = (ptr::null_mut(), ptr::null_mut());
+        let head = Box::into_raw(Box::new(Header { previous, next, bytes: 0 }));
+        // SAFETY: it has just been allocated.
+        unsafe {
+            ((*head).previous, (*head).next) = (head, head);
+            Self(NonNull::new_unchecked(head))
+        }
+    }
+
+    /// For the length of any call into SQLite that may allocate.
+    pub fn enter(&self) -> Entered<'_> {
+        Entered { outer: swap_current(self.0.as_ptr()), _arena: PhantomData }
+    }
+}
+
+/// For a fiber's pause: others use its thread meanwhile, and it may go on on another.
+pub fn leave() -> Entered<'static> {
+    Entered { outer: swap_current(ptr::null_mut()), _arena: PhantomData }
+}
+
+impl Drop for Entered<'_> {
+    fn drop(&mut self) {
+        swap_current(self.outer);
+    }
+}
+
+impl Drop for Arena {
+    fn drop(&mut self) {
+        let (head, mut bytes) = (self.0.as_ptr(), 0);
+        // SAFETY: the ring holds live blocks, whose connection is never used again.
+        unsafe {
+            let mut block = (*head).next;
+            while block != head {
+                let memory = block.add(1).cast();
+                block = (*block).next;
+                bytes += size(memory);
+                free(memory);
+            }
+            drop(Box::from_raw(head));
+        }
+        super::heap::release(bytes);
+    }
+}
+
+// These are never inlined, or a fiber could keep one thread's address for use on the next.
+#[inline(never)]
+fn current() -> *mut Header {
+    CURRENT.get()
+}
+
+#[inline(never)]
+fn swap_current(head: *mut Header) -> *mut Header {
+    CURRENT.replace(head)
+}
+
+/// SQLite asks for less than 2 GiB.
+fn layout(bytes: usize) -> Layout {
+    Layout::from_size_align(size_of::<Header>() + bytes, ALIGNMENT).expect("under 2 GiB")
+}
+
+/// Null if the system has no memory.
+pub fn allocate(bytes: usize) -> *mut c_void {
+    // SAFETY: the layout is not empty, and has room for the header. An arena that is current is live.
+    unsafe {
+        let block = alloc::alloc(layout(bytes)).cast::<Header>();
+        if block.is_null() {
+            return ptr::null_mut();
+        }
+        let previous = current();
+        let next = if previous.is_null() { previous } else { (*previous).next };
+        block.write(Header { previous, next, bytes });
+        link(block)
+    }
+}
+
+/// The block stays in its arena. If this returns null, it also stays as it was.
+///
+/// # Safety
+/// `memory` came from this module and has not been freed.
+pub unsafe fn reallocate(memory: *mut c_void, bytes: usize) -> *mut c_void {
+    // SAFETY: the block was allocated with the layout of its size, and its header moves with it.
+    unsafe {
+        let (old, old_layout) = (header(memory), layout(size(memory)));
+        let block = alloc::realloc(old.cast(), old_layout, layout(bytes).size()).cast::<Header>();
+        if block.is_null() {
+            return ptr::null_mut();
+        }
+        (*block).bytes = bytes;
+        link(block)
+    }
+}
+
+/// # Safety
+/// `memory` came from this module and has not been freed.
+pub unsafe fn free(memory: *mut c_void) {
+    // SAFETY: the block is live, and so are its neighbours. It was allocated with this layout.
+    unsafe {
+        let Header { previous, next, bytes } = header(memory).read();
+        if !previous.is_null() {
+            ((*previous).next, (*next).previous) = (next, previous);
+        }
+        alloc::dealloc(header(memory).cast(), layout(bytes));
+    }
+}
+
+/// # Safety
+/// `memory` came from this module and has not been freed.
+pub unsafe fn size(memory: *mut c_void) -> usize {
+    // SAFETY: as the caller promises.
+    unsafe { (*header(memory)).bytes }
+}
+
+fn header(memory: *mut c_void) -> *mut Header {
+    memory.cast::<Header>().wrapping_sub(1)
+}
+
+/// Points the block's neighbours at it, and returns the memory behind its header.
+///
+/// # Safety
+/// `block` is live, and so are the neighbours that it names.
+unsafe fn link(block: *mut Header) -> *mut c_void {
+    // SAFETY: as the caller promises.
+    unsafe {
+        let Header { previous, next, .. } = block.read();
+        if !previous.is_null() {
+            ((*previous).next, (*next).previous) = (block, block);
+        }
+        block.add(1).cast()
+    }
+}
