@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use roost_breaks::broken;
 use serde::{Deserialize, Serialize};
 
 use crate::{Age, Damage, Epoch, PackedPage, PageNo, ReceiptBlock, Stored};
@@ -85,7 +86,8 @@ impl LayerIndex {
 
     /// Checks that `bytes` are the page at `position`.
     pub fn verify(&self, position: usize, bytes: Bytes) -> Result<PackedPage, Damage> {
-        let intact = crc32fast::hash(&bytes) == self.entries[position].checksum;
+        let intact =
+            crc32fast::hash(&bytes) == self.entries[position].checksum || broken!(TheDiskIsTrusted);
         if intact { Ok(PackedPage(bytes)) } else { Err(Damage::Checksum) }
     }
 }

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use roost_breaks::broken;
 use roost_format::bundle::Segment;
 use roost_format::{EntityName, LogRecord, Ring, Slot};
 use rustc_hash::FxHashSet;
@@ -248,7 +249,7 @@ impl<T> Log<T> {
         let mut held_up: FxHashSet<EntityName> = FxHashSet::default();
         let durable = self.pending.extract_if(.., |pending| {
             pending.landed |= flight.holds(pending);
-            if !pending.landed {
+            if !pending.landed && !broken!(DurableOutOfOrder) {
                 held_up.insert(pending.record.name.clone());
             }
             pending.landed && !held_up.contains(&pending.record.name)
@@ -380,7 +381,12 @@ impl<T> Log<T> {
         let is_fresh = |sent| now < renewal_due(sent, PROOF_TRUSTED_WHEN_BUSY);
         let is_busy = !self.bucket_is_slow && self.proof.is_some_and(is_fresh);
         let wanted = if is_busy { PROOF_TRUSTED_WHEN_BUSY } else { PROOF_TRUSTED };
-        let trust_ms = wanted.max(self.trust_stated_until - now).as_nanos().div_ceil(1_000_000);
+        let trust = if broken!(TrustIsNotStretched) {
+            wanted
+        } else {
+            wanted.max(self.trust_stated_until - now)
+        };
+        let trust_ms = trust.as_nanos().div_ceil(1_000_000);
         self.trust_stated_until = now + Duration::from_millis(trust_ms as u64);
         trust_ms as u16
     }
@@ -410,6 +416,7 @@ fn renewal_due(sent: Instant, trust: Duration) -> Instant {
 
 /// How long a sealer waits after seeing the newest segment, if that states this trust.
 pub fn outlasting(trust_ms: u16) -> Duration {
+    let trust_ms = if broken!(ShortWait) { trust_ms / 4 } else { trust_ms };
     PROOF_OUTLASTED.min(PROOF_OUTLASTED * trust_ms.into() / PROOF_TRUSTED.as_millis() as u32)
 }
 

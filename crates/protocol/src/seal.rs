@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_breaks::broken;
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{Damage, EntityName, Epoch, LogRecord, Loss, Ring, Slot, TermId, TxId};
 
@@ -50,7 +51,8 @@ impl Tail {
     ///
     /// Gaps count too: a write to one may still be on its way, and its owner would take it as landed.
     pub fn open_slots(&self) -> Vec<Slot> {
-        let end = (self.used_to.0 + WINDOW).min(self.ring.end(self.floor).0);
+        let window = if broken!(ShortSeal) { WINDOW - 1 } else { WINDOW };
+        let end = (self.used_to.0 + window).min(self.ring.end(self.floor).0);
         let slots = (self.floor.0..end).map(Slot);
         slots.filter(|slot| !self.segments.contains(slot) && !self.seals.contains(slot)).collect()
     }

@@ -11,6 +11,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
+const _: () = assert!(!roost_breaks::COMPILED, "deliberate breaks are for the simulator alone");
+
 #[global_allocator]
 static ALLOCATOR: roost_engine::Recycler = roost_engine::Recycler;
 

@@ -7,11 +7,18 @@ use parking_lot::Mutex;
 use crate::{Logs, Report};
 
 /// A kind of run: what it does with a seed.
-pub type Run = fn(u64, Logs) -> Report;
+pub trait Run: Fn(u64, Logs) -> Report + Copy + Send + Sync + 'static {}
+
+impl<F: Fn(u64, Logs) -> Report + Copy + Send + Sync + 'static> Run for F {}
 
 /// Hands each seed's report to `each` as it comes. A thread is named for its seed, so that even a
 /// panic that cannot unwind says which it was.
-pub fn campaign(run_seed: Run, seeds: Range<u64>, threads: usize, each: impl FnMut(Report) + Send) {
+pub fn campaign(
+    run_seed: impl Run,
+    seeds: Range<u64>,
+    threads: usize,
+    each: impl FnMut(Report) + Send,
+) {
     let (seeds, each) = (Mutex::new(seeds), Mutex::new(each));
     let next_seed = || seeds.lock().next();
     std::thread::scope(|scope| {

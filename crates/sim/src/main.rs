@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use roost_breaks::Break;
 use roost_sim::{Logs, Run, campaign, run_seed, run_sql_seed};
 
 /// Runs Roost's nodes in a simulated world, and checks every promise.
@@ -33,19 +34,36 @@ enum Command {
         #[command(flatten)]
         kind: Kind,
     },
+    /// Names the deliberate bugs that `--break` takes.
+    Breaks,
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone, Copy)]
 struct Kind {
     /// In place of the usual clients, one that holds random SQL against stock SQLite.
     #[arg(long)]
     sql: bool,
+    /// Switches on a deliberate bug, which some seed should catch. Needs the feature `breaks`.
+    #[arg(long = "break", value_name = "NAME", value_parser = parse_break)]
+    broken: Option<Break>,
 }
 
 impl Kind {
-    fn run(&self) -> Run {
-        if self.sql { run_sql_seed } else { run_seed }
+    fn run(self) -> impl Run {
+        move |seed, logs| {
+            if let Some(broken) = self.broken {
+                broken.switch_on();
+            }
+            if self.sql { run_sql_seed(seed, logs) } else { run_seed(seed, logs) }
+        }
     }
+}
+
+fn parse_break(name: &str) -> Result<Break, &'static str> {
+    if !roost_breaks::COMPILED {
+        return Err("this build has no breaks; build it with `--features breaks`");
+    }
+    Break::ALL.iter().copied().find(|it| it.name() == name).ok_or("see `roost-sim breaks`")
 }
 
 fn main() -> ExitCode {
@@ -59,11 +77,15 @@ fn main() -> ExitCode {
             println!("trace {:016x}", report.trace);
             report.violation.inspect(|violation| println!("{violation}")).is_none()
         }
+        Command::Breaks => {
+            Break::ALL.iter().for_each(|it| println!("{}", it.name()));
+            true
+        }
     };
     if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run(kind: Run, first: u64, count: u64, threads: usize, print_paths: bool) -> bool {
+fn run(kind: impl Run, first: u64, count: u64, threads: usize, print_paths: bool) -> bool {
     let began = Instant::now();
     let (mut failed, mut simulated) = (0, Duration::ZERO);
     let mut paths: BTreeMap<String, (u64, u64)> = BTreeMap::new();

@@ -59,7 +59,7 @@ const RARE_PATHS: &[&str] = &[
     "step: Shrunk",
 ];
 
-fn run_all(kind: Run, seeds: std::ops::Range<u64>) -> Vec<Report> {
+fn run_all(kind: impl Run, seeds: std::ops::Range<u64>) -> Vec<Report> {
     let mut reports = Vec::new();
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     campaign(kind, seeds, threads, |report| reports.push(report));

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use roost_breaks::broken;
 use roost_format::{
     Age, Damage, EntityRecord, LayerId, NewLayer, PackedPage, Page, PageNo, ReceiptBlock, Stored,
     keys,
@@ -37,7 +38,9 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
     // Requests queue behind a release, so it cannot be left to take its time.
     let why = if then == Then::Release { Purpose::Claim } else { Purpose::Upkeep };
     let (mut cut, end_block, debt, mut base) = resident.cut();
-    resident.gate.pass(cut.txid).await;
+    if !broken!(NoGateOnCheckpoints) {
+        resident.gate.pass(cut.txid).await;
+    }
 
     let old = base.image.clone();
     cut.pages.sort_by_key(|&(number, changed, _)| std::cmp::Reverse((changed, number)));
@@ -57,6 +60,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
         pages: hottest_first(&old, pack_pages(&term.tasks, changed).await, cut.page_count),
         receipts: resident.receipt_blocks(base.first_inline_block..end_block),
     };
+    record.receipts.retain(|_| !broken!(KeysDroppedAtACheckpoint));
     birth::make_sure(node, &mut record).await;
 
     let mut layers = take_stock(&base, &record);
@@ -91,6 +95,12 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
     }
     record.layers = layers.iter().map(|stock| stock.layer.reference).collect();
 
+    if broken!(DeleteBeforeTheSwap)
+        && let Some(errand) = &errand
+    {
+        let dropped = old.record.layers.iter().filter(|layer| !record.names(layer.id));
+        dropped.for_each(|layer| errand.delete(layer.id));
+    }
     match swap(term, why, &record, base.version).await {
         Written::Won(version) => base.version = version,
         Written::Lost(found) => {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, try_join_all};
+use roost_breaks::broken;
 use roost_format::{
     Changes, Damage, EntityName, EntityRecord, LogRecord, Stored, TermId, TermRecord, TermState,
     keys,
@@ -85,6 +86,9 @@ pub(super) async fn wake(
                     }
                 }
             };
+            if broken!(ReusedEpoch) && previous.is_some() {
+                record.revision = 0;
+            }
             record.owner = Some(term.id);
             let version = swap(node, Purpose::Claim, &mut record, when).await;
             steps.end("swap");
@@ -138,6 +142,7 @@ pub(crate) async fn settle(node: &Shared, name: &EntityName, dead: TermId) -> Re
             return Ok(());
         }
         match inherit(node, Purpose::Cleanup, dead, &mut record, &mut Steps::begin(node)).await {
+            Ok(_) if broken!(SweepForgetsCommits) => return Ok(()),
             Ok(0) => return Ok(()),
             Ok(_) => {}
             Err(Unreadable::Stale) => continue,
@@ -210,7 +215,12 @@ async fn swap(
     record: &mut EntityRecord,
     when: Condition,
 ) -> Option<Version> {
-    (record.epoch, record.revision) = (record.epoch.next(), 0);
+    (record.epoch, record.revision) =
+        if broken!(ReusedEpoch) && record.owner.is_some() && record.revision > 0 {
+            (record.epoch, record.revision + 1)
+        } else {
+            (record.epoch.next(), 0)
+        };
     let key = keys::entity(&record.name);
     match node.store.write(why, &key, record.encode(), when).await {
         Written::Won(version) => Some(version),
@@ -264,6 +274,9 @@ async fn reached(
     state: TermState,
 ) -> Result<Arc<TermRecord>, Unreadable> {
     let moved_on = || match node.roster.record(term) {
+        Some(record) if broken!(ClaimBeforeTheSealEnds) => {
+            (record.state >= TermState::Sealing).then_some(Ok(record))
+        }
         Some(record) => (record.state >= state).then_some(Ok(record)),
         None => Some(Err(Unreadable::Stale)),
     };
@@ -283,7 +296,9 @@ pub(crate) async fn replay(
         let applied = Changes::from_bytes(commit.changes).apply(&mut pages);
         record.page_count = applied.map_err(|_| Damage::Malformed)?;
         (record.txid, record.age) = (logged.txid, commit.age);
-        receipts.insert(commit.receipt, commit.age);
+        if !broken!(KeysDroppedAtAFailover) {
+            receipts.insert(commit.receipt, commit.age);
+        }
         if count % COMMITS_PER_TURN == 0 {
             tasks.yield_now().await;
         }

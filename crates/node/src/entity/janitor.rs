@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use roost_breaks::broken;
 use roost_format::{EntityName, LayerId, keys};
 
 use super::orphans;
@@ -51,7 +52,9 @@ impl Errand {
     pub async fn begin(term: &Term, name: &EntityName) -> Self {
         loop {
             if let Some(errand) = Self::list(term, name) {
-                term.lease.hasten(errand.0.revision).await;
+                if !broken!(UntidyIsNotPublished) {
+                    term.lease.hasten(errand.0.revision).await;
+                }
                 return errand;
             }
             term.tasks.sleep(ROUND).await;
@@ -62,7 +65,7 @@ impl Errand {
     pub fn expect(term: &Term, name: &EntityName) -> bool {
         Self::list(term, name).is_some_and(|errand| {
             errand.0.left.lock().expected_until = Some(term.tasks.now() + EXPECTED_WITHIN);
-            term.lease.has_published(errand.0.revision)
+            term.lease.has_published(errand.0.revision) || broken!(UntidyIsNotPublished)
         })
     }
 

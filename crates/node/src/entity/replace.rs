@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use roost_breaks::broken;
 use roost_format::{EntityRecord, Receipt, ReceiptBlock, Stored};
 
 use super::birth;
@@ -56,10 +57,13 @@ pub(super) async fn replace(
     let mut is_certain = false;
     let release = async {
         let (cut, end_block, _, base) = resident.cut();
-        resident.gate.pass(cut.txid).await;
+        if !broken!(NoGateOnReplacements) {
+            resident.gate.pass(cut.txid).await;
+        }
         let mut receipts = resident.receipt_blocks(0..end_block);
         if intent.purport == Purport::Delete {
             erase_replies(term, &mut receipts).await;
+            receipts.retain(|_| !broken!(KeysDroppedAtADeletion));
         }
         let (old, age) = (&base.image.record, resident.age(term.tasks.now()));
         receipts.push(ReceiptBlock::pack(std::slice::from_ref(&receipt), age));

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use roost_breaks::broken;
 use roost_engine::{Cut, Database, ExecuteError, SourceError};
 use roost_format::{
     Age, Commit, EntityName, EntityRecord, Epoch, LayerId, LogRecord, MAX_INLINE_BYTES, Receipt,
@@ -273,7 +274,8 @@ impl Resident {
 
         let executed = self.database.execute(request, u128::from_le_bytes(key.0)).await?;
         let Some(write) = executed.write else {
-            return Ok(Ungated { reply: executed.reply, needs: executed.saw, committed: false });
+            let needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
+            return Ok(Ungated { reply: executed.reply, needs, committed: false });
         };
         let receipt = Receipt { key, request: hash, reply: executed.reply.clone() };
         let mut state = self.state.lock();

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, pending};
+use roost_breaks::broken;
 use roost_format::{EntityName, EntityRecord, PAGE_BYTES, TxId};
 
 use super::claim::read_record;
@@ -69,7 +70,7 @@ async fn run(
         Box::pin(parse).await.map_err(Failure::from)?
     };
     admit(term, request.in_transaction(), call.deadline).await?;
-    let proof = term.log.need_proof(sql.strict);
+    let proof = term.log.need_proof(sql.strict && !broken!(StrictReadsTrustTheClock));
     let (resident, ungated) = {
         let if_unused = match () {
             () if sql.caller.read_only => IfUnused::Refuse,
@@ -139,7 +140,9 @@ pub(super) async fn pass_gate(
     needs: Option<TxId>,
     proof: ProofNeeded,
 ) {
-    if let Some(txid) = needs {
+    if let Some(txid) = needs
+        && !broken!(AcknowledgeBeforeThePut)
+    {
         resident.gate.pass(txid).await;
     }
     term.log.proven(proof).await;

@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::Mutex;
+use roost_breaks::broken;
 use roost_format::{EntityName, TermId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -197,9 +198,15 @@ impl Table {
             if !unused || resident.database.has_open_transactions() {
                 return;
             }
-            seat.begin_change()
+            if broken!(ResumeAfterASlowRelease) {
+                oneshot::channel().0
+            } else {
+                seat.begin_change()
+            }
         };
-        resident.database.close();
+        if !broken!(ResumeAfterASlowRelease) {
+            resident.database.close();
+        }
         self.empty_seat(resident, release, done).await;
     }
 

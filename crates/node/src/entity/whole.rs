@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::channel::oneshot;
+use roost_breaks::broken;
 use roost_format::{EntityName, EntityRecord, Stored, keys};
 
 use super::checkpoint::{Then, checkpoint};
@@ -101,7 +102,7 @@ async fn snapshot(term: &Arc<Term>, resident: &Arc<Resident>) -> Result<EntityRe
             }
         }
     };
-    if resident.image().record.txid < wanted {
+    if resident.image().record.txid < wanted && !broken!(AnExportSkipsTheCheckpoint) {
         see_through(term, resident, catch_up).await?;
     }
     Ok(resident.welcome(term.tasks.now())?.record.clone())

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use roost_breaks::broken;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::node::Shared;
@@ -87,7 +88,7 @@ impl Spool {
             return Ok(Block { number, bytes: vec![0; BLOCK_BYTES], is_changed: false });
         };
         let bytes = file.read((number * BLOCK_BYTES) as u64, BLOCK_BYTES).await?;
-        if xxh3_64(&bytes) != hash {
+        if xxh3_64(&bytes) != hash && !(broken!(TheSpoolIsTrusted) && bytes.len() == BLOCK_BYTES) {
             return Err(io::ErrorKind::InvalidData.into());
         }
         Ok(Block { number, bytes: bytes.into(), is_changed: false })

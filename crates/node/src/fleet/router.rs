@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_breaks::broken;
 use roost_format::{EntityName, TermId};
 
 use super::messages::{Addressee, Call, Ending, Message, Outcome, Work, decode, encode};
@@ -127,6 +128,7 @@ impl Journey<'_> {
                             continue;
                         }
                     }
+                    Outcome::Failed(Failure::OutcomeUnknown(_)) if broken!(DoubtIsForgotten) => {}
                     Outcome::Failed(Failure::OutcomeUnknown(_)) => self.in_doubt = true,
                     Outcome::Failed(retry @ Failure::Retry(_)) => refusal = Some(retry),
                     Outcome::Failed(Failure::Overloaded(_)) if self.in_doubt => {

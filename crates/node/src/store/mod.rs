@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use roost_breaks::broken;
 use roost_format::{Damage, Stored};
 use roost_protocol::budget::Priority;
 use roost_protocol::latency::Latency;
@@ -242,6 +243,7 @@ impl Store {
     ) -> Result<Written, BucketError> {
         match self.bucket.put(lane, key, bytes.clone(), when.clone()).await {
             Put::Won(version) => Ok(Written::Won(version)),
+            Put::TryAgain(_) if broken!(AConflictIsALoss) => Ok(Written::Lost(None)),
             Put::TryAgain(error) | Put::Unknown(error) => Err(error),
             Put::Lost => match self.bucket.get(lane, key, None).await? {
                 Some(found) if found.bytes == bytes => Ok(Written::Won(found.version)),

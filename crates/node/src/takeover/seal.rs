@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
+use roost_breaks::broken;
 use roost_format::{SealNote, Stored, TermId, TermRecord, TermState, keys};
 use roost_protocol::log::PROOF_OUTLASTED;
 use roost_protocol::suspicion::Reason;
@@ -59,8 +60,9 @@ pub(crate) async fn seal(node: &Arc<Shared>, term: TermId, reason: Reason, leads
         };
         steps.end("slots");
     }
+    let need_not_wait = leads.has_renounced || broken!(NoWaitForProofs);
     let time_left =
-        || if leads.has_renounced { Duration::ZERO } else { unproven_from - node.tasks.now() };
+        || if need_not_wait { Duration::ZERO } else { unproven_from - node.tasks.now() };
     // If a swap loses to another sealer, the sweep deletes our pack with the others.
     if !is_fenced && time_left() > HEAD_START {
         record = TermRecord { state: TermState::Fenced, ..record.revised() };

@@ -9,6 +9,7 @@ use futures::StreamExt;
 use futures::channel::oneshot;
 use futures::future::join;
 use futures::stream::FuturesUnordered;
+use roost_breaks::broken;
 use roost_format::bundle::{self, Label};
 use roost_format::{Damage, LogRecord, PackId, PackRef, Slot, TermId, TermRecord};
 use roost_protocol::seal::Tail;
@@ -134,6 +135,7 @@ impl Taker<'_> {
         loop {
             let when = match held {
                 Held::Content(content) => return content,
+                Held::Nothing(_) if broken!(NoSeal) => return bundle::seal(),
                 Held::Nothing(when) => when,
             };
             held = match store.write(Purpose::Seal, &key, bundle::seal(), when).await {

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use roost_breaks::broken;
 use roost_format::{Damage, Slot, Stored, TermId, TermRecord, TermState, keys};
 use roost_protocol::log::WINDOW;
 use roost_protocol::suspicion::sweeper;
@@ -124,7 +125,8 @@ async fn try_to_sweep(node: &Arc<Shared>, dead: TermId) -> Result<bool, Damaged>
     let settlements: Vec<_> = names.iter().map(|name| entity::settle(node, name, dead)).collect();
     let settled: Vec<_> =
         stream::iter(settlements).buffer_unordered(ENTITIES_AT_ONCE).collect().await;
-    let searches: Vec<_> = record.untidy.iter().map(|name| orphans::remove(node, name)).collect();
+    let untidy = record.untidy.iter().filter(|_| !broken!(UntidyEntitiesAreNotSearched));
+    let searches: Vec<_> = untidy.map(|name| orphans::remove(node, name)).collect();
     let searched: Vec<_> =
         stream::iter(searches).buffer_unordered(ENTITIES_AT_ONCE).collect().await;
     settled.into_iter().collect::<Result<(), _>>()?;

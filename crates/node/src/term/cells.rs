@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
+use roost_breaks::broken;
 use roost_format::bundle::{Label, Segment};
 use roost_format::{Cell, Damage, Ring, Slot, TermId, TermRecord, TermState, keys};
 
@@ -56,6 +57,7 @@ impl Cells {
                     }
                     // This write took so long that the ring has come round.
                     Ok(Label::Segment(term, _)) if term == self.term => return Fate::Failed,
+                    Ok(Label::Seal) if broken!(ASealGivesWay) => Condition::Matches(found.version),
                     Ok(Label::Seal) => return Fate::Sealed,
                     // Damage. A sealer could not tell that it was to a needless segment.
                     other => match self.open_floor(store).await {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_breaks::broken;
 use roost_format::bundle::{self, Label};
 use roost_format::{LogRecord, PackId, PackRef, keys};
 use roost_protocol::merge;
@@ -67,6 +68,12 @@ pub(super) async fn roll_packs(term: Arc<Term>) {
         term.tasks.sleep(due - term.tasks.now()).await;
 
         let (mut records, floor) = term.log.take_unpacked();
+        if broken!(FloorPassesUnpackedRecords) {
+            records.pop();
+        }
+        if broken!(ReuseBeforeTheFloorIsPublished) {
+            term.log.handle_published(floor);
+        }
         let now = term.tasks.now();
         keep_needed(&mut records);
         packs.retain_mut(|pack| pack.drop_needless(now));

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_breaks::broken;
 use roost_format::bundle::Segment;
 use roost_format::{LogRecord, Slot, TermRecord};
 use roost_protocol::log::{Log, PROOF_TRUSTED, Step};
@@ -155,7 +156,8 @@ impl Shipper {
         let sighting = Sighting { newest: landed.last().copied(), at: self.tasks.now() };
         let mut remembered = Remembered::default();
         if state.log.is_all_durable() {
-            let recent = state.unpublished.iter().chain(&state.unpacked);
+            let unpublished = state.unpublished.iter().filter(|_| !broken!(ADrainForgetsAPack));
+            let recent = unpublished.chain(&state.unpacked);
             let needed = recent.filter(|(record, gate)| record.txid > gate.checkpointed());
             remembered =
                 Remembered { landed, records: needed.map(|(record, _)| record.clone()).collect() };
@@ -167,6 +169,7 @@ impl Shipper {
         let proof = *self.proof.lock();
         let is_fresh = |sent| {
             needed.arrived < proof.trusted_until && self.tasks.now() - sent < self.oldest_proof
+                || broken!(NoProof)
         };
         !proof.renounced && proof.landed_to >= needed.landed_to && proof.sent.is_some_and(is_fresh)
     }

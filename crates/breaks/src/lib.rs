@@ -1,0 +1,126 @@
+//! Deliberate bugs, which show that the simulator's checkers can fail (mutation testing by hand).
+//!
+//! Each is a named switch at the place that it spoils: `if !broken!(NoSeal) { ... }`. Unless this
+//! crate is built with the feature `compiled`, that is the constant `false` and the bug is not in
+//! the binary. No manifest asks for the feature, so Cargo's unification of features cannot bring
+//! it in, and the `roost` command refuses to compile with it.
+//!
+//! To add one, name it below, put its switch in the code, and run `scripts/breaks NAME`.
+
+use std::cell::Cell;
+
+/// Whether this build has the breaks in it.
+pub const COMPILED: bool = cfg!(feature = "compiled");
+
+/// Whether the named [`Break`] is switched on.
+#[macro_export]
+macro_rules! broken {
+    ($name:ident) => {
+        ($crate::COMPILED && $crate::Break::$name.is_on())
+    };
+}
+
+thread_local! {
+    static SWITCHED_ON: Cell<Option<Break>> = const { Cell::new(None) };
+}
+
+impl Break {
+    /// For this thread alone, which is where the whole of a simulated run takes place.
+    pub fn switch_on(self) {
+        SWITCHED_ON.set(Some(self));
+    }
+
+    pub fn is_on(self) -> bool {
+        SWITCHED_ON.get() == Some(self)
+    }
+
+    /// As on the command line: `no-seal`.
+    pub fn name(self) -> String {
+        let mut name = String::new();
+        for letter in format!("{self:?}").chars() {
+            if letter.is_uppercase() && !name.is_empty() {
+                name.push('-');
+            }
+            name.push(letter.to_ascii_lowercase());
+        }
+        name
+    }
+}
+
+macro_rules! breaks {
+    ($($(#[$doc:meta])+ $name:ident,)+) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Break {
+            $($(#[$doc])+ $name,)+
+        }
+
+        impl Break {
+            pub const ALL: &[Self] = &[$(Self::$name),+];
+        }
+    };
+}
+
+breaks! {
+    /// A 409 or a 503 is taken to mean that another writer has won.
+    AConflictIsALoss,
+    /// A drain leaves out the commits of a pack that its record does not name yet.
+    ADrainForgetsAPack,
+    /// The owner takes a seal for a segment of an earlier round.
+    ASealGivesWay,
+    /// A reply does not wait for its commit to be durable.
+    AcknowledgeBeforeThePut,
+    /// An export or a fork leaves out what is only in the log.
+    AnExportSkipsTheCheckpoint,
+    /// An heir inherits from a term that is only being sealed.
+    ClaimBeforeTheSealEnds,
+    /// Merged layers are deleted without waiting for the record's swap.
+    DeleteBeforeTheSwap,
+    /// A request whose attempt ended in doubt may be called not executed.
+    DoubtIsForgotten,
+    /// A record counts as durable before the earlier ones of its database.
+    DurableOutOfOrder,
+    /// A pack leaves out the newest record, and the floor passes it all the same.
+    FloorPassesUnpackedRecords,
+    /// A checkpoint leaves out the receipts.
+    KeysDroppedAtACheckpoint,
+    /// A deletion takes the receipts with it.
+    KeysDroppedAtADeletion,
+    /// An heir replays commits without their receipts.
+    KeysDroppedAtAFailover,
+    /// A checkpoint may hold commits that are not durable yet.
+    NoGateOnCheckpoints,
+    /// A read may show commits that are not durable yet.
+    NoGateOnReads,
+    /// A deletion or an import follows commits that are not durable yet.
+    NoGateOnReplacements,
+    /// Reads are answered on a proof of any age.
+    NoProof,
+    /// The sealer reads the log and takes no slot.
+    NoSeal,
+    /// A seal is finished without waiting for the owner's last proof to run out.
+    NoWaitForProofs,
+    /// A database whose release is slow to be answered is served on.
+    ResumeAfterASlowRelease,
+    /// The ring's cells are used again as soon as a pack is begun.
+    ReuseBeforeTheFloorIsPublished,
+    /// Waking a released database keeps its epoch.
+    ReusedEpoch,
+    /// The seal stops one slot short of the window's end.
+    ShortSeal,
+    /// A sealer waits for only a quarter of the trust that the newest segment states.
+    ShortWait,
+    /// A strict read takes any fresh proof.
+    StrictReadsTrustTheClock,
+    /// The sweep drops a dead term's packs without moving their commits into records.
+    SweepForgetsCommits,
+    /// Pages are not checked against their layer's index.
+    TheDiskIsTrusted,
+    /// An import takes whatever its disk gives back.
+    TheSpoolIsTrusted,
+    /// A busy log's segment may state a trust that runs out before that of an earlier one.
+    TrustIsNotStretched,
+    /// The sweep does not look for a dead term's orphan layers.
+    UntidyEntitiesAreNotSearched,
+    /// A layer is written before the term has published that its database is untidy.
+    UntidyIsNotPublished,
+}
