@@ -10,7 +10,6 @@ use tokio::sync::Semaphore;
 use crate::allowance::Allowances;
 use crate::pages::History;
 use crate::pool::Pools;
-use crate::sql::Kind;
 use crate::stream::{Baton, BatonKey, Hold};
 use crate::{BadRequest, Caller, Database, Environment, ExecuteError, Limits, PageSource, vfs};
 
@@ -125,9 +124,13 @@ impl Request {
         !self.in_transaction() && !matches!(self.requests.last(), Some(StreamRequest::Close))
     }
 
-    /// Whether a statement of it begins like one that does. That is a good sign of a new database.
-    pub fn changes_schema(&self) -> bool {
-        let does = |sql: &Sql| matches!(sql, Sql::Text(text) if Kind::of(text) == Kind::Schema);
+    /// Whether a statement of it begins with the word CREATE, which is a good sign of a new database.
+    ///
+    /// There is no database yet whose SQLite could be asked, so this is a guess, fit only for
+    /// prefetching. A wrong one costs its sender a round trip, or the bucket one read.
+    pub fn looks_like_a_creation(&self) -> bool {
+        let creates = |word: &str| word.eq_ignore_ascii_case("CREATE");
+        let does = |sql: &Sql| matches!(sql, Sql::Text(text) if text.trim_start().get(..6).is_some_and(creates));
         self.requests.iter().any(|request| match request {
             StreamRequest::Execute(statement) => does(&statement.sql),
             StreamRequest::Batch(batch) => batch.steps.iter().any(|step| does(&step.statement.sql)),

@@ -12,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Limits;
 use crate::registry::Registry;
-use crate::sql::Schema;
+use crate::sql::{Flags, Schema};
 use crate::vfs::Connection;
 
 /// Every request that waits holds a connection. If a backlog did not fit, its connections would be
@@ -53,16 +53,18 @@ pub struct Pool {
 
 pub struct Unused {
     connection: Connection,
+    flags: Flags,
     since: Duration,
     last_user: ThreadId,
     _slots: [OwnedSemaphorePermit; 2],
 }
 
 impl Pool {
-    pub fn take(&self) -> Option<Connection> {
+    pub fn take(&self, flags: Flags) -> Option<Connection> {
         let (this_thread, mut unused) = (thread::current().id(), self.unused.lock());
-        let latest = unused.len().checked_sub(1)?;
-        let mut recent = (0..=latest).rev().take(MAX_PASSED_OVER);
+        let mut fitting = (0..unused.len()).rev().filter(|&index| unused[index].flags == flags);
+        let latest = fitting.clone().next()?;
+        let mut recent = fitting.by_ref().take(MAX_PASSED_OVER);
         let own = recent.find(|&index| unused[index].last_user == this_thread);
         Some(unused.remove(own.unwrap_or(latest)).connection)
     }
@@ -74,7 +76,14 @@ impl Pool {
         match (draw(&self.quota), draw(&self.pools.quota)) {
             (Ok(own), Ok(nodes)) => {
                 let (last_user, _slots) = (thread::current().id(), [own, nodes]);
-                self.unused.lock().push(Unused { connection, since: now, last_user, _slots });
+                let flags = connection.context().flags;
+                self.unused.lock().push(Unused {
+                    connection,
+                    flags,
+                    since: now,
+                    last_user,
+                    _slots,
+                });
                 None
             }
             _ => Some(connection),

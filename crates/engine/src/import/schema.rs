@@ -64,18 +64,18 @@ pub(super) fn replay(file: &Connection, empty: &Connection) -> Result<(), Import
 }
 
 fn create(empty: &Connection, text: &str) -> Result<(), String> {
-    if Kind::of(text) != Kind::Schema {
+    let explain = |failure| sql::explain(empty, failure).message;
+    let statement = sql::compile_afresh(empty, text).map_err(explain)?;
+    if statement.kind() != Kind::Schema {
         return Err("it is not a CREATE statement".into());
     }
-    sql::compile_afresh(empty, text, Kind::Schema)
-        .and_then(|statement| sql::run(empty, statement, Kind::Schema, None))
-        .map_err(|failure| sql::explain(empty, failure).message)?;
+    sql::run(empty, statement, None).map_err(explain)?;
     if empty.context().sandbox.used_temp() { Err("it is a TEMP object".into()) } else { Ok(()) }
 }
 
 /// A body that fails for another reason, such as an application's own function, is merely of no use.
 fn stays_inside(empty: &Connection, text: &str) -> Result<(), String> {
-    match sql::compile_afresh(empty, text, Kind::of(text)) {
+    match sql::compile_afresh(empty, text) {
         Err(Failure::Sqlite(error))
             if error.message.starts_with("unsafe use of")
                 || error.message.starts_with("not authorized") =>

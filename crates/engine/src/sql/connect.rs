@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use roost_format::{PAGE_BYTES, TxId};
 
-use super::{Context, Schema, Settings, run_own};
+use super::{Context, Flags, Schema, Settings, run_own};
 use crate::database::{Shared, State};
 use crate::pages::View;
 use crate::vfs::{self, Connection, SqliteError, codes};
@@ -18,14 +18,14 @@ const CACHE_PAGES: usize = 64;
 pub fn connect(shared: &Arc<Shared>, settings: &Settings) -> Result<Connection, ExecuteError> {
     // It belongs to a connection that this request has given up.
     vfs::take_growth();
-    let connection = match take_pooled(shared) {
+    let connection = match take_pooled(shared, settings.flags()) {
         Some(connection) => connection,
         None => {
             let opened = open(shared)?;
             let schema = opened.context().schema;
             shared.state.lock().join_pool(schema, &shared.engine.pools);
             // One that has served other databases has its statements compiled already.
-            take_pooled(shared).unwrap_or(opened)
+            take_pooled(shared, settings.flags()).unwrap_or(opened)
         }
     };
     connection.context().begin_request();
@@ -35,11 +35,11 @@ pub fn connect(shared: &Arc<Shared>, settings: &Settings) -> Result<Connection, 
 
 /// SQLite notices a new schema when a statement runs, but would describe or reject a statement by
 /// the old one. So a database whose schema has changed leaves its pool.
-fn take_pooled(shared: &Arc<Shared>) -> Option<Connection> {
+fn take_pooled(shared: &Arc<Shared>, flags: Flags) -> Option<Connection> {
     let mut state = shared.state.lock();
     let State { history, pool, .. } = &mut *state;
     let outdated = pool.take_if(|pool| !history.has_schema(pool.schema.cookie));
-    let connection = pool.as_ref().and_then(|pool| pool.take());
+    let connection = pool.as_ref().and_then(|pool| pool.take(flags));
     let knows_data = pool.as_ref().is_some_and(|pool| pool.schema.is_exception);
     let seen = if knows_data { history.head().txid } else { history.schema_txid() };
     drop(state);

@@ -2,7 +2,7 @@
 
 use roost_hrana::Error;
 
-use super::Failure;
+use super::{Failure, Kind};
 use crate::Limits;
 use crate::vfs::{Connection, SqliteError, codes};
 
@@ -14,7 +14,24 @@ pub fn may_end_transaction(error: &SqliteError) -> bool {
     error.code() != codes::SQLITE_CONSTRAINT
 }
 
+/// Whether the error may have struck anywhere in SQLite or a virtual table, as a lack of memory does.
+/// The others are ordinary answers, which SQLite gives from places that are prepared for them.
+pub fn may_leave_a_trace(error: &SqliteError) -> bool {
+    use codes::{SQLITE_AUTH, SQLITE_BUSY, SQLITE_CONSTRAINT, SQLITE_ERROR, SQLITE_READONLY};
+    ![SQLITE_AUTH, SQLITE_BUSY, SQLITE_CONSTRAINT, SQLITE_ERROR, SQLITE_READONLY]
+        .contains(&error.code())
+}
+
+/// Also taints the connection, if the failure may have left a trace on it.
 pub fn explain(connection: &Connection, failure: Failure) -> Error {
+    let may_leave_a_trace = match &failure {
+        Failure::Sqlite(error) => may_leave_a_trace(error),
+        Failure::TooLarge(_) => true,
+        Failure::Invalid(_) => false,
+    };
+    if may_leave_a_trace || connection.context().sandbox.latest_kind() == Kind::Schema {
+        connection.context().sandbox.taint();
+    }
     match failure {
         Failure::Sqlite(error) => explain_sqlite(connection, error),
         Failure::TooLarge(too_large) => too_large.into(),

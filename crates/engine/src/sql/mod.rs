@@ -3,24 +3,25 @@
 mod connect;
 mod errors;
 mod hazard;
+mod kind;
 mod pace;
 mod sandbox;
 mod schema;
 mod settings;
 mod statement;
-mod text;
 
 pub use connect::connect;
 pub use errors::{PARSE_ERROR, explain, may_end_transaction, out_of_memory};
 pub use hazard::Hazard;
+pub use kind::Kind;
 pub use pace::Pace;
-pub use sandbox::{Action, Verdict};
+pub use sandbox::{Action, Leaves, Verdict};
 pub use schema::Schema;
-pub use settings::{ChangeCounts, Settings};
+pub use settings::{ChangeCounts, Flags, Settings};
 pub use statement::{
-    Failure, bind, check_text, compile, compile_afresh, compile_first, run, run_own, with_own,
+    Failure, NO_STATEMENT, bind, check_text, compile, compile_afresh, compile_first, run, run_own,
+    with_own,
 };
-pub use text::{Kind, is_blank};
 
 use crate::allowance::Grant;
 use crate::pages::View;
@@ -40,7 +41,7 @@ pub struct Context {
     pub weight_bytes: usize,
     /// For what a stream keeps between requests.
     pub kept_memory: Option<Grant>,
-    flags: settings::Flags,
+    pub flags: Flags,
 }
 
 impl Context {
@@ -54,7 +55,7 @@ impl Context {
             hazard: Hazard::None,
             weight_bytes: 0,
             kept_memory: None,
-            flags: settings::Flags::default(),
+            flags: Flags::default(),
         }
     }
 

@@ -1,7 +1,11 @@
-//! What a client's SQL may not do: reach a file, weaken a transaction, or leave anything on a
-//! pooled connection for the next stream to find.
+//! What a client's SQL may not do, and what it has done, both as SQLite's authorizer tells them.
+//!
+//! SQL may not reach a file or weaken a transaction. Nor may it leave anything on a connection for
+//! another stream to find, and there we do not try to know what each statement leaves. A connection
+//! is used again only if it has seen nothing but queries, changes to rows, and transactions. After
+//! anything else, even if it failed or was only described, it is [tainted](Sandbox::is_tainted).
 
-use super::settings;
+use super::{Kind, settings};
 
 /// These take an argument, yet only read, or change only the database's own pages.
 const HARMLESS_PRAGMAS: &[&str] = &[
@@ -54,7 +58,15 @@ pub enum Action<'a> {
     Call {
         function: &'a str,
     },
-    UseTemp,
+    Other(Kind, Leaves),
+}
+
+/// What an action may leave on its connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Leaves {
+    Nothing,
+    Anything,
+    TempObject,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,21 +84,31 @@ pub(super) enum StandIn {
     DataVersion,
 }
 
+/// What the authorizer was asked while one statement of a client's was compiled.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Asked {
+    pub kind: Kind,
+    /// Some pragmas do their work while they are compiled.
+    pub pragma: bool,
+    pub stand_in: Option<StandIn>,
+}
+
 #[derive(Default)]
 pub struct Sandbox {
     /// The engine's own SQL is running.
     pub(super) trusted: bool,
-    /// A VACUUM is running, which attaches a nameless scratch database.
-    pub(super) vacuuming: bool,
+    /// Otherwise a statement is running, and what is compiled is SQLite's or a virtual table's own
+    /// SQL, or that same statement again.
+    pub(super) compiling: bool,
+    pub(super) asked: Asked,
+    /// Only COMMIT and ROLLBACK may be compiled, so that nothing else takes effect by being compiled.
+    pub only_endings: bool,
     /// Why the latest action was denied.
     pub(super) denial: Option<String>,
-    /// The next pragma is the client's whole statement, and not one that a virtual table runs.
-    pub(super) expects_pragma: bool,
-    /// For the statement that was just ignored.
-    pub(super) stand_in: Option<StandIn>,
     /// A pragma may have changed the stream's settings.
     pub(super) flags_touched: bool,
     used_temp: bool,
+    tainted: bool,
 }
 
 impl Sandbox {
@@ -95,22 +117,50 @@ impl Sandbox {
         self.used_temp
     }
 
+    /// If so, the connection ends when its stream lets go of it.
+    pub fn is_tainted(&self) -> bool {
+        self.tainted || self.used_temp
+    }
+
+    pub fn taint(&mut self) {
+        self.tainted = true;
+    }
+
+    /// Of the statement that was compiled last, as far as SQLite got with it.
+    pub fn latest_kind(&self) -> Kind {
+        self.asked.kind
+    }
+
     pub fn judge(&mut self, action: Action<'_>) -> Verdict {
+        if self.trusted {
+            return Verdict::Allow;
+        }
+        let kind = match action {
+            Action::Pragma { .. } => Kind::Pragma,
+            Action::Attach { .. } | Action::Call { .. } => Kind::Other,
+            Action::Other(kind, _) => kind,
+        };
+        if self.only_endings && !kind.ends_transaction() {
+            return Verdict::Deny;
+        }
+        self.asked.kind = self.asked.kind.max(kind);
         match action {
-            _ if self.trusted => Verdict::Allow,
-            Action::Attach { file: Some("") } if self.vacuuming => Verdict::Allow,
+            // VACUUM attaches a nameless scratch database when it runs.
+            Action::Attach { file: Some("") } if !self.compiling => self.allow_and_taint(),
             Action::Attach { .. } => self.deny(
                 "ATTACH and VACUUM INTO are not allowed: a database reaches nothing outside itself",
             ),
             Action::Pragma { schema, name, value } => {
+                self.asked.pragma = true;
                 self.judge_pragma(schema, &name.to_ascii_lowercase(), value)
             }
             // Given a bound argument, it reveals or installs a pointer to code.
             Action::Call { function: "fts3_tokenizer" } => {
                 self.deny("fts3_tokenizer() is not allowed")
             }
-            Action::Call { .. } => Verdict::Allow,
-            Action::UseTemp => {
+            Action::Call { .. } | Action::Other(_, Leaves::Nothing) => Verdict::Allow,
+            Action::Other(_, Leaves::Anything) => self.allow_and_taint(),
+            Action::Other(_, Leaves::TempObject) => {
                 self.used_temp = true;
                 Verdict::Allow
             }
@@ -118,40 +168,43 @@ impl Sandbox {
     }
 
     fn judge_pragma(&mut self, schema: Option<&str>, name: &str, value: Option<&str>) -> Verdict {
-        let is_statement = std::mem::take(&mut self.expects_pragma);
         let stand_in = match name {
             // Readers and a writer do not block each other, which is what the asker wants to know.
             "journal_mode" => Some(StandIn::Query("SELECT 'wal' AS journal_mode")),
             "wal_checkpoint" => {
                 Some(StandIn::Query("SELECT 0 AS busy, 0 AS log, 0 AS checkpointed"))
             }
-            // FTS5 asks so, to learn whether what it keeps in the connection is out of date.
-            "data_version" if !is_statement && schema.is_some() => return Verdict::Allow,
             "data_version" => Some(StandIn::DataVersion),
             _ => None,
         };
+        self.asked.stand_in = stand_in;
         match (name, value) {
-            _ if stand_in.is_some() && is_statement => {
-                self.stand_in = stand_in;
-                Verdict::Ignore
-            }
+            // FTS5 asks so, to learn whether what it keeps in the connection is out of date.
+            ("data_version", None) if schema.is_some() => Verdict::Allow,
+            _ if stand_in.is_some() && self.compiling => Verdict::Ignore,
             _ if stand_in.is_some() => {
                 self.deny(&format!("PRAGMA {name} must be a statement of its own"))
             }
+            // With no value it sets nothing, and virtual tables ask for several.
             (_, None) => Verdict::Allow,
             ("application_id" | "user_version", _) if schema == Some("temp") => {
-                self.judge(Action::UseTemp)
+                self.judge(Action::Other(Kind::Pragma, Leaves::TempObject))
             }
-            _ if HARMLESS_PRAGMAS.contains(&name) => Verdict::Allow,
+            _ if HARMLESS_PRAGMAS.contains(&name) => self.allow_and_taint(),
             _ if HABIT_PRAGMAS.contains(&name) => Verdict::Ignore,
             _ if settings::is_flag(name) => {
                 self.flags_touched = true;
-                Verdict::Allow
+                self.allow_and_taint()
             }
             ("page_size", Some("4096")) => Verdict::Ignore,
             ("encoding", Some("UTF-8" | "utf-8" | "UTF8" | "utf8")) => Verdict::Ignore,
             _ => self.deny(&format!("PRAGMA {name} cannot be set here")),
         }
+    }
+
+    fn allow_and_taint(&mut self) -> Verdict {
+        self.taint();
+        Verdict::Allow
     }
 
     fn deny(&mut self, reason: &str) -> Verdict {

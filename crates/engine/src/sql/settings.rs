@@ -124,6 +124,7 @@ impl Settings {
         if touched || flags.defers_foreign_keys() {
             flags = Flags::read(connection)?;
             connection.context().flags = flags;
+            connection.context().sandbox.taint();
         }
         let counts = connection.change_counts();
         let counts = connection.context().tally.of_stream(counts);
@@ -131,6 +132,12 @@ impl Settings {
         Ok(Self { flags, last_insert_rowid, counts, own_changes: own_changes(connection) })
     }
 
+    pub(super) fn flags(&self) -> Flags {
+        self.flags
+    }
+
+    /// The connection is new, or has these flags already. Turning a flag back would not undo all
+    /// that it did: after `case_sensitive_like`, for one, no index may use LIKE.
     pub(super) fn apply(&self, connection: &Connection) -> Result<(), SqliteError> {
         let present = std::mem::replace(&mut connection.context().flags, self.flags);
         for (index, flag) in FLAGS.iter().enumerate() {

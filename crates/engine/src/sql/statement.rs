@@ -4,9 +4,13 @@ use std::ffi::c_int;
 
 use roost_hrana::{Effect, Error, NamedArg, Rows, TooLarge, Value, ValueRef};
 
-use super::sandbox::StandIn;
-use super::{Hazard, Kind, PARSE_ERROR, is_blank, settings};
+use super::errors::may_leave_a_trace;
+use super::kind::begins_read_only;
+use super::sandbox::{Asked, StandIn};
+use super::{Hazard, Kind, PARSE_ERROR, settings};
 use crate::vfs::{self, Connection, SqliteError, Statement, codes};
+
+pub const NO_STATEMENT: &str = "SQL_NO_STATEMENT";
 
 #[derive(Debug)]
 pub enum Failure {
@@ -36,16 +40,14 @@ pub fn check_text(sql: &str) -> Result<(), Error> {
 }
 
 /// Compiles a text that must hold exactly one statement.
-pub fn compile<'c>(
-    connection: &'c Connection,
-    sql: &str,
-    kind: Kind,
-) -> Result<Statement<'c>, Failure> {
+pub fn compile<'c>(connection: &'c Connection, sql: &str) -> Result<Statement<'c>, Failure> {
     if let Some(statement) = connection.cached(sql) {
         return Ok(statement);
     }
-    let mut statement = compile_afresh(connection, sql, kind)?;
-    if !matches!(kind, Kind::Pragma | Kind::Explain | Kind::Schema | Kind::Vacuum) {
+    let mut statement = compile_afresh(connection, sql)?;
+    let is_pragma = connection.context().sandbox.asked.pragma;
+    let is_rare = matches!(statement.kind(), Kind::Unknown | Kind::Schema);
+    if !is_pragma && !is_rare && !statement.is_explain() {
         statement.cache_as(sql);
     }
     Ok(statement)
@@ -53,45 +55,63 @@ pub fn compile<'c>(
 
 /// For a statement that will not be run. Until it runs, one from the cache may have the columns of
 /// a change of schema that was rolled back.
-pub fn compile_afresh<'c>(
-    connection: &'c Connection,
-    sql: &str,
-    kind: Kind,
-) -> Result<Statement<'c>, Failure> {
+pub fn compile_afresh<'c>(connection: &'c Connection, sql: &str) -> Result<Statement<'c>, Failure> {
     check_text(sql).map_err(Failure::Invalid)?;
-    let (statement, rest) = compile_first(connection, sql, kind)?;
-    if !is_blank(rest) {
+    let (statement, rest) = compile_first(connection, sql)?;
+    if !rest.is_empty() && !is_blank(connection, rest)? {
         let message = "the SQL has more than one statement; send a batch or a sequence";
         return Err(invalid("SQL_MANY_STATEMENTS", message));
     }
     Ok(statement)
 }
 
+/// Whether SQLite finds no statement in the text. Any that it does find has no effect.
+fn is_blank(connection: &Connection, sql: &str) -> Result<bool, SqliteError> {
+    let before = std::mem::replace(&mut connection.context().sandbox.only_endings, true);
+    let compiled = connection.compile(sql);
+    connection.context().sandbox.only_endings = before;
+    match compiled {
+        Ok((statement, _)) => Ok(statement.is_none()),
+        Err(error) if may_leave_a_trace(&error) => Err(error),
+        Err(_) => Ok(false),
+    }
+}
+
 /// Also returns the text after the statement.
 pub fn compile_first<'c, 's>(
     connection: &'c Connection,
     sql: &'s str,
-    kind: Kind,
 ) -> Result<(Statement<'c>, &'s str), Failure> {
-    connection.context().sandbox.expects_pragma = kind == Kind::Pragma;
+    connection.context().sandbox.asked = Asked::default();
+    connection.context().sandbox.compiling = true;
     let compiled = connection.compile(sql);
-    connection.context().sandbox.expects_pragma = false;
+    connection.context().sandbox.compiling = false;
+    let asked = connection.context().sandbox.asked;
     // A flag changes when its pragma is compiled, but SQLite retires the statements that were
     // compiled under the old one only if the pragma then runs.
-    if matches!(kind, Kind::Pragma | Kind::Explain) && connection.context().sandbox.flags_touched {
+    if asked.pragma && connection.context().sandbox.flags_touched {
         connection.forget_statements();
     }
-    let stand_in = connection.context().sandbox.stand_in.take();
     let (own, rest) = compiled?;
-    let statement = match stand_in {
-        None => own,
-        Some(StandIn::Query(query)) => connection.compile(query)?.0,
-        Some(StandIn::DataVersion) => {
-            let version = settings::data_version(connection)?;
-            connection.compile(&format!("SELECT {version} AS data_version"))?.0
+    let empty = || invalid(NO_STATEMENT, "the SQL is empty");
+    let mut statement = own.ok_or_else(empty)?;
+    let kind = match asked.kind {
+        _ if statement.is_explain() => Kind::Other,
+        Kind::Begin { .. } => {
+            Kind::Begin { read_only: begins_read_only(&sql[..sql.len() - rest.len()]) }
         }
+        kind => kind,
     };
-    let statement = statement.ok_or_else(|| invalid("SQL_NO_STATEMENT", "the SQL is empty"))?;
+    if let (Kind::Pragma, Some(stand_in)) = (kind, asked.stand_in) {
+        let query = match stand_in {
+            StandIn::Query(query) => query.to_owned(),
+            StandIn::DataVersion => {
+                format!("SELECT {} AS data_version", settings::data_version(connection)?)
+            }
+        };
+        statement = connection.compile(&query)?.0.ok_or_else(empty)?;
+    }
+    statement.set_kind(kind);
     Ok((statement, rest))
 }
 
@@ -142,14 +162,13 @@ fn find_named(named: &[NamedArg], parameter: &[u8], hint: usize) -> Option<usize
 pub fn run(
     connection: &Connection,
     mut statement: Statement<'_>,
-    kind: Kind,
     out: Option<(&mut Rows<'_>, bool)>,
 ) -> Result<Effect, Failure> {
-    let changes_rows = kind == Kind::Change || (kind == Kind::With && !statement.is_readonly());
+    let kind = statement.kind();
+    // A virtual table that is connected for a query may compile changes of its own.
+    let changes_rows = kind == Kind::Change && !statement.is_readonly();
     take_care(connection, &statement, kind)?;
-    connection.context().sandbox.vacuuming = kind == Kind::Vacuum;
     let first = statement.step();
-    connection.context().sandbox.vacuuming = false;
     connection.context().tally.counted |= changes_rows;
 
     let mut at_row = first?;

@@ -202,7 +202,7 @@ fn destination(
             connection.context().kept_memory = Some(kept);
         }
         ticket.reserve_stream(sequence, connection.context().view.caller_is_read_only)
-    } else if used_temp || connection.has_cached_pages() {
+    } else if connection.context().sandbox.is_tainted() || connection.has_cached_pages() {
         Ok(Destination::Nowhere)
     } else {
         Ok(Destination::Pool)

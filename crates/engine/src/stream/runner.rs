@@ -133,14 +133,8 @@ impl<'a> Runner<'a> {
     ) -> Result<Effect, Error> {
         let Statement { sql, args, named_args, want_rows } = statement;
         let sql = text(sql, stored)?;
-        let kind = Kind::of(sql);
-        // A full reply must not keep a client from ending its transaction.
-        if !matches!(kind, Kind::Commit | Kind::Rollback) {
-            rows.check_size()?;
-        }
         let connection = self.connection;
-        let compile = || sql::compile(connection, sql, kind);
-        self.statement(kind, compile, args, named_args, Some((rows, *want_rows)))
+        self.statement(|| sql::compile(connection, sql), args, named_args, Some((rows, *want_rows)))
     }
 
     fn sequence(&mut self, script: &str) -> Result<(), Error> {
@@ -149,14 +143,16 @@ impl<'a> Runner<'a> {
         let script = format!("{script}\0");
         let mut rest = script.as_str();
         let connection = self.connection;
-        while !sql::is_blank(rest) {
-            let kind = Kind::of(rest);
+        while rest != "\0" {
             let compile = || {
                 let statement;
-                (statement, rest) = sql::compile_first(connection, rest, kind)?;
+                (statement, rest) = sql::compile_first(connection, rest)?;
                 Ok(statement)
             };
-            self.statement(kind, compile, &[], &[], None)?;
+            match self.statement(compile, &[], &[], None) {
+                Err(error) if error.code == sql::NO_STATEMENT => break,
+                outcome => outcome?,
+            };
         }
         Ok(())
     }
@@ -165,7 +161,7 @@ impl<'a> Runner<'a> {
     fn describe(&mut self, sql: &str, reply: &mut Reply) -> Result<(), Error> {
         self.begin_statement()?;
         self.trace.touched_data = true;
-        let compiled = sql::compile_afresh(self.connection, sql, Kind::of(sql));
+        let compiled = sql::compile_afresh(self.connection, sql);
         let statement = compiled.map_err(|failure| sql::explain(self.connection, failure))?;
         let parameters = 0..statement.parameter_count();
         reply.describe(&Description {
@@ -202,21 +198,31 @@ impl<'a> Runner<'a> {
     /// The one path by which a client's statement runs.
     fn statement(
         &mut self,
-        kind: Kind,
         compile: impl FnOnce() -> Result<vfs::Statement<'a>, Failure>,
         args: &[Value],
         named_args: &[NamedArg],
         out: Option<(&mut Rows<'_>, bool)>,
     ) -> Result<Effect, Error> {
         self.begin_statement()?;
-        self.check_status(kind)?;
+        // Neither a full reply nor a lost transaction may keep a client from ending its transaction.
+        let room = out.as_ref().map_or(Ok(()), |(rows, _)| rows.check_size());
+        self.connection.context().sandbox.only_endings =
+            room.is_err() || self.trace.status != Status::Open;
+        let compiled = compile();
+        self.connection.context().sandbox.only_endings = false;
+        let asked = self.connection.context().sandbox.latest_kind();
+        let kind = compiled.as_ref().map_or(asked, vfs::Statement::kind);
+        if !kind.ends_transaction() {
+            room?;
+        }
+        self.check_status(kind, compiled.is_ok())?;
         let was_in_transaction = !self.connection.is_autocommit();
         if !was_in_transaction {
             self.connection.context().view.read_only = kind == Kind::Begin { read_only: true };
         }
-        let controls = matches!(kind, Kind::Begin { .. } | Kind::Commit | Kind::Rollback);
-        let mut writes = matches!(kind, Kind::Change | Kind::Schema | Kind::With);
-        let outcome = compile().and_then(|mut statement| {
+        let controls = kind.controls_transaction();
+        let mut writes = kind.may_write();
+        let outcome = compiled.and_then(|mut statement| {
             writes = !controls && !statement.is_readonly() && !statement.is_explain();
             sql::bind(&mut statement, args, named_args)?;
             if self.trace.status == Status::LostTransaction {
@@ -224,7 +230,7 @@ impl<'a> Runner<'a> {
                 self.own("BEGIN");
                 self.trace.status = Status::Open;
             }
-            sql::run(self.connection, statement, kind, out)
+            sql::run(self.connection, statement, out)
         });
 
         self.trace.touched_data |= !controls || outcome.is_err();
@@ -253,7 +259,7 @@ impl<'a> Runner<'a> {
         Ok(())
     }
 
-    fn check_status(&mut self, kind: Kind) -> Result<(), Error> {
+    fn check_status(&mut self, kind: Kind, has_compiled: bool) -> Result<(), Error> {
         match (self.trace.status, kind) {
             (Status::Open, _) => Ok(()),
             (Status::Closed, _) => Err(stream_closed()),
@@ -263,7 +269,7 @@ impl<'a> Runner<'a> {
             )),
             (Status::LostTransaction, Kind::Rollback) => Ok(()),
             (Status::LostTransaction, _) => {
-                if kind == Kind::Commit {
+                if kind == Kind::Commit && has_compiled {
                     self.trace.status = Status::Open;
                 }
                 let message = "the transaction was lost to a failover, a timeout or an error, and \

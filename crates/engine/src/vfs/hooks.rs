@@ -7,7 +7,7 @@ use std::{mem, ptr};
 
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
-use crate::sql::{Action, Context, Pace, Verdict};
+use crate::sql::{Action, Context, Kind, Leaves, Pace, Verdict};
 
 const CONTEXT_NAME: &CStr = c"roost";
 
@@ -86,13 +86,14 @@ unsafe extern "C" fn authorize(
     if super::is_cancelled() {
         return ffi::SQLITE_DENY;
     }
-    if matches!(code, ffi::SQLITE_READ | ffi::SQLITE_SELECT) {
+    if matches!(code, ffi::SQLITE_READ | ffi::SQLITE_RECURSIVE) {
         return ffi::SQLITE_OK;
     }
     let [first, second, schema] = [first, second, schema].map(|text| {
         // SAFETY: each is null or a string that lasts for this call.
         (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy())
     });
+    let plain = |kind| Action::Other(kind, Leaves::Nothing);
     let action = match code {
         ffi::SQLITE_ATTACH => Action::Attach { file: first.as_deref() },
         ffi::SQLITE_PRAGMA => {
@@ -100,10 +101,25 @@ unsafe extern "C" fn authorize(
             Action::Pragma { schema, name: first.as_deref().unwrap_or(""), value }
         }
         ffi::SQLITE_FUNCTION => Action::Call { function: second.as_deref().unwrap_or("") },
+        ffi::SQLITE_SELECT | ffi::SQLITE_SAVEPOINT => plain(Kind::Other),
         // Creating anything inserts a row into its schema's catalogue.
-        ffi::SQLITE_INSERT if schema.as_deref() == Some("temp") => Action::UseTemp,
-        ffi::SQLITE_CREATE_TEMP_TRIGGER => Action::UseTemp,
-        _ => return ffi::SQLITE_OK,
+        ffi::SQLITE_INSERT if schema.as_deref() == Some("temp") => {
+            Action::Other(Kind::Change, Leaves::TempObject)
+        }
+        ffi::SQLITE_CREATE_TEMP_TRIGGER => Action::Other(Kind::Schema, Leaves::TempObject),
+        // Many clients send CREATE TABLE IF NOT EXISTS with every write. If the table does not exist,
+        // SQLite goes on to ask for the next.
+        ffi::SQLITE_CREATE_TABLE => plain(Kind::Schema),
+        ffi::SQLITE_UPDATE if first.as_deref() == Some("sqlite_master") => {
+            Action::Other(Kind::Change, Leaves::Anything)
+        }
+        ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => plain(Kind::Change),
+        ffi::SQLITE_TRANSACTION => plain(match first.as_deref() {
+            Some("COMMIT") => Kind::Commit,
+            Some("ROLLBACK") => Kind::Rollback,
+            _ => Kind::Begin { read_only: false },
+        }),
+        _ => Action::Other(Kind::Schema, Leaves::Anything),
     };
     // SAFETY: SQLite passes back the data that it was given.
     match unsafe { with_context(data, |context| context.sandbox.judge(action)) } {

@@ -8,7 +8,7 @@ use roost_hrana::{Column, Value, ValueRef};
 use rusqlite::ffi;
 
 use super::{Connection, SqliteError};
-use crate::sql::{Hazard, Pace};
+use crate::sql::{Hazard, Kind, Pace};
 
 const MAX_CACHED: usize = 32;
 /// A longer text probably has its values written into it, and will not come again.
@@ -24,6 +24,7 @@ pub(super) struct Compiled {
     /// whenever an argument that it planned by is bound, as in `LIMIT ?`, even to the same value.
     integers: Vec<Option<i64>>,
     hazard: Hazard,
+    kind: Kind,
 }
 
 pub struct Statement<'c> {
@@ -73,7 +74,7 @@ impl Connection {
             let of_size =
                 if bytes as usize > Pace::LARGE_BYTES { Hazard::Slow } else { Hazard::None };
             let hazard = Hazard::of(text.as_bytes()).max(of_size);
-            let compiled = Compiled { raw, integers: Vec::new(), hazard };
+            let compiled = Compiled { raw, integers: Vec::new(), hazard, kind: Kind::Unknown };
             Statement { connection: self, compiled: Some(compiled), cache_as: None }
         });
         Ok((statement, rest))
@@ -87,6 +88,14 @@ impl Statement<'_> {
 
     pub fn hazard(&self) -> Hazard {
         self.compiled.as_ref().expect("present until dropped").hazard
+    }
+
+    pub fn kind(&self) -> Kind {
+        self.compiled.as_ref().expect("present until dropped").kind
+    }
+
+    pub fn set_kind(&mut self, kind: Kind) {
+        self.compiled.as_mut().expect("present until dropped").kind = kind;
     }
 
     pub fn is_readonly(&self) -> bool {

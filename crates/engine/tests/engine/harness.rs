@@ -152,7 +152,12 @@ impl Entity {
     }
 
     pub fn client(self: &Arc<Self>) -> Client {
-        Client { entity: self.clone(), baton: Value::Null }
+        Client { entity: self.clone(), baton: Value::Null, caller: Caller::ANY_WRITER }
+    }
+
+    /// A stream whose token may only read.
+    pub fn reader(self: &Arc<Self>) -> Client {
+        Client { caller: Caller { read_only: true, ..Caller::ANY_WRITER }, ..self.client() }
     }
 
     pub fn base(&self) -> Arc<Base> {
@@ -214,15 +219,22 @@ impl Entity {
 pub struct Client {
     pub entity: Arc<Entity>,
     pub baton: Value,
+    caller: Caller,
 }
 
 pub fn execute(sql: &str) -> Value {
     json!({"type": "execute", "stmt": {"sql": sql}})
 }
 
+pub fn describe(sql: &str) -> Value {
+    json!({"type": "describe", "sql": sql})
+}
+
 impl Client {
     pub fn request(&self, requests: &[Value]) -> Request {
-        self.entity.parse(Endpoint::PipelineV3, &json!({"baton": self.baton, "requests": requests}))
+        let Entity { engine, name, .. } = &*self.entity;
+        let body = json!({"baton": self.baton, "requests": requests}).to_string().into();
+        engine.parse(name, self.caller, Endpoint::PipelineV3, &body).unwrap()
     }
 
     /// Neither publishes nor takes the new baton.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde_json::json;
 
-use crate::harness::{Entity, execute, outcome};
+use crate::harness::{Entity, describe, execute, outcome};
 
 /// Two entities on one node. They differ only in `$`, so even SQLite's change counters agree.
 async fn twins(setup: &[&str]) -> [Arc<Entity>; 2] {
@@ -137,4 +137,60 @@ async fn the_header_of_the_temp_database_belongs_to_its_stream() {
     stream.all_ok(&["PRAGMA temp.user_version = 7"]).await;
     assert_eq!(answers(&twins, "PRAGMA temp.user_version").await, ["0", "0"]);
     assert_eq!(stream.sql("PRAGMA temp.user_version").await, "7");
+}
+
+#[tokio::test]
+async fn a_reader_cannot_switch_off_a_writers_checks_however_it_spells_the_pragma() {
+    let entity = Entity::new();
+    entity.client().all_ok(&["CREATE TABLE t(x CHECK (x > 0))"]).await;
+    let insert = "INSERT INTO t VALUES (0)";
+    for space in ["", " \x0b", "\u{feff}", ";/**/\x0c"] {
+        let ignore_checks =
+            |on| describe(&format!("{space}PRAGMA ignore_check_constraints = {on}"));
+        let automatic_index = execute("PRAGMA automatic_index = ON");
+        let requests = [automatic_index, ignore_checks(1), execute(insert), ignore_checks(0)];
+        entity.reader().send(&requests).await;
+        assert_eq!(entity.client().sql(insert).await, "SQLITE_CONSTRAINT", "{space:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_migration_that_fails_leaves_nothing_of_its_column() {
+    let twins = twins(&["CREATE TABLE t(x)", "INSERT INTO t VALUES (5)"]).await;
+    let migration = ["BEGIN", "ALTER TABLE t ADD n DEFAULT 1 CHECK (n > x)", "COMMIT"];
+    answers(&twins, "SELECT * FROM t").await;
+    assert_ne!(twins[0].client().all(&migration).await[1], "");
+    assert_eq!(answers(&twins, "INSERT INTO t VALUES (7) RETURNING *").await, ["7", "7"]);
+}
+
+#[tokio::test]
+async fn a_readers_setting_does_not_change_what_a_writer_may_index() {
+    let entity = Entity::with_table().await;
+    let mut reader = entity.reader();
+    reader.all_ok(&["PRAGMA case_sensitive_like = ON"]).await;
+    assert_eq!(reader.sql("SELECT 'a' LIKE 'A'").await, "0");
+    entity.client().all_ok(&["CREATE INDEX some ON t(x) WHERE x LIKE 'a%'"]).await;
+}
+
+#[tokio::test]
+async fn only_a_connection_that_has_seen_plain_reads_and_writes_is_used_again() {
+    let entity = Entity::with_table().await;
+    entity.client().all_ok(&["CREATE VIRTUAL TABLE f USING fts5(x)"]).await;
+    for (sql, is_plain) in [
+        ("INSERT INTO t SELECT value FROM json_each('[1]')", true),
+        ("INSERT INTO f VALUES ('a')", true),
+        ("CREATE TABLE IF NOT EXISTS t(x)", true),
+        ("CREATE INDEX IF NOT EXISTS i ON missing(x)", true),
+        ("PRAGMA busy_timeout = 5", true),
+        ("EXPLAIN CREATE TABLE u(x)", false),
+        ("CREATE TABLE t(x)", false),
+        ("PRAGMA foreign_keys = ON", false),
+        ("ANALYZE t", false),
+        ("SELECT zeroblob(1 << 30)", false),
+    ] {
+        // A pragma that is read as a table joins the list of modules, which marks the connection.
+        entity.client().all(&["SELECT * FROM pragma_collation_list", sql]).await;
+        let modules = entity.client().sql("PRAGMA module_list").await;
+        assert_eq!(modules.contains("pragma_collation_list"), is_plain, "{sql}");
+    }
 }

@@ -74,7 +74,7 @@ async fn run(
     let (resident, ungated) = {
         let if_unused = match () {
             () if sql.caller.read_only => IfUnused::Refuse,
-            () if request.changes_schema() => IfUnused::Expect,
+            () if request.looks_like_a_creation() => IfUnused::Expect,
             () => IfUnused::Create,
         };
         let mut hang_up = hang_up.map_or(Either::Left(pending()), Either::Right);
