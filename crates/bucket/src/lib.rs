@@ -26,7 +26,7 @@ mod tally;
 pub use command::{Args, resolve, run};
 pub use config::{BucketConfig, Latency};
 pub use control::Control;
-pub use fault::{Callers, Fault, FaultId};
+pub use fault::{Callers, Fault, FaultId, Requests};
 pub use server::Server;
 pub use spread::Members;
 pub use stats::{Stats, Stored, Traffic};

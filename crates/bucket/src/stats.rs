@@ -67,6 +67,8 @@ pub struct Traffic {
     pub gets: u64,
     /// Refused with SlowDown. Each refused key of a batch counts one.
     pub throttled: u64,
+    /// Answered by [`Fault::ProxyErrors`](crate::Fault::ProxyErrors), and counted under no verb.
+    pub proxy_errors: u64,
     /// Object bytes alone, without headers or listings.
     pub bytes_in: u64,
     pub bytes_out: u64,
@@ -90,6 +92,7 @@ impl Traffic {
             deleted_keys: combine(self.deleted_keys, other.deleted_keys),
             gets: combine(self.gets, other.gets),
             throttled: combine(self.throttled, other.throttled),
+            proxy_errors: combine(self.proxy_errors, other.proxy_errors),
             bytes_in: combine(self.bytes_in, other.bytes_in),
             bytes_out: combine(self.bytes_out, other.bytes_out),
         }

@@ -37,8 +37,14 @@ pub(crate) struct Fate {
 }
 
 impl Fate {
-    pub fn draw(config: &BucketConfig, access: Access, rng: &mut impl Rng) -> Self {
-        let mut reply_after = latency(config.latency, rng);
+    /// `route` is the time that the way to the bucket and back adds.
+    pub fn draw(
+        config: &BucketConfig,
+        route: Duration,
+        access: Access,
+        rng: &mut impl Rng,
+    ) -> Self {
+        let mut reply_after = route + latency(config.latency, rng);
         if rng.random_bool(config.stall_fraction) {
             let [shortest, longest] = config.stall_s;
             reply_after += Duration::from_secs_f64(rng.random_range(shortest..=longest));
@@ -94,7 +100,7 @@ mod tests {
 
     fn draw(config: BucketConfig, access: Access) -> Vec<Fate> {
         let mut rng = StdRng::seed_from_u64(1);
-        (0..DRAWS).map(|_| Fate::draw(&config, access, &mut rng)).collect()
+        (0..DRAWS).map(|_| Fate::draw(&config, Duration::ZERO, access, &mut rng)).collect()
     }
 
     #[track_caller]

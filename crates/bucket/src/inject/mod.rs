@@ -5,7 +5,7 @@ mod link;
 mod throttle;
 
 use std::collections::HashMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
 pub(crate) use fate::{Access, Fate, Mishap};
@@ -17,7 +17,7 @@ use throttle::Throttle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use crate::{BucketConfig, Callers, Fault, FaultId};
+use crate::{BucketConfig, Callers, Fault, FaultId, Requests};
 
 const FAULTS_MAX: usize = 4_096;
 /// TCP doubles its pause between resends, so after a cut it takes up to as long again to try anew.
@@ -66,7 +66,7 @@ impl Injector {
         ensure!(orders.faults.len() < FAULTS_MAX, "too many faults are in force");
         orders.version += 1;
         let id = FaultId(orders.version);
-        orders.faults.push(Injected { id, callers, fault });
+        orders.faults.push(Injected { id, callers, fault, since: SystemTime::now() });
         Ok(id)
     }
 
@@ -124,8 +124,19 @@ impl Injector {
     }
 
     pub fn fate(&self, caller: &str, access: Access) -> Fate {
-        let config = self.rules.lock().config_for(caller);
-        Fate::draw(&config, access, &mut rand::rng())
+        let rules = self.rules.lock();
+        let (config, route) = (rules.config_for(caller), rules.route(caller, SystemTime::now()));
+        drop(rules);
+        Fate::draw(&config, route, access, &mut rand::rng())
+    }
+
+    /// The status with which a proxy answers a request of this class, if one does.
+    pub fn proxy_error(&self, caller: &str, class: Requests) -> Option<u16> {
+        let status = |injected: &Injected| match injected.fault {
+            Fault::ProxyErrors { requests, status } if requests.includes(class) => Some(status),
+            _ => None,
+        };
+        self.rules.lock().hitting(caller).filter_map(status).last()
     }
 
     pub fn transfer(&self, bytes: u64) -> Transfer {
@@ -138,6 +149,8 @@ struct Injected {
     id: FaultId,
     callers: Callers,
     fault: Fault,
+    /// By the wall clock, since the other members of the bucket must make sense of it too.
+    since: SystemTime,
 }
 
 /// All that the injector has been told.
@@ -178,10 +191,24 @@ impl Rules {
                 Fault::LostReplies { fraction } => config.lost_reply_fraction = fraction,
                 Fault::LateWrites { fraction } => config.late_write_fraction = fraction,
                 Fault::Conflicts { fraction } => config.conflict_fraction = fraction,
-                Fault::Stall | Fault::Cut | Fault::Throttle { .. } => {}
+                Fault::Stall
+                | Fault::Cut
+                | Fault::Throttle { .. }
+                | Fault::SlowRoute { .. }
+                | Fault::ProxyErrors { .. } => {}
             }
         }
         config
+    }
+
+    /// What slow routes add to a request that begins `now`.
+    fn route(&self, caller: &str, now: SystemTime) -> Duration {
+        let extra_s = |injected: &Injected| {
+            let Fault::SlowRoute { extra_s, ramp_s } = injected.fault else { return 0.0 };
+            let age_s = now.duration_since(injected.since).unwrap_or_default().as_secs_f64();
+            if age_s < ramp_s { extra_s * age_s / ramp_s } else { extra_s }
+        };
+        self.hitting(caller).map(extra_s).map(Duration::from_secs_f64).sum()
     }
 
     fn per_s(&self, limit: Limit) -> Option<f64> {
@@ -236,6 +263,19 @@ mod tests {
         assert_eq!(injector.admit("a", Limit::Writes, 9_999), 1_750);
         advance(Duration::from_secs(60)).await;
         assert_eq!(injector.admit("a", Limit::Writes, 9_999), 3_500);
+    }
+
+    #[test]
+    fn a_slow_route_grows_steadily_to_its_full_delay_for_its_caller_alone() {
+        let injector = Injector::new(BucketConfig::default(), 1).unwrap();
+        injector
+            .inject(Callers::one("a"), Fault::SlowRoute { extra_s: 5.0, ramp_s: 10.0 })
+            .unwrap();
+        let rules = injector.rules.lock();
+        let after = |seconds| rules.orders.faults[0].since + Duration::from_secs(seconds);
+        let delays = [0, 4, 10, 60].map(|seconds| rules.route("a", after(seconds)).as_secs_f64());
+        assert_eq!(delays, [0.0, 2.0, 5.0, 5.0]);
+        assert_eq!(rules.route("b", after(60)), Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]

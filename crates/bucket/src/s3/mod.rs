@@ -8,6 +8,7 @@ mod multipart;
 mod objects;
 mod operations;
 mod passage;
+mod proxy;
 
 use std::sync::Arc;
 
@@ -42,6 +43,9 @@ impl Front {
     ) -> BoxFuture<'static, anyhow::Result<Response<s3s::Body>>> {
         let Self { bucket, service } = self.clone();
         let caller: Arc<str> = caller::take_caller(&mut request).into();
+        if let Some(status) = bucket.injector.proxy_error(&caller, proxy::class_of(&request)) {
+            return Box::pin(proxy::answer(bucket, caller, request, status));
+        }
         let task = bucket.room_for_requests.clone().try_acquire_owned().map(|room| {
             let passage =
                 Passage { bucket: bucket.clone(), caller: caller.clone(), _room: Arc::new(room) };

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use object_store::aws::AmazonS3;
-use object_store::{ObjectStoreExt, PutMode};
-use roost_bucket::{BucketConfig, Callers, Fault, Latency};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use roost_bucket::{BucketConfig, Callers, Fault, Latency, Requests};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinHandle;
 
@@ -156,4 +156,60 @@ async fn the_config_can_be_replaced_but_not_by_nonsense() {
     assert!(rig.control.inject(Callers::All, Fault::Throttle { factor: -1.0 }).await.is_err());
     assert_eq!(rig.exchange("POST /_control", &[], b"{").await.0, 400);
     put(&rig.s3, "k", "x").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_slow_route_delays_requests_and_they_still_take_effect() {
+    let rig = Rig::new(NOTHING).await;
+    let slow = Fault::SlowRoute { extra_s: 0.3, ramp_s: 0.0 };
+    rig.control.inject(Callers::one("alice"), slow).await.unwrap();
+    let began = Instant::now();
+    put(&rig.s3, "a", "x").await.unwrap();
+    assert_eq!(get(&rig.s3, "a").await.unwrap(), "x");
+    assert!(began.elapsed() >= Duration::from_millis(600));
+}
+
+#[tokio::test]
+async fn proxy_errors_strike_one_class_of_one_callers_requests_and_apply_none_of_them() {
+    use Requests::*;
+    // Whether a GET, a LIST, a PUT of 1 KB, a larger one and a delete get through.
+    for (requests, passed) in [
+        (Reads, [false, false, true, true, true]),
+        (Writes, [true, true, false, false, true]),
+        (LargeWrites, [true, true, true, false, true]),
+        (Deletes, [true, true, true, true, false]),
+        (All, [false; 5]),
+    ] {
+        let rig = Rig::new(NOTHING).await;
+        let (alice, bob) = (&rig.s3, &rig.caller("bob"));
+        let errors = Fault::ProxyErrors { requests, status: 403 };
+        rig.control.inject(Callers::one("alice"), errors).await.unwrap();
+        put(bob, "old", "x").await.unwrap();
+
+        let answered = [
+            alice.get(&"old".into()).await.is_ok(),
+            alice.list_with_delimiter(None).await.is_ok(),
+            put(alice, "small", pattern(0, 1_024)).await.is_ok(),
+            put(alice, "large", pattern(0, 1_025)).await.is_ok(),
+            alice.delete(&"old".into()).await.is_ok(),
+        ];
+        assert_eq!(answered, passed, "{requests:?}");
+        let keys = keys(bob).await;
+        let has = |key: &str| keys.iter().any(|stored| stored == key);
+        assert_eq!([has("small"), has("large"), !has("old")], passed[2..], "{requests:?}");
+        let refused = passed.iter().filter(|&&passed| !passed).count();
+        assert_eq!(rig.stats().await.total.proxy_errors, refused as u64);
+    }
+}
+
+#[tokio::test]
+async fn only_the_stores_own_404_says_no_such_key() {
+    let rig = Rig::new(NOTHING).await;
+    let (status, reply) = rig.exchange("GET /test/a", &[], b"").await;
+    assert!(status == 404 && reply.contains("<Code>NoSuchKey</Code>"), "{reply}");
+
+    let errors = Fault::ProxyErrors { requests: Requests::Reads, status: 404 };
+    rig.control.inject(Callers::All, errors).await.unwrap();
+    let (status, reply) = rig.exchange("GET /test/a", &[], b"").await;
+    assert!(status == 404 && reply.contains("<html>") && !reply.contains("NoSuchKey"), "{reply}");
 }

@@ -30,6 +30,7 @@ async fn requests_are_counted_by_verb_kind_of_key_and_caller() {
         deleted_keys: 1,
         gets: 2,
         throttled: 0,
+        proxy_errors: 0,
         bytes_in: 12,
         bytes_out: 2,
     };
