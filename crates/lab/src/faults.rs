@@ -9,12 +9,20 @@ use parking_lot::Mutex;
 use roost_bucket::{Callers, FaultId};
 use rustix::process::Signal;
 
+use crate::data::Names;
 use crate::fleet::{Cut, DiskCopy, Fleet, Node};
 use crate::timeline::{FaultKind, Hit};
 use crate::trouble::Troubles;
 use crate::workload::{Fault, Workload};
 
+/// How long a slow route takes to reach its full delay. A node that adapts its timeouts to what it
+/// observes is never surprised.
+const SLOW_ROUTE_RAMP_S: f64 = 10.0;
+const STUTTER_STOPPED: Duration = Duration::from_secs(2);
+const STUTTER_RUNNING: Duration = Duration::from_millis(30);
+
 pub struct Injector<'a> {
+    workload: &'a Workload,
     fleet: &'a Fleet,
     origin: Instant,
     hits: Mutex<Vec<Hit>>,
@@ -23,26 +31,29 @@ pub struct Injector<'a> {
 }
 
 impl<'a> Injector<'a> {
-    pub fn new(fleet: &'a Fleet, origin: Instant) -> Self {
-        Self { fleet, origin, hits: Mutex::default(), cuts: Mutex::default() }
+    pub fn new(workload: &'a Workload, fleet: &'a Fleet, origin: Instant) -> Self {
+        Self { workload, fleet, origin, hits: Mutex::default(), cuts: Mutex::default() }
     }
 
     /// If it is dropped early, the faults then in force stay so.
-    pub async fn run(&self, workload: &Workload, troubles: &Troubles) {
-        join_all(workload.faults.iter().map(|fault| async move {
+    pub async fn run(&self, troubles: &Troubles) {
+        join_all(self.workload.faults.iter().map(|fault| async move {
             let what = || format!("the {} at {} s", fault.kind, fault.at_s);
-            let due_s = workload.warmup_s + fault.at_s;
+            let due_s = self.workload.warmup_s + fault.at_s;
             troubles.note(self.inflict(fault, due_s).await.with_context(what));
         }))
         .await;
     }
 
     pub fn into_hits(self) -> Vec<Hit> {
-        self.hits.into_inner()
+        let mut hits = self.hits.into_inner();
+        hits.sort_by_key(|hit| hit.began);
+        hits
     }
 
     async fn inflict(&self, fault: &Fault, due_s: f64) -> Result<()> {
-        let nodes: Vec<&Node> = fault.nodes.iter().map(|&node| &self.fleet.nodes[node]).collect();
+        let victims = self.victims(fault, due_s).await?;
+        let nodes: Vec<&Node> = victims.iter().map(|&node| &self.fleet.nodes[node]).collect();
         let mut old_disks = Vec::new();
         if let Some(age_s) = fault.old_disk_s {
             self.sleep_until((due_s - age_s).max(0.0)).await;
@@ -52,7 +63,7 @@ impl<'a> Injector<'a> {
 
         let began = self.origin.elapsed();
         let in_bucket = self.apply(fault, &nodes).await?;
-        let hit = self.record(fault, began);
+        let hit = self.record(fault, victims, began);
         let end = || self.hits.lock()[hit].ended = Some(self.origin.elapsed());
 
         let is_exit = matches!(fault.kind, FaultKind::Kill | FaultKind::Drain);
@@ -63,23 +74,37 @@ impl<'a> Injector<'a> {
         }
         let lasts_s = match fault.kind {
             FaultKind::Join => Some(0.0),
-            _ if is_exit => fault.restart_after_s,
+            kind if kind.ends_process() => fault.restart_after_s,
             _ => fault.for_s,
         };
         let Some(lasts_s) = lasts_s else { return Ok(()) };
-        tokio::time::sleep(Duration::from_secs_f64(lasts_s)).await;
+        let lasts = Duration::from_secs_f64(lasts_s);
+        if fault.kind == FaultKind::Stutter {
+            try_join_all(nodes.iter().map(|node| stutter(node, lasts))).await?;
+        } else {
+            tokio::time::sleep(lasts).await;
+        }
         end();
         self.undo(fault, &nodes, in_bucket).await
+    }
+
+    /// With `owner_of`, they are not known until the fault is due.
+    async fn victims(&self, fault: &Fault, due_s: f64) -> Result<Vec<usize>> {
+        let Some(group) = &fault.owner_of else { return Ok(fault.nodes.clone()) };
+        let id = self.workload.first_database_of(group).context("there is no such group")?;
+        let database = Names::new(self.workload, &self.fleet.names())?.of(id);
+        self.sleep_until(due_s).await;
+        Ok(vec![self.fleet.owner_of(&database).await?])
     }
 
     async fn sleep_until(&self, seconds: f64) {
         tokio::time::sleep_until((self.origin + Duration::from_secs_f64(seconds)).into()).await;
     }
 
-    fn record(&self, fault: &Fault, began: Duration) -> usize {
-        let (nodes, in_force) = (fault.nodes.clone(), self.origin.elapsed());
+    fn record(&self, fault: &Fault, nodes: Vec<usize>, began: Duration) -> usize {
+        let (&Fault { kind, requests, status, .. }, in_force) = (fault, self.origin.elapsed());
         let mut hits = self.hits.lock();
-        hits.push(Hit { kind: fault.kind, nodes, began, in_force, ended: None });
+        hits.push(Hit { kind, nodes, began, in_force, ended: None, requests, status });
         hits.len() - 1
     }
 
@@ -89,7 +114,12 @@ impl<'a> Injector<'a> {
             match fault.kind {
                 FaultKind::Kill => node.tell_to_end(Signal::KILL)?,
                 FaultKind::Drain => node.tell_to_end(Signal::TERM)?,
-                FaultKind::Freeze => node.freeze().await?,
+                FaultKind::Freeze | FaultKind::Stutter => node.freeze().await?,
+                // The kernel would tell everyone of a kill, by resetting their connections. So the
+                // process is stopped for good, and killed only when the power comes back: which
+                // is when a real machine resets the connections of its earlier life.
+                FaultKind::PowerCut => node.freeze().await?,
+                FaultKind::HungDisk => node.hang_disk(1)?,
                 FaultKind::Join => self.fleet.start_node(node).await?,
                 FaultKind::ClockJump => node.jump_clock(factor(fault)?)?,
                 FaultKind::FullDisk => node.fill_disk(1)?,
@@ -110,7 +140,13 @@ impl<'a> Injector<'a> {
         for node in nodes {
             match fault.kind {
                 FaultKind::Kill | FaultKind::Drain => self.fleet.start_node(node).await?,
-                FaultKind::Freeze => node.thaw()?,
+                FaultKind::PowerCut => {
+                    node.tell_to_end(Signal::KILL)?;
+                    see_out(node, fault, None).await?;
+                    self.fleet.start_node(node).await?;
+                }
+                FaultKind::Freeze | FaultKind::Stutter => node.thaw()?,
+                FaultKind::HungDisk => node.hang_disk(-1)?,
                 FaultKind::ClockJump => node.jump_clock(-factor(fault)?)?,
                 FaultKind::FullDisk => node.fill_disk(-1)?,
                 _ => {}
@@ -138,6 +174,19 @@ async fn see_out(node: &Node, fault: &Fault, old_disk: Option<&DiskCopy>) -> Res
     }
 }
 
+/// Lets a frozen node run for a moment, over and over, and leaves it frozen.
+async fn stutter(node: &Node, lasts: Duration) -> Result<()> {
+    let end = Instant::now() + lasts;
+    while Instant::now() + STUTTER_STOPPED < end {
+        tokio::time::sleep(STUTTER_STOPPED).await;
+        node.thaw()?;
+        tokio::time::sleep(STUTTER_RUNNING).await;
+        node.freeze().await?;
+    }
+    tokio::time::sleep_until(end.into()).await;
+    Ok(())
+}
+
 fn peer_cuts(kind: FaultKind, nodes: &[&Node]) -> Vec<Cut> {
     let ip = |node: &&Node| node.addresses.peer.ip();
     match (kind, nodes) {
@@ -148,10 +197,17 @@ fn peer_cuts(kind: FaultKind, nodes: &[&Node]) -> Vec<Cut> {
 }
 
 fn bucket_faults(fault: &Fault, nodes: &[&Node]) -> Result<Vec<(Callers, roost_bucket::Fault)>> {
-    use roost_bucket::Fault::{Cut, Stall, Throttle};
+    use roost_bucket::Fault::{Cut, ProxyErrors, SlowRoute, Stall, Throttle};
+    let on_each = |what| nodes.iter().map(|node| (Callers::one(&node.name), what)).collect();
     Ok(match fault.kind {
-        FaultKind::Cut | FaultKind::CutBucket => {
-            nodes.iter().map(|node| (Callers::one(&node.name), Cut)).collect()
+        FaultKind::Cut | FaultKind::CutBucket => on_each(Cut),
+        FaultKind::SlowRoute => {
+            on_each(SlowRoute { extra_s: factor(fault)?, ramp_s: SLOW_ROUTE_RAMP_S })
+        }
+        FaultKind::BucketErrors => {
+            let (requests, status) =
+                fault.requests.zip(fault.status).context("it has no errors")?;
+            on_each(ProxyErrors { requests, status })
         }
         FaultKind::BucketStall => vec![(Callers::All, Stall)],
         FaultKind::BucketThrottle => vec![(Callers::All, Throttle { factor: factor(fault)? })],

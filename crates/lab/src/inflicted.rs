@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use roost_bucket::Requests;
 use serde::Deserialize;
 
 use crate::timeline::{FaultKind, Hit};
@@ -29,6 +30,8 @@ struct Fault {
     began: f64,
     in_force: f64,
     ended: Option<f64>,
+    requests: Option<Requests>,
+    status: Option<u16>,
 }
 
 /// The faults in the order in which they began, on a fleet of `nodes`.
@@ -43,10 +46,12 @@ fn parse(text: &str, fleet: usize) -> Result<Vec<Hit>> {
     let since_start = |unix_s: f64| {
         Duration::try_from_secs_f64(unix_s - start_at).context("a time is before start_at")
     };
-    let hit = |Fault { kind, nodes, began, in_force, ended }| {
+    let hit = |Fault { kind, nodes, began, in_force, ended, requests, status }| {
         ensure!(nodes.iter().all(|&node| node < fleet), "the fleet has {fleet} nodes");
         let is_ordered = began <= in_force && ended.is_none_or(|ended| in_force <= ended);
         ensure!(is_ordered, "the times of the {kind} are out of order");
+        let has_errors = kind == FaultKind::BucketErrors;
+        ensure!(requests.is_some() == has_errors, "bucket_errors, and no other kind, has requests");
         // Each moves the way that keeps it true on every load's clock.
         Ok(Hit {
             kind,
@@ -54,6 +59,8 @@ fn parse(text: &str, fleet: usize) -> Result<Vec<Hit>> {
             began: since_start(began - clock_error_s)?,
             in_force: since_start(in_force + clock_error_s)?,
             ended: ended.map(|ended| since_start(ended - clock_error_s)).transpose()?,
+            requests,
+            status,
         })
     };
     let mut hits = faults.into_iter().map(hit).collect::<Result<Vec<_>>>()?;
@@ -73,6 +80,13 @@ mod tests {
         let [hit] = &parse(FREEZE, 3).unwrap()[..] else { panic!("there is one fault") };
         let seconds = [hit.began, hit.in_force, hit.ended.unwrap()].map(|at| at.as_secs_f64());
         assert_eq!(seconds, [9.75, 10.75, 24.75]);
+    }
+
+    #[test]
+    fn bucket_errors_must_say_which_requests_they_failed() {
+        assert!(parse(&FREEZE.replace("'freeze'", "'bucket_errors'"), 3).is_err());
+        let of_writes = FREEZE.replace("'freeze'", "'bucket_errors'\nrequests = 'writes'");
+        assert!(parse(&of_writes, 3).unwrap()[0].isolates());
     }
 
     #[test]

@@ -6,6 +6,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use roost_bucket::Requests;
 use serde::{Deserialize, Serialize};
 
 /// For this long after a fault, a node that it hit may lose its term without blame.
@@ -27,17 +28,28 @@ pub enum FaultKind {
     ClockJump,
     FullDisk,
     LoadSpike,
+    PowerCut,
+    SlowRoute,
+    BucketErrors,
+    HungDisk,
+    Stutter,
 }
 
 impl FaultKind {
     /// Whether the nodes it names may rightly lose their terms to it.
     pub fn strikes_nodes(self) -> bool {
-        self.isolates() || matches!(self, Self::Kill | Self::Drain | Self::CutPeers)
+        let silences = matches!(self, Self::Freeze | Self::Cut | Self::CutBucket | Self::CutPeers);
+        silences || self.ends_process() || self.degrades()
     }
 
-    /// Whether the nodes it names live on, but cannot write to the bucket.
-    pub fn isolates(self) -> bool {
-        matches!(self, Self::Freeze | Self::Cut | Self::CutBucket)
+    pub fn ends_process(self) -> bool {
+        matches!(self, Self::Kill | Self::Drain | Self::PowerCut)
+    }
+
+    /// Whether it is a gray failure: its nodes go on answering their peers, and may do some of their
+    /// work, or all. So it does not say when they leave the fleet, nor whether they do.
+    pub fn degrades(self) -> bool {
+        matches!(self, Self::SlowRoute | Self::BucketErrors | Self::HungDisk | Self::Stutter)
     }
 }
 
@@ -58,9 +70,32 @@ pub struct Hit {
     pub in_force: Duration,
     /// Nothing had been undone before this moment. `None` if it lasted to the end.
     pub ended: Option<Duration>,
+    /// Which requests `bucket_errors` failed, and with what.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub requests: Option<Requests>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub status: Option<u16>,
 }
 
-/// A node found its term sealed by a peer.
+impl Hit {
+    /// Whether its nodes live on, but cannot write to the bucket.
+    pub fn isolates(&self) -> bool {
+        matches!(self.kind, FaultKind::Freeze | FaultKind::Cut | FaultKind::CutBucket)
+            || self.requests.is_some_and(|requests| requests.includes(Requests::Writes))
+    }
+}
+
+/// One term of a node, as the fleet listed it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Membership {
+    pub node: usize,
+    /// When any node was first seen to list it.
+    pub joined: Duration,
+    /// When any node was first seen to have dropped it.
+    pub left: Option<Duration>,
+}
+
+/// A node found its term sealed by a peer, or gave it up without having been told to drain.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TermLoss {
     pub node: usize,
@@ -84,6 +119,9 @@ pub struct Timeline {
     pub term_losses: Vec<TermLoss>,
     /// In the order in which they were seen.
     pub shed_changes: Vec<ShedChange>,
+    /// In the order in which they began. Empty if nobody watched the fleet.
+    #[serde(default)]
+    pub memberships: Vec<Membership>,
 }
 
 impl Timeline {
@@ -120,11 +158,8 @@ impl Timeline {
     pub fn healthy_takeovers(&self) -> impl Iterator<Item = &TermLoss> {
         self.term_losses.iter().filter(|loss| {
             !self.hits_on(loss.node).any(|hit| {
-                // A kill or a drain is over at once: the process that follows is a healthy one.
-                let over = match hit.kind {
-                    FaultKind::Kill | FaultKind::Drain => Some(hit.in_force),
-                    _ => hit.ended,
-                };
+                // The end of a process is over at once: the one that follows is a healthy one.
+                let over = if hit.kind.ends_process() { Some(hit.in_force) } else { hit.ended };
                 hit.began <= loss.at && over.is_none_or(|over| loss.at <= over + EXCUSE)
             })
         })
@@ -146,6 +181,8 @@ mod tests {
             began: s(began),
             in_force: s(began),
             ended: ended.map(s),
+            requests: None,
+            status: None,
         }
     }
 
@@ -165,6 +202,17 @@ mod tests {
         assert!(is_healthy(freeze(), 1, 9));
         assert!(is_healthy(freeze(), 0, 20));
         assert!(is_healthy(hit(FaultKind::Kill, &[1], 10, Some(70)), 1, 75));
+        assert!(is_healthy(hit(FaultKind::PowerCut, &[1], 10, Some(70)), 1, 75));
+    }
+
+    #[test]
+    fn a_degraded_node_may_lose_its_term_but_its_peers_may_not() {
+        use FaultKind::*;
+        for kind in [SlowRoute, BucketErrors, HungDisk, Stutter] {
+            assert!(!is_healthy(hit(kind, &[1], 10, Some(55)), 1, 50), "{kind}");
+            assert!(is_healthy(hit(kind, &[1], 10, Some(55)), 1, 86), "{kind}");
+            assert!(is_healthy(hit(kind, &[1], 10, Some(55)), 0, 50), "{kind}");
+        }
     }
 
     #[test]

@@ -11,7 +11,7 @@ use crate::timeline::Hit;
 pub fn check(subject: &Subject, ownership: &Ownership, lease_s: f64, findings: &mut Findings) {
     check_epochs_rise(subject, findings);
     let lease = Duration::from_secs_f64(lease_s);
-    for blow in ownership.blows.iter().filter(|blow| blow.hit.kind.isolates()) {
+    for blow in ownership.blows.iter().filter(|blow| blow.hit.isolates()) {
         if let Victim::CertainOwner(epoch) = blow.victim {
             check_isolation(subject, ownership, blow.hit, epoch, lease, findings);
         }

@@ -6,6 +6,7 @@
 //! Otherwise it is one of a few, and a fault counts as a hit only if the epoch then changed.
 //!
 //! A home is what the fleet's own placement says, given who was up and how much each was shedding.
+//! Both are observed, since a node may give up its term by itself, and return when it sees fit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
@@ -14,7 +15,7 @@ use std::time::Duration;
 use roost_format::EntityName;
 use roost_protocol::placement::Placement;
 
-use super::recovery::FAILOVER_LIMIT;
+use super::recovery::{FAILOVER_LIMIT, degraded_until};
 use super::subject::Subject;
 use crate::history::Time;
 use crate::timeline::{FaultKind, Hit, Timeline};
@@ -22,8 +23,9 @@ use crate::timeline::{FaultKind, Hit, Timeline};
 /// How long a node that is back may take to become a home again in the eyes of all its peers.
 const SETTLING: Duration = Duration::from_secs(10);
 
-/// A node reports a lost term some time after the loss, and so may have been away this long before.
-const UNNOTICED: Duration = Duration::from_secs(30);
+/// How long after a node came or went the lab may first have seen it. Dating a change too early is
+/// harmless, since [`SETTLING`] allows for the old homes a while longer.
+const SEEN_LATE: Duration = Duration::from_secs(2);
 
 /// The homes of all names over the run.
 pub struct Homes {
@@ -108,11 +110,14 @@ impl Homes {
         let homes = |from, to| self.between(&subject.history.name, timeline, from, to);
         let began = Time::from(hit.began);
         let first_due = subject.history.requests.first()?.due;
-        if first_due > began + FAILOVER_LIMIT {
-            return None;
-        }
         let is_struck = |node: &usize| hit.nodes.contains(node);
-        let was_home = homes(began.saturating_sub(SETTLING), began).iter().any(is_struck);
+        let was_home_at = |at: Time| homes(at.saturating_sub(SETTLING), at).iter().any(is_struck);
+        if first_due > began + FAILOVER_LIMIT {
+            // By then a failover is over, but a degraded node may still be taking in sleepers.
+            let woke_there = first_due <= degraded_until(hit) && was_home_at(first_due);
+            return woke_there.then_some(Victim::LikelyOwner);
+        }
+        let was_home = was_home_at(began);
 
         let Some(index) = tenures.iter().rposition(|tenure| tenure.first_seen <= began) else {
             // It was waking, or about to, so its home was its owner or about to be.
@@ -168,20 +173,26 @@ fn absences(nodes: usize, first_fleet: usize, timeline: &Timeline) -> Vec<(usize
             let join = joins.find(|hit| hit.nodes.contains(&node));
             absences.push((node, Time::START..join.map_or(Time::NEVER, |hit| hit.began.into())));
         }
-        for hit in timeline.hits_on(node) {
+        absences.extend(seen_absences(node, timeline).map(|away| (node, away)));
+        // A degraded node may well stay. Only if nobody watched must it be supposed to have left.
+        let is_watched = !timeline.memberships.is_empty();
+        for hit in timeline.hits_on(node).filter(|hit| !(hit.kind.degrades() && is_watched)) {
             absences.push((node, hit.began.into()..hit.ended.map_or(Time::NEVER, Time::from)));
         }
     }
-    for loss in timeline.healthy_takeovers() {
-        // Whether it was still a home is unknown, so it is made to come and go too fast to be certain of.
-        let noticed = Time::from(loss.at);
-        let mut until = noticed;
-        while until > noticed.saturating_sub(UNNOTICED) {
-            absences.push((loss.node, until.saturating_sub(SETTLING / 2)..until));
-            until = until.saturating_sub(SETTLING);
-        }
-    }
     absences
+}
+
+/// The gaps between a node's terms, as the fleet listed them.
+fn seen_absences(node: usize, timeline: &Timeline) -> impl Iterator<Item = Range<Time>> {
+    let terms = move || timeline.memberships.iter().filter(move |term| term.node == node);
+    let next_joins = terms().skip(1).map(|next| Some(next.joined)).chain([None]);
+    terms().zip(next_joins).filter_map(|(term, back)| {
+        // A term that was never seen to end was over, at the latest, when the next began.
+        let left = term.left.into_iter().chain(back).min()?;
+        let back = back.map_or(Time::NEVER, |back| Time::from(back).saturating_sub(SEEN_LATE));
+        Some(Time::from(left).saturating_sub(2 * SEEN_LATE)..back)
+    })
 }
 
 fn tenures(subject: &Subject) -> Vec<Tenure> {

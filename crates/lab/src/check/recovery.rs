@@ -1,4 +1,8 @@
 //! P5: an entity is back within 20 s of the latest fault to hit its owner or its heir.
+//!
+//! An owner that is degraded may serve one request and fail the next, so a write that it
+//! acknowledges proves nothing about the rest. For as long as such a fault lasts, no request may
+//! wait longer than a failover.
 
 use std::time::Duration;
 
@@ -17,11 +21,14 @@ pub fn check(
     timeline: &Timeline,
     findings: &mut Findings,
 ) {
+    let mut degraded = Time::START;
     for (index, blow) in ownership.blows.iter().enumerate() {
         let next_blow = ownership.blows.get(index + 1);
         let until = next_blow.map_or(Time::NEVER, |next| next.hit.began.into());
+        degraded = degraded.max(degraded_until(blow.hit));
         let failover = Failover::new(subject, timeline, blow.hit, until);
-        if let Some(late) = failover.refused_past_the_limit().or_else(|| failover.kept_waiting()) {
+        let late = failover.refused_past_the_limit().or_else(|| failover.kept_waiting(degraded));
+        if let Some(late) = late {
             findings.add(Rule::SlowFailover, || {
                 let Hit { kind, nodes, .. } = blow.hit;
                 format!(
@@ -32,6 +39,11 @@ pub fn check(
             });
         }
     }
+}
+
+/// Until when the fault leaves its nodes degraded: the start of the run, if it is of another kind.
+pub fn degraded_until(hit: &Hit) -> Time {
+    if hit.kind.degrades() { hit.ended.map_or(Time::NEVER, Time::from) } else { Time::START }
 }
 
 /// The time from one fault to the next, for one entity.
@@ -72,8 +84,8 @@ impl<'a> Failover<'a> {
     }
 
     /// A request that this failover caught, and that waited out the whole limit, refused or not.
-    fn kept_waiting(&self) -> Option<RequestNo> {
-        let caught_until = self.deadline.max(self.back);
+    fn kept_waiting(&self, degraded_until: Time) -> Option<RequestNo> {
+        let caught_until = self.deadline.max(self.back).max(degraded_until);
         let mut timed = self.subject.requests().filter(|(_, request)| request.role.is_timed());
         let late = timed.find(|(_, request)| {
             let (from, to) = (request.due.max(self.began), request.done.min(self.until));

@@ -1,5 +1,6 @@
 //! An honest history passes, and each rule has a doctored one that must fail it.
 
+mod degraded;
 mod shedding;
 mod story;
 

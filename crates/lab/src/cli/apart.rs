@@ -79,6 +79,8 @@ pub struct Watch {
     /// The nodes' client addresses, in the order of their names
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = resolve, required = true)]
     nodes: Vec<SocketAddr>,
+    #[command(flatten)]
+    names: Names,
     /// When warm-up begins
     #[arg(long, value_name = "UNIX_SECONDS")]
     start_at: u64,
@@ -170,10 +172,11 @@ impl Watch {
         let (workload, _) = self.workload.read()?;
         let nodes = workload.nodes_ever();
         ensure!(self.nodes.len() == nodes, "the workload has {nodes} nodes");
+        let names = self.names.of(&workload)?;
         let (start, stop) = (instant_of(self.start_at)?, CancellationToken::new());
         let watch = async {
             Control::new(self.test_bucket).set_config(&workload.bucket).await?;
-            Watched::watch(self.test_bucket, &self.nodes, start, &stop).await
+            Watched::watch(self.test_bucket, &names, &self.nodes, start, &stop).await
         };
         let end = async {
             tokio::time::sleep_until((start + workload.length() + WATCH_TRAIL).into()).await;

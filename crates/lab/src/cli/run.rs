@@ -139,7 +139,7 @@ impl Run<'_> {
         let nodes = steps::load_nodes(&fleet.names(), &fleet.client_addresses());
         let options = load::Options { nodes, start, part: load::Part::WHOLE, threads: None };
         let (progress, load_over) = (load::Progress::default(), CancellationToken::new());
-        let injector = Injector::new(fleet, start);
+        let injector = Injector::new(workload, fleet, start);
 
         let (history, watched) = std::thread::scope(|scope| {
             let load = scope.spawn(|| {
@@ -150,7 +150,7 @@ impl Run<'_> {
                 let watched = sample::watch(fleet, start, troubles, &load_over).await;
                 watched.inspect_err(|_| progress.stop())
             };
-            let inflict = load_over.run_until_cancelled(injector.run(workload, troubles));
+            let inflict = load_over.run_until_cancelled(injector.run(troubles));
             let (watched, _) = runtime.block_on(async { tokio::join!(watch, inflict) });
             (load.join(), watched)
         });

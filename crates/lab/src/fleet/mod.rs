@@ -1,12 +1,12 @@
 //! A bucket and its nodes, as real processes on this machine.
 
-mod clock;
 mod disk;
 mod janitor;
 mod network;
 mod node;
 mod process;
 mod proxy;
+mod shim;
 pub mod usage;
 
 use std::net::SocketAddr;
@@ -15,14 +15,14 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::try_join_all;
+use futures::future::{select_ok, try_join_all};
 use parking_lot::Mutex;
 use roost_bucket::{BucketConfig, Control};
+use roost_format::EntityName;
 use rustix::process::Signal;
 use serde::Deserialize;
 use tokio::net::TcpListener;
 
-use self::clock::WallClock;
 pub use self::disk::DiskCopy;
 use self::janitor::Janitor;
 use self::network::Network;
@@ -30,6 +30,7 @@ pub use self::node::Node;
 use self::process::Process;
 pub use self::proxy::Cut;
 use self::proxy::Links;
+use self::shim::Shim;
 use crate::http::Http;
 use crate::timeline::FaultKind;
 use crate::workload::Workload;
@@ -37,6 +38,8 @@ use crate::workload::Workload;
 pub const BUCKET_NAME: &str = "lab";
 
 const START_LIMIT: Duration = Duration::from_secs(90);
+/// A database has no owner for a moment whenever it moves.
+const OWNER_LIMIT: Duration = Duration::from_secs(10);
 const POLL_PAUSE_MAX: Duration = Duration::from_millis(100);
 /// A budget, in requests a second, that no node will come near.
 const NO_BUDGET: f64 = 1e6;
@@ -53,7 +56,9 @@ pub struct Paths {
 /// A node's answer to `GET /fleet`.
 #[derive(Deserialize)]
 pub struct View {
-    nodes: Vec<Member>,
+    /// `None` while the node is out of the fleet.
+    pub term: Option<String>,
+    pub nodes: Vec<Member>,
     pub terms_lost: u64,
     shed: f64,
 }
@@ -69,8 +74,15 @@ impl View {
 }
 
 #[derive(Deserialize)]
-struct Member {
-    name: String,
+pub struct Member {
+    pub name: String,
+    pub term: String,
+}
+
+/// A node's answer to `GET /db/NAME`.
+#[derive(Deserialize)]
+struct Description {
+    owner: Option<String>,
 }
 
 /// Dropping it kills its processes and removes its data.
@@ -109,7 +121,8 @@ impl Fleet {
         bucket.wait_ready(START_LIMIT).await.with_context(|| format!("see {}", log.display()))?;
 
         let cores = std::thread::available_parallelism()?.get();
-        let threads_per_node = (cores / workload.fleet.nodes).max(1);
+        let fair_share = (cores / workload.fleet.nodes).max(1);
+        let threads_per_node = workload.fleet.threads.unwrap_or(fair_share);
         let cuts_peers = workload.faults.iter().any(|fault| {
             matches!(fault.kind, FaultKind::Cut | FaultKind::CutPeers | FaultKind::CutLink)
         });
@@ -177,7 +190,7 @@ impl Fleet {
         for node in &self.nodes {
             node.ended().await?;
             node.wipe()?;
-            node.free_disk();
+            node.mend_disk()?;
         }
         self.set_cuts(Vec::new());
         self.bucket.lift_all().await?;
@@ -204,6 +217,24 @@ impl Fleet {
 
     pub async fn view(&self, node: &Node) -> Result<View> {
         View::of(&self.http, node.addresses.client).await
+    }
+
+    /// The index of the node that owns `database`, according to the first node that can say.
+    pub async fn owner_of(&self, database: &EntityName) -> Result<usize> {
+        let ask = async |node: &Node| {
+            let reply = self.http.get(node.addresses.client, &format!("/db/{database}")).await?;
+            let Description { owner } = serde_json::from_slice(&reply)?;
+            let is_owner = |node: &Node| Some(&node.name) == owner.as_ref();
+            self.nodes.iter().position(is_owner).context("it has no owner")
+        };
+        let mut owner = None;
+        let is_found = async || {
+            let asks = self.nodes.iter().map(|node| Box::pin(ask(node)));
+            owner = select_ok(asks).await.ok().map(|(owner, _)| owner);
+            Ok(owner.is_some())
+        };
+        let found = until(OWNER_LIMIT, is_found).await;
+        found.ok().and(owner).with_context(|| format!("no node owns {database}"))
     }
 
     pub fn bucket_cpu(&self) -> Duration {
@@ -280,13 +311,12 @@ fn lay_out_nodes(
 ) -> Result<Vec<Node>> {
     let lay_out = |index| {
         let name = node_name(index);
-        let jumps = workload
-            .faults
-            .iter()
-            .any(|f| f.kind == FaultKind::ClockJump && f.nodes.contains(&index));
-        let clock = jumps.then(|| WallClock::new(data, &name)).transpose()?;
-        let (data, log) = (data.join(&name), logs.join(format!("{name}.log")));
-        Ok(Node::new(name, network.node(index)?, data, log, clock))
+        let may_suffer =
+            |kind| workload.faults.iter().any(|fault| fault.kind == kind && fault.may_hit(index));
+        let (disk, log) = (data.join(&name), logs.join(format!("{name}.log")));
+        let clock = may_suffer(FaultKind::ClockJump).then(|| Shim::wall_clock(data, &name));
+        let hangs = may_suffer(FaultKind::HungDisk).then(|| Shim::disk(data, &name, &disk));
+        Ok(Node::new(name, network.node(index)?, disk, log, clock.transpose()?, hangs.transpose()?))
     };
     (0..workload.nodes_ever()).map(lay_out).collect()
 }

@@ -2,28 +2,31 @@
 
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::clock::WallClock;
 use super::disk::{self, Disk, DiskCopy};
 use super::network::Addresses;
 use super::process::Process;
+use super::shim::Shim;
 use super::{until, usage};
 
 /// How long a node may take to obey a signal, a drain included.
 const SIGNAL_LIMIT: Duration = Duration::from_secs(60);
+/// How long a new process may take to load its libraries.
+const LOADING: Duration = Duration::from_secs(1);
 
 pub struct Node {
     pub name: String,
     pub addresses: Addresses,
     disk: Disk,
     pub(super) log: PathBuf,
-    clock: Option<Mutex<WallClock>>,
+    clock: Option<Mutex<Shim>>,
+    disk_hangs: Option<Mutex<Shim>>,
     state: Mutex<State>,
 }
 
@@ -44,10 +47,17 @@ impl State {
 
 struct Life {
     process: Process,
+    began: Instant,
     told_to_end: bool,
     /// Freezes may overlap, and the last to end thaws the node.
     freezes: u32,
     _proxy: Option<AbortOnDropHandle<()>>,
+}
+
+impl Life {
+    fn is_settled(&self) -> bool {
+        !self.told_to_end && self.began.elapsed() > LOADING
+    }
 }
 
 impl Node {
@@ -56,10 +66,19 @@ impl Node {
         addresses: Addresses,
         data: PathBuf,
         log: PathBuf,
-        clock: Option<WallClock>,
+        clock: Option<Shim>,
+        disk_hangs: Option<Shim>,
     ) -> Self {
-        let (disk, clock) = (Disk::new(data), clock.map(Mutex::new));
-        Self { name, addresses, disk, log, clock, state: Mutex::default() }
+        let (clock, disk_hangs) = (clock.map(Mutex::new), disk_hangs.map(Mutex::new));
+        Self {
+            name,
+            addresses,
+            disk: Disk::new(data),
+            log,
+            clock,
+            disk_hangs,
+            state: Mutex::default(),
+        }
     }
 
     /// Adds what makes `roost serve` this node.
@@ -73,8 +92,8 @@ impl Node {
             .arg(&self.disk.path)
             // This is how the bucket tells its callers apart.
             .env("AWS_ACCESS_KEY_ID", &self.name);
-        if let Some(clock) = &self.clock {
-            clock.lock().install(command);
+        for shim in self.clock.iter().chain(&self.disk_hangs) {
+            shim.lock().install(command);
         }
     }
 
@@ -84,7 +103,13 @@ impl Node {
         proxy: Option<AbortOnDropHandle<()>>,
     ) -> Result<()> {
         let mut state = self.state.lock();
-        state.life = Some(Life { process, told_to_end: false, freezes: 0, _proxy: proxy });
+        state.life = Some(Life {
+            process,
+            began: Instant::now(),
+            told_to_end: false,
+            freezes: 0,
+            _proxy: proxy,
+        });
         state.lives += 1;
         state.limit_files()
     }
@@ -150,11 +175,20 @@ impl Node {
     }
 
     pub fn jump_clock(&self, seconds: f64) -> Result<()> {
-        let mut clock = self.clock.as_ref().context("the node has no clock of its own")?.lock();
-        if let Some(pid) = self.pid() {
-            clock.ensure_used_by(pid)?;
-        }
-        clock.jump(seconds)
+        self.steer(self.clock.as_ref(), (seconds * 1e9) as i64)
+    }
+
+    /// Adds a fault that keeps the disk hung, through restarts too, or takes one away.
+    pub fn hang_disk(&self, change: i64) -> Result<()> {
+        self.steer(self.disk_hangs.as_ref(), change)
+    }
+
+    fn steer(&self, shim: Option<&Mutex<Shim>>, change: i64) -> Result<()> {
+        let mut shim = shim.context("the node was not prepared for this fault")?.lock();
+        shim.add(change)?;
+        // A process that is just starting or ending has nothing mapped.
+        let settled = self.with_life(|life| life.process.pid().filter(|_| life.is_settled()));
+        settled.flatten().map_or(Ok(()), |pid| shim.ensure_used_by(pid))
     }
 
     pub fn wipe(&self) -> Result<()> {
@@ -176,8 +210,10 @@ impl Node {
         state.limit_files()
     }
 
-    pub(super) fn free_disk(&self) {
+    /// Ends every fault that fills or hangs the disk.
+    pub(super) fn mend_disk(&self) -> Result<()> {
         self.state.lock().disk_fills = 0;
+        self.disk_hangs.as_ref().map_or(Ok(()), |shim| shim.lock().reset())
     }
 
     fn idle_disk(&self) -> Result<&Disk> {

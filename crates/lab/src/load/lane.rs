@@ -59,7 +59,7 @@ impl<'a> Lane<'a> {
     }
 
     pub async fn run(self, max_in_flight: usize) -> Vec<EntityHistory> {
-        let mut probes = Probes::planned(self.shared.workload, self.share);
+        let mut probes = Probes::planned(self.shared.workload, &self.shared.names, self.share);
         // A job ends at most a minute or so after it was due, which bounds this queue.
         let mut waiting = VecDeque::new();
         let mut in_flight = FuturesUnordered::new();

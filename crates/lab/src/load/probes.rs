@@ -1,9 +1,10 @@
-//! When probes are due: requests aimed at a node that is frozen or cut off, which the balancer
+//! When probes are due: requests aimed at a node that is frozen, cut off or degraded, which the balancer
 //! would spare it. They give a stale owner every chance to say something wrong.
 
 use std::time::Duration;
 
 use super::roster::Share;
+use crate::data::Names;
 use crate::history::{NodeNo, Op, Time};
 use crate::timeline::FaultKind;
 use crate::workload::Workload;
@@ -26,17 +27,18 @@ pub struct Probes {
 }
 
 impl Probes {
-    pub fn planned(workload: &Workload, share: Share) -> Vec<Self> {
+    pub fn planned(workload: &Workload, names: &Names, share: Share) -> Vec<Self> {
         let gap_s = 1.0 / (PER_NODE_S * share.fraction());
         let stagger_s = gap_s * share.lane as f64 / share.lanes as f64;
         let mut all = Vec::new();
         for fault in &workload.faults {
-            let cuts_peers = matches!(fault.kind, FaultKind::CutPeers | FaultKind::CutLink);
-            let Some(for_s) = fault.for_s.filter(|_| fault.kind.isolates() || cuts_peers) else {
-                continue;
-            };
+            let may_go_stale = fault.kind.strikes_nodes() || fault.kind == FaultKind::CutLink;
+            let Some(for_s) = fault.for_s.filter(|_| may_go_stale) else { continue };
+            // The load cannot know whom `owner_of` will strike, so it goes by the first home.
+            let aim = fault.owner_of.as_ref().and_then(|group| workload.first_database_of(group));
+            let likely_owner = aim.map(|id| names.first_home(&names.of(id)));
             let at_s = workload.warmup_s + fault.at_s;
-            all.extend(fault.nodes.iter().map(|&node| Self {
+            all.extend(fault.nodes.iter().chain(&likely_owner).map(|&node| Self {
                 node: node as NodeNo,
                 next: Time::from_secs(at_s - LEAD_S + stagger_s),
                 end: Time::from_secs(at_s + for_s + TRAIL_S).min(workload.length().into()),

@@ -61,6 +61,10 @@ pub struct Clients {
     small_wakes: Waits,
     large_wakes: Waits,
     bystander_commits: Waits,
+    /// Of the timed part.
+    first_quarter_commits: Waits,
+    last_quarter_commits: Waits,
+    moved_databases: usize,
     moved_wait_max_ms: Option<f64>,
     failures: BTreeMap<Failure, u64>,
 }
@@ -94,6 +98,7 @@ impl Clients {
             steps: vec![Tally::default(); (length_s / step_s) as usize],
             timed_from: workload.warmup().into(),
             timed_to: workload.length().into(),
+            moved_databases: moved.iter().filter(|&&moved| moved).count(),
             groups: vec![Tally::default(); workload.groups.len()],
             ..Self::default()
         };
@@ -135,6 +140,12 @@ impl Clients {
         }
         if request.op.is_write() {
             self.kinds.entry((group, request.op)).or_default().add(request.wait());
+            let quarter = self.timed_to.since(self.timed_from) / 4;
+            if request.due < self.timed_from + quarter {
+                self.first_quarter_commits.add(request.wait());
+            } else if request.due + quarter >= self.timed_to {
+                self.last_quarter_commits.add(request.wait());
+            }
         }
         if request.op.is_write() && !moved {
             self.bystander_commits.add(request.wait());
@@ -200,9 +211,12 @@ impl Clients {
         figures.add("unanswered", self.unanswered as f64);
         add_tally("", &mut all, workload, figures);
         figures.add("commit_p999_ms", all.commit_waits.quantile(0.999));
+        let [first, last] = [&mut self.first_quarter_commits, &mut self.last_quarter_commits];
+        figures.add("commit_p99_drift", last.quantile(0.99) / first.quantile(0.99));
         figures.add("worst_group_commit_p99_ms", group_p99s.fold(f64::NAN, f64::max));
         figures.add("bystander_commit_p99_ms", self.bystander_commits.quantile(0.99));
         figures.add("wait_max_ms", self.longest.first().map_or(f64::NAN, |wait| wait.ms));
+        figures.add("moved_databases", self.moved_databases as f64);
         figures.add("moved_wait_max_ms", self.moved_wait_max_ms.unwrap_or(f64::NAN));
         figures.add("generator_lag_p99_ms", self.lags.quantile(0.99));
         add_percentiles("wake_small", &mut self.small_wakes, figures);
@@ -289,6 +303,13 @@ mod tests {
     }
 
     #[test]
+    fn drift_sets_the_last_quarter_of_the_timed_part_against_the_first() {
+        let commit = |(due_s, wait_s)| request(Op::Append, Role::Load, due_s, due_s + wait_s);
+        let commits = [(2.0, 9.0), (14.0, 0.25), (15.0, 9.0), (36.0, 9.0), (37.0, 0.75)];
+        assert_eq!(figures(vec![(false, commits.map(commit).into())])("commit_p99_drift"), 3.0);
+    }
+
+    #[test]
     fn moved_entities_and_bystanders_are_kept_apart() {
         let lost =
             Request { outcome: Outcome::Unanswered, ..request(Op::Append, Role::Load, 5.0, 65.0) };
@@ -297,6 +318,7 @@ mod tests {
             (false, vec![request(Op::Append, Role::Load, 5.0, 5.25)]),
         ]);
         assert_eq!(figure("unanswered"), 1.0);
+        assert_eq!(figure("moved_databases"), 1.0);
         assert_eq!(figure("moved_wait_max_ms"), f64::INFINITY);
         assert_eq!(figure("bystander_commit_p99_ms"), 250.0);
     }

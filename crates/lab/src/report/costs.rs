@@ -5,11 +5,12 @@ use std::time::Duration;
 use super::clients::add_percentiles;
 use super::figures::Figures;
 use super::waits::Waits;
-use crate::sample::{Observations, Usage};
+use crate::sample::{Observations, Sample, Usage};
 use crate::workload::Workload;
 
 /// The first parts of the fleet's keys.
 pub const KEY_KINDS: [&str; 6] = ["log", "entities", "layers", "packs", "terms", "members"];
+const KB: f64 = 1e3;
 pub const MB: f64 = 1e6;
 /// Memory and disk are in the unit of `--cache-mb` and `--disk-mb`.
 pub const MIB: f64 = (1 << 20) as f64;
@@ -50,12 +51,20 @@ pub fn add_figures(
         let traffic = last.traffic_of(kind) - first.traffic_of(kind);
         figures.add(format!("bucket_{kind}_writes_per_s"), per_s(traffic.writes()));
     }
+    let segments = (last.traffic_of("log") - first.traffic_of("log")).puts;
+    figures.add("bucket_upkeep_writes_per_s", per_s(traffic.writes() - segments));
     figures.add("bucket_deletes_per_s", per_s(traffic.deleted_keys));
     figures.add("bucket_lists_per_s", per_s(traffic.lists));
     figures.add("bucket_reads_per_s", per_s(traffic.reads()));
     figures.add("bucket_throttled_fraction", ratio(traffic.throttled as f64, requests as f64));
+    let proxy_errors = if seconds > 0.0 { traffic.proxy_errors as f64 } else { f64::NAN };
+    figures.add("bucket_proxy_errors", proxy_errors);
     figures.add("bucket_mb_per_s", per_s(traffic.bytes_in + traffic.bytes_out) / MB);
     figures.add("bucket_writes_per_commit", ratio(per_s(traffic.writes()), commits_per_s));
+    let kb_per_commit = |bytes| ratio(per_s(bytes) / KB, commits_per_s);
+    figures.add("bucket_kb_written_per_commit", kb_per_commit(traffic.bytes_in));
+    figures.add("bucket_kb_read_per_commit", kb_per_commit(traffic.bytes_out));
+    figures.add("usd_per_hour", micro_usd_per_s * 3_600.0 / 1e6);
     figures.add("usd_per_million_commits", ratio(micro_usd_per_s, commits_per_s));
     figures.add("log_objects_growth", ratio(last.log_objects as f64, middle.log_objects as f64));
     let stored_bytes = seen.stored_bytes.map_or(f64::NAN, |bytes| bytes as f64);
@@ -64,12 +73,22 @@ pub fn add_figures(
     let node_cores = cores(|usage| usage.nodes_cpu);
     let mib = |bytes: Option<u64>| bytes.map_or(f64::NAN, |bytes| bytes as f64 / MIB);
     figures.add("node_cpu_us_per_request", ratio(node_cores * 1e6, requests_per_s));
+    figures.add("node_cpu_imbalance", cpu_imbalance(&first, &last));
     let peaks = seen.samples.iter().filter_map(|sample| Some(sample.usage?.rss_bytes_peak));
     figures.add("node_rss_mb_max", mib(peaks.max()));
     figures.add("node_disk_mb_max", mib(seen.disks.iter().map(|disk| disk.bytes_max).max()));
     figures.add("node_cpu_cores", node_cores);
     figures.add("bucket_cpu_cores", cores(|usage| usage.bucket_cpu));
     figures.add("generator_cpu_cores", cores(|usage| usage.generator_cpu));
+}
+
+/// The busiest node's CPU time over the mean, of the nodes that ran at all.
+fn cpu_imbalance(first: &Sample, last: &Sample) -> f64 {
+    let used =
+        last.node_cpus.iter().zip(&first.node_cpus).map(|(to, from)| to.saturating_sub(*from));
+    let used: Vec<f64> = used.filter(|cpu| !cpu.is_zero()).map(|cpu| cpu.as_secs_f64()).collect();
+    let busiest = used.iter().copied().fold(0.0, f64::max);
+    ratio(busiest * used.len() as f64, used.iter().sum())
 }
 
 /// A share of nothing is no figure at all.
@@ -82,7 +101,6 @@ mod tests {
     use roost_bucket::Traffic;
 
     use super::*;
-    use crate::sample::Sample;
 
     #[test]
     fn costs_cover_only_the_timed_part_and_deletes_are_writes_but_free() {
@@ -90,17 +108,19 @@ mod tests {
         let sample = |second: u64| {
             let busy_s = second.clamp(3, 48);
             let (puts, gets, deleted_keys) = (100 * busy_s, 250 * busy_s, 50 * busy_s);
+            let (bytes_in, bytes_out) = (4_000_000 * busy_s, 500_000 * busy_s);
             Sample {
                 at: Duration::from_secs(second),
                 traffic: [(
                     "log".into(),
-                    Traffic { puts, gets, deleted_keys, ..Traffic::default() },
+                    Traffic { puts, gets, deleted_keys, bytes_in, bytes_out, ..Traffic::default() },
                 )]
                 .into(),
                 usage: Some(Usage {
                     nodes_cpu: Duration::from_millis(500 * busy_s),
                     ..Usage::default()
                 }),
+                node_cpus: [375, 125, 0].map(|ms| Duration::from_millis(ms * busy_s)).into(),
                 ..Sample::default()
             }
         };
@@ -114,5 +134,10 @@ mod tests {
         assert_eq!(figures.get("bucket_writes_per_commit").0, 0.15);
         assert_eq!(figures.get("usd_per_million_commits").0, 0.6);
         assert_eq!(figures.get("node_cpu_us_per_request").0, 200.0);
+        assert_eq!(figures.get("bucket_upkeep_writes_per_s").0, 50.0);
+        assert_eq!(figures.get("bucket_kb_written_per_commit").0, 4.0);
+        assert_eq!(figures.get("bucket_kb_read_per_commit").0, 0.5);
+        assert_eq!(figures.get("usd_per_hour").0, 2.16);
+        assert_eq!(figures.get("node_cpu_imbalance").0, 1.5);
     }
 }

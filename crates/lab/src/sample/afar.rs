@@ -28,6 +28,7 @@ impl Watched {
     /// Watches until `stop`.
     pub async fn watch(
         bucket: SocketAddr,
+        names: &[String],
         nodes: &[SocketAddr],
         origin: Instant,
         stop: &CancellationToken,
@@ -39,7 +40,7 @@ impl Watched {
         let (samples, bare_puts, news) = tokio::try_join!(
             each_period(origin, stop, async || Sample::take(&control, origin).await),
             bare_put::probe(bucket, origin, stop),
-            async { Ok(terms::watch(nodes.len(), look, origin, stop).await) },
+            async { Ok(terms::watch(names, look, origin, stop).await) },
         )?;
         let views = join_all((0..nodes.len()).map(&view)).await;
         let silent = (0..nodes.len()).filter(|&node| views[node].is_none()).collect();

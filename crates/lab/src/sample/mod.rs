@@ -2,6 +2,7 @@
 
 mod afar;
 mod bare_put;
+mod members;
 mod stored;
 mod terms;
 
@@ -36,6 +37,8 @@ pub struct Sample {
     pub log_objects: u64,
     /// `None` if the processes are on other machines.
     pub usage: Option<Usage>,
+    /// By node, and likewise empty.
+    pub node_cpus: Vec<Duration>,
 }
 
 /// By the operating system's count.
@@ -91,7 +94,7 @@ impl Sample {
             at: origin.elapsed(),
             log_objects: stats.stored_in("log").objects + stats.stored_in("packs").objects,
             traffic: stats.by_kind,
-            usage: None,
+            ..Self::default()
         })
     }
 
@@ -132,7 +135,8 @@ pub async fn watch(
             troubles.note(node.ensure_no_crash());
         }
         let counts = Sample::take(&fleet.bucket, origin).await?;
-        Ok(Sample { usage: Some(Usage::of(fleet)), ..counts })
+        let node_cpus = fleet.nodes.iter().map(Node::cpu).collect();
+        Ok(Sample { usage: Some(Usage::of(fleet)), node_cpus, ..counts })
     };
     let look = async |node: usize| {
         let node = &fleet.nodes[node];
@@ -143,7 +147,7 @@ pub async fn watch(
         each_period(origin, stop, sample),
         watch_disks(fleet, origin, stop),
         bare_put::probe(fleet.bucket_address(), origin, stop),
-        async { Ok(terms::watch(fleet.nodes.len(), look, origin, stop).await) },
+        async { Ok(terms::watch(&fleet.names(), look, origin, stop).await) },
     )?;
     Ok((Observations { samples, disks, bare_puts, stored_bytes: None }, news))
 }

@@ -1,37 +1,42 @@
-//! Notices when a node loses its term, or changes how much it sheds.
+//! Notices when a node joins the fleet, leaves it, loses its term, or changes how much it sheds.
 
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::PERIOD;
+use super::members::Members;
 use crate::fleet::View;
-use crate::timeline::{Hit, ShedChange, TermLoss, Timeline};
+use crate::timeline::{Hit, Membership, ShedChange, TermLoss, Timeline};
 
 /// What the nodes said of themselves, in the order in which it was heard.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct TermNews {
     pub losses: Vec<TermLoss>,
     pub shed_changes: Vec<ShedChange>,
+    pub memberships: Vec<Membership>,
 }
 
 impl TermNews {
     pub fn beside(self, faults: Vec<Hit>) -> Timeline {
-        Timeline { faults, term_losses: self.losses, shed_changes: self.shed_changes }
+        let Self { losses, shed_changes, memberships } = self;
+        Timeline { faults, term_losses: losses, shed_changes, memberships }
     }
 }
 
 /// `look` gives the number of a node's present life and its view, unless it is dead or frozen.
 /// A loss is dated by the first answer that tells of it.
 pub async fn watch(
-    nodes: usize,
+    names: &[String],
     look: impl AsyncFn(usize) -> Option<(u32, View)>,
     origin: Instant,
     stop: &CancellationToken,
 ) -> TermNews {
+    let (nodes, members) = (names.len(), Mutex::new(Members::new(names)));
     let watch_one = async |node: usize| {
         let mut news = TermNews::default();
         // The count starts again with each life of the node.
@@ -52,6 +57,7 @@ pub async fn watch(
                 news.shed_changes.push(ShedChange { node, shed, after: known_at, by: at });
             }
             (known_lost, known_shed, known_at) = (view.terms_lost, shed, asked);
+            members.lock().hear(node, view, at);
         }
         news
     };
@@ -62,5 +68,6 @@ pub async fn watch(
     }
     all.losses.sort_by_key(|loss| loss.at);
     all.shed_changes.sort_by_key(|change| change.by);
+    all.memberships = members.into_inner().into_memberships();
     all
 }

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
+use roost_bucket::Requests;
 
 use super::{Fault, Workload};
 use crate::timeline::FaultKind;
@@ -23,6 +24,10 @@ const RECOVERY_S: f64 = 5.0;
 const DRAIN_S: f64 = 25.0;
 /// Long enough for the frozen node's term to be sealed and then swept.
 const PAST_THE_SWEEP_S: Range<f64> = 50.0..70.0;
+/// A node that is left degraded for this long would break P5, even where the fault sets in slowly.
+const PAST_THE_LIMIT_S: Range<f64> = 25.0..45.0;
+/// What a proxy answers. The store gives each of these too, and means something else by it.
+const STATUSES: [u16; 8] = [400, 403, 404, 409, 412, 500, 502, 503];
 /// The share of faults that are aimed at a node that already has one.
 const PILE_ON: f64 = 0.25;
 /// The share of faults that hit two nodes at once.
@@ -35,10 +40,11 @@ enum Card {
     KillAndWipe,
     KillAndRestoreOldDisk,
     FreezePastTheSweep,
+    Errors(Requests),
 }
 
 /// Faults are dealt from a shuffled deck, so that even a short run has every kind.
-const DECK: [Card; 20] = {
+const DECK: [Card; 29] = {
     use Card::*;
     use FaultKind::*;
     [
@@ -62,6 +68,15 @@ const DECK: [Card; 20] = {
         Plain(BucketStall),
         Plain(BucketThrottle),
         Plain(LoadSpike),
+        Plain(PowerCut),
+        Plain(SlowRoute),
+        Plain(HungDisk),
+        Plain(Stutter),
+        Errors(Requests::Reads),
+        Errors(Requests::Writes),
+        Errors(Requests::LargeWrites),
+        Errors(Requests::Deletes),
+        Errors(Requests::All),
     ]
 };
 
@@ -123,14 +138,17 @@ impl Dealer {
             Card::Plain(kind) => kind,
             Card::KillAndWipe | Card::KillAndRestoreOldDisk => Kill,
             Card::FreezePastTheSweep => Freeze,
+            Card::Errors(_) => BucketErrors,
         };
         let for_s = match kind {
-            Kill | Drain | Join => None,
+            Kill | Drain | PowerCut | Join => None,
             _ if matches!(card, Card::FreezePastTheSweep) => Some(self.between(PAST_THE_SWEEP_S)),
             // Half of these end just as peers are deciding whether to take over.
             Freeze | Cut | CutBucket | CutPeers if self.rng.random() => {
                 Some(self.between(0.5..6.0))
             }
+            _ if kind.degrades() && self.rng.random() => Some(self.between(PAST_THE_LIMIT_S)),
+            _ if kind.degrades() => Some(self.between(0.5..15.0)),
             BucketStall => Some(self.between(0.5..8.0)),
             _ => Some(self.between(5.0..30.0)),
         };
@@ -140,15 +158,18 @@ impl Dealer {
             }
             BucketThrottle => Some(self.between(0.3..0.8)),
             LoadSpike => Some(self.between(1.5..3.0)),
+            SlowRoute => Some(self.between(1.0..8.0)),
             _ => None,
         };
-        let restart_after_s = matches!(kind, Kill | Drain).then(|| {
+        let requests = if let Card::Errors(requests) = card { Some(requests) } else { None };
+        let status = requests.and_then(|_| STATUSES.choose(&mut self.rng).copied());
+        let restart_after_s = kind.ends_process().then(|| {
             let longest_s = if self.rng.random() { 3.0 } else { 15.0 };
             self.between(0.0..longest_s)
         });
         let old_disk_s =
             matches!(card, Card::KillAndRestoreOldDisk).then(|| self.between(10.0..90.0));
-        let wipe = matches!(card, Card::KillAndWipe);
+        let wipe = matches!(card, Card::KillAndWipe) || kind == PowerCut && self.rng.random();
         let nodes = self.victims(kind, at_s)?;
         Some(Fault {
             at_s,
@@ -159,6 +180,9 @@ impl Dealer {
             old_disk_s,
             restart_after_s,
             factor,
+            requests,
+            status,
+            owner_of: None,
             group: None,
         })
     }
@@ -187,10 +211,11 @@ impl Dealer {
 
     fn allows(&self, new: &Fault) -> bool {
         use FaultKind::*;
+        let is_signal = |kind: FaultKind| kind.ends_process() || matches!(kind, Freeze | Stutter);
         let clashes = |old: &Fault| match (old.kind, new.kind) {
             // Their factors would multiply.
             (BucketThrottle, BucketThrottle) | (LoadSpike, LoadSpike) => true,
-            (Kill | Drain | Freeze, Kill | Drain | Freeze) => {
+            kinds if is_signal(kinds.0) && is_signal(kinds.1) => {
                 old.nodes.iter().any(|node| new.nodes.contains(node))
             }
             _ => false,
@@ -239,11 +264,20 @@ mod tests {
         for faults in (0..200).map(draw) {
             assert_eq!(faults.len(), 100);
             let kinds: BTreeSet<String> = faults.iter().map(|f| f.kind.to_string()).collect();
-            assert_eq!(kinds.len(), 13);
+            assert_eq!(kinds.len(), 18);
             assert!(faults.iter().any(|fault| fault.wipe));
             assert!(faults.iter().any(|fault| fault.old_disk_s.is_some()));
             assert!(faults.iter().any(|fault| fault.for_s >= Some(PAST_THE_SWEEP_S.start)));
         }
+    }
+
+    #[test]
+    fn five_runs_degrade_nodes_in_every_way_for_longer_than_a_failover_may_take() {
+        let faults: Vec<Fault> = (0..5).flat_map(draw).collect();
+        let lasting = faults.iter().filter(|f| f.kind.degrades() && f.for_s > Some(20.0));
+        let ways: BTreeSet<_> = lasting.map(|f| format!("{} {:?}", f.kind, f.requests)).collect();
+        assert_eq!(ways.len(), 8, "{ways:?}");
+        assert!(STATUSES.iter().all(|&status| faults.iter().any(|f| f.status == Some(status))));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! A fault, as a workload plans it.
 
 use anyhow::{Result, ensure};
+use roost_bucket::Requests;
 use serde::Deserialize;
 
 use super::{Workload, is_amount, is_positive};
@@ -15,6 +16,8 @@ pub struct Fault {
     pub kind: FaultKind,
     #[serde(default)]
     pub nodes: Vec<usize>,
+    /// In place of `nodes`: whichever node owns this group's first database when the fault begins.
+    pub owner_of: Option<String>,
     pub for_s: Option<f64>,
     #[serde(default)]
     pub wipe: bool,
@@ -23,26 +26,40 @@ pub struct Fault {
     pub restart_after_s: Option<f64>,
     pub factor: Option<f64>,
     pub group: Option<String>,
+    pub requests: Option<Requests>,
+    pub status: Option<u16>,
 }
 
 impl Fault {
+    pub fn may_hit(&self, node: usize) -> bool {
+        self.owner_of.is_some() || self.nodes.contains(&node)
+    }
+
     pub(super) fn validate(&self, workload: &Workload) -> Result<()> {
         use FaultKind::*;
         let kind = self.kind;
         ensure!((0.0..=workload.duration_s).contains(&self.at_s), "at_s is outside the run");
 
         let hits_nodes = !matches!(kind, BucketStall | BucketThrottle | LoadSpike);
-        let ends_process = matches!(kind, Kill | Drain);
-        let lasts = !matches!(kind, Kill | Drain | Join | ClockJump);
-        let has_factor = matches!(kind, BucketThrottle | ClockJump | LoadSpike);
+        let may_aim = hits_nodes && !matches!(kind, Join | CutLink) && self.nodes.is_empty();
+        let needs_nodes = hits_nodes && self.owner_of.is_none();
+        let ends_process = kind.ends_process();
+        let lasts = !ends_process && !matches!(kind, Join | ClockJump);
+        let has_factor = matches!(kind, BucketThrottle | ClockJump | LoadSpike | SlowRoute);
+        let may_have_old_disk =
+            matches!(kind, Kill | Drain) && !self.wipe && self.owner_of.is_none();
+        let has_errors = kind == BucketErrors;
         for (field, given, needed, allowed) in [
-            ("nodes", !self.nodes.is_empty(), hits_nodes, hits_nodes),
+            ("nodes", !self.nodes.is_empty(), needs_nodes, hits_nodes),
+            ("owner_of", self.owner_of.is_some(), false, may_aim),
             ("for_s", self.for_s.is_some(), lasts, lasts || kind == ClockJump),
             ("factor", self.factor.is_some(), has_factor, has_factor),
             ("wipe", self.wipe, false, ends_process),
-            ("old_disk_s", self.old_disk_s.is_some(), false, ends_process && !self.wipe),
+            ("old_disk_s", self.old_disk_s.is_some(), false, may_have_old_disk),
             ("restart_after_s", self.restart_after_s.is_some(), false, ends_process),
             ("group", self.group.is_some(), false, kind == LoadSpike),
+            ("requests", self.requests.is_some(), has_errors, has_errors),
+            ("status", self.status.is_some(), has_errors, has_errors),
         ] {
             ensure!(given || !needed, "{kind} needs {field}");
             ensure!(allowed || !given, "{kind} takes no {field}");
@@ -53,10 +70,12 @@ impl Fault {
         ensure!(self.old_disk_s.is_none_or(is_positive), "old_disk_s must be positive");
         let in_range = |factor: f64| is_positive(factor) || kind == ClockJump && factor.is_finite();
         ensure!(self.factor.is_none_or(in_range), "factor must be positive");
+        let is_error = |status| (300..600).contains(&status);
+        ensure!(self.status.is_none_or(is_error), "status must be from 300 to 599");
         if kind == CutLink {
             ensure!(matches!(self.nodes[..], [a, b] if a != b), "a link joins two nodes");
         }
-        if let Some(name) = &self.group {
+        for name in self.group.iter().chain(&self.owner_of) {
             ensure!(workload.groups.iter().any(|group| group.name == *name), "no group {name}");
         }
         for &node in &self.nodes {

@@ -16,6 +16,8 @@ use serde::Deserialize;
 pub use fault::Fault;
 pub use group::{Group, ReadMix, Sizes, WriteMix};
 
+use crate::history::EntityId;
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {
@@ -42,6 +44,8 @@ pub struct Workload {
 #[serde(deny_unknown_fields)]
 pub struct Fleet {
     pub nodes: usize,
+    /// By default, each node's share of the machine's cores.
+    pub threads: Option<usize>,
     #[serde(default = "default_lease_s")]
     pub lease_s: f64,
     #[serde(default = "default_cache_mb")]
@@ -101,11 +105,18 @@ impl Workload {
         named.map(|node| node + 1).fold(self.fleet.nodes, usize::max)
     }
 
+    /// The database whose owner a fault with `owner_of` strikes.
+    pub fn first_database_of(&self, group: &str) -> Option<EntityId> {
+        let group = self.groups.iter().position(|known| known.name == group)?;
+        Some(EntityId { group: group.try_into().ok()?, number: 0 })
+    }
+
     fn validate(&self) -> Result<()> {
         ensure!(is_amount(self.warmup_s), "warmup_s must not be negative");
         ensure!(is_positive(self.duration_s), "duration_s must be positive");
         ensure!(is_positive(self.fleet.lease_s), "lease_s must be positive");
         ensure!(self.fleet.nodes > 0, "a fleet needs a node");
+        ensure!(self.fleet.threads != Some(0), "a node needs a thread");
         ensure!(self.nodes_ever() <= usize::from(u16::MAX), "too many nodes");
         ensure!((1..=256).contains(&self.groups.len()), "a workload has 1 to 256 groups");
         self.bucket.validate()?;
@@ -160,6 +171,12 @@ mod tests {
             ("nodes = [1]", "nodes = [3]", "no node 3"),
             ("for_s = 15", "", "for_s"),
             ("for_s = 15", "for_s = 15\nwipe = true", "wipe"),
+            ("nodes = [1]", "nodes = [1]\nowner_of = 'orm'", "takes no owner_of"),
+            ("nodes = [1]", "owner_of = 'nobody'", "no group nobody"),
+            (r#""freeze""#, "'power_cut'", "takes no for_s"),
+            (r#""freeze""#, "'slow_route'", "needs factor"),
+            (r#""freeze""#, "'bucket_errors'\nstatus = 404", "needs requests"),
+            (r#""freeze""#, "'bucket_errors'\nrequests = 'all'\nstatus = 200", "status"),
             ("at_s = 22", "at_s = 46", "at_s"),
             ("write_mix = { interactive = 1 }", "", "write_mix"),
         ] {

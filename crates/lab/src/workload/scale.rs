@@ -9,7 +9,7 @@ use crate::timeline::FaultKind;
 const SPARE_NODES: usize = 2;
 
 /// The marks that are totals of the load, and so shrink with it.
-const RATE_MARKS: [&str; 2] = ["commits_per_s", "reads_per_s"];
+const TOTAL_MARKS: [&str; 3] = ["commits_per_s", "reads_per_s", "moved_databases"];
 
 impl Workload {
     /// Multiplies counts and rates by `scale`. Sizes, times and the bucket stay as they are.
@@ -28,10 +28,10 @@ impl Workload {
             group.writes_per_s *= scale;
             group.reads_per_s *= scale;
         }
-        for field in RATE_MARKS {
+        for field in TOTAL_MARKS {
             if let Some(mark) = self.expect.get_mut(field) {
-                mark.min = mark.min.map(|rate| rate * scale);
-                mark.max = mark.max.map(|rate| rate * scale);
+                mark.min = mark.min.map(|total| total * scale);
+                mark.max = mark.max.map(|total| total * scale);
             }
         }
         Ok(self)

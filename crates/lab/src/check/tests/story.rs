@@ -85,7 +85,9 @@ impl Story {
     pub fn fault(&mut self, kind: FaultKind, nodes: &[usize], for_s: Option<f64>) {
         let began = Duration::from_secs_f64(self.now);
         let ended = for_s.map(|seconds| began + Duration::from_secs_f64(seconds));
-        self.timeline.faults.push(Hit { kind, nodes: nodes.into(), began, in_force: began, ended });
+        let (nodes, requests, status) = (nodes.into(), None, None);
+        let hit = Hit { kind, nodes, began, in_force: began, ended, requests, status };
+        self.timeline.faults.push(hit);
         self.step();
     }
 

@@ -139,8 +139,12 @@ impl Page<'_> {
         let Evidence { workload, timeline, .. } = self.0.evidence;
         let seconds = |time: &std::time::Duration| time.as_secs_f64() - workload.warmup_s;
         writeln!(f, r#"<div class="faults">"#)?;
-        for (Hit { kind, nodes, began, ended, .. }, number) in timeline.faults.iter().zip(1..) {
+        for (hit, number) in timeline.faults.iter().zip(1..) {
+            let Hit { kind, nodes, began, ended, requests, status, .. } = hit;
             write!(f, "<span><b>{number}</b>{kind}")?;
+            if let Some((requests, status)) = requests.zip(*status) {
+                write!(f, " ({requests:?}: {status})")?;
+            }
             nodes.iter().try_for_each(|node| write!(f, " n{node}"))?;
             write!(f, ", {:.0}", seconds(began))?;
             if let Some(ended) = ended.filter(|&ended| seconds(&ended) - seconds(began) > 0.5) {
