@@ -9,6 +9,7 @@ use tracing::field::{Field, Visit};
 use tracing::span;
 
 use crate::Sim;
+use crate::check::require;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Logs {
@@ -30,6 +31,8 @@ pub struct Report {
     pub simulated: Duration,
     /// How often each path was reached.
     pub reached: BTreeMap<String, u64>,
+    /// Whether the bucket was tampered with. In any other run, a report of damage is a violation.
+    pub is_tampered: bool,
     pub violation: Option<Violation>,
 }
 
@@ -70,6 +73,10 @@ impl Sim {
         *trace = xxhash_rust::xxh3::xxh3_64_with_seed(bytes, *trace);
     }
 
+    pub(crate) fn expect_damage(&self) {
+        self.report().is_tampered = true;
+    }
+
     /// Ends the run if `finding` is an error.
     pub fn uphold(&self, rule: &'static str, finding: Result<(), String>) {
         if let Err(evidence) = finding {
@@ -87,10 +94,12 @@ struct Line {
     /// The parts that are the same each time.
     message: String,
     fields: String,
+    reports_damage: bool,
 }
 
 impl Visit for Line {
     fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {
+        self.reports_damage |= field.name() == "damaged";
         let _ = match field.name() {
             "message" => write!(self.message, "{value:?}"),
             "reason" | "why" => write!(self.message, ": {value:?}"),
@@ -109,6 +118,14 @@ impl tracing::Subscriber for NodeLogs {
         event.record(&mut line);
         self.0.reach(&format!("node: {}", line.message));
         self.0.log(Logs::Events, format_args!("{}{}", line.message, line.fields));
+        if line.reports_damage {
+            self.0.reach("node: a report of damage");
+            let is_tampered = self.0.report().is_tampered;
+            self.0.uphold(
+                "no damage is reported unless there is some",
+                require(is_tampered, || line.message + &line.fields),
+            );
+        }
     }
 
     fn new_span(&self, _: &span::Attributes<'_>) -> span::Id {

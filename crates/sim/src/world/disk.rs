@@ -20,6 +20,8 @@ pub enum DiskFault {
     /// Writes are said to succeed, and the old bytes stay.
     Stale,
     Slow,
+    /// Reads and writes do not return while it lasts.
+    Hung,
 }
 
 #[derive(Clone)]
@@ -57,6 +59,9 @@ impl Shared {
     async fn seek(&self) {
         let longest_s = if self.strikes(DiskFault::Slow) { 3.0 } else { 0.002 };
         self.sim.sleep(self.sim.dice().seconds(0.000_1..longest_s)).await;
+        while self.strikes(DiskFault::Hung) {
+            self.sim.sleep(self.sim.dice().seconds(0.1..1.0)).await;
+        }
     }
 }
 
@@ -104,6 +109,10 @@ impl world::Disk for Disk {
     fn another(&self) -> BoxFuture<'static, io::Result<Arc<dyn world::Disk>>> {
         let (sim, faults) = (self.0.sim.clone(), self.0.faults.clone());
         let another = Self(Arc::new(Shared { sim, file: Mutex::default(), faults }));
-        std::future::ready(Ok(Arc::new(another) as _)).boxed()
+        async move {
+            another.0.seek().await;
+            Ok(Arc::new(another) as _)
+        }
+        .boxed()
     }
 }

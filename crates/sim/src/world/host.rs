@@ -63,6 +63,22 @@ impl Host {
         self.sim.freeze(self.process, lane)
     }
 
+    /// Freezes it for the time `stopped` and lets it go for the time `running`, over and over.
+    pub fn stutter(&self, stopped: Duration, running: Duration) -> InForce {
+        let (host, sim, process) =
+            (self.clone(), self.sim.clone(), self.sim.new_process("stutter"));
+        let stutter = async move {
+            loop {
+                let frozen = host.freeze(None);
+                host.sim.sleep(stopped).await;
+                drop(frozen);
+                host.sim.sleep(running).await;
+            }
+        };
+        sim.spawn(process, None, stutter.boxed());
+        InForce::until(move || sim.kill(process))
+    }
+
     /// As when a hypervisor hides a pause. Only strict reads are meant to survive this.
     pub fn stop_clock(&self) -> InForce {
         let (sim, clock) = (self.sim.clone(), self.clock.clone());

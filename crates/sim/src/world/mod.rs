@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-pub use self::bucket::{Bucket, BucketFault, BucketRequest, Climate, Verb};
+pub use self::bucket::{Bucket, BucketFault, BucketRequest, Climate, Refuser, Requests, Verb};
 pub use self::disk::{Disk, DiskFault};
 pub use self::host::Host;
 pub use self::network::{Cut, Dropped, Network};

@@ -1,0 +1,79 @@
+//! What can be wrong with the bucket, or with one machine's route to it.
+
+use std::time::Duration;
+
+use super::{BucketRequest, Verb};
+
+/// What fits in one packet.
+const SMALL_WRITE_BYTES: usize = 1400;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum BucketFault {
+    /// Requests are held, and take effect when it ends.
+    Stall,
+    /// The same, for the keys under one prefix.
+    StallUnder(&'static str),
+    /// These requests get no answer and have no effect, as in a black hole for large packets.
+    Hang(Requests),
+    /// Requests take effect, and their replies are held.
+    Deaf,
+    Unreachable,
+    /// Most requests get a 503.
+    Throttle,
+    Slow,
+    /// Requests get steadily slower for the time `over`, and from then on take `by` longer.
+    SlowRoute {
+        by: Duration,
+        over: Duration,
+    },
+    /// The machine's link carries no more than this each way.
+    Narrow {
+        bytes_per_s: f64,
+    },
+    /// Half of all writes under this prefix land late.
+    LateWrites(&'static str),
+    /// These requests all get this answer.
+    Errors(Requests, Refuser),
+    /// Listings look whole and leave keys out, so no reader can tell.
+    ShortListings,
+}
+
+/// The requests that a fault picks out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Requests {
+    All,
+    /// Of objects, and listings.
+    Reads,
+    Listings,
+    Writes,
+    /// Of more than one packet.
+    LargeWrites,
+    Deletes,
+    Under(&'static str),
+}
+
+impl Requests {
+    pub(super) fn include(self, BucketRequest { verb, key, bytes, .. }: &BucketRequest) -> bool {
+        match self {
+            Self::All => true,
+            Self::Reads => matches!(verb, Verb::Get | Verb::List),
+            Self::Listings => *verb == Verb::List,
+            Self::Writes => *verb == Verb::Put,
+            Self::LargeWrites => *bytes > SMALL_WRITE_BYTES,
+            Self::Deletes => *verb == Verb::Delete,
+            Self::Under(prefix) => key.starts_with(prefix),
+        }
+    }
+}
+
+/// Who answers a request that fails, and with which status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refuser {
+    /// The store itself, with 403 `AccessDenied`.
+    Policy,
+    /// A proxy, with a page of its own. That may be a 200.
+    Proxy(u16),
+    /// The same, after it has passed the request on.
+    ProxyAfterwards(u16),
+    CredentialService(u16),
+}

@@ -1,0 +1,154 @@
+//! A machine's end of the bucket. Every reply but a success has a status and a body, as on the wire,
+//! and what it proves is decided by the real host's [`Verdict`].
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use roost_host::outcome::{self, Origin, Request, Verdict};
+use roost_node::world::{
+    self, BoxFuture, BucketError, Condition, Lane, Line, Object, Put, Version,
+};
+
+use super::{BucketRequest, Refuser, Shared, Verb, object};
+use crate::record::Logs;
+use crate::sim::Process;
+use crate::world::Machine;
+
+/// Whatever comes back in place of the store's success.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Mishap {
+    NoConnection,
+    Broken,
+    /// With a status and one of S3's codes.
+    Store(u16, &'static str),
+    Stranger(Origin, u16),
+}
+
+const STRANGERS_PAGE: &str = "<html><body><h1>This route is not available</h1></body></html>";
+
+impl From<Refuser> for Mishap {
+    fn from(refuser: Refuser) -> Self {
+        match refuser {
+            Refuser::Policy => Self::Store(403, "AccessDenied"),
+            Refuser::Proxy(status) | Refuser::ProxyAfterwards(status) => {
+                Self::Stranger(Origin::Endpoint, status)
+            }
+            Refuser::CredentialService(status) => Self::Stranger(Origin::CredentialService, status),
+        }
+    }
+}
+
+impl Mishap {
+    fn verdict(self, request: Request) -> Verdict {
+        let (origin, status, body) = match self {
+            Self::NoConnection => return Verdict::NotApplied,
+            Self::Broken => return Verdict::InDoubt,
+            Self::Store(status, code) => {
+                (Origin::Endpoint, status, format!("<Error><Code>{code}</Code></Error>"))
+            }
+            Self::Stranger(origin, status) => (origin, status, STRANGERS_PAGE.to_owned()),
+        };
+        Verdict::of(request, outcome::Reply { origin, status, body: body.as_bytes() })
+    }
+
+    fn reason(self) -> String {
+        format!("{self:?}")
+    }
+}
+
+pub(super) struct Port {
+    pub bucket: Arc<Shared>,
+    pub machine: Machine,
+}
+
+impl Port {
+    /// The effect gives the answer, and its size.
+    fn send<T: Send + 'static>(
+        &self,
+        verb: Verb,
+        key: &str,
+        bytes: usize,
+        effect: impl FnOnce(&Shared) -> Result<(T, usize), Mishap> + Send + 'static,
+    ) -> BoxFuture<'static, Result<T, Mishap>> {
+        let Shared { sim, recording, .. } = &*self.bucket;
+        sim.log(Logs::Everything, format_args!("{verb:?} {key} ({bytes} bytes)"));
+        let request = BucketRequest { from: self.machine, verb, key: key.to_owned(), bytes };
+        if let Some(recording) = &mut *recording.lock() {
+            recording.push(request.clone());
+        }
+        let (line, hang_up) = Line::open();
+        let journey = self.bucket.clone().carry(request, hang_up, effect);
+        let answer = sim.call(Process::WORLD, None, journey);
+        async move {
+            let _line = line;
+            answer.await.unwrap_or(Err(Mishap::Broken))
+        }
+        .boxed()
+    }
+}
+
+// A stranger's page is never `Done`. Where it would be, it is believed, as the real host would.
+impl world::Bucket for Port {
+    fn get(
+        &self,
+        _: Lane,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
+        let wanted = key.to_owned();
+        let sent = self.send(Verb::Get, key, 0, move |bucket| {
+            bucket.get(&wanted, range).map(|found| (found.clone(), found.bytes.len()))
+        });
+        let judge = |mishap: Mishap| match mishap.verdict(Request::Read) {
+            Verdict::Done => Ok(Some(object(STRANGERS_PAGE.into()))),
+            Verdict::NoSuchKey => Ok(None),
+            verdict => Err(verdict.failure(mishap.reason())),
+        };
+        sent.map(move |answer| answer.map(Some).or_else(judge)).boxed()
+    }
+
+    fn put(&self, _: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
+        let (from, target, condition) = (self.machine, key.to_owned(), when.clone());
+        let sent = self.send(Verb::Put, key, bytes.len(), move |bucket| {
+            Ok((bucket.put(from, target, bytes, &condition)?, 0))
+        });
+        let judge = move |mishap: Mishap| match mishap.verdict(Request::Write) {
+            Verdict::Done => Put::Won(Version("a stranger's".into())),
+            verdict => verdict.failed_put(&when, mishap.reason()),
+        };
+        sent.map(|answer| answer.map_or_else(judge, Put::Won)).boxed()
+    }
+
+    fn list_page(
+        &self,
+        _: Lane,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
+        let (from, under, after) = (self.machine, prefix.to_owned(), after.map(str::to_owned));
+        let sent = self.send(Verb::List, prefix, 0, move |bucket| {
+            Ok((bucket.list_for(from, &under, after.as_deref(), limit), 0))
+        });
+        let judge = |mishap: Mishap| match mishap.verdict(Request::List) {
+            Verdict::Done => Ok(Vec::new()),
+            verdict => Err(verdict.failure(mishap.reason())),
+        };
+        sent.map(move |answer| answer.or_else(judge)).boxed()
+    }
+
+    fn delete(&self, _: Lane, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {
+        let (from, first) = (self.machine, keys.first().cloned().unwrap_or_default());
+        let sent = self.send(Verb::Delete, &first, 0, move |bucket| {
+            bucket.delete(from, &keys);
+            Ok(((), 0))
+        });
+        let judge = |mishap: Mishap| match mishap.verdict(Request::DeleteBatch) {
+            Verdict::Done | Verdict::NoSuchKey => Ok(()),
+            verdict => Err(verdict.failure(mishap.reason())),
+        };
+        sent.map(move |answer| answer.or_else(judge)).boxed()
+    }
+}
