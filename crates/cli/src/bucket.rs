@@ -9,7 +9,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use roost_host::{CloudBucket, Lanes, Location};
 use roost_node::Inspector;
-use roost_node::world::{BoxFuture, Bucket, BucketError, Condition, Lane, Object, Put};
+use roost_node::world::{BoxFuture, Bucket, BucketError, Condition, Lane, Object, Progress, Put};
 use tokio::time::{Instant, sleep};
 
 use crate::error::{Error, Exit, Result};
@@ -150,8 +150,14 @@ impl Watched {
 type Answer<T> = BoxFuture<'static, std::result::Result<T, BucketError>>;
 
 impl Bucket for Watched {
-    fn get(&self, lane: Lane, key: &str, range: Option<Range<u64>>) -> Answer<Option<Object>> {
-        self.watch(self.inner.get(lane, key, range), |got| got.as_ref().err())
+    fn download(
+        &self,
+        lane: Lane,
+        key: &str,
+        range: Option<Range<u64>>,
+        progress: Progress,
+    ) -> Answer<Option<Object>> {
+        self.watch(self.inner.download(lane, key, range, progress), |got| got.as_ref().err())
     }
 
     fn put(&self, lane: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {

@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use roost_host::{ProbeError, probe};
-use roost_node::world::{BoxFuture, Bucket, BucketError, Condition, Lane, Object, Put, Version};
+use roost_node::world::{
+    BoxFuture, Bucket, BucketError, Condition, Lane, Object, Progress, Put, Version,
+};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Flaw {
@@ -80,7 +82,13 @@ impl Bucket for Store {
         Box::pin(ready(Put::Unknown(BucketError::Failed("no reply".into()))))
     }
 
-    fn get(&self, _: Lane, key: &str, _: Option<Range<u64>>) -> Answer<Option<Object>> {
+    fn download(
+        &self,
+        _: Lane,
+        key: &str,
+        _: Option<Range<u64>>,
+        _: Progress,
+    ) -> Answer<Option<Object>> {
         let mut state = self.state.lock();
         state.requests += 1;
         Box::pin(ready(Ok(state.objects.get(key).cloned())))

@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -64,12 +65,24 @@ pub struct Usage {
 /// One attempt at each operation: an implementation never retries. Keys are relative to the fleet's prefix.
 pub trait Bucket: Send + Sync {
     /// `None` if there is no such object. A range that passes the object's end is cut short.
+    /// `progress` is advanced as the bytes arrive.
+    fn download(
+        &self,
+        lane: Lane,
+        key: &str,
+        range: Option<Range<u64>>,
+        progress: Progress,
+    ) -> BoxFuture<'static, Result<Option<Object>, BucketError>>;
+
+    /// The same, for a caller that does not follow the progress.
     fn get(
         &self,
         lane: Lane,
         key: &str,
         range: Option<Range<u64>>,
-    ) -> BoxFuture<'static, Result<Option<Object>, BucketError>>;
+    ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
+        self.download(lane, key, range, Progress::default())
+    }
 
     fn put(&self, lane: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put>;
 
@@ -94,6 +107,21 @@ pub trait Bucket: Send + Sync {
 
     /// Succeeds if all the keys (at most 1,000) are gone, whether or not they were there.
     fn delete(&self, lane: Lane, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>>;
+}
+
+/// How many bytes of a download have arrived. It tells a large object on a narrow link, which
+/// should be waited for, from a request that has stalled, which should be sent again.
+#[derive(Clone, Debug, Default)]
+pub struct Progress(Arc<AtomicU64>);
+
+impl Progress {
+    pub fn advance(&self, bytes: u64) {
+        self.0.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
 }
 
 #[derive(Clone, Debug)]

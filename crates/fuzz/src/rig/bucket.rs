@@ -44,11 +44,12 @@ fn object(bytes: &Bytes) -> Object {
 }
 
 impl world::Bucket for Bucket {
-    fn get(
+    fn download(
         &self,
         _: Lane,
         key: &str,
         range: Option<Range<u64>>,
+        _: world::Progress,
     ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
         self.answer(|objects| Ok(objects.get(key).map(|whole| object(whole).cut(range))))
     }

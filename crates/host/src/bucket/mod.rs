@@ -15,8 +15,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{GetOptions, GetRange, ObjectMeta, ObjectStore, PutMode, UpdateVersion};
-use roost_node::world::{BoxFuture, Bucket, BucketError, Condition, Lane, Object, Put, Version};
+use object_store::{
+    GetOptions, GetRange, ObjectMeta, ObjectStore, PutMode, UpdateVersion, collect_bytes,
+};
+use roost_node::world::{
+    BoxFuture, Bucket, BucketError, Condition, Lane, Object, Progress, Put, Version,
+};
 
 use self::location::Cloud;
 pub use self::location::{BadLocation, Location};
@@ -61,15 +65,18 @@ impl CloudBucket {
 }
 
 impl Bucket for CloudBucket {
-    fn get(
+    fn download(
         &self,
         lane: Lane,
         key: &str,
         range: Option<Range<u64>>,
+        progress: Progress,
     ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
         let (store, path, cloud) = (self.store(lane), self.path(key), self.location.cloud);
         self.lanes.within(lane, async move {
-            let Some((meta, bytes)) = read(&*store, &path, range).await? else { return Ok(None) };
+            let Some((meta, bytes)) = read(&*store, &path, range, &progress).await? else {
+                return Ok(None);
+            };
             Ok(Some(Object { bytes, version: version(cloud, meta.e_tag, meta.version)? }))
         })
     }
@@ -157,6 +164,7 @@ async fn read(
     store: &dyn ObjectStore,
     path: &Path,
     range: Option<Range<u64>>,
+    progress: &Progress,
 ) -> Result<Option<(ObjectMeta, Bytes)>, BucketError> {
     let failed = |error| failure(Request::Read, &error);
     // Stores refuse a range that holds no bytes, and a HEAD cannot prove absence: its 404 has no body.
@@ -178,7 +186,8 @@ async fn read(
         }
     };
     let (meta, promised) = (found.meta.clone(), found.range.end - found.range.start);
-    let bytes = found.bytes().await.map_err(failed)?;
+    let arriving = found.into_stream().inspect_ok(|chunk| progress.advance(chunk.len() as u64));
+    let bytes = collect_bytes(arriving, Some(promised)).await.map_err(failed)?;
     if bytes.len() as u64 != promised {
         return Err(BucketError::Failed(format!("got {} bytes of {promised}", bytes.len())));
     }

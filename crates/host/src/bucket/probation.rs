@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_node::world::{BoxFuture, Bucket, BucketError, Condition, Lane, Object, Put};
+use roost_node::world::{BoxFuture, Bucket, BucketError, Condition, Lane, Object, Progress, Put};
 use tokio::sync::SetOnce;
 
 use super::probe::{ProbeError, probe};
@@ -42,13 +42,14 @@ impl OnProbation {
 }
 
 impl Bucket for OnProbation {
-    fn get(
+    fn download(
         &self,
         lane: Lane,
         key: &str,
         range: Option<Range<u64>>,
+        progress: Progress,
     ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
-        self.bucket.get(lane, key, range)
+        self.bucket.download(lane, key, range, progress)
     }
 
     fn list_page(

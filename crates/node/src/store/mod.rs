@@ -24,7 +24,7 @@ use crate::config::Config;
 use crate::observe::{Answer, Metrics, Trip, Verb};
 use crate::request::Damaged;
 use crate::tasks::Tasks;
-use crate::world::{Bucket, BucketError, Condition, Instant, Lane, Object, Put, Version};
+use crate::world::{Bucket, BucketError, Condition, Instant, Lane, Object, Progress, Put, Version};
 
 /// A write is taken to land within this long of being sent, or never. One that is later may leave
 /// an object that nothing deletes, and does no other harm.
@@ -46,7 +46,12 @@ const MAX_SEAL_REQUESTS: usize = 128;
 /// On a bucket this slow, a request for a claim counts as two, and a read of a pack as four.
 const SLOW_BUCKET: Duration = Duration::from_millis(450);
 /// When more than this are slow at once, the trouble is not one that more copies would get round.
-const MAX_HEDGES: usize = 48;
+const MAX_HEDGES: u32 = 48;
+/// A copy of a large transfer shares the link with the first, and slows it. So it counts as one
+/// hedge for each this many bytes, and two of the largest never fit at once.
+const HEDGE_BYTES: u64 = 256 << 10;
+/// A download that gains fewer bytes than this while we wait is taken to have stalled.
+const PROGRESS_BYTES: u64 = 16 << 10;
 /// While claims fill the bucket's limit a copy takes another's turn, so only a stall gets one.
 const PATIENCE_WHEN_THROTTLED: u32 = 3;
 /// Commits then give up a tenth of a second each, so that entities that are down come back seconds sooner.
@@ -57,7 +62,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE_OF_FAILOVER_READS: Duration = Duration::from_millis(120);
 /// When nobody is waiting, a slow request is given this much longer before it is sent again.
 const UNHURRIED: Duration = Duration::from_millis(1500);
-/// A request is given up after this and twenty times its transfer time, and is then sent anew.
+/// A request that makes no progress for this and twenty times its transfer time is given up, and
+/// sent anew. An upload shows no progress until it ends.
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(20);
 /// Transfers are expected to be no slower than this.
 const BYTES_PER_S: f64 = 4e6;
@@ -118,7 +124,7 @@ impl Store {
             claim_requests: Semaphore::new(MAX_CLAIM_REQUESTS),
             estate_requests: Semaphore::new(MAX_ESTATE_REQUESTS),
             seal_requests: Semaphore::new(MAX_SEAL_REQUESTS),
-            hedges: Semaphore::new(MAX_HEDGES),
+            hedges: Semaphore::new(MAX_HEDGES as usize),
         }
     }
 
@@ -155,7 +161,8 @@ impl Store {
     pub async fn get(&self, why: Purpose, key: &str, range: Option<Range<u64>>) -> Option<Object> {
         let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
         let cost = self.cost(Trip::For(why, Verb::Get), 1, bytes);
-        self.persist(why, cost, || self.bucket.get(why.lane(), key, range.clone())).await
+        let send = |progress| self.bucket.download(why.lane(), key, range.clone(), progress);
+        self.persist(why, cost, send).await
     }
 
     /// Part of an object that some record says is there.
@@ -180,13 +187,13 @@ impl Store {
 
     pub async fn list(&self, why: Purpose, prefix: &str, after: Option<&str>) -> Vec<String> {
         let cost = self.cost(Trip::For(why, Verb::List), 1, 0);
-        self.persist(why, cost, || self.bucket.list(why.lane(), prefix, after)).await
+        self.persist(why, cost, |_| self.bucket.list(why.lane(), prefix, after)).await
     }
 
     /// At most [`PAGE_KEYS`]; fewer only at the end.
     pub async fn list_page(&self, why: Purpose, prefix: &str, after: Option<&str>) -> Vec<String> {
         let cost = self.cost(Trip::For(why, Verb::List), 1, 0);
-        self.persist(why, cost, || self.bucket.list_page(why.lane(), prefix, after, PAGE_KEYS))
+        self.persist(why, cost, |_| self.bucket.list_page(why.lane(), prefix, after, PAGE_KEYS))
             .await
     }
 
@@ -196,7 +203,7 @@ impl Store {
                 ((self.writes.share() * DELETE_BATCH_S) as usize).clamp(MIN_DELETE_BATCH, 1000);
             let batch = keys.split_off(..most.min(keys.len())).expect("within the slice");
             let cost = self.cost(Trip::For(why, Verb::Delete), batch.len(), 0);
-            self.persist(why, cost, || self.bucket.delete(why.lane(), batch.to_vec())).await;
+            self.persist(why, cost, |_| self.bucket.delete(why.lane(), batch.to_vec())).await;
         }
     }
 
@@ -219,9 +226,9 @@ impl Store {
     ) -> (Written, bool) {
         let cost = self.cost(Trip::For(why, Verb::Put), 1, bytes.len() as u64);
         let copies = AtomicUsize::new(0);
-        let send = || {
+        let send = |progress| {
             copies.fetch_add(1, Ordering::Relaxed);
-            self.write_once(why.lane(), key, &bytes, &when)
+            self.write_once(why.lane(), key, &bytes, &when, progress)
         };
         (self.persist(why, cost, send).await, copies.into_inner() > 1)
     }
@@ -230,7 +237,9 @@ impl Store {
     pub async fn write_segment(&self, key: &str, bytes: Bytes, when: Condition) -> Option<Written> {
         let cost = self.cost(Trip::Segment, 1, bytes.len() as u64);
         self.writes.spend(Priority::Segment, 1).await;
-        self.attempt(Priority::Segment, cost, self.write_once(Lane::Log, key, &bytes, &when)).await
+        let progress = Progress::default();
+        let write = self.write_once(Lane::Log, key, &bytes, &when, progress.clone());
+        self.attempt(Priority::Segment, cost, &progress, write).await
     }
 
     /// A refusal may be caused by an earlier copy of our own, so the object is read to tell.
@@ -240,12 +249,13 @@ impl Store {
         key: &str,
         bytes: &Bytes,
         when: &Condition,
+        progress: Progress,
     ) -> Result<Written, BucketError> {
         match self.bucket.put(lane, key, bytes.clone(), when.clone()).await {
             Put::Won(version) => Ok(Written::Won(version)),
             Put::TryAgain(_) if broken!(AConflictIsALoss) => Ok(Written::Lost(None)),
             Put::TryAgain(error) | Put::Unknown(error) => Err(error),
-            Put::Lost => match self.bucket.get(lane, key, None).await? {
+            Put::Lost => match self.bucket.download(lane, key, None, progress).await? {
                 Some(found) if found.bytes == bytes => Ok(Written::Won(found.version)),
                 found if when.holds_for(found.as_ref()) => {
                     Err(BucketError::Failed("refused, though the condition holds".into()))
@@ -255,9 +265,15 @@ impl Store {
         }
     }
 
-    /// Sends a request again when it fails, and also when it is slow, without giving up on the
-    /// slow one. A failover is ten round trips in a row, and one stall in any would be too many.
-    async fn persist<T, F>(&self, why: Purpose, cost: Cost<'_>, request: impl Fn() -> F) -> T
+    /// Sends a request again when it fails, and also when it makes no progress, without giving up on
+    /// the first copy (a hedged request). A failover is ten round trips in a row, and one stall in
+    /// any would be too many.
+    async fn persist<T, F>(
+        &self,
+        why: Purpose,
+        cost: Cost<'_>,
+        request: impl Fn(Progress) -> F,
+    ) -> T
     where
         F: Future<Output = Result<T, BucketError>>,
     {
@@ -269,15 +285,16 @@ impl Store {
         if why == Purpose::Claim && cost.pacer.is_throttled() {
             slow *= PATIENCE_WHEN_THROTTLED;
         }
-        let mut copies: FuturesUnordered<_> =
-            [self.attempt(why.priority(), cost, request())].into_iter().collect();
+        let progress = Progress::default();
+        let send = || self.attempt(why.priority(), cost, &progress, request(progress.clone()));
+        let mut copies: FuturesUnordered<_> = [send()].into_iter().collect();
         let is_read = std::ptr::eq(cost.pacer, &raw const self.reads);
         // A later copy of a write mostly finds that the slow one has landed, and needs a read as well.
         if is_pressed && !is_read && cost.bytes <= SENT_TWICE_BYTES && !self.writes.is_throttled() {
             cost.pacer.spend(Priority::Now, cost.requests).await;
-            copies.push(self.attempt(why.priority(), cost, request()));
+            copies.push(send());
         }
-        let mut hedge = None;
+        let (mut hedge, is_small) = (None, cost.hedges() == 1);
         let longest_pause = match why {
             Purpose::Lease | Purpose::Seal | Purpose::Estate if is_read => {
                 LONGEST_PAUSE_OF_FAILOVER_READS
@@ -287,7 +304,7 @@ impl Store {
         let mut pause = FIRST_PAUSE;
         loop {
             let patience = slow * copies.len() as u32;
-            match self.tasks.within(patience, copies.next()).await {
+            match self.while_moving(&progress, patience, copies.next()).await {
                 Some(Some(Some(answer))) => return answer,
                 Some(_) => {
                     self.tasks.sleep_about(pause).await;
@@ -298,14 +315,31 @@ impl Store {
             if copies.is_empty() {
                 // At the back of a line that is seconds long, each refusal would add the whole wait again.
                 cost.pacer.spend_ahead(why.priority(), cost.requests).await;
-                copies.push(self.attempt(why.priority(), cost, request()));
-            } else if copies.len() < MAX_COPIES {
-                hedge = hedge.or_else(|| self.hedges.try_acquire().ok());
-                if hedge.is_some() || why.lane() == Lane::Log {
+                copies.push(send());
+            } else if copies.len() < if is_small { MAX_COPIES } else { 2 } {
+                hedge = hedge.or_else(|| self.hedges.try_acquire_many(cost.hedges()).ok());
+                if hedge.is_some() || is_small && why.lane() == Lane::Log {
                     // It joins no line, or the first copy's answer could come and not be seen.
                     cost.pacer.spend(Priority::Now, cost.requests).await;
-                    copies.push(self.attempt(why.priority(), cost, request()));
+                    copies.push(send());
                 }
+            }
+        }
+    }
+
+    /// `None` once `work` has gone for `limit` without progress.
+    async fn while_moving<W: Future>(
+        &self,
+        progress: &Progress,
+        limit: Duration,
+        work: W,
+    ) -> Option<W::Output> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            let before = progress.bytes();
+            let done = self.tasks.within(limit, &mut work).await;
+            if done.is_some() || progress.bytes() - before < PROGRESS_BYTES {
+                return done;
             }
         }
     }
@@ -336,11 +370,13 @@ impl Store {
         &self,
         priority: Priority,
         cost: Cost<'_>,
+        progress: &Progress,
         request: impl Future<Output = Result<T, BucketError>>,
     ) -> Option<T> {
         let mut timing =
             Timing { store: self, cost, sent: self.tasks.now(), answer: Answer::Abandoned };
-        let result = self.tasks.within(ATTEMPT_LIMIT + cost.transfer_time() * 20, request).await?;
+        let limit = ATTEMPT_LIMIT + cost.transfer_time() * 20;
+        let result = self.while_moving(progress, limit, request).await?;
         timing.answer = match &result {
             Ok(_) => Answer::Answered,
             Err(BucketError::Throttled) => {
@@ -377,6 +413,11 @@ impl Drop for Timing<'_> {
 }
 
 impl Cost<'_> {
+    /// How many hedges a second copy counts as.
+    fn hedges(&self) -> u32 {
+        1 + (self.bytes / HEDGE_BYTES).min(u64::from(MAX_HEDGES / 2)) as u32
+    }
+
     fn transfer_time(&self) -> Duration {
         Duration::from_secs_f64(self.bytes as f64 / BYTES_PER_S)
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use roost_node::world::{self, Condition, HangUp, Object, Version};
+use roost_node::world::{self, Condition, HangUp, Object, Progress, Version};
 
 pub use self::fault::{BucketFault, Refuser, Requests};
 use self::links::{Direction, Limits, Links};
@@ -292,13 +292,17 @@ impl Shared {
         link @ (from, direction): (Machine, Direction),
         bytes: usize,
         hang_up: &mut HangUp,
+        progress: &Progress,
     ) -> Result<(), Mishap> {
         if bytes == 0 {
             return Ok(());
         }
         let buffered = if direction == Direction::Up { SOCKET_BUFFER_BYTES } else { 0 };
         let transfer = self.links.begin(|| self.sim.now(), link, self.limits(from), bytes);
+        let mut unreported = bytes;
         while let (bytes_left @ 1.., time_left) = transfer.left(self.limits(from)) {
+            progress.advance(unreported.saturating_sub(bytes_left) as u64);
+            unreported = bytes_left;
             if bytes_left > buffered && hang_up.try_recv().is_err() {
                 self.sim.reach("bucket: a transfer was abandoned");
                 return Err(Mishap::Broken);
@@ -312,6 +316,7 @@ impl Shared {
         self: Arc<Self>,
         request: BucketRequest,
         mut hang_up: HangUp,
+        progress: Progress,
         effect: impl FnOnce(&Self) -> Result<(T, usize), Mishap> + Send + 'static,
     ) -> Result<T, Mishap> {
         let (sim, dice, climate) = (&self.sim, self.sim.dice(), *self.climate.lock());
@@ -323,7 +328,7 @@ impl Shared {
         let time = self.latency(from);
         let way_there = time.mul_f64(dice.fraction());
         sim.sleep(way_there).await;
-        self.transfer((from, Direction::Up), bytes, &mut hang_up).await?;
+        self.transfer((from, Direction::Up), bytes, &mut hang_up, &Progress::default()).await?;
         let stalls = |fault| match fault {
             BucketFault::StallUnder(prefix) => key.starts_with(prefix),
             _ => fault == BucketFault::Stall,
@@ -364,7 +369,7 @@ impl Shared {
         let answer = effect(&self);
         sim.sleep(time - way_there).await;
         let bytes = answer.as_ref().map_or(0, |&(_, bytes)| bytes);
-        self.transfer((from, Direction::Down), bytes, &mut hang_up).await?;
+        self.transfer((from, Direction::Down), bytes, &mut hang_up, &progress).await?;
         self.hold_while(from, |fault| fault == BucketFault::Deaf).await;
         if dice.chance(climate.lost_replies) { Err(Mishap::Broken) } else { Ok(answer?.0) }
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use roost_host::outcome::{self, Origin, Request, Verdict};
 use roost_node::world::{
-    self, BoxFuture, BucketError, Condition, Lane, Line, Object, Put, Version,
+    self, BoxFuture, BucketError, Condition, Lane, Line, Object, Progress, Put, Version,
 };
 
 use super::{BucketRequest, Refuser, Shared, Verb, object};
@@ -70,6 +70,7 @@ impl Port {
         verb: Verb,
         key: &str,
         bytes: usize,
+        progress: Progress,
         effect: impl FnOnce(&Shared) -> Result<(T, usize), Mishap> + Send + 'static,
     ) -> BoxFuture<'static, Result<T, Mishap>> {
         let Shared { sim, recording, .. } = &*self.bucket;
@@ -79,7 +80,7 @@ impl Port {
             recording.push(request.clone());
         }
         let (line, hang_up) = Line::open();
-        let journey = self.bucket.clone().carry(request, hang_up, effect);
+        let journey = self.bucket.clone().carry(request, hang_up, progress, effect);
         let answer = sim.call(Process::WORLD, None, journey);
         async move {
             let _line = line;
@@ -91,14 +92,15 @@ impl Port {
 
 // A stranger's page is never `Done`. Where it would be, it is believed, as the real host would.
 impl world::Bucket for Port {
-    fn get(
+    fn download(
         &self,
         _: Lane,
         key: &str,
         range: Option<Range<u64>>,
+        progress: Progress,
     ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
         let wanted = key.to_owned();
-        let sent = self.send(Verb::Get, key, 0, move |bucket| {
+        let sent = self.send(Verb::Get, key, 0, progress, move |bucket| {
             bucket.get(&wanted, range).map(|found| (found.clone(), found.bytes.len()))
         });
         let judge = |mishap: Mishap| match mishap.verdict(Request::Read) {
@@ -111,7 +113,7 @@ impl world::Bucket for Port {
 
     fn put(&self, _: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
         let (from, target, condition) = (self.machine, key.to_owned(), when.clone());
-        let sent = self.send(Verb::Put, key, bytes.len(), move |bucket| {
+        let sent = self.send(Verb::Put, key, bytes.len(), Progress::default(), move |bucket| {
             Ok((bucket.put(from, target, bytes, &condition)?, 0))
         });
         let judge = move |mishap: Mishap| match mishap.verdict(Request::Write) {
@@ -129,7 +131,7 @@ impl world::Bucket for Port {
         limit: usize,
     ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
         let (from, under, after) = (self.machine, prefix.to_owned(), after.map(str::to_owned));
-        let sent = self.send(Verb::List, prefix, 0, move |bucket| {
+        let sent = self.send(Verb::List, prefix, 0, Progress::default(), move |bucket| {
             Ok((bucket.list_for(from, &under, after.as_deref(), limit), 0))
         });
         let judge = |mishap: Mishap| match mishap.verdict(Request::List) {
@@ -141,7 +143,7 @@ impl world::Bucket for Port {
 
     fn delete(&self, _: Lane, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {
         let (from, first) = (self.machine, keys.first().cloned().unwrap_or_default());
-        let sent = self.send(Verb::Delete, &first, 0, move |bucket| {
+        let sent = self.send(Verb::Delete, &first, 0, Progress::default(), move |bucket| {
             bucket.delete(from, &keys);
             Ok(((), 0))
         });
