@@ -13,7 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, mpsc};
 
-const HELLO: &[u8; 8] = b"roost\r\n\x03";
+const HELLO: &[u8; 8] = b"roost\r\n\x04";
 const SEED: &[u8; 32] = &[7; 32];
 
 fn key() -> PeerKey {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::join;
 use parking_lot::Mutex;
 use roost_engine::{Engine, continues_a_stream};
 use roost_format::{
@@ -19,7 +20,9 @@ use crate::cache::Caches;
 use crate::config::Config;
 use crate::entity::{self, Prefetcher};
 use crate::files::Transfers;
-use crate::fleet::messages::{Call, Ending, Message, Outcome, Pong, Sql, Work, decode, encode};
+use crate::fleet::envelope::{self, Envelope, Reply};
+use crate::fleet::identity::Identities;
+use crate::fleet::messages::{Call, Ending, Message, Outcome, Pong, Sql, Work};
 use crate::fleet::roster::{Peer, Roster};
 use crate::fleet::{membership, router};
 use crate::observe::{self, History, Metrics};
@@ -27,7 +30,7 @@ use crate::request::{Damaged, Description, Failure, Request};
 use crate::store::{Purpose, Store};
 use crate::takeover::{self, Estates};
 use crate::tasks::{Tasks, unless};
-use crate::term::Term;
+use crate::term::{Reserved, Term};
 use crate::world::{CallError, Condition, Disk, HangUp, Instant, Lane, Network, Version, World};
 
 const DAMAGE_LOGGED_EVERY: Duration = Duration::from_millis(100);
@@ -44,6 +47,7 @@ pub(crate) struct Shared {
     pub disk: Arc<dyn Disk>,
     pub engine: Engine,
     pub roster: Roster,
+    pub identities: Identities,
     pub caches: Caches,
     pub estates: Estates,
     pub prefetcher: Prefetcher,
@@ -79,6 +83,7 @@ impl Node {
             store,
             network: world.network,
             roster: Roster::default(),
+            identities: Identities::default(),
             estates: Estates::default(),
             prefetcher: Prefetcher::default(),
             windows: Windows::default(),
@@ -155,43 +160,47 @@ impl Node {
         }
     }
 
-    pub async fn answer_peer(&self, message: Bytes, hang_up: HangUp) -> Bytes {
+    pub async fn answer_peer(&self, envelope: Bytes, hang_up: HangUp) -> Bytes {
         let node = &self.0;
-        match decode(&message) {
-            Some(Message::Call { to, call }) => {
+        let Envelope { to, message, .. } = match envelope::open(node, &envelope).await {
+            Ok(opened) => opened,
+            Err(refusal) => return refusal.into(),
+        };
+        let reply = match message {
+            Message::Call(call) => {
                 let outcome = node.serve(to, call, Some(hang_up)).await;
                 let (clock, overloaded) = (node.tasks.now(), node.lines.is_overloaded());
-                encode(&Ending { clock, overloaded, outcome })
+                Reply::of(&Ending { clock, overloaded, outcome })
             }
-            Some(Message::News(news)) => {
+            Message::News(news) => {
                 // The rare cases are boxed, or every request's task would have room for them.
                 let heard = Box::pin(membership::handle_news(node, *news));
                 node.tasks.within(node.config.patience, heard).await;
-                Bytes::new()
+                Reply::of(&())
             }
-            Some(Message::LastPack(pack)) => {
+            Message::LastPack(pack) => {
                 node.estates.expect(pack);
-                Bytes::new()
+                Reply::of(&())
             }
-            Some(Message::Strays { name, layers }) => {
-                encode(&Box::pin(entity::orphans::remove_as_owner(node, &name, layers)).await)
+            Message::Strays { name, layers } => {
+                Reply::of(&Box::pin(entity::orphans::remove_as_owner(node, &name, layers)).await)
             }
-            Some(Message::Ping) => {
+            Message::Ping => {
                 let term = node.term();
-                encode(&Pong {
+                Reply::of(&Pong {
                     term: term.as_ref().map(|term| term.id),
                     landed_to: term.as_ref().map_or(Slot(0), |term| term.log.landed_to()),
                     proven: term.is_some_and(|term| term.log.is_proven()),
                     throttled: node.store.writes.is_throttled(),
                 })
             }
-            Some(Message::Report(question)) => encode(&observe::report(node, question)),
-            Some(Message::Relay { address, message }) => {
-                let answer = unless(hang_up, node.relay(&address, message)).await;
-                encode(&answer.unwrap_or(Err(CallError::Broken)))
+            Message::Report(question) => Reply::of(&observe::report(node, question)),
+            Message::Relay { address, envelope } => {
+                let answer = unless(hang_up, envelope::relay(node, &address, envelope)).await;
+                Reply::of(&answer.unwrap_or(Err(CallError::Broken)))
             }
-            None => Bytes::new(),
-        }
+        };
+        reply.into()
     }
 
     /// The names of this node and of the entity's home, which most likely owns it.
@@ -252,9 +261,10 @@ impl Shared {
         let _let_go = LetGo(&self);
         membership::refresh(&self).await;
         takeover::seal_predecessors(&self);
-        membership::wait_until_reachable(&self, true).await;
+        let mut next = Reserved::new(&self).await;
+        membership::wait_until_reachable(&self, next.member(), true).await;
         while !self.is_draining() {
-            let term = Term::begin(&self).await;
+            let term = Term::begin(&self, next).await;
             let id = term.id;
             tracing::info!(term = %id, "joined the fleet");
             membership::announce(&self, id);
@@ -280,21 +290,9 @@ impl Shared {
             let first_cell = keys::cell(id, Cell(0));
             self.store.write(Purpose::Lease, &first_cell, bundle::seal(), Condition::Absent).await;
             self.tasks.spawn(Lane::Background, takeover::sweep_own(self.clone(), id));
-            membership::refresh(&self).await;
-            membership::wait_until_reachable(&self, false).await;
+            (_, next) = join(membership::refresh(&self), Reserved::new(&self)).await;
+            membership::wait_until_reachable(&self, next.member(), false).await;
         }
-    }
-
-    /// Passes a peer's message on to a member. Only a ping may go elsewhere, because a node that
-    /// wants to join asks whether it can be reached.
-    async fn relay(&self, address: &str, message: Bytes) -> Result<Bytes, CallError> {
-        let is_member =
-            || self.roster.open_terms().iter().any(|peer| peer.member.address == address);
-        if !matches!(decode(&message), Some(Message::Ping)) && !is_member() {
-            return Err(CallError::NotSent);
-        }
-        let answer = self.tasks.within(self.config.patience, self.network.call(address, message));
-        answer.await.unwrap_or(Err(CallError::Broken))
     }
 
     /// Runs a call that was meant for the term `to`. Our own clients hang up by dropping it.

@@ -212,6 +212,9 @@ impl Line {
 pub enum CallError {
     #[error("nothing listens at the peer's address")]
     Refused,
+    /// The network never says this. It is what a node makes of the answer.
+    #[error("another process of the fleet answers at the peer's address")]
+    Replaced,
     #[error("the message was not sent")]
     NotSent,
     #[error("the connection broke, and the message may have arrived")]

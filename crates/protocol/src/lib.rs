@@ -16,6 +16,7 @@ pub mod shares;
 pub mod shedding;
 pub mod suspicion;
 mod time;
+pub mod vetting;
 pub mod window;
 
 pub use time::Instant;

@@ -8,7 +8,7 @@ use std::{io, iter};
 use bytes::{Buf, BufMut};
 
 /// Its last byte is the version of this framing.
-pub const HELLO: [u8; 8] = *b"roost\r\n\x03";
+pub const HELLO: [u8; 8] = *b"roost\r\n\x04";
 pub const HEADER_BYTES: usize = 13;
 /// The most that one frame carries, and so the most that a small message waits behind.
 pub const PART_BYTES: usize = 64 << 10;

@@ -3,13 +3,14 @@
 //! An owner may die between writing a layer and naming it, or between dropping one and deleting it.
 //! And a late copy of a write may bring back a layer that was deleted.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use roost_format::{EntityName, LayerId, keys};
 
 use super::claim::{read_record, release};
-use crate::fleet::messages::{Message, decode, encode};
-use crate::fleet::probe::call;
+use crate::fleet::envelope;
+use crate::fleet::messages::Message;
 use crate::fleet::roster::Peer;
 use crate::node::Shared;
 use crate::request::Damaged;
@@ -19,7 +20,7 @@ const TRIES: usize = 4;
 const PAUSE: Duration = Duration::from_secs(1);
 
 /// False if the entity kept changing hands, or its owner did not answer.
-pub(crate) async fn remove(node: &Shared, name: &EntityName) -> bool {
+pub(crate) async fn remove(node: &Arc<Shared>, name: &EntityName) -> bool {
     for _ in 0..TRIES {
         match try_to_remove(node, name).await {
             Ok(true) => return true,
@@ -33,7 +34,7 @@ pub(crate) async fn remove(node: &Shared, name: &EntityName) -> bool {
     false
 }
 
-async fn try_to_remove(node: &Shared, name: &EntityName) -> Result<bool, Damaged> {
+async fn try_to_remove(node: &Arc<Shared>, name: &EntityName) -> Result<bool, Damaged> {
     let listed = node.store.list(Purpose::Cleanup, &keys::layers(name), None).await;
     let (record, when) = read_record(&node.store, Purpose::Cleanup, name).await?;
     let mut strays: Vec<_> = listed.iter().filter_map(|key| keys::layer_of(key)).collect();
@@ -56,14 +57,13 @@ async fn try_to_remove(node: &Shared, name: &EntityName) -> Result<bool, Damaged
 }
 
 /// Only the owner knows which layers it is about to name, and which it still has readers for.
-async fn ask(node: &Shared, owner: &Peer, name: &EntityName, layers: Vec<LayerId>) -> bool {
+async fn ask(node: &Arc<Shared>, owner: &Peer, name: &EntityName, layers: Vec<LayerId>) -> bool {
     if owner.member.address == node.config.address {
         return remove_as_owner(node, name, layers).await;
     }
     let (message, route) = (Message::Strays { name: name.clone(), layers }, owner.route());
-    let answer = call(node, &owner.member.address, route.relay.as_deref(), encode(&message));
-    let answer = node.tasks.within(node.config.patience, answer).await;
-    answer.and_then(|answer| decode(&answer.ok()?)).unwrap_or(false)
+    let answer = envelope::ask(node, &owner.member, route.relay.as_deref(), &message);
+    node.tasks.within(node.config.patience, answer).await == Some(Ok(true))
 }
 
 /// False if this node does not hold the entity. The layers that it spares are on its janitor's list.

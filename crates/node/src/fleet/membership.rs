@@ -9,7 +9,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use roost_format::{Member, PackRef, TermId, TermRecord, TermState, keys};
 
-use super::messages::{Message, encode};
+use super::envelope::ask;
+use super::messages::Message;
 use super::probe::ping;
 use crate::node::Shared;
 use crate::store::Purpose;
@@ -63,19 +64,21 @@ pub(crate) async fn refresh(node: &Shared) -> Vec<TermId> {
 /// Tells everyone of a change to a term's record.
 pub(crate) fn announce(node: &Arc<Shared>, term: TermId) {
     let Some(record) = node.roster.record(term) else { return };
-    tell_all(node, &Message::News(Box::new((*record).clone())), Some(record.member.clone()));
+    tell_all(node, Message::News(Box::new((*record).clone())), Some(record.member.clone()));
 }
 
 /// Lets heirs read a term's last pack while the seal that will name it is finished.
 pub(crate) fn foretell(node: &Arc<Shared>, pack: PackRef) {
     node.estates.expect(pack);
-    tell_all(node, &Message::LastPack(pack), None);
+    tell_all(node, Message::LastPack(pack), None);
 }
 
 /// Those who join in the next seconds are told too, for they may have looked just too soon.
-fn tell_all(node: &Arc<Shared>, message: &Message, also: Option<Member>) {
-    let (sender, message) = (node.clone(), encode(message));
+fn tell_all(node: &Arc<Shared>, message: Message, also: Option<Member>) {
+    let sender = node.clone();
     node.tasks.spawn(Lane::Requests, async move {
+        sender.identities.until_adopted().await;
+        let tell = async |to: Member| ask::<()>(&sender, &to, None, &message).await;
         let mut told = BTreeSet::new();
         let mut calls = FuturesUnordered::new();
         for _ in 0..ANNOUNCEMENTS {
@@ -83,7 +86,7 @@ fn tell_all(node: &Arc<Shared>, message: &Message, also: Option<Member>) {
             let members = peers.iter().map(|peer| &peer.member).chain(&also);
             let new =
                 members.filter(|to| to.address != sender.config.address && told.insert(to.term));
-            calls.extend(new.map(|to| sender.network.call(&to.address, message.clone())));
+            calls.extend(new.cloned().map(&tell));
             let answers = calls.by_ref().count().then(|_| std::future::pending::<()>());
             sender.tasks.within(ANNOUNCE_EVERY, answers).await;
         }
@@ -107,8 +110,9 @@ pub(crate) async fn handle_news(node: &Shared, news: TermRecord) {
 /// join, take entities, and be sealed, over and over.
 ///
 /// A process that has just started gives the benefit of the doubt to addresses that refuse it. They
-/// are far likelier to be the dead of a fleet that is restarting than a firewall.
-pub(crate) async fn wait_until_reachable(node: &Shared, just_started: bool) {
+/// are far likelier to be the dead of a fleet that is restarting, or the nodes of a fleet whose
+/// bucket was copied, than a firewall.
+pub(crate) async fn wait_until_reachable(node: &Arc<Shared>, us: &Member, just_started: bool) {
     let mut last_changes = BTreeMap::new();
     let mut may_be_early = just_started;
     loop {
@@ -127,19 +131,19 @@ pub(crate) async fn wait_until_reachable(node: &Shared, just_started: bool) {
         // With this node, they make more than half.
         let needed = alive.filter(|&alive| alive).count().div_ceil(2);
 
-        let confirms = async |address: &str| {
-            ping(node, &node.config.address, Some(address)).await.is_ok()
-                || just_started
-                    && matches!(ping(node, address, None).await, Err(CallError::Refused))
+        let is_vacant = |answer| matches!(answer, Err(CallError::Refused | CallError::Replaced));
+        let confirms = async |peer: &Member| {
+            ping(node, us, Some(peer)).await.is_ok()
+                || just_started && is_vacant(ping(node, peer, None).await)
         };
         let answers: FuturesUnordered<_> =
-            peers.iter().map(|peer| confirms(&peer.member.address)).collect();
+            peers.iter().map(|peer| confirms(&peer.member)).collect();
         let confirmed = answers.filter(|&yes| std::future::ready(yes)).take(needed).count();
         if node.tasks.within(ANSWER_LIMIT, confirmed).await == Some(needed) {
             return;
         }
         if std::mem::take(&mut may_be_early) {
-            node.tasks.within(LISTENING_EXPECTED, until_listening(node)).await;
+            node.tasks.within(LISTENING_EXPECTED, until_listening(node, us)).await;
             continue;
         }
         tracing::warn!("most of the fleet cannot reach this node, so it takes no entities");
@@ -149,8 +153,8 @@ pub(crate) async fn wait_until_reachable(node: &Shared, just_started: bool) {
     }
 }
 
-async fn until_listening(node: &Shared) {
-    while ping(node, &node.config.address, None).await.is_err() {
+async fn until_listening(node: &Arc<Shared>, us: &Member) {
+    while ping(node, us, None).await.is_err() {
         node.tasks.sleep(LISTENING_TRIED_EVERY).await;
     }
 }

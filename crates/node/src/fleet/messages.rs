@@ -1,4 +1,4 @@
-//! What nodes say to each other. Nothing here is needed for safety.
+//! What nodes say to each other, inside an [envelope](super::envelope). None of it has to arrive.
 
 use bytes::Bytes;
 use roost_engine::Caller;
@@ -15,7 +15,7 @@ use crate::world::Instant;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     /// Answered with an [`Ending`].
-    Call { to: TermId, call: Call },
+    Call(Call),
     /// A term's record has changed to this.
     News(Box<TermRecord>),
     /// A sealer has written this pack, and will probably name it.
@@ -25,7 +25,7 @@ pub(crate) enum Message {
     /// Answered with a [`Pong`].
     Ping,
     /// Pass this on for me. Answered with a `Result<Bytes, CallError>`.
-    Relay { address: String, message: Bytes },
+    Relay { address: String, envelope: Bytes },
     /// An operator wants to know how you are.
     Report(Question),
 }
@@ -104,13 +104,13 @@ pub(crate) enum Outcome {
     Late,
 }
 
-pub(crate) fn encode(message: &impl Serialize) -> Bytes {
+pub(super) fn encode(message: &impl Serialize) -> Bytes {
     // Measured first, or the buffer would grow for the body and be copied for the fields after it.
     let encoded = postcard::experimental::serialized_size(message)
         .and_then(|len| postcard::to_io(message, Vec::with_capacity(len)));
     encoded.expect("writing to memory cannot fail").into()
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::from_bytes(bytes).ok()
 }

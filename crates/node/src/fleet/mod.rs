@@ -1,5 +1,7 @@
 //! The other nodes: who they are and how to reach them.
 
+pub(crate) mod envelope;
+pub(crate) mod identity;
 pub(crate) mod membership;
 pub(crate) mod messages;
 pub(crate) mod probe;

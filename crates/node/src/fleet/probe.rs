@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use roost_format::Member;
 use roost_protocol::suspicion::Probe;
 
-use super::messages::{Message, Pong, decode, encode};
+use super::envelope::ask;
+use super::messages::{Message, Pong};
 use super::roster::Peer;
 use crate::node::Shared;
 use crate::world::CallError;
@@ -19,38 +20,23 @@ pub(crate) const HEAD_START: Duration = Duration::from_millis(300);
 const LIMIT: Duration = Duration::from_millis(500);
 const RELAYS_ASKED: usize = 2;
 
-pub(crate) async fn call(
-    node: &Shared,
-    address: &str,
-    relay: Option<&str>,
-    message: Bytes,
-) -> Result<Bytes, CallError> {
-    let Some(relay) = relay else { return node.network.call(address, message).await };
-    let wrapped = encode(&Message::Relay { address: address.to_owned(), message });
-    match node.network.call(relay, wrapped).await {
-        Ok(answer) => decode(&answer).unwrap_or(Err(CallError::Broken)),
-        // It is the relay that is gone, which says nothing of the peer.
-        Err(CallError::Refused) => Err(CallError::NotSent),
-        Err(error) => Err(error),
-    }
-}
-
 pub(crate) async fn ping(
-    node: &Shared,
-    address: &str,
-    relay: Option<&str>,
+    node: &Arc<Shared>,
+    to: &Member,
+    relay: Option<&Member>,
 ) -> Result<Pong, CallError> {
-    decode(&call(node, address, relay, encode(&Message::Ping)).await?).ok_or(CallError::Broken)
+    ask(node, to, relay, &Message::Ping).await
 }
 
 /// Asks a peer how it is, and leaves its route on a way that works, if there is one.
-pub(crate) async fn probe(node: &Shared, peer: &Peer) -> Probe {
+pub(crate) async fn probe(node: &Arc<Shared>, peer: &Peer) -> Probe {
     let pong = find_way(node, peer).await;
     let probe = match &pong {
         Ok(pong) if pong.term != Some(peer.member.term) => Probe::Gone,
         Ok(pong) if pong.proven => Probe::Healthy,
         Ok(pong) if pong.throttled => Probe::Throttled,
         Ok(_) => Probe::Unproven,
+        Err(CallError::Replaced) => Probe::Gone,
         Err(CallError::Refused) => Probe::Refused,
         Err(_) => Probe::Unreachable,
     };
@@ -62,9 +48,9 @@ pub(crate) async fn probe(node: &Shared, peer: &Peer) -> Probe {
     probe
 }
 
-async fn find_way(node: &Shared, peer: &Peer) -> Result<Pong, CallError> {
-    let through = async |relay: Option<Arc<str>>| {
-        (ping(node, &peer.member.address, relay.as_deref()).await, relay)
+async fn find_way(node: &Arc<Shared>, peer: &Peer) -> Result<Pong, CallError> {
+    let through = async |relay: Option<Arc<Member>>| {
+        (ping(node, &peer.member, relay.as_deref()).await, relay)
     };
     let mut pings: FuturesUnordered<_> = [through(None)].into_iter().collect();
     let mut refusals = 0;
@@ -73,6 +59,7 @@ async fn find_way(node: &Shared, peer: &Peer) -> Result<Pong, CallError> {
             peer.set_relay(None);
             return Ok(pong);
         }
+        Some((Err(CallError::Replaced), _)) => return Err(CallError::Replaced),
         Some((Err(CallError::Refused), _)) => refusals += 1,
         _ => {}
     }
@@ -85,17 +72,20 @@ async fn find_way(node: &Shared, peer: &Peer) -> Result<Pong, CallError> {
         let mut found = None;
         while found.is_none() && refusals < enough_refusals {
             match pings.next().await? {
-                (Ok(pong), relay) => found = Some((pong, relay)),
+                (answer @ (Ok(_) | Err(CallError::Replaced)), relay) => {
+                    found = Some((answer, relay))
+                }
                 (Err(error), _) => refusals += usize::from(error == CallError::Refused),
             }
         }
         found
     };
     match node.tasks.within(LIMIT, first_answer).await.flatten() {
-        Some((pong, relay)) => {
+        Some((answer, relay)) => {
+            let pong = answer?;
             // A relay that is in use stays, or every probe could cut its calls short.
             if relay.is_none() || peer.route().relay.is_none() || !relay_works(node, peer).await {
-                peer.set_relay(relay.as_deref());
+                peer.set_relay(relay);
             }
             Ok(pong)
         }
@@ -104,13 +94,13 @@ async fn find_way(node: &Shared, peer: &Peer) -> Result<Pong, CallError> {
     }
 }
 
-async fn relay_works(node: &Shared, peer: &Peer) -> bool {
+async fn relay_works(node: &Arc<Shared>, peer: &Peer) -> bool {
     let relay = peer.route().relay;
-    let pong = node.tasks.within(HEAD_START, ping(node, &peer.member.address, relay.as_deref()));
+    let pong = node.tasks.within(HEAD_START, ping(node, &peer.member, relay.as_deref()));
     matches!(pong.await, Some(Ok(_)))
 }
 
-fn choose_relays(node: &Shared, target: &Peer) -> Vec<Arc<str>> {
+fn choose_relays(node: &Shared, target: &Peer) -> Vec<Arc<Member>> {
     let mut others = node.roster.open_terms();
     others.retain(|other| {
         let address = &other.member.address;
@@ -119,5 +109,5 @@ fn choose_relays(node: &Shared, target: &Peer) -> Vec<Arc<str>> {
     });
     let start = node.tasks.random() as usize % others.len().max(1);
     others.rotate_left(start);
-    others.iter().take(RELAYS_ASKED).map(|other| other.member.address.as_str().into()).collect()
+    others.iter().take(RELAYS_ASKED).map(|other| Arc::new(other.member.clone())).collect()
 }

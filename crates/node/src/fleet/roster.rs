@@ -32,14 +32,16 @@ pub(crate) struct Peer {
     pub clock: Mutex<PeerClock>,
     /// How far its log had come when it last answered a probe.
     pub landed_to: Mutex<Option<Slot>>,
+    /// It has answered that this node is a stranger to it.
+    foreign: AtomicBool,
     shed: AtomicU8,
     route: Mutex<Route>,
 }
 
 #[derive(Clone)]
 pub(crate) struct Route {
-    /// The address of a third node that passes our messages on.
-    pub relay: Option<Arc<str>>,
+    /// A third node that passes our messages on.
+    pub relay: Option<Arc<Member>>,
     /// Cancelled when the route is replaced or the term is over, which ends the calls on it
     /// whatever their socket says.
     pub abandoned: CancellationToken,
@@ -57,6 +59,7 @@ impl Peer {
             overloaded: AtomicBool::new(false),
             clock: Mutex::default(),
             landed_to: Mutex::default(),
+            foreign: AtomicBool::new(false),
             shed: AtomicU8::new(0),
         }
     }
@@ -65,17 +68,22 @@ impl Peer {
         self.route.lock().clone()
     }
 
-    pub fn set_relay(&self, relay: Option<&str>) {
+    pub fn set_relay(&self, relay: Option<Arc<Member>>) {
         let mut route = self.route.lock();
         match relay {
             // Calls that are on their way through the relay are doing well enough.
             None => route.relay = None,
-            Some(relay) if route.relay.as_deref() == Some(relay) => {}
+            Some(relay) if route.relay.as_ref() == Some(&relay) => {}
             Some(relay) => {
-                let new = Route { relay: Some(relay.into()), abandoned: self.over.child_token() };
+                let new = Route { relay: Some(relay), abandoned: self.over.child_token() };
                 std::mem::replace(&mut *route, new).abandoned.cancel();
             }
         }
+    }
+
+    /// True the first time.
+    pub fn note_foreign(&self) -> bool {
+        !self.foreign.swap(true, Ordering::Relaxed)
     }
 
     pub fn is_reachable(&self) -> bool {

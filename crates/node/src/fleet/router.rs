@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use roost_breaks::broken;
 use roost_format::{EntityName, TermId};
 
-use super::messages::{Addressee, Call, Ending, Message, Outcome, Work, decode, encode};
-use super::probe;
+use super::envelope::ask;
+use super::messages::{Addressee, Call, Ending, Message, Outcome, Work};
 use super::roster::Peer;
 use crate::node::Shared;
 use crate::request::Failure;
@@ -158,7 +157,6 @@ impl Journey<'_> {
     }
 
     async fn attempt(&mut self, peer: &Peer) -> Outcome {
-        let to = peer.member.term;
         let call = Call {
             name: self.name.clone(),
             work: self.work.clone(),
@@ -167,11 +165,10 @@ impl Journey<'_> {
         };
         self.attempt_under_way = true;
         let outcome = if peer.member.address == self.node.config.address {
-            self.node.serve(to, call, None).await
+            self.node.serve(peer.member.term, call, None).await
         } else {
             let call = Call { deadline: peer.clock.lock().at_least(call.deadline), ..call };
-            let is_guess = call.addressee == Addressee::Guessed;
-            forward(self.node, peer, encode(&Message::Call { to, call }), is_guess).await
+            forward(self.node, peer, call).await
         };
         self.attempt_under_way = false;
         if let Outcome::TermOver = outcome {
@@ -183,12 +180,14 @@ impl Journey<'_> {
 
 /// An owner is waited for until its term is over. A guess is given up as soon as it is found to be
 /// out of reach, since the entity may be free all the while.
-async fn forward(node: &Shared, peer: &Peer, message: Bytes, is_guess: bool) -> Outcome {
+async fn forward(node: &Arc<Shared>, peer: &Peer, call: Call) -> Outcome {
     let route = peer.route();
     if route.abandoned.is_cancelled() {
         return Outcome::TermOver;
     }
-    let mut sent = pin!(probe::call(node, &peer.member.address, route.relay.as_deref(), message));
+    let is_guess = call.addressee == Addressee::Guessed;
+    let sent = ask(node, &peer.member, route.relay.as_deref(), &Message::Call(call));
+    let mut sent = pin!(sent);
     let answered = async {
         loop {
             match node.tasks.within(if is_guess { SLOW_GUESS } else { SLOW }, &mut sent).await {
@@ -198,19 +197,18 @@ async fn forward(node: &Shared, peer: &Peer, message: Bytes, is_guess: bool) -> 
             }
         }
     };
-    let doubt = || Outcome::Failed(Failure::unknown("The database's owner was lost"));
     match unless(route.abandoned.cancelled(), answered).await {
-        Some(Ok(answer)) => {
-            decode(&answer).map_or_else(doubt, |Ending { clock, overloaded, outcome }| {
-                peer.overloaded.store(overloaded, Ordering::Relaxed);
-                peer.clock.lock().handle_reading(clock, node.tasks.now());
-                outcome
-            })
+        Some(Ok(Ending { clock, overloaded, outcome })) => {
+            peer.overloaded.store(overloaded, Ordering::Relaxed);
+            peer.clock.lock().handle_reading(clock, node.tasks.now());
+            outcome
         }
-        Some(Err(CallError::Refused | CallError::NotSent)) => Outcome::TermOver,
+        Some(Err(CallError::Refused | CallError::Replaced | CallError::NotSent)) => {
+            Outcome::TermOver
+        }
         Some(Err(CallError::Broken)) | None => {
             node.roster.suspect(peer);
-            doubt()
+            Outcome::Failed(Failure::unknown("The database's owner was lost"))
         }
     }
 }

@@ -60,6 +60,7 @@ pub(crate) struct Metrics {
     pub page_misses: IntCounter,
     pub terms_lost: IntCounter,
     pub damage: IntCounter,
+    pub strangers: IntCounter,
     pub(super) request_waits: Histogram,
     outcomes: [IntCounter; OUTCOMES.len()],
     seals: [IntCounter; Reason::ALL.len()],
@@ -128,6 +129,10 @@ impl Metrics {
                 "Times this process found itself sealed.",
             ),
             damage: counter("roost_damage_total", "Times a damaged or missing object was met."),
+            strangers: counter(
+                "roost_strangers_total",
+                "Times a node was met that has the fleet's secret and another bucket.",
+            ),
             outcomes: OUTCOMES.map(|outcome| outcomes.with_label_values(&[outcome])),
             seals: Reason::ALL.map(|reason| seals.with_label_values(&[reason.label()])),
             bucket_requests: PURPOSES.map(|purpose| {

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -10,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::history::{KEPT, Rates, TICK, Tally};
 use super::vitals::{Levels, State, VERSION, shed_ratio};
-use crate::fleet::messages::{Message, decode, encode};
-use crate::fleet::probe;
+use crate::fleet::envelope;
+use crate::fleet::messages::Message;
 use crate::fleet::roster::Peer;
 use crate::node::{Node, Shared};
 
@@ -159,13 +160,14 @@ impl Node {
 }
 
 /// The report comes with the time on our wall clock at which it arrived.
-async fn ask(node: &Shared, peer: &Peer, question: Question) -> Option<(Report, Duration)> {
+async fn ask(node: &Arc<Shared>, peer: &Peer, question: Question) -> Option<(Report, Duration)> {
     let report = if peer.member.address == node.config.address {
         report(node, question)
     } else {
-        let (relay, message) = (peer.route().relay, encode(&Message::Report(question)));
-        let answer = probe::call(node, &peer.member.address, relay.as_deref(), message);
-        decode(&node.tasks.within(ANSWER_LIMIT, answer).await?.ok()?)?
+        let relay = peer.route().relay;
+        let answer =
+            envelope::ask(node, &peer.member, relay.as_deref(), &Message::Report(question));
+        node.tasks.within(ANSWER_LIMIT, answer).await?.ok()?
     };
     Some((report, node.tasks.wall_clock()))
 }

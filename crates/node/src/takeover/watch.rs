@@ -127,7 +127,7 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Leads)> {
     // A peer that is only overwhelmed answers long after a probe has given up on it.
     let keep_listening = async {
         loop {
-            if ping(node, &peer.member.address, None).await.is_ok() {
+            if ping(node, &peer.member, None).await.is_ok() {
                 suspicion.lock().handle_late_answer(term.tasks.now());
             }
             term.tasks.sleep(PING_EVERY).await;

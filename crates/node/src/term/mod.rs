@@ -25,7 +25,7 @@ use crate::node::Shared;
 use crate::store::{Purpose, Written};
 use crate::takeover::{self, Leads};
 use crate::tasks::Tasks;
-use crate::world::{Condition, Instant, Lane};
+use crate::world::{Condition, Instant, Lane, Version};
 
 /// How long a term that resigns waits for the requests that it has admitted.
 const DRAIN: Duration = Duration::from_millis(600);
@@ -43,9 +43,16 @@ pub(crate) struct Term {
     garbage: Garbage,
 }
 
-impl Term {
-    pub async fn begin(node: &Arc<Shared>) -> Arc<Self> {
-        let (record, version) = loop {
+/// A term whose record is written, and that is not yet among the members. It gives a node that
+/// wants to join a name which its peers can look up.
+pub(crate) struct Reserved {
+    record: TermRecord,
+    version: Version,
+}
+
+impl Reserved {
+    pub async fn new(node: &Shared) -> Self {
+        loop {
             let member = Member {
                 term: TermId(node.tasks.random()),
                 name: node.config.name.clone(),
@@ -57,9 +64,19 @@ impl Term {
             let written =
                 node.store.write(Purpose::Lease, &key, record.encode(), Condition::Absent);
             if let Written::Won(version) = written.await {
-                break (record, version);
+                node.identities.adopt(record.member.term);
+                return Self { record, version };
             }
-        };
+        }
+    }
+
+    pub fn member(&self) -> &Member {
+        &self.record.member
+    }
+}
+
+impl Term {
+    pub async fn begin(node: &Arc<Shared>, Reserved { record, version }: Reserved) -> Arc<Self> {
         let id = record.member.term;
         let tasks = node.tasks.subgroup();
         let term = Arc::new(Self {

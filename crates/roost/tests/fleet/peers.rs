@@ -19,7 +19,7 @@ use tokio_rustls::TlsConnector;
 use crate::harness::Fleet;
 
 /// A hello, and then the frame of a ping.
-const PING: &[u8] = b"roost\r\n\x03\x04\0\0\0\0\0\0\0\0\0\0\0\0";
+const PING: &[u8] = b"roost\r\n\x04\x04\0\0\0\0\0\0\0\0\0\0\0\0";
 
 async fn peer_address(fleet: &Fleet, node: usize) -> String {
     let nodes = fleet.get(0, "/fleet").await.json()["nodes"].take();
