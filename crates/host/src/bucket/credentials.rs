@@ -95,3 +95,110 @@ async fn renew<T>(source: Provider<T>, held: Arc<Mutex<Option<Held<T>>>>) {
     held.is_failing = true;
     held.renew_at = Instant::now() + RENEWAL_GAP;
 }
+
+#[cfg(test)]
+mod tests {
+    use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
+    use object_store::{ClientOptions, RetryConfig};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::bucket::outcome::{Request, Verdict};
+    use crate::bucket::vetting::verdict;
+
+    #[derive(Clone, Copy)]
+    enum Mood {
+        /// Its credentials are always due for renewal.
+        Grants(&'static str),
+        /// In the store's own words.
+        NotFound,
+        Hangs,
+    }
+
+    /// Stands in for EC2's metadata service, and for a container's.
+    struct Service {
+        mood: Mood,
+        requests: usize,
+    }
+
+    async fn serve(listener: TcpListener, service: Arc<Mutex<Service>>) {
+        let mut left_waiting = Vec::new();
+        while let Ok((mut stream, _)) = listener.accept().await {
+            let mut request = Vec::new();
+            while !request.ends_with(b"\r\n\r\n")
+                && stream.read_buf(&mut request).await.is_ok_and(|count| count > 0)
+            {}
+            service.lock().requests += 1;
+            let mood = service.lock().mood;
+            let (status, body) = match mood {
+                Mood::Grants(_) if !request.windows(6).any(|it| it == b"/role ") => {
+                    (200, "role".to_owned())
+                }
+                Mood::Grants(id) => {
+                    let rest =
+                        r#""SecretAccessKey":"s","Token":"t","Expiration":"2000-01-01T00:00:00Z""#;
+                    (200, format!(r#"{{"AccessKeyId":"{id}",{rest}}}"#))
+                }
+                Mood::NotFound => (404, "<Error><Code>NoSuchKey</Code></Error>".to_owned()),
+                Mood::Hangs => {
+                    left_waiting.push(stream);
+                    continue;
+                }
+            };
+            let head = format!("HTTP/1.1 {status} X\r\nconnection: close");
+            let reply = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+            stream.write_all(reply.as_bytes()).await.ok();
+        }
+    }
+
+    async fn outlasts_a_failing_service(
+        configure: impl Fn(AmazonS3Builder, &str) -> AmazonS3Builder,
+    ) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let service = Arc::new(Mutex::new(Service { mood: Mood::NotFound, requests: 0 }));
+        tokio::spawn(serve(listener, service.clone()));
+        let builder = configure(AmazonS3Builder::new(), &url)
+            .with_bucket_name("b")
+            .with_client_options(ClientOptions::new().with_timeout(Duration::from_secs(2)))
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let provider: Provider<AwsCredential> =
+            renewed_in_background(builder.build().unwrap().credentials());
+        let key_id = async || provider.get_credential().await.unwrap().key_id.clone();
+
+        let refusal = provider.get_credential().await.unwrap_err();
+        assert_eq!(verdict(Request::Read, &refusal), Verdict::NotApplied);
+        service.lock().mood = Mood::Grants("old");
+        assert_eq!(key_id().await, "old");
+        for mood in [Mood::NotFound, Mood::Hangs] {
+            *service.lock() = Service { mood, requests: 0 };
+            while service.lock().requests == 0 {
+                assert_eq!(key_id().await, "old");
+                sleep(Duration::from_millis(10)).await;
+            }
+        }
+        service.lock().mood = Mood::Grants("new");
+        while key_id().await == "old" {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn an_instances_credentials_are_used_until_new_ones_come() {
+        outlasts_a_failing_service(|builder, url| builder.with_metadata_endpoint(url)).await;
+    }
+
+    #[tokio::test]
+    async fn a_containers_credentials_are_used_until_new_ones_come() {
+        let token = tempfile::NamedTempFile::new().unwrap();
+        let path = token.path().to_str().unwrap();
+        outlasts_a_failing_service(|builder, url| {
+            builder
+                .with_config(AmazonS3ConfigKey::ContainerCredentialsFullUri, format!("{url}/role"))
+                .with_config(AmazonS3ConfigKey::ContainerAuthorizationTokenFile, path)
+        })
+        .await;
+    }
+}

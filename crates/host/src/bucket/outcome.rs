@@ -105,14 +105,19 @@ fn is_success(request: Request, Reply { status, body, .. }: Reply<'_>) -> bool {
     match request {
         // Part of an object may hold any bytes, and its headers are checked against the range asked for.
         Request::Read if status == 206 => true,
-        // No object of ours starts as HTML, XML or JSON do.
-        Request::Read => status == 200 && !matches!(body.trim_ascii_start(), [b'<' | b'{', ..]),
+        Request::Read => status == 200 && !is_page(body),
         Request::Write => matches!(status, 200 | 201) && body.trim_ascii().is_empty(),
         Request::List => status == 200 && is_whole_listing(text()),
         Request::Delete => body.trim_ascii().is_empty(),
         // S3 answers in XML, and the others with one MIME part for each key.
         Request::DeleteBatch => text().contains("<DeleteResult") || text().starts_with("--"),
     }
+}
+
+/// No object of ours starts as HTML, XML or JSON do. Random bytes may for one byte, but not for many.
+fn is_page(body: &[u8]) -> bool {
+    let start = body[..body.len().min(64)].trim_ascii_start();
+    matches!(start, [b'<' | b'{', ..]) && start.is_ascii()
 }
 
 /// An XML parser would read any page at all as a listing with no keys, and one that lacks its
