@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, stream};
 use indicatif::{HumanBytes, ProgressBar};
-use roost_format::EntityName;
+use roost_format::{EntityName, keys};
 use roost_node::{Damaged, Failure, Inspector, Names, StoredState, Verdict};
 use rusqlite::{Connection, ErrorCode};
 use serde::Serialize;
@@ -18,6 +18,11 @@ use crate::output::{Output, count, one_line};
 
 /// An object that many databases need is counted once, as long as there are no more of them than this.
 const OBJECTS_REMEMBERED: usize = 100_000;
+
+/// A sound verdict is easily taken to mean more than it does.
+const CAVEAT: &str = "This shows that the objects agree with each other. It cannot show that a copy of the bucket is complete,
+unless every node was stopped while the copy was made: a database that was asleep or not yet created when its
+record was copied may have had later commits, of which the copy has no trace.";
 
 const EXAMPLES: &str = "It writes nothing to the bucket, and prints a line for each thing that is wrong. Each database is
 rebuilt in TMPDIR, with the commits that are still in a log, for SQLite's integrity check.
@@ -70,12 +75,14 @@ struct Report {
     progress: ProgressBar,
     totals: Totals,
     objects: BTreeSet<String>,
+    /// The databases whose records a term's log has shown to be missing or too old.
+    contradicted: BTreeSet<EntityName>,
 }
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
     let progress = output.progress("{spinner} {human_pos} checked, {elapsed}");
-    let mut report =
-        Report { output, progress, totals: Totals::default(), objects: BTreeSet::new() };
+    let (totals, objects, contradicted) = Default::default();
+    let mut report = Report { output, progress, totals, objects, contradicted };
     args.place
         .inspect(args.pace, async |inspector: &Inspector| {
             check(&args, inspector, &mut report).await
@@ -105,7 +112,7 @@ async fn check(args: &Args, inspector: &Inspector, report: &mut Report) -> Resul
             stream::iter(terms).map(|term| inspector.check_term(term)).buffered(args.jobs.into());
         while let Some(found) = checks.next().await {
             report.totals.terms += 1;
-            found.into_iter().try_for_each(|damaged| report.add(&Finding::of(damaged, None)))?;
+            found.into_iter().try_for_each(|damaged| report.add_from_term(damaged))?;
         }
         terms = inspector.terms(Some(last)).await;
     }
@@ -114,7 +121,9 @@ async fn check(args: &Args, inspector: &Inspector, report: &mut Report) -> Resul
         let next = (!is_last).then(|| names.last().cloned());
         Some((stream::iter(names), next))
     });
-    let checks = pages.flatten().map(|name| check_database(inspector, name, args.quick));
+    let contradicted = std::mem::take(&mut report.contradicted);
+    let names = pages.flatten().filter(|name| std::future::ready(!contradicted.contains(name)));
+    let checks = names.map(|name| check_database(inspector, name, args.quick));
     let mut checks = std::pin::pin!(checks.buffer_unordered(args.jobs.into()));
     while let Some(checked) = checks.next().await {
         let (state, findings) = checked?;
@@ -225,6 +234,16 @@ impl Report {
         self.progress.suspend(|| self.output.show(finding, || finding.line()))
     }
 
+    fn add_from_term(&mut self, damaged: Damaged) -> Result<()> {
+        match keys::name_of(&damaged.key) {
+            None => self.add(&Finding::of(damaged, None)),
+            Some(name) if self.contradicted.insert(name.clone()) => {
+                self.add_database(None, &[Finding::of(damaged, Some(&name))])
+            }
+            Some(_) => Ok(()),
+        }
+    }
+
     fn add_database(&mut self, state: Option<StoredState>, findings: &[Finding]) -> Result<()> {
         let (totals, state) = (&mut self.totals, state.filter(StoredState::exists));
         totals.databases += u64::from(state.is_some() || !findings.is_empty());
@@ -246,10 +265,11 @@ impl Report {
             (count(totals.databases, "database"), HumanBytes(totals.size_bytes));
         let in_logs = count(totals.commits_in_logs, "commit");
         let is_sound = totals.damaged_objects + totals.damaged_databases == 0;
-        let verdict = if is_sound { " No damage was found." } else { "" };
+        let verdict =
+            if is_sound { format!(" No damage was found.\n{CAVEAT}") } else { String::new() };
         let text =
             || format!("Checked {databases} ({size}), with {in_logs} still in logs.{verdict}");
-        self.output.show(&json!({"totals": totals}), text)?;
+        self.output.show(&json!({"totals": totals, "caveat": CAVEAT.replace('\n', " ")}), text)?;
         if !is_sound {
             let (objects, databases) = (
                 count(totals.damaged_objects, "object"),

@@ -34,6 +34,8 @@ pub struct EntityRecord {
     pub is_void_if_empty: bool,
     #[serde(deserialize_with = "crate::page::page_count")]
     pub page_count: u32,
+    /// Numbers the records that `owner` has written, of all its databases. See [`Superseded`](crate::Superseded).
+    pub serial: u64,
     /// Newest first.
     pub layers: Vec<LayerRef>,
     /// Hottest first.
@@ -56,6 +58,7 @@ impl EntityRecord {
             age: Age::default(),
             is_void_if_empty: false,
             page_count: 0,
+            serial: 0,
             layers: Vec::new(),
             pages: Vec::new(),
             receipts: Vec::new(),

@@ -16,6 +16,7 @@ mod receipt;
 mod ring;
 mod seal_note;
 pub mod seed;
+mod superseded;
 mod term;
 
 pub use changes::{BadChanges, Changes, ChangesBuilder, MAX_CHANGED_PAGES, MAX_CHANGES_BYTES};
@@ -29,4 +30,5 @@ pub use page::{PAGE_BYTES, PackedPage, Page, PageNo, empty_database};
 pub use receipt::{Age, MAX_REPLY_BYTES, Receipt, ReceiptBlock, RequestKey};
 pub use ring::{Cell, Ring};
 pub use seal_note::{Reason, SealNote};
+pub use superseded::Superseded;
 pub use term::{FleetRecord, Loss, Member, PackId, PackRef, TermRecord, TermState};

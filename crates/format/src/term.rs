@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EntityName, Ring, SealNote, Slot, Stored, TermId, keys};
+use crate::{EntityName, Ring, SealNote, Slot, Stored, Superseded, TermId, keys};
 
 /// Who holds a term, and where to reach them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,8 @@ pub struct TermRecord {
     pub seals: Vec<Slot>,
     /// Once fenced: what the sealer could not read.
     pub losses: Vec<Loss>,
+    /// The database records that need commits which the log has dropped.
+    pub superseded: Superseded,
     /// Once it is no longer open: why.
     pub seal_note: Option<SealNote>,
 }
@@ -70,6 +72,7 @@ impl TermRecord {
             untidy: Vec::new(),
             seals: Vec::new(),
             losses: Vec::new(),
+            superseded: Superseded::default(),
             seal_note: None,
         }
     }

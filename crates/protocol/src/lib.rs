@@ -2,6 +2,7 @@
 
 pub mod budget;
 mod claim_pace;
+pub mod custody;
 pub mod latency;
 pub mod log;
 pub mod merge;

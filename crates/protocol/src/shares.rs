@@ -55,9 +55,8 @@ impl Shares {
         })
     }
 
-    /// A name comes once for each of its runs.
-    pub fn names(&self) -> impl Iterator<Item = &EntityName> {
-        self.runs.iter().map(|(run, _)| &run.name)
+    pub fn runs(&self) -> impl Iterator<Item = &Run> {
+        self.runs.iter().map(|(run, _)| run)
     }
 }
 

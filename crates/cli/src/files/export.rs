@@ -39,6 +39,9 @@ pub struct Args {
     connection: Connection,
     #[command(flatten)]
     direct: Direct,
+    /// With --bucket: if the database's record is known to be an older copy, export the older state that it holds
+    #[arg(long)]
+    allow_older: bool,
 }
 
 /// A file that is being filled, perhaps more than once.
@@ -48,7 +51,8 @@ pub struct Draft<'a> {
     pub progress: ProgressBar,
 }
 
-pub async fn run(Args { db, file, connection, direct }: Args, output: Output) -> Result<()> {
+pub async fn run(args: Args, output: Output) -> Result<()> {
+    let Args { db, file, connection, direct, allow_older } = args;
     if file.exists() && !file.is_file() {
         return Err(Error::failed(format!("{} is not an ordinary file; name one", file.display())));
     }
@@ -64,8 +68,11 @@ pub async fn run(Args { db, file, connection, direct }: Args, output: Output) ->
         Draft { file: temporary.as_file(), path: &file, progress: output.progress(TRANSFER) };
     let txid = match direct.chosen() {
         Some((place, pace)) => {
-            let read = async |inspector: &Inspector| match inspector
-                .state(&db)
+            let state = async |inspector: &Inspector| match allow_older {
+                true => inspector.state_however_old(&db).await,
+                false => inspector.state(&db).await,
+            };
+            let read = async |inspector: &Inspector| match state(inspector)
                 .await?
                 .filter(StoredState::exists)
             {

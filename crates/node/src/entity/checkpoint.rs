@@ -56,6 +56,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
         age: resident.age(term.tasks.now()),
         is_void_if_empty: old.record.is_void_if_empty,
         page_count: cut.page_count,
+        serial: if then == Then::Keep { term.serials.lock().issue() } else { 0 },
         layers: Vec::new(),
         pages: hottest_first(&old, pack_pages(&term.tasks, changed).await, cut.page_count),
         receipts: resident.receipt_blocks(base.first_inline_block..end_block),
@@ -107,6 +108,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
             let found = found.and_then(|object| EntityRecord::decode(&object.bytes).ok());
             if then == Then::Release && found.is_some_and(|found| found.epoch > record.epoch) {
                 // Our release landed and was claimed at once, or else we are sealed and pack no more.
+                term.serials.lock().retire(old.record.serial);
                 resident.gate.mark_checkpointed(record.txid);
                 errand.inspect(|errand| errand.search_at(term.tasks.now()));
                 return true;
@@ -115,6 +117,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
             return false;
         }
     }
+    term.serials.lock().retire(old.record.serial);
     resident.gate.mark_checkpointed(record.txid);
     if let Some(errand) = &errand {
         let dropped = old.layers.iter().filter(|layer| !record.names(layer.reference.id));

@@ -14,6 +14,7 @@ use roost_format::{
     keys,
 };
 use roost_protocol::budget::Priority;
+use roost_protocol::custody::{Custody, Logged};
 use roost_protocol::misses::{self, Urgency};
 use roost_protocol::receipts::Receipts;
 
@@ -89,8 +90,7 @@ pub(super) async fn wake(
             if broken!(ReusedEpoch) && previous.is_some() {
                 record.revision = 0;
             }
-            record.owner = Some(term.id);
-            let version = swap(node, Purpose::Claim, &mut record, when).await;
+            let version = take(term, &mut record, when).await;
             steps.end("swap");
             Ok(version.map(|version| (version, commits)))
         };
@@ -134,21 +134,23 @@ async fn is_in_office(node: &Shared, owner: TermId) -> bool {
     !is_gone || node.tasks.within(SEAL_EXPECTED, peer.over.cancelled()).await.is_none()
 }
 
-/// Makes sure that an entity needs nothing from the packs of `dead`, by a claim that releases it at once.
-pub(crate) async fn settle(node: &Shared, name: &EntityName, dead: TermId) -> Result<(), Damaged> {
+/// Makes sure that a database needs nothing from the log of `dead`, in which `newest` is its last
+/// commit. Success is the evidence on which that log is deleted: either the record has moved past
+/// the commit, or a swap of ours has moved it.
+pub(crate) async fn settle(
+    node: &Shared,
+    name: &EntityName,
+    dead: TermId,
+    newest: Logged,
+) -> Result<(), Damaged> {
     loop {
-        let (mut record, when) = read_record(&node.store, Purpose::Cleanup, name).await?;
-        if record.owner != Some(dead) {
-            return Ok(());
-        }
-        match inherit(node, Purpose::Cleanup, dead, &mut record, &mut Steps::begin(node)).await {
-            Ok(_) if broken!(SweepForgetsCommits) => return Ok(()),
-            Ok(0) => return Ok(()),
-            Ok(_) => {}
-            Err(Unreadable::Stale) => continue,
-            Err(Unreadable::Damaged(damaged)) => return Err(damaged),
-        }
-        if swap_to_released(node, record, when).await {
+        let (record, when) = read_record(&node.store, Purpose::Cleanup, name).await?;
+        let found = (when != Condition::Absent).then_some(&record);
+        let custody = Custody::of(newest, dead, found).map_err(Damaged::at(&keys::entity(name)))?;
+        if custody == Custody::Record
+            || broken!(SweepForgetsCommits)
+            || release(node, record, when).await?
+        {
             return Ok(());
         }
     }
@@ -175,7 +177,7 @@ async fn swap_to_released(node: &Shared, mut record: EntityRecord, when: Conditi
     record.owner = None;
     birth::make_sure(node, &mut record).await;
     node.store.writes.spend(Priority::Checkpoint, 0).await;
-    swap(node, Purpose::Upkeep, &mut record, when).await.is_some()
+    matches!(swap(node, Purpose::Upkeep, &mut record, when).await, Written::Won(_))
 }
 
 pub(crate) async fn read_record(
@@ -208,24 +210,28 @@ async fn read_record_or_mark(
     }
 }
 
-/// The swap that begins a new epoch. `None` if the record has changed since it was read.
-async fn swap(
-    node: &Shared,
-    why: Purpose,
-    record: &mut EntityRecord,
-    when: Condition,
-) -> Option<Version> {
+/// The claim itself. `None` if the record has changed since it was read.
+async fn take(term: &Term, record: &mut EntityRecord, when: Condition) -> Option<Version> {
+    let own_earlier = (record.owner == Some(term.id)).then_some(record.serial);
+    (record.owner, record.serial) = (Some(term.id), term.serials.lock().issue());
+    let (version, replaced) = match swap(&term.node, Purpose::Claim, record, when).await {
+        Written::Won(version) => (Some(version), own_earlier),
+        // Finding nothing there does not show that no copy of ours has landed.
+        Written::Lost(found) => (None, found.map(|_| record.serial)),
+    };
+    replaced.inspect(|&serial| term.serials.lock().retire(serial));
+    version
+}
+
+/// The swap that begins a new epoch.
+async fn swap(node: &Shared, why: Purpose, record: &mut EntityRecord, when: Condition) -> Written {
     (record.epoch, record.revision) =
         if broken!(ReusedEpoch) && record.owner.is_some() && record.revision > 0 {
             (record.epoch, record.revision + 1)
         } else {
             (record.epoch.next(), 0)
         };
-    let key = keys::entity(&record.name);
-    match node.store.write(why, &key, record.encode(), when).await {
-        Written::Won(version) => Some(version),
-        Written::Lost(_) => None,
-    }
+    node.store.write(why, &keys::entity(&record.name), record.encode(), when).await
 }
 
 /// Brings `record` up to the end of the log of `dead`, and waits for that to be sealed. Returns how
@@ -253,6 +259,9 @@ async fn inherit(
     let read = async {
         let fenced = reached(node, dead, TermState::Fenced).await?;
         steps.end("fence");
+        if fenced.superseded.includes(record) {
+            return Err(Box::pin(why_superseded(&node.store, why, record)).await);
+        }
         node.estates.commits(node, why, &fenced, record).await
     };
     let commits = unless(read_ahead, read).await.expect("reading ahead never ends")?;
@@ -265,6 +274,16 @@ async fn inherit(
     reached(node, dead, TermState::Sealed).await?;
     steps.end("seal");
     Ok(count)
+}
+
+/// Usually the record was replaced just after it was read. If it is still there, it has been put
+/// back, and replaying the log onto it would give an older state than clients have seen.
+async fn why_superseded(store: &Store, why: Purpose, record: &EntityRecord) -> Unreadable {
+    match read_record(store, why, &record.name).await {
+        Ok((now, _)) if now != *record => Unreadable::Stale,
+        Ok(_) => Unreadable::Damaged(Damaged::at(&keys::entity(&record.name))(Damage::Older)),
+        Err(damaged) => Unreadable::Damaged(damaged),
+    }
 }
 
 /// The term's record, once it is in `state` or a later one.

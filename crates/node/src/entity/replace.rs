@@ -97,6 +97,7 @@ pub(super) async fn replace(
                 resident.visits().account_for_layers();
             }
         }
+        term.serials.lock().retire(old.serial);
         resident.gate.mark_checkpointed(cut.txid);
         true
     };

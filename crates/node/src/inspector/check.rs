@@ -7,15 +7,18 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roost_format::{
     Damage, EntityName, EntityRecord, FleetRecord, LayerRef, PackRef, ReceiptBlock, TermId, keys,
 };
+use roost_protocol::custody::{Custody, Logged, Newest};
 
 use super::{Inspector, StoredState, WHY};
 use crate::entity::{is_marked, read_record};
 use crate::request::Damaged;
 use crate::takeover::index_of;
+use crate::world::Condition;
 
 const PAGES_PER_READ: usize = 512;
 const RUNS_PER_READ: usize = 256;
 const READS_AT_ONCE: usize = 4;
+const RECORDS_AT_ONCE: usize = 16;
 
 pub struct Verdict {
     /// `None` if it cannot be worked out, or the name has never been used.
@@ -34,7 +37,8 @@ impl Inspector {
         }
     }
 
-    /// The term's record, its packs, and its segments from the floor on.
+    /// The term's record, its packs, its segments from the floor on, and that each database with
+    /// commits in those has a record which is no older than they are.
     pub async fn check_term(&self, term: TermId) -> Vec<Damaged> {
         self.try_to_check_term(term).await.unwrap_or_else(|its_record| vec![its_record])
     }
@@ -43,17 +47,37 @@ impl Inspector {
         let log = self.log(term).await?;
         let in_cell = |(slot, damage)| Damaged { key: log.record.key_of(slot), damage };
         let mut found: Vec<_> = log.damage().into_iter().map(in_cell).collect();
+        let mut newest = Newest::default();
+        for commit in log.tail.iter().flat_map(|tail| tail.records()) {
+            newest.note(&commit.name, commit.epoch, commit.txid);
+        }
         for pack in &log.record.packs {
-            if let Err(damaged) = self.check_pack(pack).await
+            if let Err(damaged) = self.check_pack(pack, &mut newest).await
                 && !self.is_stale(&log, &damaged).await?
             {
                 found.push(damaged);
             }
         }
+        let checks: Vec<_> =
+            newest.iter().map(|(name, logged)| self.check_custody(name, logged, term)).collect();
+        let checked: Vec<_> = stream::iter(checks).buffered(RECORDS_AT_ONCE).collect().await;
+        found.extend(checked.into_iter().flatten());
         Ok(found)
     }
 
-    async fn check_pack(&self, pack: &PackRef) -> Result<(), Damaged> {
+    async fn check_custody(
+        &self,
+        name: &EntityName,
+        logged: Logged,
+        term: TermId,
+    ) -> Option<Damaged> {
+        // A record that cannot be read is reported with its database.
+        let (record, when) = read_record(&self.store, WHY, name).await.ok()?;
+        let custody = Custody::of(logged, term, (when != Condition::Absent).then_some(&record));
+        custody.map_err(Damaged::at(&keys::entity(name))).err()
+    }
+
+    async fn check_pack(&self, pack: &PackRef, newest: &mut Newest) -> Result<(), Damaged> {
         let (index, key) = (index_of(&self.store, WHY, pack).await?, keys::pack(pack.id));
         for runs in index.runs.chunks(RUNS_PER_READ) {
             let span = runs[0].1.start..runs[runs.len() - 1].1.end;
@@ -62,6 +86,7 @@ impl Inspector {
                 let records = run.records(part(place.clone())).map_err(Damaged::at(&key))?;
                 let unpacked = records.iter().try_for_each(|record| record.commit().map(drop));
                 unpacked.map_err(Damaged::at(&key))?;
+                newest.note(&run.name, run.epoch, run.last);
             }
         }
         Ok(())

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use roost_format::{
     Damage, EntityRecord, LogRecord, Slot, TermId, TermRecord, TermState, bundle, keys,
@@ -114,8 +115,15 @@ impl Inspector {
 
     async fn read_tail(&self, record: &TermRecord) -> Tail {
         let term = record.member.term;
+        // A sealer proves a slot free by writing to it. Here a listing is the second witness: no cell
+        // is deleted before its term is sealed, so one that was listed and cannot be read is damage.
+        let listed = self.store.list(WHY, &keys::log(term), None).await;
         let read = async |slot| {
-            let found = self.store.get(WHY, &record.key_of(slot), None).await;
+            let key = record.key_of(slot);
+            let found = self.store.get(WHY, &key, None).await;
+            if found.is_none() && listed.binary_search(&key).is_ok() {
+                return (slot, Bytes::new());
+            }
             let held = found.filter(|found| !is_free(term, slot, Some(found)));
             (slot, held.map_or_else(bundle::seal, |held| held.bytes))
         };

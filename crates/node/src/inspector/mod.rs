@@ -15,7 +15,9 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use quick_cache::UnitWeighter;
-use roost_format::{EntityName, EntityRecord, LayerId, PAGE_BYTES, PackedPage, TermId, keys};
+use roost_format::{
+    Damage, EntityName, EntityRecord, LayerId, PAGE_BYTES, PackedPage, TermId, keys,
+};
 
 pub use self::check::Verdict;
 pub use self::listing::{Listing, ListingQuery, Names};
@@ -51,6 +53,8 @@ pub struct StoredState {
     pub record: EntityRecord,
     /// How many those were.
     pub commits_in_log: usize,
+    /// The owner's log says that a newer record has been written, and may have dropped commits since.
+    pub is_superseded: bool,
 }
 
 impl StoredState {
@@ -81,20 +85,39 @@ impl Inspector {
 
     /// `None` if the name has never been used.
     pub async fn state(&self, name: &EntityName) -> Result<Option<StoredState>, Damaged> {
+        match self.state_however_old(name).await? {
+            Some(state) if state.is_superseded => {
+                Err(Damaged::at(&keys::entity(name))(Damage::Older))
+            }
+            state => Ok(state),
+        }
+    }
+
+    /// The same, but if the record is known to be an older copy, the state that the database once had.
+    pub async fn state_however_old(
+        &self,
+        name: &EntityName,
+    ) -> Result<Option<StoredState>, Damaged> {
         // A log drops what a checkpoint has taken, so the record must be the newer of the two.
         let mut older_log: Option<Arc<Log>> = None;
         loop {
             let (mut record, when) = read_record(&self.store, WHY, name).await?;
             let Some(owner) = record.owner else {
                 let is_used = when != Condition::Absent;
-                return Ok(is_used.then_some(StoredState { record, commits_in_log: 0 }));
+                let state = StoredState { record, commits_in_log: 0, is_superseded: false };
+                return Ok(is_used.then_some(state));
             };
             if let Some(log) = older_log.filter(|log| log.record.member.term == owner)
                 && let Some(commits) = self.commits(&log, &record).await?
             {
+                let is_superseded = log.record.superseded.includes(&record);
                 let replayed = replay(&self.tasks, &mut record, &commits).await;
                 replayed.map_err(Damaged::at(&keys::packs(owner)))?;
-                return Ok(Some(StoredState { record, commits_in_log: commits.len() }));
+                return Ok(Some(StoredState {
+                    record,
+                    commits_in_log: commits.len(),
+                    is_superseded,
+                }));
             }
             older_log = Some(self.log(owner).await?);
         }

@@ -78,12 +78,8 @@ impl Estates {
         let blocks = (why == Purpose::Estate).then_some(&node.caches);
         match self.packed(&node.store, blocks, why, dead, entity).await {
             Ok(records) => Ok(following(entity, records)),
-            Err(damaged) => {
-                let is_stale = damaged.damage == Damage::Missing
-                    && (node.read_term(dead.member.term).await)
-                        .is_some_and(|(now, _)| now.packs != dead.packs);
-                Err(if is_stale { Unreadable::Stale } else { Unreadable::Damaged(damaged) })
-            }
+            Err(damaged) if is_dropped(node, dead, &damaged).await => Err(Unreadable::Stale),
+            Err(damaged) => Err(Unreadable::Damaged(damaged)),
         }
     }
 
@@ -138,6 +134,12 @@ impl Estates {
         }
         Ok(records)
     }
+}
+
+/// Whether `damaged` is only a pack that a sweep has deleted since `dead` was read.
+pub(super) async fn is_dropped(node: &Shared, dead: &TermRecord, damaged: &Damaged) -> bool {
+    damaged.damage == Damage::Missing
+        && node.read_term(dead.member.term).await.is_some_and(|(now, _)| now.packs != dead.packs)
 }
 
 /// Those of `records` that follow `entity`, in order, up to the first that is missing. Nothing

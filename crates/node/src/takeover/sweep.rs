@@ -1,6 +1,10 @@
 //! Clearing up after a sealed term. Entities that are in use have been claimed by their heirs by
 //! now. The sweep moves the others' commits into their records, so that the packs can go. It is
 //! made twice: soon, and again when the term's last writes have landed or never will.
+//!
+//! The packs go only once each database in them has shown a record that has moved past its commits
+//! ([`roost_protocol::custody`]). A record that is missing or too old stops the sweep, which is
+//! tried again later. A listing that is short only leaves garbage.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,9 +14,11 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use roost_breaks::broken;
 use roost_format::{Damage, Slot, Stored, TermId, TermRecord, TermState, keys};
+use roost_protocol::custody::Newest;
 use roost_protocol::log::WINDOW;
 use roost_protocol::suspicion::sweeper;
 
+use super::estate::is_dropped;
 use crate::entity::{self, orphans};
 use crate::node::Shared;
 use crate::request::Damaged;
@@ -116,13 +122,17 @@ async fn try_to_sweep(node: &Arc<Shared>, dead: TermId) -> Result<bool, Damaged>
     if record.state != TermState::Sealed {
         return Err(Damaged::at(&keys::term(dead))(Damage::Older));
     }
-    let mut names = BTreeSet::new();
+    let mut newest = Newest::default();
     for pack in &record.packs {
-        names.extend(
-            node.estates.index(&node.store, Purpose::Cleanup, pack).await?.names().cloned(),
-        );
+        match node.estates.index(&node.store, Purpose::Cleanup, pack).await {
+            Ok(index) => index.runs().for_each(|run| newest.note(&run.name, run.epoch, run.last)),
+            // Another sweeper has finished since the record was read.
+            Err(damaged) if is_dropped(node, &record, &damaged).await => return Ok(false),
+            Err(damaged) => return Err(damaged),
+        }
     }
-    let settlements: Vec<_> = names.iter().map(|name| entity::settle(node, name, dead)).collect();
+    let settle = |(name, logged)| entity::settle(node, name, dead, logged);
+    let settlements: Vec<_> = newest.iter().map(settle).collect();
     let settled: Vec<_> =
         stream::iter(settlements).buffer_unordered(ENTITIES_AT_ONCE).collect().await;
     let untidy = record.untidy.iter().filter(|_| !broken!(UntidyEntitiesAreNotSearched));
@@ -145,7 +155,8 @@ async fn try_to_sweep(node: &Arc<Shared>, dead: TermId) -> Result<bool, Damaged>
     let garbage = [packs, segments].concat();
     // Most second sweeps find nothing.
     if !garbage.is_empty() || !record.packs.is_empty() {
-        let swept = TermRecord { packs: Vec::new(), ..record.revised() };
+        let mut swept = TermRecord { packs: Vec::new(), ..record.revised() };
+        swept.superseded.add_swept(dead, newest.iter().map(|(name, logged)| (name, logged.epoch)));
         let (key, when) = (keys::term(dead), Condition::Matches(version));
         if let Written::Lost(_) = store.write(Purpose::Upkeep, &key, swept.encode(), when).await {
             return Ok(false);
@@ -153,6 +164,6 @@ async fn try_to_sweep(node: &Arc<Shared>, dead: TermId) -> Result<bool, Damaged>
         node.roster.learn(swept);
         store.delete(Purpose::Cleanup, &garbage).await;
     }
-    tracing::info!(term = %dead, entities = names.len(), "swept");
+    tracing::info!(term = %dead, entities = newest.iter().len(), "swept");
     Ok(!searched.contains(&false))
 }

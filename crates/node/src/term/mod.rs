@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use roost_format::{Member, Stored, TermId, TermRecord, keys};
+use roost_protocol::custody::Serials;
 use roost_protocol::suspicion::Reason;
 
 pub(crate) use self::gate::Gate;
@@ -40,6 +42,7 @@ pub(crate) struct Term {
     pub admission: Admission,
     pub entities: Table,
     pub janitor: Janitor,
+    pub serials: Mutex<Serials>,
     garbage: Garbage,
 }
 
@@ -88,6 +91,7 @@ impl Term {
             admission: Admission::default(),
             entities: Table::default(),
             janitor: Janitor::default(),
+            serials: Mutex::default(),
             garbage: Garbage::default(),
             tasks,
         });
@@ -114,8 +118,10 @@ impl Term {
         let mut leads = Leads { has_renounced: true, ..Leads::default() };
         // A term that the bucket has contradicted does not trust its memory.
         if reason == Reason::Draining {
-            let (record, version) = self.lease.published();
+            let (mut record, version) = self.lease.published();
             let (look, remembered) = self.log.recall(record.floor);
+            // What is remembered leaves out the commits that were checkpointed since the last renewal.
+            record.superseded = self.serials.lock().superseded();
             (leads.record, leads.look, leads.remembered) =
                 (Some((record, version)), Some(look), remembered);
         }

@@ -95,6 +95,9 @@ pub(super) async fn roll_packs(term: Arc<Term>) {
 
         let references: Vec<_> = packs.iter().map(|pack| pack.reference).collect();
         let ids = references.iter().map(|pack| pack.id).collect();
+        // After the needless commits were dropped, so that it covers every checkpoint that made them so.
+        let superseded = term.serials.lock().superseded();
+        term.lease.amend(|record| record.superseded = superseded);
         term.lease.publish(|record| (record.packs, record.floor) = (references, floor)).await;
         term.log.handle_published(floor);
         *term.garbage.published.lock() = Published { packs: ids, packs_written };

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::fs;
 
-use roost_format::{Stored, TermRecord, TermState, keys};
+use roost_format::{EntityRecord, Stored, TermRecord, TermState, keys};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -154,6 +154,42 @@ async fn verify_names_each_object_that_is_damaged_or_missing() {
     objects.set(&segment, Some(b"nonsense".to_vec())).await;
     objects.set(&keys::birth(&name), None).await;
     assert_eq!(fleet.damaged_objects().await, [segment, keys::birth(&name)]);
+}
+
+#[tokio::test]
+async fn verify_refuses_a_copy_whose_records_are_older_than_its_log() {
+    let mut fleet = Fleet::start(1).await;
+    let objects = fleet.objects();
+    fleet.import_notes("asleep", 1).await;
+    fleet.import_notes("awake", 1).await;
+    fleet.add_note("awake", "early").await;
+    let [asleep, awake, unborn] =
+        ["asleep", "awake", "unborn"].map(|name| keys::entity(&name.parse().unwrap()));
+    let early = [objects.get(&asleep).await, objects.get(&awake).await, None];
+
+    fleet.add_note("asleep", "late").await;
+    fleet.db(0, "unborn").create_notes().await;
+    fleet.import_notes("awake", 5).await;
+    let replaced = EntityRecord::decode(early[1].as_ref().unwrap()).unwrap();
+    until("a renewal", async || fleet.term().await.superseded.includes(&replaced)).await;
+    fleet.kill_and_wipe(0).await;
+    assert!(fleet.roost(&["verify"]).await.ok().contains("cannot show that a copy"));
+
+    let mut records = [asleep, awake.clone(), unborn];
+    for (key, bytes) in records.iter().zip(early) {
+        objects.set(key, bytes).await;
+    }
+    objects.set(&keys::birth(&"unborn".parse().unwrap()), None).await;
+    let mut damaged = fleet.damaged_objects().await;
+    damaged.sort();
+    records.sort();
+    assert_eq!(damaged, records);
+
+    fleet.export_from_bucket("awake").await.fails(7, "older copy");
+    let bucket = fleet.setting("ROOST_BUCKET").unwrap();
+    fleet.roost(&["export", "awake", "out", "--bucket", &bucket, "--allow-older"]).await.ok();
+    fleet.start_node(0).await;
+    fleet.roost(&["sql", "awake", "SELECT * FROM notes"]).await.fails(7, &awake);
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! The rules that each change to the bucket must keep, given what the bucket held before it.
 
-use roost_format::{EntityRecord, Slot, TermState, TxId, keys};
+use roost_format::{EntityRecord, Slot, TermRecord, TermState, TxId, keys};
 use roost_protocol::log::WINDOW;
 
 use super::ledger::{Change, Ledger};
@@ -8,11 +8,12 @@ use super::{Finding, require};
 
 type Checker = fn(&Ledger, &Change<'_>) -> Finding;
 
-pub const RULES: [(&str, Checker); 10] = [
+pub const RULES: [(&str, Checker); 11] = [
     ("an epoch is taken only from a released, sealed or own term", claims),
     ("a record holds only what is durable, and a claim all of it", checkpoints),
     ("no two versions of a record have the same bytes", revisions),
     ("a record names only what is there", references),
+    ("a term never says that the record in the bucket is superseded", supersession),
     ("an owner changes layers only of an entity that it lists as untidy", tidiness),
     ("a birth mark comes after its record, and before its entity sleeps", births),
     ("nothing that a record names is deleted, nor a seal", deletions),
@@ -81,6 +82,22 @@ fn references(ledger: &Ledger, change: &Change<'_>) -> Finding {
         _ => None,
     };
     missing.map_or(Ok(()), Err)
+}
+
+/// Otherwise its heir would take a sound database for a damaged one.
+fn supersession(ledger: &Ledger, change: &Change<'_>) -> Finding {
+    let spares = |term: &TermRecord, record: &EntityRecord| {
+        let is_superseded =
+            record.owner == Some(term.member.term) && term.superseded.includes(record);
+        require(!is_superseded, || brief(record))
+    };
+    match change {
+        Change::Term(new) => ledger.entities.values().try_for_each(|record| spares(new, record)),
+        Change::Entity(new) => {
+            new.owner.and_then(|term| ledger.terms.get(&term)).map_or(Ok(()), |it| spares(it, new))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Otherwise a death at the wrong moment leaves an orphan, which few runs would come upon.

@@ -88,6 +88,7 @@ impl Load {
             via: None,
             timeout: if is_impatient { dice.seconds(0.001..5.0) } else { Duration::from_secs(25) },
             attempts: dice.pick(&[1, 3, 8]),
+            accepts_damage: false,
         };
         match dice.weighted(&self.mix) {
             Operation::Write => drop(clients.write(&name, self.effect(dice), manner).await),

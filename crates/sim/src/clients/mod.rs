@@ -51,6 +51,8 @@ pub struct Manner {
     /// It hangs up on an attempt after this.
     pub timeout: Duration,
     pub attempts: usize,
+    /// For a bucket that lies. Otherwise an answer of `DAMAGED` fails the run.
+    pub accepts_damage: bool,
 }
 
 impl Manner {
@@ -61,6 +63,7 @@ impl Manner {
         via: None,
         timeout: Duration::from_secs(25),
         attempts: usize::MAX,
+        accepts_damage: false,
     };
 
     /// One attempt, as a stock client makes.
@@ -258,6 +261,7 @@ impl Clients {
                     Failure::Retry(_) => ("told to retry", false),
                     Failure::Overloaded(_) => ("told of overload", false),
                     Failure::OutcomeUnknown(_) => ("told of doubt", true),
+                    Failure::Damaged(_) if manner.accepts_damage => ("told of damage", false),
                     Failure::BadRequest { .. } | Failure::Damaged(_) => {
                         let finding = Err(format!("{name} via {via:?}: {failure}"));
                         sim.uphold("every refusal can be retried", finding);

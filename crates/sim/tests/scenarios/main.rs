@@ -1,5 +1,6 @@
 //! Stories on the simulator that pin one behaviour each. Every checker runs beneath all of them.
 
+mod absence;
 mod backlog;
 mod cost;
 mod damage;

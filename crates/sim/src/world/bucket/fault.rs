@@ -36,6 +36,8 @@ pub enum BucketFault {
     Errors(Requests, Refuser),
     /// Listings look whole and leave keys out, so no reader can tell.
     ShortListings,
+    /// Reads under this prefix get the store's own "no such key". Writes see what is there.
+    DeniesKeys(&'static str),
 }
 
 /// The requests that a fault picks out.

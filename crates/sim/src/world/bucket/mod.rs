@@ -118,6 +118,9 @@ impl Bucket {
     }
 
     pub fn inject(&self, on: Option<Machine>, fault: BucketFault) -> InForce {
+        if matches!(fault, BucketFault::DeniesKeys(_)) {
+            self.0.sim.expect_damage();
+        }
         self.0.faults.add(&self.0.sim, Injected { on, fault, at: self.0.sim.now() })
     }
 
@@ -349,6 +352,10 @@ impl Shared {
                 let _ = effect(&self);
             }
             return Err(refuser.into());
+        }
+        let denies = |fault| matches!(fault, BucketFault::DeniesKeys(at) if key.starts_with(at));
+        if verb == Verb::Get && self.has_fault(from, denies) {
+            return Err(Mishap::Store(404, "NoSuchKey"));
         }
         if dice.chance(if suffers(BucketFault::Throttle) { 0.8 } else { climate.refusals / 4.0 }) {
             return Err(Mishap::Store(503, "SlowDown"));

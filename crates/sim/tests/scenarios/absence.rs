@@ -1,0 +1,185 @@
+//! A log is deleted only on positive evidence, and a record that a log no longer continues is refused.
+
+use futures::future::join_all;
+use roost_format::keys;
+use roost_node::Config;
+use roost_sim::check::Moment;
+use roost_sim::clients::{Effect, Manner};
+use roost_sim::world::{BucketFault, Cut, InForce, Machine};
+
+use crate::damage::{expect_damage, replace_the_node};
+use crate::stage::{ROW, Stage, config, name, play, seconds, sleepy};
+
+const DATABASES: usize = 4;
+/// What the bucket says is not there. A record and its birth mark together make a database look unused.
+const HIDDEN: [&[&str]; 8] = [
+    &["entities/", "births/"],
+    &["entities/"],
+    &["terms/"],
+    &[],
+    &["packs/"],
+    &["log/"],
+    &["layers/"],
+    &[""],
+];
+
+/// Reads miss what is under these prefixes, and listings miss anything at all.
+fn hide(stage: &Stage, prefixes: &[&'static str]) -> Vec<InForce> {
+    let denials = prefixes.iter().map(|at| BucketFault::DeniesKeys(at));
+    denials
+        .chain([BucketFault::ShortListings])
+        .map(|fault| stage.bucket.inject(None, fault))
+        .collect()
+}
+
+/// Leaves commits in layers, in records, in packs and in segments.
+async fn fill(stage: &Stage) {
+    stage.write(0, Effect::Blob { bytes: 500_000 }).await;
+    stage.until_asleep(0).await;
+    stage.keep_writing(DATABASES, seconds(8), Manner::DOGGED).await;
+}
+
+/// For longer than a sweep waits. Requests may fail, but the clients check every answer that they get.
+async fn keep_asking(stage: &Stage, databases: usize) {
+    let manner = Manner { attempts: 1, accepts_damage: true, ..Manner::DOGGED };
+    let end = stage.sim.now() + seconds(90);
+    let ask = async |database| {
+        stage.clients.read(&name(database), true, manner).await;
+        stage.clients.write(&name(database), ROW, manner).await;
+    };
+    while stage.sim.now() < end {
+        join_all((0..databases).map(&ask)).await;
+        stage.sim.sleep(seconds(6)).await;
+    }
+}
+
+fn drowsy() -> Config {
+    Config { sleep_after: seconds(5), ..config() }
+}
+
+fn damage_reports(stage: &Stage, machine: Machine) -> u64 {
+    let metrics = stage.node(machine).unwrap().metrics();
+    let count = metrics.lines().find_map(|line| line.strip_prefix("roost_damage_total "));
+    count.unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_failover_loses_nothing_while_the_bucket_denies_what_it_holds() {
+    for prefixes in HIDDEN {
+        for is_from_the_start in [true, false] {
+            play(2, drowsy(), move |stage| async move {
+                fill(&stage).await;
+                let (owner, sealed) = (stage.owner(0), stage.audit.next(Moment::SealFinished));
+                let packs = keys::packs(stage.audit.record(&name(0)).unwrap().owner.unwrap());
+                stage.crash(owner);
+                if !is_from_the_start {
+                    sealed.await;
+                }
+                let hidden = hide(&stage, prefixes);
+                // The others are left to the sweep.
+                keep_asking(&stage, DATABASES / 2).await;
+                drop(hidden);
+                let is_swept = || stage.bucket.keys(&packs).is_empty();
+                assert!(stage.sim.eventually(seconds(600), is_swept).await, "{prefixes:?}");
+                stage.read_back(DATABASES).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn a_running_fleet_gives_no_wrong_answer_while_the_bucket_denies_what_it_holds() {
+    for prefixes in HIDDEN {
+        for nodes in [1, 3] {
+            play(nodes, drowsy(), move |stage| async move {
+                fill(&stage).await;
+                let hidden = hide(&stage, prefixes);
+                keep_asking(&stage, DATABASES).await;
+                drop(hidden);
+                stage.write_all(DATABASES, Manner::DOGGED).await;
+                stage.read_back(DATABASES).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn a_sweep_keeps_the_commits_of_a_database_whose_record_is_too_old() {
+    play(1, drowsy(), async |stage| {
+        let record = keys::entity(&name(0));
+        stage.write(0, ROW).await;
+        stage.until_asleep(0).await;
+        let asleep = stage.bucket.bytes(&record);
+        stage.write(0, ROW).await;
+        let newest = stage.bucket.bytes(&record);
+        replace_the_node(&stage, || stage.bucket.tamper(&record, |_| Some(asleep))).await;
+        stage.sim.sleep(seconds(100)).await;
+        assert!(damage_reports(&stage, stage.running()[0]) > 0);
+        stage.bucket.tamper(&record, |_| Some(newest));
+        stage.read_back(1).await;
+    });
+}
+
+/// As in a copy of a running fleet whose records were taken before its logs.
+#[test]
+fn a_record_from_before_a_checkpoint_is_refused_once_the_log_has_dropped_its_commits() {
+    for is_drained in [false, true] {
+        play(1, sleepy(), move |stage| async move {
+            let record = keys::entity(&name(0));
+            stage.write(0, ROW).await;
+            let older = stage.bucket.bytes(&record);
+            stage.until_asleep(0).await;
+            if is_drained {
+                stage.drain(Machine(0)).await;
+            } else {
+                stage.sim.sleep(seconds(10)).await;
+            }
+            stage.crash(Machine(0));
+            stage.bucket.tamper(&record, |_| Some(older));
+            stage.grow(1).await;
+            for _ in 0..2 {
+                expect_damage(&stage, &record).await;
+                stage.sim.sleep(seconds(100)).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_record_from_before_a_sweep_is_refused() {
+    for has_heir in [false, true] {
+        play(1, config(), move |stage| async move {
+            let record = keys::entity(&name(0));
+            stage.write(0, ROW).await;
+            let older = stage.bucket.bytes(&record);
+            replace_the_node(&stage, || ()).await;
+            if has_heir {
+                stage.write(0, ROW).await;
+            }
+            stage.until(|| stage.times(Moment::Swept) > 0).await;
+            stage.until_asleep(0).await;
+            stage.bucket.tamper(&record, |_| Some(older));
+            expect_damage(&stage, &record).await;
+        });
+    }
+}
+
+/// A node that was sealed while it lived sweeps its old term too, six minutes later.
+#[test]
+fn a_sweeper_that_another_overtakes_reports_no_damage() {
+    play(3, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let (slow, sealed) = (stage.owner(0), stage.audit.next(Moment::SealFinished));
+        let _cut_off = stage.network.split(&[slow], &stage.all_but(slow), Cut::Silent);
+        sealed.await;
+        let stall = |machine| stage.bucket.inject(Some(machine), BucketFault::StallUnder("packs/"));
+        let (stalled, others) = (stall(slow), stage.all_but(slow).into_iter().map(stall));
+        let others: Vec<_> = others.collect();
+        stage.sim.sleep(seconds(380)).await;
+        drop(others);
+        stage.until(|| stage.bucket.keys("packs/").is_empty()).await;
+        drop(stalled);
+        stage.sim.sleep(seconds(30)).await;
+        assert_eq!(damage_reports(&stage, slow), 0);
+    });
+}
