@@ -9,8 +9,7 @@ use tokio::sync::Semaphore;
 use crate::allowance::Allowance;
 use crate::engine::Common;
 use crate::pages::History;
-use crate::pool::{Pool, Pools};
-use crate::sql::Schema;
+use crate::pool::Pool;
 use crate::stream::{self, Streams, Ticket};
 use crate::{Cut, ExecuteError, Executed, PageSource, Request, vfs};
 
@@ -32,20 +31,8 @@ pub(crate) struct Shared {
 pub(crate) struct State {
     pub history: History,
     pub streams: Streams,
-    /// Joined when the first connection is opened, and again after each change of schema.
-    pub pool: Option<Arc<Pool>>,
+    pub pool: Pool,
     pub closed: bool,
-}
-
-impl State {
-    /// The pool for a schema that was read from this database, unless that is its schema no more.
-    pub fn join_pool(&mut self, schema: Schema, pools: &Arc<Pools>) -> Option<&Pool> {
-        if self.closed || !self.history.has_schema(schema.cookie) {
-            return None;
-        }
-        self.pool.take_if(|pool| pool.schema != schema);
-        Some(self.pool.get_or_insert_with(|| pools.of(schema)))
-    }
 }
 
 impl Database {
@@ -55,7 +42,8 @@ impl Database {
         epoch: Epoch,
         history: History,
     ) -> Self {
-        let state = State { history, streams: Streams::default(), pool: None, closed: false };
+        let state =
+            State { history, streams: Streams::default(), pool: Pool::default(), closed: false };
         let turn = Arc::new(Semaphore::new(1));
         let allowance = engine.allowances.of(&name, &engine.limits);
         Self(Arc::new(Shared { engine, name, epoch, allowance, turn, state: Mutex::new(state) }))
@@ -105,7 +93,7 @@ impl Database {
         let Common { env, limits, .. } = &*self.0.engine;
         let now = env.now();
         let mut state = self.0.state.lock();
-        let connections = state.pool.as_ref().map(|pool| pool.expire(now, limits));
+        let connections = state.pool.expire(now, limits);
         let head = state.history.head().footprint();
         let readers = state.streams.evict_old_readers(head, limits);
         let expired = (state.streams.expire(now, limits), readers, connections);
@@ -133,7 +121,7 @@ impl Database {
         let mut state = self.0.state.lock();
         state.closed = true;
         self.0.turn.close();
-        let freed = (std::mem::take(&mut state.streams), state.pool.take());
+        let freed = (std::mem::take(&mut state.streams), std::mem::take(&mut state.pool));
         drop(state);
         drop(freed);
     }

@@ -9,7 +9,6 @@ use tokio::sync::Semaphore;
 
 use crate::allowance::Allowances;
 use crate::pages::History;
-use crate::pool::Pools;
 use crate::stream::{Baton, BatonKey, Hold};
 use crate::{BadRequest, Caller, Database, Environment, ExecuteError, Limits, PageSource, vfs};
 
@@ -23,7 +22,7 @@ pub(crate) struct Common {
     pub limits: Limits,
     pub request_quota: Semaphore,
     pub held_stream_quota: Arc<Semaphore>,
-    pub pools: Arc<Pools>,
+    pub pool_quota: Arc<Semaphore>,
     pub allowances: Arc<Allowances>,
 }
 
@@ -37,7 +36,7 @@ impl Engine {
             baton_key: BatonKey::new(baton_key),
             request_quota: Semaphore::new(limits.requests_per_node),
             held_stream_quota: Arc::new(Semaphore::new(limits.held_streams_per_node)),
-            pools: Pools::new(&limits),
+            pool_quota: Arc::new(Semaphore::new(limits.pooled_connections_per_node)),
             allowances: Allowances::new(&limits),
             limits,
         }))

@@ -67,8 +67,6 @@ pub struct History {
     head: Version,
     base_txid: TxId,
     cut_txid: TxId,
-    /// The schema has not changed after this transaction.
-    schema_txid: TxId,
     /// Unknown until the first commit, since the base's header may not be in memory.
     schema_cookie: Option<SchemaCookie>,
 }
@@ -78,15 +76,11 @@ impl History {
         let changed = PageMap::default();
         let head =
             Version { txid, content_txid: txid, page_count, changed, pages_written: 0, base };
-        Self { head, base_txid: txid, cut_txid: txid, schema_txid: txid, schema_cookie: None }
+        Self { head, base_txid: txid, cut_txid: txid, schema_cookie: None }
     }
 
     pub fn head(&self) -> &Version {
         &self.head
-    }
-
-    pub fn schema_txid(&self) -> TxId {
-        self.schema_txid
     }
 
     /// Whether a schema that the database has had in this epoch is still its schema.
@@ -102,10 +96,7 @@ impl History {
             return ChangesBuilder::new(self.head.page_count).finish();
         };
         if let Some(header) = pages.get(&PageNo(1)) {
-            let cookie = Some(SchemaCookie::of(&header[..]));
-            if std::mem::replace(&mut self.schema_cookie, cookie) != cookie {
-                self.schema_txid = txid;
-            }
+            self.schema_cookie = Some(SchemaCookie::of(&header[..]));
         }
 
         let head = &mut self.head;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use roost_format::{PAGE_BYTES, TxId};
 
-use super::{Context, Flags, Schema, Settings, run_own};
-use crate::database::{Shared, State};
+use super::{Context, Flags, Settings, run_own, schema};
+use crate::database::Shared;
 use crate::pages::View;
 use crate::vfs::{self, Connection, SqliteError, codes};
 use crate::{ExecuteError, SourceError};
@@ -20,31 +20,19 @@ pub fn connect(shared: &Arc<Shared>, settings: &Settings) -> Result<Connection, 
     vfs::take_growth();
     let connection = match take_pooled(shared, settings.flags()) {
         Some(connection) => connection,
-        None => {
-            let opened = open(shared)?;
-            let schema = opened.context().schema;
-            shared.state.lock().join_pool(schema, &shared.engine.pools);
-            // One that has served other databases has its statements compiled already.
-            take_pooled(shared, settings.flags()).unwrap_or(opened)
-        }
+        None => open(shared)?,
     };
     connection.context().begin_request();
     settings.apply(&connection).map_err(|error| unusable(&connection, error))?;
     Ok(connection)
 }
 
-/// SQLite notices a new schema when a statement runs, but would describe or reject a statement by
-/// the old one. So a database whose schema has changed leaves its pool.
 fn take_pooled(shared: &Arc<Shared>, flags: Flags) -> Option<Connection> {
-    let mut state = shared.state.lock();
-    let State { history, pool, .. } = &mut *state;
-    let outdated = pool.take_if(|pool| !history.has_schema(pool.schema.cookie));
-    let connection = pool.as_ref().and_then(|pool| pool.take(flags));
-    let knows_data = pool.as_ref().is_some_and(|pool| pool.schema.is_exception);
-    let seen = if knows_data { history.head().txid } else { history.schema_txid() };
-    drop(state);
-    drop(outdated);
-    connection.inspect(|taken| taken.context().view = View::new(shared.clone(), seen))
+    let connection = shared.state.lock().pool.take(flags)?;
+    // It remembers its schema, and virtual tables and the planner remember some of the data too.
+    let seen = connection.context().view.seen();
+    connection.context().view = View::new(shared.clone(), seen);
+    Some(connection)
 }
 
 fn open(shared: &Arc<Shared>) -> Result<Connection, ExecuteError> {
@@ -62,7 +50,7 @@ fn open(shared: &Arc<Shared>) -> Result<Connection, ExecuteError> {
     ] {
         run_own(&connection, pragma).map_err(|error| unusable(&connection, error))?;
     }
-    let schema = Schema::read(&connection).map_err(|error| unusable(&connection, error))?;
+    let schema = schema::load(&connection).map_err(|error| unusable(&connection, error))?;
     connection.context().schema = schema;
     connection.context().weigh();
     Ok(connection)

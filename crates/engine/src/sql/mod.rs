@@ -16,7 +16,6 @@ pub use hazard::Hazard;
 pub use kind::Kind;
 pub use pace::Pace;
 pub use sandbox::{Action, Leaves, Verdict};
-pub use schema::Schema;
 pub use settings::{ChangeCounts, Flags, Settings};
 pub use statement::{
     Failure, NO_STATEMENT, bind, check_text, compile, compile_afresh, compile_first, run, run_own,
@@ -24,7 +23,7 @@ pub use statement::{
 };
 
 use crate::allowance::Grant;
-use crate::pages::View;
+use crate::pages::{SchemaCookie, View};
 use crate::vfs;
 
 /// Our side of a connection: all that SQLite's callbacks need.
@@ -34,7 +33,7 @@ pub struct Context {
     pub pace: Pace,
     pub tally: settings::Tally,
     /// What the database had when the connection was opened.
-    pub schema: Schema,
+    pub schema: SchemaCookie,
     /// The worst among its tables, indexes, views and triggers.
     pub hazard: Hazard,
     /// SQLite's memory for it: schemas, compiled statements, savepoints, TEMP tables and all.
@@ -51,7 +50,7 @@ impl Context {
             view,
             sandbox: sandbox::Sandbox::default(),
             tally: settings::Tally::default(),
-            schema: Schema::default(),
+            schema: SchemaCookie::default(),
             hazard: Hazard::None,
             weight_bytes: 0,
             kept_memory: None,

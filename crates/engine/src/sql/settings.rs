@@ -99,7 +99,7 @@ pub struct Settings {
 }
 
 /// `PRAGMA data_version`, which moves when any other stream commits a change, and at no other time.
-/// SQLite's own would be about the connection, and all the databases that it has served.
+/// SQLite's own would be about the connection, and all the streams that it has served.
 pub(super) fn data_version(connection: &Connection) -> Result<u32, SqliteError> {
     // While it is at its row, the header can be read.
     with_own(connection, "PRAGMA schema_version", |mut statement| {

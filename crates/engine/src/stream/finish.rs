@@ -82,10 +82,12 @@ impl Finished {
             return Err(Closed);
         }
         let output = first(&mut state, &connection, &mut answer);
+        let State { pool, history, .. } = &mut *state;
+        let outdated = pool.take_outdated(history);
         let turn = connection.context().view.spare_turn();
         let unwanted = ticket.settle(&mut state, answer, connection, destination);
         drop(state);
-        drop((turn, unwanted));
+        drop((turn, outdated, unwanted));
         Ok(output)
     }
 }

@@ -130,10 +130,9 @@ impl Ticket {
         }
         let schema = connection.context().schema;
         match destination {
-            Destination::Pool => match state.join_pool(schema, &engine.pools) {
-                Some(pool) => pool.put(connection, now),
-                None => Some(connection),
-            },
+            Destination::Pool if state.history.has_schema(schema) => {
+                state.pool.put(connection, &engine.pool_quota, now)
+            }
             _ => Some(connection),
         }
     }

@@ -132,7 +132,7 @@ impl Connection {
         bytes as u32 as usize
     }
 
-    /// A connection that has any must not serve another database: SQLite might take them for that one's.
+    /// After [`Self::empty_cache`], only if some are in use still, or belong to the TEMP database.
     pub fn has_cached_pages(&self) -> bool {
         // An empty cache counts as one page of scratch space and a little more.
         self.cache_bytes() >= 2 * PAGE_BYTES

@@ -1,4 +1,4 @@
-//! Entities with the same schema share connections, and nothing else.
+//! A database's streams share connections, and nothing else. Databases share nothing.
 
 use std::sync::Arc;
 

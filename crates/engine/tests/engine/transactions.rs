@@ -119,7 +119,7 @@ async fn an_interactive_transaction_has_one_write_and_each_reply_says_what_it_sa
         ("INSERT INTO t VALUES (2)", Some(2), true),
         ("DELETE FROM t WHERE x = 99", Some(3), true),
         ("INSERT INTO missing VALUES (1)", Some(4), true),
-        ("INSERT INTO", Some(1), false),
+        ("INSERT INTO", Some(4), false),
         ("SELECT * FROM t", Some(5), false),
     ] {
         let executed = client.attempt(&[sql], entity.new_key()).await.unwrap();
