@@ -7,7 +7,7 @@
 //! to a thread (no lock guard, no reference to a thread-local) across [`wait`] or a call into SQLite.
 //! SQLite holds neither when it calls a VFS, a progress handler or its allocator.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::ptr::{self, NonNull};
@@ -16,31 +16,25 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 use std::{io, mem};
 
-use corosensei::stack::{DefaultStack, Stack};
+use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult, Yielder};
 use tokio::sync::oneshot;
 
-use super::arena;
 use super::heap::Heap;
+use super::{arena, stack};
 use crate::allowance::Allowance;
 use crate::engine::Common;
 
-/// Address space; only the pages that are touched cost memory. Under 2 MiB, it is never backed by a
-/// huge page.
-const STACK_BYTES: usize = 1536 << 10;
-const MAX_SPARE_STACKS: usize = 64;
-
 thread_local! {
     static CURRENT: Cell<*const Fiber<'static>> = const { Cell::new(ptr::null()) };
-    static SPARE_STACKS: RefCell<Vec<DefaultStack>> = const { RefCell::new(Vec::new()) };
 }
 
 /// The running fiber. It lives at the bottom of its own stack.
 pub(super) struct Fiber<'a> {
     pub engine: Arc<Common>,
     pub heap: Heap,
-    /// The address halfway up the stack.
-    pub stack_middle: usize,
+    /// SQLite gets no memory while its stack reaches below this address.
+    pub stack_mark: usize,
     /// When it was first asked since the fiber last paused.
     running_since: Cell<Option<Duration>>,
     yielder: &'a Yielder<Resume, Pause>,
@@ -170,11 +164,6 @@ fn swap_current(fiber: *const Fiber<'static>) -> *const Fiber<'static> {
     CURRENT.replace(fiber)
 }
 
-#[inline(never)]
-fn take_spare_stack() -> Option<DefaultStack> {
-    SPARE_STACKS.with_borrow_mut(Vec::pop)
-}
-
 impl Awaited {
     fn poll(&mut self, context: &mut Context<'_>) -> Poll<()> {
         // SAFETY: the fiber is suspended in the `wait` that lent this.
@@ -194,13 +183,13 @@ impl<T: Send + 'static> Suspended<T> {
         allowance: Arc<Allowance>,
         body: impl FnOnce() -> T + Send + 'static,
     ) -> io::Result<Self> {
-        let stack = take_spare_stack().map_or_else(|| DefaultStack::new(STACK_BYTES), Ok)?;
-        let stack_middle = stack.base().get() - STACK_BYTES / 2;
+        let stack = stack::take()?;
+        let stack_mark = stack::mark(&stack);
         let enter = move |yielder: &Yielder<Resume, Pause>, resume: Resume| {
             let fiber = Fiber {
                 heap: Heap::new(allowance, engine.limits.memory_bytes),
                 engine,
-                stack_middle,
+                stack_mark,
                 running_since: Cell::new(None),
                 yielder,
                 stays_aside: Cell::new(false),
@@ -253,13 +242,6 @@ impl<T> Drop for Suspended<T> {
             let finished = self.resume(Err(Cancelled)).as_return().is_some();
             assert!(finished, "a cancelled fiber never waits");
         }
-        let stack = self.0.take().map(Coroutine::into_stack);
-        // This fails only while the thread exits, and then the stack is simply freed.
-        let _ = SPARE_STACKS.try_with(|spare| {
-            let mut spare = spare.borrow_mut();
-            if spare.len() < MAX_SPARE_STACKS {
-                spare.extend(stack);
-            }
-        });
+        self.0.take().map(Coroutine::into_stack).into_iter().for_each(stack::give_back);
     }
 }

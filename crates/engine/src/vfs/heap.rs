@@ -118,12 +118,11 @@ pub fn install() {
     unsafe { ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &raw const methods) };
 }
 
-/// Also refuses a fiber that has used half its stack. SQLite's limits let a chain of triggers or
-/// cascades go deeper than that, but it allocates at each level, so this stops it before it overflows.
+/// Also refuses a fiber whose [stack](super::stack) is deep.
 fn charge(block_bytes: usize, new_bytes: usize) -> bool {
     let stack_pointer = ptr::from_ref(&new_bytes).addr();
     let charged = fiber::with_current(|fiber| {
-        let is_granted = stack_pointer > fiber.stack_middle
+        let is_granted = stack_pointer > fiber.stack_mark
             && may_go_on(fiber, block_bytes)
             && fiber.heap.take(new_bytes).is_some()
             || overdraw(fiber, new_bytes).is_some();

@@ -10,6 +10,7 @@ mod heap;
 mod hooks;
 mod recycler;
 pub mod spools;
+mod stack;
 mod statement;
 
 use std::sync::Once;

@@ -138,6 +138,21 @@ async fn deep_nesting_fails_or_works_but_never_overflows_the_stack() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn subqueries_that_merge_into_one_deep_expression_never_overflow_the_stack() {
+    let mut client = Entity::with_table().await.client();
+    for (before, after) in [("", "+1"), ("abs(", ")"), ("CASE WHEN ", " THEN 1 END")] {
+        let term = format!("{}x{}", before.repeat(100), after.repeat(100));
+        for depth in [10, 30, 40, 50, 70] {
+            let link = |n| format!(", c{n} AS (SELECT {term} AS x FROM c{})", n - 1);
+            let links = String::from_iter((1..=depth).map(link));
+            let sql = format!("WITH c0 AS (SELECT x FROM t){links} SELECT x > 0 FROM c{depth}");
+            let outcome = client.sql(&sql).await;
+            assert!(outcome == "1" || (depth > 10 && outcome == "SQLITE_NOMEM"), "{outcome}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_chain_of_cascades_never_overflows_the_stack() {
     let mut client = Entity::new().client();
     let link =
