@@ -3,7 +3,7 @@
 import contextlib
 import json
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -41,6 +41,8 @@ class Proxy:
     faults: list[Fault] = field(default_factory=list)
     """One for each of the next requests."""
     seen: list[Seen] = field(default_factory=list)
+    after_each: Callable[[], object] = lambda: None
+    """Runs when a request has taken effect, and so sees what its sender's death would leave."""
 
 
 @contextlib.contextmanager
@@ -55,6 +57,7 @@ def proxy_to(node: str) -> Iterator[Proxy]:
             fault = proxy.faults.pop(0) if proxy.faults else None
             if fault is None or fault.forwards:
                 reply = http.request(self.command, node + self.path, headers=headers, content=body)
+                proxy.after_each()
                 if fault is None or fault.sends_half:
                     return self.answer(reply.status_code, reply.content, whole=fault is None)
             if fault.status is not None:

@@ -168,3 +168,18 @@ def test_a_filter_looks_past_the_first_page(client: roost.Client, name: str) -> 
     for step in range(260):
         saver.put(thread(name), empty_checkpoint(), {"step": step % 256}, {})
     assert len(list(saver.list(thread(name), filter={"step": 3}))) == 2
+
+
+def test_pruning_copying_and_deleting_each_change_a_thread_in_one_request(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    witness, saver, copy = RoostSaver(client), RoostSaver(proxied), f"{name}-copy"
+    for _ in range(3):
+        agent().compile(witness).invoke(question(), thread(name))
+    whole = len([*witness.list(thread(name))])
+    sizes: list[int] = []
+    proxy.after_each = lambda: sizes.append(len([*witness.list(thread(copy))]))
+    saver.copy_thread(name, copy)
+    saver.prune([copy])
+    saver.delete_thread(copy)
+    assert sizes == [whole, whole, 1, 0]

@@ -65,3 +65,11 @@ async def test_a_lost_reply_adds_and_pops_once(
     proxy.faults = [LOST_REPLY]
     assert [await session.pop_item()] == said("b")
     assert await session.get_items() == said("a")
+
+
+async def test_settings_may_be_a_dict(client: roost.Client, name: str) -> None:
+    session = RoostSession(name, client, session_settings={"limit": 1})
+    await session.add_items(said("a", "b"))
+    assert session.session_settings == SessionSettings(limit=1)
+    assert await session.get_items() == said("b")
+    assert await session.get_items(0) == await session.get_items(-1) == []

@@ -1,0 +1,126 @@
+"""The session under the SDK's compaction, which must never leave a part of a conversation."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from types import SimpleNamespace
+from typing import Any, cast
+
+import pytest
+from agents import Agent, Runner, TResponseInputItem
+from agents.extensions.memory.encrypt_session import EncryptedSession
+from agents.memory import OpenAIResponsesCompactionSession, Session
+from agents.testing import ScriptedModel, assistant_message
+from proxy import Proxy
+from test_session import OFFLINE, said
+
+import roost
+from roost.agents import RoostSession
+
+HISTORY = said(*map(str, range(22)))
+SUMMARY = said("summary")
+
+
+def compacting(
+    session: Session, meanwhile: Callable[[], Awaitable[object]] = lambda: asyncio.sleep(0)
+) -> OpenAIResponsesCompactionSession:
+    """Compacts anything to `SUMMARY`, after each turn."""
+
+    async def compact(**_: object) -> object:
+        await meanwhile()
+        return SimpleNamespace(output=SUMMARY)
+
+    return OpenAIResponsesCompactionSession(
+        session.session_id,
+        session,
+        client=cast(Any, SimpleNamespace(responses=SimpleNamespace(compact=compact))),
+        compaction_mode="input",
+        should_trigger_compaction=lambda _: True,
+    )
+
+
+def encrypted(session: Session) -> EncryptedSession:
+    return EncryptedSession(session.session_id, cast(Any, session), "key")
+
+
+async def take_a_turn(session: Session) -> None:
+    agent = Agent(name="scripted", model=ScriptedModel([[assistant_message("Hello.")]]))
+    await Runner.run(agent, "Hi.", session=session, run_config=OFFLINE)
+
+
+def sizes_between_requests(proxy: Proxy, client: roost.Client, name: str) -> list[int]:
+    sizes: list[int] = []
+    witness = RoostSession(name, client)
+    proxy.after_each = lambda: sizes.append(len(asyncio.run(witness.get_items())))
+    return sizes
+
+
+async def test_a_death_during_a_requested_compaction_leaves_the_old_history_or_the_new(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    session = compacting(RoostSession(name, proxied))
+    await session.add_items(HISTORY)
+    sizes = sizes_between_requests(proxy, client, name)
+    await session.run_compaction({"force": True})
+    assert set(sizes) == {22, 1}
+    assert await session.get_items() == SUMMARY
+
+
+@pytest.mark.parametrize(
+    "wrap",
+    [compacting, lambda s: compacting(encrypted(s)), lambda s: encrypted(compacting(s))],
+    ids=["plain", "encrypted within", "encrypted around"],
+)
+async def test_a_death_during_the_runners_compaction_leaves_the_old_history_or_the_new(
+    client: roost.Client,
+    proxied: roost.Client,
+    proxy: Proxy,
+    name: str,
+    wrap: Callable[[Session], Session],
+) -> None:
+    session = wrap(RoostSession(name, proxied))
+    await session.add_items(HISTORY)
+    sizes = sizes_between_requests(proxy, client, name)
+    await take_a_turn(session)
+    assert set(sizes) <= {22, 23, 24, 1}
+    assert await session.get_items() == SUMMARY
+
+
+@pytest.mark.parametrize("change", ["add", "swap the last", "clear"])
+async def test_the_runners_compaction_yields_to_another_workers_change(
+    client: roost.Client, name: str, change: str
+) -> None:
+    other, left = RoostSession(name, client), []
+
+    async def interfere() -> None:
+        if change == "swap the last":
+            await other.pop_item()
+        await (other.clear_session() if change == "clear" else other.add_items(said("news")))
+        left.append(await other.get_items())
+
+    await other.add_items(HISTORY)
+    await take_a_turn(compacting(RoostSession(name, client), interfere))
+    assert [await other.get_items()] == left
+
+
+async def test_compaction_drops_expired_items(
+    client: roost.Client, name: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stored = RoostSession(name, client)
+    session, an_hour_ago = encrypted(compacting(stored)), time.time() - 3600
+    with monkeypatch.context() as past:
+        past.setattr(time, "time", lambda: an_hour_ago)
+        await session.add_items(HISTORY)
+    await take_a_turn(session)
+    assert len(await stored.get_items()) == 1
+
+
+async def test_compaction_does_not_bypass_a_subclass(client: roost.Client, name: str) -> None:
+    class Redacting(RoostSession):
+        async def add_items(self, items: list[TResponseInputItem]) -> None:
+            await super().add_items(said("redacted") * len(items))
+
+    session = Redacting(name, client)
+    await session.add_items(HISTORY)
+    await compacting(session).run_compaction({"force": True})
+    assert await session.get_items() == said("redacted")
