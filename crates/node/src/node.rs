@@ -200,7 +200,9 @@ impl Node {
                 Reply::of(&answer.unwrap_or(Err(CallError::Broken)))
             }
         };
-        reply.into()
+        let reply = Bytes::from(reply);
+        node.metrics.peer_bytes.inc_by((envelope.len() + reply.len()) as u64);
+        reply
     }
 
     /// The names of this node and of the entity's home, which most likely owns it.

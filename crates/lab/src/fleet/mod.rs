@@ -61,6 +61,8 @@ pub struct View {
     pub nodes: Vec<Member>,
     pub terms_lost: u64,
     shed: f64,
+    /// `None` from a build that does not count them.
+    pub peer_bytes: Option<u64>,
 }
 
 impl View {

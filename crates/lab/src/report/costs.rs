@@ -70,6 +70,12 @@ pub fn add_figures(
     let stored_bytes = seen.stored_bytes.map_or(f64::NAN, |bytes| bytes as f64);
     figures.add("bucket_bytes_per_live_byte", ratio(stored_bytes, live_bytes as f64));
 
+    let timed = seen.peer_traffic.iter().filter(|traffic| start < traffic.by && traffic.by <= end);
+    let peer_bytes = timed.map(|traffic| traffic.bytes).reduce(|sum, bytes| sum + bytes);
+    let peer_kb_per_s =
+        peer_bytes.map_or(f64::NAN, |bytes| bytes as f64 / KB / workload.duration_s);
+    figures.add("peer_kb_per_request", ratio(peer_kb_per_s, requests_per_s));
+
     let node_cores = cores(|usage| usage.nodes_cpu);
     let mib = |bytes: Option<u64>| bytes.map_or(f64::NAN, |bytes| bytes as f64 / MIB);
     figures.add("node_cpu_us_per_request", ratio(node_cores * 1e6, requests_per_s));
@@ -101,6 +107,7 @@ mod tests {
     use roost_bucket::Traffic;
 
     use super::*;
+    use crate::sample::PeerTraffic;
 
     #[test]
     fn costs_cover_only_the_timed_part_and_deletes_are_writes_but_free() {
@@ -124,7 +131,12 @@ mod tests {
                 ..Sample::default()
             }
         };
-        let seen = Observations { samples: (0..60).map(sample).collect(), ..Default::default() };
+        let exchanged = |second| PeerTraffic { by: Duration::from_secs(second), bytes: 5_000_000 };
+        let seen = Observations {
+            samples: (0..60).map(sample).collect(),
+            peer_traffic: (0..60).map(exchanged).collect(),
+            ..Observations::default()
+        };
         let mut figures = Figures::default();
         figures.add("commits_per_s", 1000.0);
         figures.add("reads_per_s", 1500.0);
@@ -139,5 +151,6 @@ mod tests {
         assert_eq!(figures.get("bucket_kb_read_per_commit").0, 0.5);
         assert_eq!(figures.get("usd_per_hour").0, 2.16);
         assert_eq!(figures.get("node_cpu_imbalance").0, 1.5);
+        assert_eq!(figures.get("peer_kb_per_request").0, 2.0);
     }
 }

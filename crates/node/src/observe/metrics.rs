@@ -58,6 +58,7 @@ pub(crate) struct Metrics {
     pub entities: IntGauge,
     pub uncheckpointed_bytes: IntGauge,
     pub page_misses: IntCounter,
+    pub peer_bytes: IntCounter,
     pub terms_lost: IntCounter,
     pub damage: IntCounter,
     pub strangers: IntCounter,
@@ -123,6 +124,10 @@ impl Metrics {
             page_misses: counter(
                 "roost_page_misses_total",
                 "Times that a request needed a page which was not in memory.",
+            ),
+            peer_bytes: counter(
+                "roost_peer_bytes_total",
+                "Messages that this node answered for its peers, with its answers.",
             ),
             terms_lost: counter(
                 "roost_terms_lost_total",

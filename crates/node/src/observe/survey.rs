@@ -33,6 +33,8 @@ pub struct Fleet<N = FleetNode> {
     pub terms_lost: u64,
     /// The part of its entities that it asks others to take.
     pub shed: f64,
+    /// In the messages that this process has answered for its peers, and in its answers.
+    pub peer_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -179,6 +181,7 @@ fn fleet_of<N>(node: &Shared, nodes: Vec<N>) -> Fleet<N> {
         nodes,
         terms_lost: node.metrics.terms_lost.get(),
         shed: shed_ratio(node),
+        peer_bytes: node.metrics.peer_bytes.get(),
     }
 }
 
