@@ -31,6 +31,8 @@ enum Break {
 pub fn run_sql_seed(seed: u64, logs: Logs) -> Report {
     Sim::run(seed, logs, async |sim| {
         let mut plan = Plan::draw(sim.dice());
+        // Stock SQLite has no limits, so those that a hostile tenant calls for would show.
+        plan.config.limits = Default::default();
         plan.storm = plan.storm.min(LONGEST_STORM);
         sim.log(Logs::Events, format_args!("{plan:?}"));
         let fleet = Fleet::new(&sim, plan.config.clone(), plan.calm_climate);

@@ -1,6 +1,7 @@
 //! Faults, drawn from the seed. Each is a task that lasts as long as the fault, so they overlap freely.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
@@ -10,7 +11,7 @@ use crate::check::Moment;
 use crate::dice::Dice;
 use crate::record::Logs;
 use crate::sim::Process;
-use crate::world::{BucketFault, Cut, DiskFault, Host, Machine};
+use crate::world::{BucketFault, Cut, DiskFault, Host, Machine, Refuser, Requests};
 use crate::{Fleet, Sim};
 
 /// A sealer waits ten ninths of a proof's trust, which is enough while rates are this close to true.
@@ -29,6 +30,8 @@ enum Kind {
     FreezeLane,
     /// Its requests' threads are always behind, so it refuses work and sheds entities.
     Overload,
+    /// It is frozen for most of the time, and runs for just long enough to seem alive.
+    Stutter,
     CutFromBucket,
     CutFromPeers,
     CutFromAll,
@@ -49,7 +52,7 @@ enum Kind {
     Ambush,
 }
 
-const WEIGHTS: [(Kind, f64); 20] = [
+const WEIGHTS: [(Kind, f64); 21] = [
     (Kind::Crash, 3.0),
     (Kind::PowerOff, 2.0),
     (Kind::Drain, 2.0),
@@ -61,6 +64,7 @@ const WEIGHTS: [(Kind, f64); 20] = [
     (Kind::SeemGone, 3.0),
     (Kind::Overtaken, 4.0),
     (Kind::Overload, 1.5),
+    (Kind::Stutter, 1.5),
     (Kind::Disk, 2.0),
     (Kind::Clocks, 1.0),
     (Kind::Link, 2.0),
@@ -121,6 +125,46 @@ impl Faults {
     }
 }
 
+/// One that no retry gets round.
+pub(crate) fn lasting_bucket_fault(dice: &Dice) -> BucketFault {
+    use BucketFault::{Deaf, Errors, Hang, Narrow, ShortListings, SlowRoute, Stall, Unreachable};
+    use Requests::{All, Deletes, LargeWrites, Listings, Reads, Under, Writes};
+    let under = Under(dice.pick(&PREFIXES));
+    let requests = dice.pick(&[
+        All,
+        Reads,
+        Reads,
+        Listings,
+        Writes,
+        LargeWrites,
+        Deletes,
+        under,
+        under,
+        under,
+    ]);
+    let status = dice.pick(&[200, 403, 404, 404, 404, 412, 502, 503]);
+    let refuser = dice.pick(&[
+        Refuser::Policy,
+        Refuser::Proxy(status),
+        Refuser::Proxy(status),
+        Refuser::ProxyAfterwards(status),
+        Refuser::CredentialService(status),
+    ]);
+    dice.weighted(&[
+        (Errors(requests, refuser), 8.0),
+        (Hang(requests), 3.0),
+        (SlowRoute { by: dice.seconds(0.5..10.0), over: dice.seconds(1.0..40.0) }, 3.0),
+        (Narrow { bytes_per_s: dice.magnitude(2e3..5e5) }, 1.5),
+        (ShortListings, 1.0),
+        (dice.pick(&[Stall, Deaf, Unreachable]), 1.0),
+    ])
+}
+
+/// How long a process that stutters is stopped, and how long it then runs.
+pub(crate) fn stutter_times(dice: &Dice) -> (Duration, Duration) {
+    (dice.seconds(0.3..4.0), dice.seconds(0.01..0.3))
+}
+
 struct Striker {
     fleet: Arc<Fleet>,
     clocks_stop: bool,
@@ -173,6 +217,10 @@ impl Striker {
                     sim.sleep(dice.seconds(0.1..0.3)).await;
                 }
             }
+            Kind::Stutter => {
+                let (stopped, running) = stutter_times(dice);
+                in_force.extend(host.map(|host| host.stutter(stopped, running)));
+            }
             Kind::CutFromBucket => in_force.push(bucket.inject(Some(victim), self.bucket_fault())),
             Kind::CutFromPeers => in_force.extend(all.iter().flat_map(|&peer| {
                 dice.pick(&[
@@ -205,8 +253,8 @@ impl Striker {
                 }
             }
             Kind::Disk => {
-                use DiskFault::{Corrupt, Full, Slow, Stale, Unreadable};
-                let fault = dice.pick(&[Full, Unreadable, Corrupt, Stale, Slow]);
+                use DiskFault::{Corrupt, Full, Hung, Slow, Stale, Unreadable};
+                let fault = dice.pick(&[Full, Unreadable, Corrupt, Stale, Slow, Hung]);
                 in_force.extend(all.iter().map(|&machine| self.fleet.disk(machine).inject(fault)));
             }
             Kind::Clocks => host.iter().for_each(|host| self.skew(host)),
@@ -254,8 +302,8 @@ impl Striker {
             StallUnder(prefix),
             StallUnder(prefix),
         ]);
-        let fault =
-            dice.pick(&[Stall, Deaf, Unreachable, Throttle, Slow, aimed, aimed, aimed, aimed]);
+        let whole = dice.pick(&[Stall, Deaf, Unreachable, Throttle, Slow]);
+        let fault = dice.weighted(&[(whole, 5.0), (aimed, 4.0), (lasting_bucket_fault(dice), 5.0)]);
         self.sim().log(Logs::Events, format_args!("the bucket's fault is {fault:?}"));
         fault
     }

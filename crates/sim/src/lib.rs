@@ -7,6 +7,7 @@
 //! - `check`: one checker for each promise and rule. They see only the clients' replies and the
 //!   bucket's contents, never the inside of a node.
 //! - `plan`, `run`, `campaign`: what a seed stands for, the course of one run, and many runs.
+//! - `lasting`: a kind of run with one trouble, during which service must go on.
 //! - `differential`: another kind of run, which holds random SQL against stock SQLite.
 
 mod campaign;
@@ -16,6 +17,7 @@ mod dice;
 mod differential;
 mod faults;
 mod fleet;
+mod lasting;
 mod plan;
 mod record;
 mod run;
@@ -25,6 +27,7 @@ pub mod world;
 pub use campaign::{Run, campaign};
 pub use differential::run_sql_seed;
 pub use fleet::{Fleet, Unanswered};
+pub use lasting::run_lasting_seed;
 pub use record::{Logs, Report, Violation};
 pub use run::run_seed;
 pub use sim::Sim;

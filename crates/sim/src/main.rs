@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use roost_breaks::Break;
-use roost_sim::{Logs, Run, campaign, run_seed, run_sql_seed};
+use roost_sim::{Logs, Run, campaign, run_lasting_seed, run_seed, run_sql_seed};
 
 /// Runs Roost's nodes in a simulated world, and checks every promise.
 #[derive(Parser)]
@@ -43,6 +43,9 @@ struct Kind {
     /// In place of the usual clients, one that holds random SQL against stock SQLite.
     #[arg(long)]
     sql: bool,
+    /// In place of a storm of faults, one trouble that lasts, and during which service must go on.
+    #[arg(long, conflicts_with = "sql")]
+    lasting: bool,
     /// Switches on a deliberate bug, which some seed should catch. Needs the feature `breaks`.
     #[arg(long = "break", value_name = "NAME", value_parser = parse_break)]
     broken: Option<Break>,
@@ -54,7 +57,11 @@ impl Kind {
             if let Some(broken) = self.broken {
                 broken.switch_on();
             }
-            if self.sql { run_sql_seed(seed, logs) } else { run_seed(seed, logs) }
+            match self {
+                Self { sql: true, .. } => run_sql_seed(seed, logs),
+                Self { lasting: true, .. } => run_lasting_seed(seed, logs),
+                _ => run_seed(seed, logs),
+            }
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use roost_format::Ring;
 use roost_node::Config;
 
-use crate::clients::Load;
+use crate::clients::{Hostile, Load};
 use crate::dice::Dice;
 use crate::faults::Faults;
 use crate::world::Climate;
@@ -15,6 +15,7 @@ pub(crate) struct Plan {
     pub nodes: usize,
     pub config: Config,
     pub load: Load,
+    pub hostile: Option<Hostile>,
     pub faults: Faults,
     /// How long the faults go on.
     pub storm: Duration,
@@ -25,7 +26,28 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
+    /// With narrow links, and a hostile tenant, in some runs.
     pub fn draw(dice: &Dice) -> Self {
+        let mut plan = Self::draw_plain(dice);
+        if dice.chance(0.3) {
+            let link_bytes_per_s = dice.magnitude(2e6..50e6);
+            let total_bytes_per_s = link_bytes_per_s * dice.magnitude(1.0..6.0);
+            for climate in [&mut plan.calm_climate, &mut plan.storm_climate] {
+                *climate = Climate { link_bytes_per_s, total_bytes_per_s, ..*climate };
+            }
+        }
+        if dice.chance(0.1) {
+            plan.hostile = Some(Hostile::draw(dice, &plan.load.entities, &mut plan.config));
+        }
+        plan
+    }
+
+    /// For a run in which each node has a peer to take over from it.
+    pub fn draw_calm(dice: &Dice) -> Self {
+        Self { nodes: dice.among(2..7), ..Self::draw_plain(dice) }
+    }
+
+    fn draw_plain(dice: &Dice) -> Self {
         let sometimes = |range| if dice.chance(0.6) { dice.magnitude(range) } else { 0.0 };
         let nodes = dice.pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 6]);
         let faults = Faults::draw(dice);
@@ -55,6 +77,7 @@ impl Plan {
                 ..Config::new("", "")
             },
             load: Load::draw(dice, faults.clocks_stop),
+            hostile: None,
             faults,
             storm,
             calm_climate,

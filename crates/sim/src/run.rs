@@ -13,7 +13,7 @@ use crate::plan::Plan;
 use crate::{Fleet, Logs, Report, Sim};
 
 /// P5.
-const BACK_WITHIN: Duration = Duration::from_secs(20);
+pub(crate) const BACK_WITHIN: Duration = Duration::from_secs(20);
 /// A sweep that was cut short begins again after two minutes, and stragglers are looked for as often.
 const COLLECTED_WITHIN: Duration = Duration::from_secs(400);
 /// Time for most late writes to land, and to leave something to find.
@@ -34,6 +34,9 @@ pub fn run_seed(seed: u64, logs: Logs) -> Report {
 
         let load = sim.new_process("clients");
         sim.spawn(load, None, plan.load.clone().run(clients.clone(), load).boxed());
+        if let Some(hostile) = plan.hostile.clone() {
+            sim.spawn(load, None, hostile.run(clients.clone(), load).boxed());
+        }
         let pair = Pair::draw(&fleet, plan.faults.clocks_stop).map(|pair| {
             let run = pair.clone().run(sim.now() + plan.storm);
             (pair, sim.call(sim.new_process("pair"), None, run))
@@ -86,7 +89,7 @@ pub(crate) fn heal(plan: &Plan, fleet: &Fleet) {
     }
 }
 
-async fn all_are_served(sim: &Sim, clients: &Clients, entities: &[EntityName]) {
+pub(crate) async fn all_are_served(sim: &Sim, clients: &Clients, entities: &[EntityName]) {
     let writes = entities.iter().map(async |name| {
         // The writer's turn may be held by a transaction that its client has left.
         let write = async {
@@ -98,7 +101,7 @@ async fn all_are_served(sim: &Sim, clients: &Clients, entities: &[EntityName]) {
     join_all(writes).await;
 }
 
-async fn garbage_goes(fleet: &Fleet) {
+pub(crate) async fn garbage_goes(fleet: &Fleet) {
     let term_on = |machine| {
         let term = fleet.node(machine)?.fleet().term?;
         u64::from_str_radix(&term, 16).ok().map(TermId)
@@ -114,7 +117,7 @@ async fn garbage_goes(fleet: &Fleet) {
 }
 
 /// Replaces every node, so that all that follows comes from the bucket alone.
-async fn reckon(plan: &Plan, fleet: &Fleet, clients: &Clients) {
+pub(crate) async fn reckon(plan: &Plan, fleet: &Fleet, clients: &Clients) {
     let sim = &fleet.sim;
     fleet.running().into_iter().for_each(|machine| fleet.crash(machine));
     fleet.grow(sim.dice().among(1..4)).await;

@@ -1,5 +1,6 @@
 //! Clients that behave as the documentation tells them to, and report all that they see to the checkers.
 
+mod hostile;
 mod load;
 mod pair;
 pub(crate) mod sql;
@@ -14,6 +15,7 @@ use roost_hrana::Endpoint;
 use roost_node::world::Lane;
 use roost_node::{Caller, Failure, Request};
 
+pub(crate) use self::hostile::Hostile;
 pub(crate) use self::load::Load;
 pub(crate) use self::pair::Pair;
 pub use self::sql::{Effect, State};

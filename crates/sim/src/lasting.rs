@@ -1,0 +1,173 @@
+//! Another kind of run: one trouble, which lasts, in a fleet that is otherwise calm.
+//!
+//! A storm's faults end by themselves and overlap, so it can ask for service only after healing. Here
+//! the promises are held to account while the trouble is in force:
+//!
+//! - If it is one node's, a healthy peer exists, so every database takes each write within 20 s (P5).
+//! - If it is the whole bucket's, a takeover would only add to it, so nobody is sealed.
+//! - If it is a hostile tenant, both hold (P6).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join;
+use roost_format::EntityName;
+use roost_node::world::Lane;
+
+use crate::check::require;
+use crate::clients::{Clients, Effect, Hostile, Manner};
+use crate::dice::Dice;
+use crate::faults::{lasting_bucket_fault, stutter_times};
+use crate::plan::Plan;
+use crate::run::{BACK_WITHIN, all_are_served, garbage_goes, reckon};
+use crate::sim::Process;
+use crate::world::{BucketFault, Cut, DiskFault, InForce, Machine};
+use crate::{Fleet, Logs, Report, Sim};
+
+/// Time for a seal that was decided on during the trouble to begin.
+const AFTERMATH: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug)]
+enum Trouble {
+    OneNode(Machine, NodeFault),
+    WholeBucket(BucketFault),
+    Tenant(Hostile),
+}
+
+/// Gray failures: the node is alive, and something that it needs is not.
+#[derive(Clone, Copy, Debug)]
+enum NodeFault {
+    Bucket(BucketFault),
+    Disk(DiskFault),
+    Stutter(Duration, Duration),
+    LaneStuck(Lane),
+    CannotDial(Cut),
+}
+
+pub fn run_lasting_seed(seed: u64, logs: Logs) -> Report {
+    Sim::run(seed, logs, async |sim| {
+        let (dice, mut plan) = (sim.dice(), Plan::draw_calm(sim.dice()));
+        let trouble = Trouble::draw(dice, &mut plan);
+        sim.log(Logs::Events, format_args!("{:?}, {:?}", plan.config, plan.calm_climate));
+        let fleet = Fleet::new(&sim, plan.config.clone(), plan.calm_climate);
+        let clients = Clients::new(&fleet);
+        let mut healthy = fleet.grow(plan.nodes).await;
+        healthy.retain(|&node| !matches!(trouble, Trouble::OneNode(victim, _) if victim == node));
+
+        let load = sim.new_process("clients");
+        let writers = Writers { clients: clients.clone(), healthy, trouble: trouble.clone() };
+        for name in &plan.load.entities {
+            sim.spawn(load, None, writers.clone().write_to(sim.clone(), name.clone()).boxed());
+        }
+        sim.sleep(dice.seconds(3.0..40.0)).await;
+        sim.log(Logs::Events, format_args!("{trouble:?}"));
+        let in_force = trouble.inflict(&fleet, &clients, load);
+        sim.sleep(dice.seconds(45.0..150.0)).await;
+        sim.kill(load);
+        sim.log(Logs::Events, format_args!("healing"));
+        drop(in_force);
+
+        all_are_served(&sim, &clients, &plan.load.entities).await;
+        if !matches!(trouble, Trouble::OneNode(..)) {
+            sim.sleep(AFTERMATH).await;
+            let seals = sim.times_reached("step: SealBegun");
+            let finding = require(seals == 0, || format!("{seals} seals for {trouble:?}"));
+            sim.uphold("a trouble that is no node's own seals nobody", finding);
+        }
+        let has_settled = sim.eventually(Duration::from_secs(120), || fleet.has_settled()).await;
+        sim.uphold(
+            "a node that is well again rejoins",
+            require(has_settled, || format!("{trouble:?}")),
+        );
+        if dice.chance(0.3) {
+            garbage_goes(&fleet).await;
+        }
+        reckon(&plan, &fleet, &clients).await;
+    })
+}
+
+impl Trouble {
+    fn draw(dice: &Dice, plan: &mut Plan) -> Self {
+        match dice.among(0..10) {
+            0 => Self::Tenant(Hostile::draw(dice, &plan.load.entities, &mut plan.config)),
+            1..3 => Self::WholeBucket(lasting_bucket_fault(dice)),
+            _ => Self::OneNode(Machine(dice.among(0..plan.nodes)), NodeFault::draw(dice)),
+        }
+    }
+
+    fn inflict(&self, fleet: &Fleet, clients: &Arc<Clients>, load: Process) -> Vec<InForce> {
+        match *self {
+            Self::OneNode(victim, fault) => fault.inflict(fleet, victim),
+            Self::WholeBucket(fault) => vec![fleet.bucket.inject(None, fault)],
+            Self::Tenant(ref hostile) => {
+                fleet.sim.spawn(load, None, hostile.clone().run(clients.clone(), load).boxed());
+                Vec::new()
+            }
+        }
+    }
+}
+
+impl NodeFault {
+    fn draw(dice: &Dice) -> Self {
+        use DiskFault::{Corrupt, Full, Hung, Slow, Unreadable};
+        let (stopped, running) = stutter_times(dice);
+        dice.weighted(&[
+            (Self::Bucket(lasting_bucket_fault(dice)), 12.0),
+            (Self::Disk(dice.pick(&[Hung, Hung, Slow, Full, Unreadable, Corrupt])), 2.0),
+            (Self::Stutter(stopped, running), 2.0),
+            (Self::LaneStuck(dice.pick(&[Lane::Log, Lane::Requests, Lane::Background])), 1.0),
+            (Self::CannotDial(dice.pick(&[Cut::Silent, Cut::Refused, Cut::Unroutable])), 1.0),
+        ])
+    }
+
+    fn inflict(self, fleet: &Fleet, victim: Machine) -> Vec<InForce> {
+        let host = fleet.host(victim).expect("no node has died");
+        match self {
+            Self::Bucket(fault) => vec![fleet.bucket.inject(Some(victim), fault)],
+            Self::Disk(fault) => vec![fleet.disk(victim).inject(fault)],
+            Self::Stutter(stopped, running) => vec![host.stutter(stopped, running)],
+            Self::LaneStuck(lane) => vec![host.freeze(Some(lane))],
+            Self::CannotDial(how) => {
+                let peers = fleet.machines().into_iter().filter(|&peer| peer != victim);
+                peers.map(|peer| fleet.network.cut(victim, peer, how)).collect()
+            }
+        }
+    }
+}
+
+/// One client for each database, which times each of its writes.
+#[derive(Clone)]
+struct Writers {
+    clients: Arc<Clients>,
+    healthy: Vec<Machine>,
+    trouble: Trouble,
+}
+
+impl Writers {
+    /// Some databases are busy, some sleep between their writes, and some are made in the trouble.
+    async fn write_to(self, sim: Sim, name: EntityName) {
+        let (dice, clients) = (sim.dice(), &self.clients);
+        let (per_s, blobs) = (dice.magnitude(0.03..3.0), dice.pick(&[0.0, 0.0, 0.2]));
+        loop {
+            sim.sleep(dice.gap(per_s)).await;
+            let effect = match dice.chance(blobs) {
+                true => Effect::Blob { bytes: dice.magnitude(5e3..1e5) as usize },
+                false => Effect::Row { bytes: dice.magnitude(10.0..3000.0) as usize },
+            };
+            let manner = Manner { via: Some(dice.pick(&self.healthy)), ..Manner::DOGGED };
+            let write = async { while clients.write(&name, effect, manner).await.is_none() {} };
+            // The sick node's own clients may wait, but must not be told anything wrong.
+            let anywhere =
+                Manner { attempts: 1, timeout: Duration::from_secs(1), ..Manner::DOGGED };
+            let read = clients.read(&name, dice.chance(0.3), anywhere);
+            if let Trouble::WholeBucket(_) = self.trouble {
+                join(write, read).await;
+                continue;
+            }
+            let (written, _) = join(sim.within(BACK_WITHIN, write), read).await;
+            let finding = require(written.is_some(), || format!("{name} with {:?}", self.trouble));
+            sim.uphold("P5: a database takes writes while a trouble lasts", finding);
+        }
+    }
+}
