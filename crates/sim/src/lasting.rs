@@ -6,12 +6,13 @@
 //! - If it is one node's, a healthy peer exists, so every database takes each write within 20 s (P5).
 //! - If it is the whole bucket's, a takeover would only add to it, so nobody is sealed.
 //! - If it is a hostile tenant, both hold (P6).
+//! - If a node dies with large commits in its log, on a narrow bucket, the small databases keep P5.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join;
+use futures::future::{join, join_all};
 use roost_format::EntityName;
 use roost_node::world::Lane;
 
@@ -22,7 +23,7 @@ use crate::faults::{lasting_bucket_fault, stutter_times};
 use crate::plan::Plan;
 use crate::run::{BACK_WITHIN, all_are_served, garbage_goes, reckon};
 use crate::sim::Process;
-use crate::world::{BucketFault, Cut, DiskFault, InForce, Machine};
+use crate::world::{BucketFault, Climate, Cut, DiskFault, InForce, Machine};
 use crate::{Fleet, Logs, Report, Sim};
 
 /// Time for a seal that was decided on during the trouble to begin.
@@ -33,6 +34,7 @@ enum Trouble {
     OneNode(Machine, NodeFault),
     WholeBucket(BucketFault),
     Tenant(Hostile),
+    LargeTail(LargeTail),
 }
 
 /// Gray failures: the node is alive, and something that it needs is not.
@@ -53,7 +55,7 @@ pub fn run_lasting_seed(seed: u64, logs: Logs) -> Report {
         let fleet = Fleet::new(&sim, plan.config.clone(), plan.calm_climate);
         let clients = Clients::new(&fleet);
         let mut healthy = fleet.grow(plan.nodes).await;
-        healthy.retain(|&node| !matches!(trouble, Trouble::OneNode(victim, _) if victim == node));
+        healthy.retain(|&node| Some(node) != trouble.victim());
 
         let load = sim.new_process("clients");
         let writers = Writers { clients: clients.clone(), healthy, trouble: trouble.clone() };
@@ -69,7 +71,7 @@ pub fn run_lasting_seed(seed: u64, logs: Logs) -> Report {
         drop(in_force);
 
         all_are_served(&sim, &clients, &plan.load.entities).await;
-        if !matches!(trouble, Trouble::OneNode(..)) {
+        if trouble.victim().is_none() {
             sim.sleep(AFTERMATH).await;
             let seals = sim.times_reached("step: SealBegun");
             let finding = require(seals == 0, || format!("{seals} seals for {trouble:?}"));
@@ -89,17 +91,39 @@ pub fn run_lasting_seed(seed: u64, logs: Logs) -> Report {
 
 impl Trouble {
     fn draw(dice: &Dice, plan: &mut Plan) -> Self {
-        match dice.among(0..10) {
-            0 => Self::Tenant(Hostile::draw(dice, &plan.load.entities, &mut plan.config)),
-            1..3 => Self::WholeBucket(lasting_bucket_fault(dice)),
-            _ => Self::OneNode(Machine(dice.among(0..plan.nodes)), NodeFault::draw(dice)),
+        let victim = Machine(dice.among(0..plan.nodes));
+        match dice.among(0..20) {
+            0 => Self::LargeTail(LargeTail::draw(dice, victim, plan)),
+            1..3 => Self::Tenant(Hostile::draw(dice, &plan.load.entities, &mut plan.config)),
+            3..7 => Self::WholeBucket(lasting_bucket_fault(dice)),
+            _ => {
+                let fault = NodeFault::draw(dice);
+                // Of two nodes that do not hear each other, neither can tell which is at fault. P5
+                // assumes a healthy majority.
+                if matches!(fault, NodeFault::CannotDial(_) | NodeFault::LaneStuck(Lane::Requests))
+                {
+                    plan.nodes = plan.nodes.max(3);
+                }
+                Self::OneNode(victim, fault)
+            }
         }
     }
 
-    fn inflict(&self, fleet: &Fleet, clients: &Arc<Clients>, load: Process) -> Vec<InForce> {
+    fn victim(&self) -> Option<Machine> {
+        match *self {
+            Self::OneNode(victim, _) | Self::LargeTail(LargeTail { victim, .. }) => Some(victim),
+            Self::WholeBucket(_) | Self::Tenant(_) => None,
+        }
+    }
+
+    fn inflict(&self, fleet: &Arc<Fleet>, clients: &Arc<Clients>, load: Process) -> Vec<InForce> {
         match *self {
             Self::OneNode(victim, fault) => fault.inflict(fleet, victim),
             Self::WholeBucket(fault) => vec![fleet.bucket.inject(None, fault)],
+            Self::LargeTail(large) => {
+                fleet.sim.spawn(load, None, large.run(fleet.clone(), clients.clone()).boxed());
+                Vec::new()
+            }
             Self::Tenant(ref hostile) => {
                 fleet.sim.spawn(load, None, hostile.clone().run(clients.clone(), load).boxed());
                 Vec::new()
@@ -132,6 +156,53 @@ impl NodeFault {
                 let peers = fleet.machines().into_iter().filter(|&peer| peer != victim);
                 peers.map(|peer| fleet.network.cut(victim, peer, how)).collect()
             }
+        }
+    }
+}
+
+/// A node dies while a few of its databases are being rewritten.
+#[derive(Clone, Copy, Debug)]
+struct LargeTail {
+    victim: Machine,
+    databases: usize,
+    commit_bytes: usize,
+    dies_after: Duration,
+}
+
+impl LargeTail {
+    /// Of all the commits. Each byte costs real time.
+    const TOTAL_BYTES: usize = 80 << 20;
+
+    fn draw(dice: &Dice, victim: Machine, plan: &mut Plan) -> Self {
+        plan.config.cache_bytes = dice.magnitude(64e6..512e6) as u64;
+        let link_bytes_per_s = dice.magnitude(3e6..30e6);
+        let total_bytes_per_s = link_bytes_per_s * dice.magnitude(1.0..3.0);
+        plan.calm_climate = Climate { link_bytes_per_s, total_bytes_per_s, ..plan.calm_climate };
+        let (commit_bytes, dies_after) =
+            (dice.magnitude(1e5..12e6) as usize, dice.seconds(2.0..20.0));
+        Self { victim, databases: dice.among(1..5), commit_bytes, dies_after }
+    }
+
+    async fn run(self, fleet: Arc<Fleet>, clients: Arc<Clients>) {
+        let (mut large, mut names) = (Vec::new(), (0..30).map(|number| format!("large{number}")));
+        while let Some(name) = names.next().filter(|_| large.len() < self.databases) {
+            let name = name.parse().expect("a valid name");
+            clients.write(&name, Effect::Row { bytes: 10 }, Manner::DOGGED).await;
+            large.extend((fleet.audit.owner(&name) == Some(self.victim)).then_some(name));
+        }
+        let rewrite = async |name| {
+            for _ in 0..Self::TOTAL_BYTES / self.databases / self.commit_bytes {
+                let effect = Effect::Blob { bytes: self.commit_bytes / 2 };
+                clients.write(name, effect, Manner::DOGGED).await;
+            }
+        };
+        let rewrites: Vec<_> = large.iter().map(&rewrite).collect();
+        fleet.sim.within(self.dies_after, join_all(rewrites)).await;
+        fleet.sim.log(Logs::Events, format_args!("the large commits end"));
+        fleet.crash(self.victim);
+        for name in &large {
+            clients.read_back(name).await;
+            fleet.sim.reach("large: a database was read back");
         }
     }
 }

@@ -10,6 +10,9 @@ use crate::dice::Dice;
 use crate::faults::Faults;
 use crate::world::Climate;
 
+/// Far below any real store's limit, so that an object whose size has no bound can pass it.
+const MAX_OBJECT_BYTES: usize = 40 << 20;
+
 #[derive(Debug)]
 pub(crate) struct Plan {
     pub nodes: usize,
@@ -57,6 +60,7 @@ impl Plan {
         let calm_climate = Climate {
             spread: dice.magnitude(1.2..4.0),
             bytes_per_s: dice.magnitude(10e6..100e6),
+            max_object_bytes: MAX_OBJECT_BYTES,
             ..Climate::steady(dice.seconds(0.003..0.15))
         };
         let lease = dice.pick(&[4, 10, 10].map(Duration::from_secs));
