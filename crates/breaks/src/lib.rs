@@ -71,6 +71,10 @@ breaks! {
     AcknowledgeBeforeThePut,
     /// An export or a fork leaves out what is only in the log.
     AnExportSkipsTheCheckpoint,
+    /// Any 404 means that there is no such key, whoever sent it.
+    AnyNotFoundIsAbsence,
+    /// Any 200 is the store's, whatever its body.
+    AnySuccessIsBelieved,
     /// An heir inherits from a term that is only being sealed.
     ClaimBeforeTheSealEnds,
     /// Merged layers are deleted without waiting for the record's swap.
@@ -113,6 +117,8 @@ breaks! {
     StrictReadsTrustTheClock,
     /// The sweep drops a dead term's packs without moving their commits into records.
     SweepForgetsCommits,
+    /// A connection goes on to another stream after a pragma, or a change of schema that failed.
+    TaintIsIgnored,
     /// Pages are not checked against their layer's index.
     TheDiskIsTrusted,
     /// An import takes whatever its disk gives back.

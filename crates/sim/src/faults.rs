@@ -33,6 +33,8 @@ enum Kind {
     /// It is frozen for most of the time, and runs for just long enough to seem alive.
     Stutter,
     CutFromBucket,
+    /// A proxy tells it that objects are not there, or that its writes have landed.
+    Misled,
     CutFromPeers,
     CutFromAll,
     /// Peers take it for dead and seal it at once, while it still serves its own clients.
@@ -52,13 +54,14 @@ enum Kind {
     Ambush,
 }
 
-const WEIGHTS: [(Kind, f64); 21] = [
+const WEIGHTS: [(Kind, f64); 22] = [
     (Kind::Crash, 3.0),
     (Kind::PowerOff, 2.0),
     (Kind::Drain, 2.0),
     (Kind::Freeze, 4.0),
     (Kind::FreezeLane, 4.0),
     (Kind::CutFromBucket, 4.0),
+    (Kind::Misled, 2.0),
     (Kind::CutFromPeers, 2.0),
     (Kind::CutFromAll, 2.0),
     (Kind::SeemGone, 3.0),
@@ -222,6 +225,13 @@ impl Striker {
                 in_force.extend(host.map(|host| host.stutter(stopped, running)));
             }
             Kind::CutFromBucket => in_force.push(bucket.inject(Some(victim), self.bucket_fault())),
+            Kind::Misled => {
+                let requests = dice.pick(&[Requests::Reads, Requests::Under(dice.pick(&PREFIXES))]);
+                let fault =
+                    BucketFault::Errors(requests, Refuser::Proxy(dice.pick(&[404, 404, 200])));
+                sim.log(Logs::Events, format_args!("the bucket's fault is {fault:?}"));
+                in_force.push(bucket.inject(Some(victim), fault));
+            }
             Kind::CutFromPeers => in_force.extend(all.iter().flat_map(|&peer| {
                 dice.pick(&[
                     vec![(victim, peer)],
@@ -275,9 +285,10 @@ impl Striker {
                 let moment = dice.pick(&BAD_MOMENTS);
                 let victim = self.fleet.audit.next(moment).await;
                 sim.reach(&format!("fault: struck at {moment:?}"));
-                use Kind::{Crash, CutFromAll, Freeze, FreezeLane, Overtaken, SeemGone};
+                use Kind::{Crash, CutFromAll, Freeze, FreezeLane, Misled, Overtaken, SeemGone};
                 let kind = dice.pick(&[
                     Crash, Crash, Freeze, FreezeLane, CutFromAll, SeemGone, Overtaken, Overtaken,
+                    Misled,
                 ]);
                 self.strike_boxed(kind, victim).await;
             }

@@ -4,6 +4,7 @@
 //! another stream to find, and there we do not try to know what each statement leaves. A connection
 //! is used again only if it has seen nothing but queries, changes to rows, and transactions. After
 //! anything else, even if it failed or was only described, it is [tainted](Sandbox::is_tainted).
+use roost_breaks::broken;
 
 use super::{Kind, settings};
 
@@ -119,7 +120,7 @@ impl Sandbox {
 
     /// If so, the connection ends when its stream lets go of it.
     pub fn is_tainted(&self) -> bool {
-        self.tainted || self.used_temp
+        self.tainted && !broken!(TaintIsIgnored) || self.used_temp
     }
 
     pub fn taint(&mut self) {

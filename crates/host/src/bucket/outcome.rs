@@ -10,6 +10,7 @@
 //! `object_store`'s own error kinds go by the status, so they are not used. [`Verdict::of`] does no
 //! I/O, which lets the simulator run it too.
 
+use roost_breaks::broken;
 use roost_node::world::{BucketError, Condition, Put};
 
 /// What was asked of the store.
@@ -61,12 +62,14 @@ impl Verdict {
             return Self::NotApplied;
         }
         if (200..300).contains(&reply.status) {
-            return if is_success(request, reply) { Self::Done } else { Self::InDoubt };
+            let is_done = is_success(request, reply) || broken!(AnySuccessIsBelieved);
+            return if is_done { Self::Done } else { Self::InDoubt };
         }
         let names_a_key = !matches!(request, Request::List | Request::DeleteBatch);
         // S3 and Google share their codes. The second of each pair is Azure's.
         match (reply.status, error_code(reply.body)) {
             (404, Some("NoSuchKey" | "BlobNotFound")) if names_a_key => Self::NoSuchKey,
+            (404, _) if broken!(AnyNotFoundIsAbsence) => Self::NoSuchKey,
             (412, Some("PreconditionFailed" | "ConditionNotMet")) => Self::ConditionFailed,
             // Azure's answer to a second create. Any other 409 is a race that decided nothing.
             (409, Some("BlobAlreadyExists")) => Self::ConditionFailed,

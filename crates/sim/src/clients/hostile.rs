@@ -18,7 +18,10 @@ use crate::check::require;
 use crate::dice::Dice;
 use crate::sim::Process;
 
-/// Of the bystander and of its twin.
+/// The tenant's, with the bystander's schema. With several, one is likely to be on the same node.
+const TWINS: [&str; 4] = ["twin0", "twin1", "twin2", "twin3"];
+
+/// Of the bystander and of its twins.
 const SCHEMA: &[&str] = &[
     "CREATE TABLE IF NOT EXISTS owner(id INTEGER PRIMARY KEY)",
     "CREATE TABLE IF NOT EXISTS account(owner REFERENCES owner, balance CHECK (balance >= 0))",
@@ -137,7 +140,7 @@ impl Hostile {
     pub async fn run(self, clients: Arc<Clients>, process: Process) {
         let (sim, hostile) = (clients.sim(), Arc::new(self));
         let schema = SCHEMA.iter().map(|&statement| statement.to_owned()).collect::<Vec<_>>();
-        for database in ["bystander", "twin"] {
+        for database in TWINS.into_iter().chain(["bystander"]) {
             clients.insist(&name(database), sql::body(None, &schema, true)).await;
         }
         loop {
@@ -151,11 +154,11 @@ impl Hostile {
     async fn attack(self: Arc<Self>, clients: Arc<Clients>) {
         let (sim, dice) = (clients.sim(), clients.sim().dice());
         let (corpus, own) = dice.weighted(&[
-            ((TRACES, "twin"), 10.0),
-            ((RUNAWAYS, "twin"), 1.0),
+            ((TRACES, dice.pick(&TWINS)), 10.0),
+            ((RUNAWAYS, dice.pick(&TWINS)), 1.0),
             ((WRECKS, dice.pick(&["wreck0", "wreck1"])), 2.0),
         ]);
-        let read_only = dice.chance(0.3);
+        let read_only = dice.chance(0.5);
         let target = match read_only {
             true => dice.pick(&[dice.pick(&self.readable), name("bystander"), name(own)]),
             false => name(own),
@@ -170,13 +173,14 @@ impl Hostile {
         if let Some(Ok(reply)) = sim.within(patience, sent).await {
             error_codes(&reply).for_each(|code| sim.reach(&format!("hostile: {code}")));
         }
-        question_the_bystander(&clients).await;
+        for question in QUESTIONS {
+            ask_the_bystander(&clients, question).await;
+        }
     }
 }
 
-async fn question_the_bystander(clients: &Clients) {
+async fn ask_the_bystander(clients: &Clients, &(question, expected): &(&str, &str)) {
     let sim = clients.sim();
-    let (question, expected) = sim.dice().pick(QUESTIONS);
     let body = sql::body(None, &[question.to_owned()], true);
     let Some(reply) = clients.insist(&name("bystander"), body).await else { return };
     let Reply { error, texts, .. } = Reply::parse(&reply);
