@@ -67,7 +67,7 @@ impl Stock {
         Err(format!("{sql} gave {outcome:.400}, and in stock SQLite {expected:.400}"))
     }
 
-    fn run(&self, sql: &str) -> rusqlite::Result<String> {
+    pub(crate) fn run(&self, sql: &str) -> rusqlite::Result<String> {
         let mut statement = self.connection.prepare(sql)?;
         let rows = statement.query_map([], |row| {
             let cells = (0..).map_while(|index| match row.get_ref(index).ok()? {

@@ -2,7 +2,6 @@
 
 mod connect;
 mod errors;
-mod hazard;
 mod kind;
 mod pace;
 mod sandbox;
@@ -12,7 +11,6 @@ mod statement;
 
 pub use connect::connect;
 pub use errors::{PARSE_ERROR, explain, may_end_transaction, out_of_memory};
-pub use hazard::Hazard;
 pub use kind::Kind;
 pub use pace::Pace;
 pub use sandbox::{Action, Leaves, Verdict};
@@ -34,8 +32,8 @@ pub struct Context {
     pub tally: settings::Tally,
     /// What the database had when the connection was opened.
     pub schema: SchemaCookie,
-    /// The worst among its tables, indexes, views and triggers.
-    pub hazard: Hazard,
+    /// It has had a `sqlite-vec` table open, which a statement may open again as it starts.
+    pub has_vectors: bool,
     /// SQLite's memory for it: schemas, compiled statements, savepoints, TEMP tables and all.
     pub weight_bytes: usize,
     /// For what a stream keeps between requests.
@@ -51,7 +49,7 @@ impl Context {
             sandbox: sandbox::Sandbox::default(),
             tally: settings::Tally::default(),
             schema: SchemaCookie::default(),
-            hazard: Hazard::None,
+            has_vectors: false,
             weight_bytes: 0,
             kept_memory: None,
             flags: Flags::default(),
@@ -66,7 +64,7 @@ impl Context {
         self.pace.begin_statement(&mut self.view);
     }
 
-    /// Returns whether the statement, which is not running, may go on.
+    /// Returns whether the statement may go on.
     pub fn tick(&mut self) -> bool {
         self.pace.tick(&mut self.view)
     }
@@ -74,10 +72,6 @@ impl Context {
     /// Puts the request's growth down to this connection.
     pub fn weigh(&mut self) {
         self.weight_bytes = self.weight_bytes.saturating_add_signed(vfs::take_growth());
-    }
-
-    pub fn note(&mut self, hazard: Hazard) {
-        self.hazard = self.hazard.max(hazard);
     }
 
     pub fn random(&self) -> u64 {

@@ -1,8 +1,9 @@
 //! Makes long SQL share its thread and then leave it, and stops SQL that runs too long.
 //!
-//! SQLite calls back only at the end of a loop, so the work between two ticks is the length of a
-//! program times the cost of a step. It is short while programs and values are small and no function
-//! is [quadratic](super::Hazard). A request that breaks any of those goes aside at once.
+//! SQLite is [patched](roost_sqlite) to call back after a fixed amount of work, wherever that is done:
+//! in its virtual machine, inside a function such as `LIKE`, in a full-text search or in the compiler.
+//! What it does not count takes time in proportion to the size of a value. So the time between two
+//! ticks is short while values are small, and a request that has a large one goes aside at once.
 
 use std::ffi::c_int;
 use std::time::Duration;
@@ -27,7 +28,7 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// Steps of SQLite's virtual machine. One can take milliseconds, so the clock is read often.
+    /// Steps of SQLite's virtual machine, or other work that is worth as much.
     pub const STEPS_PER_TICK: c_int = 250;
     /// Of a value or a program.
     pub const LARGE_BYTES: usize = 64 << 10;

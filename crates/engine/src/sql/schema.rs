@@ -1,29 +1,21 @@
 //! Which of its database's schemas a connection has parsed.
 
 use roost_format::PageNo;
-use roost_hrana::ValueRef;
 
-use super::Hazard;
 use super::statement::with_own;
 use crate::pages::{SchemaCookie, View};
 use crate::vfs::{Connection, SqliteError, codes};
 
 const HEADER_BYTES: usize = 100;
 
-/// The first row is there so that even an empty schema has one, at which the header can be read from
-/// the same snapshot.
-const ROWS: &str = "SELECT '' UNION ALL SELECT sql FROM main.sqlite_schema";
+/// It has a row even for an empty schema, at which the header can be read from the same snapshot.
+const ROW: &str = "SELECT count(*) FROM main.sqlite_schema";
 
 /// Makes SQLite parse the schema, and returns the cookie of that very one.
 pub(super) fn load(connection: &Connection) -> Result<SchemaCookie, SqliteError> {
-    with_own(connection, ROWS, |mut rows| {
-        rows.step()?;
+    with_own(connection, ROW, |mut row| {
+        row.step()?;
         let header = read_header(&mut connection.context().view)?;
-        while rows.step()? {
-            if let Some(ValueRef::Text(text)) = rows.row().next() {
-                connection.context().note(Hazard::of(text));
-            }
-        }
         Ok(SchemaCookie::of(&header))
     })
 }

@@ -7,7 +7,7 @@ use roost_hrana::{Effect, Error, NamedArg, Rows, TooLarge, Value, ValueRef};
 use super::errors::may_leave_a_trace;
 use super::kind::begins_read_only;
 use super::sandbox::{Asked, StandIn};
-use super::{Hazard, Kind, PARSE_ERROR, settings};
+use super::{Kind, PARSE_ERROR, settings};
 use crate::vfs::{self, Connection, SqliteError, Statement, codes};
 
 pub const NO_STATEMENT: &str = "SQL_NO_STATEMENT";
@@ -167,7 +167,7 @@ pub fn run(
     let kind = statement.kind();
     // A virtual table that is connected for a query may compile changes of its own.
     let changes_rows = kind == Kind::Change && !statement.is_readonly();
-    take_care(connection, &statement, kind)?;
+    take_care(connection, &statement)?;
     let first = statement.step();
     connection.context().tally.counted |= changes_rows;
 
@@ -196,20 +196,17 @@ pub fn run(
     })
 }
 
-fn take_care(
-    connection: &Connection,
-    statement: &Statement<'_>,
-    kind: Kind,
-) -> Result<(), Failure> {
+/// A large program may have large constants, which cost no allocation. `sqlite-vec` burns no fuel, and
+/// follows wild pointers when an allocation fails during a search.
+fn take_care(connection: &Connection, statement: &Statement<'_>) -> Result<(), Failure> {
     let mut context = connection.context();
-    // What it creates can be used before the schema is next read.
-    if kind == Kind::Schema {
-        context.note(statement.hazard());
+    if context.view.shared().engine.limits.allows_vectors {
+        context.has_vectors |= connection.has_vector_table();
     }
-    if context.hazard.max(statement.hazard()) >= Hazard::Slow {
+    if statement.is_large() || context.has_vectors {
         vfs::go_aside();
     }
-    if context.hazard == Hazard::Vectors {
+    if context.has_vectors {
         vfs::allow_overdraft();
     }
     if vfs::is_cancelled() { Err(stopped(codes::SQLITE_INTERRUPT)) } else { Ok(()) }

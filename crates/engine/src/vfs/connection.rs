@@ -109,6 +109,11 @@ impl Connection {
         unsafe { ffi::sqlite3_get_autocommit(self.db) != 0 }
     }
 
+    pub fn has_vector_table(&self) -> bool {
+        // SAFETY: the connection is open, and the name is a string.
+        unsafe { roost_sqlite::sqlite3_module_in_use(self.db, hooks::VECTOR_MODULE.as_ptr()) != 0 }
+    }
+
     pub fn change_counts(&self) -> ChangeCounts {
         // SAFETY: the connection is open.
         unsafe { change_counts(self.db) }

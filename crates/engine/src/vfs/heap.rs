@@ -3,7 +3,8 @@
 //! SQLite's own heap limit is one for the process, and needs a lock around every allocation. It
 //! does survive the failure of any allocation, so that is how one greedy statement is stopped.
 //!
-//! It is also the one place that SQLite keeps coming to while it compiles, or runs one long step.
+//! It also sees each large value, and most long work that burns no fuel, as in `sqlite-vec` or much
+//! of the compiler. So it sends a request aside, and backs up the progress handler in stopping one.
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{c_int, c_void};

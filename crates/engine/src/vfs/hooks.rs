@@ -9,7 +9,7 @@ use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
 use crate::sql::{Action, Context, Kind, Leaves, Pace, Verdict};
 
-const CONTEXT_NAME: &CStr = c"roost";
+pub const VECTOR_MODULE: &CStr = c"vec0";
 
 type Function = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
 
@@ -41,15 +41,14 @@ pub unsafe fn install(db: *mut ffi::sqlite3, context: *const RefCell<Context>) -
     unsafe {
         ffi::sqlite3_set_authorizer(db, Some(authorize), data);
         ffi::sqlite3_busy_handler(db, Some(retry_write), data);
-        let stored = ffi::sqlite3_set_clientdata(db, CONTEXT_NAME.as_ptr(), data, None);
-        ffi::sqlite3_progress_handler(db, Pace::STEPS_PER_TICK, Some(progress), db.cast());
+        ffi::sqlite3_progress_handler(db, Pace::STEPS_PER_TICK, Some(progress), data);
         let results = FUNCTIONS.map(|(name, arity, function)| {
             let (name, function) = (name.as_ptr(), Some(function));
             ffi::sqlite3_create_function_v2(
                 db, name, arity, flags, data, function, None, None, None,
             )
         });
-        results.into_iter().fold(stored, c_int::max)
+        results.into_iter().fold(ffi::SQLITE_OK, c_int::max)
     }
 }
 
@@ -93,6 +92,11 @@ unsafe extern "C" fn authorize(
         // SAFETY: each is null or a string that lasts for this call.
         (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy())
     });
+    let is_vectors =
+        |module: &str| module.as_bytes().eq_ignore_ascii_case(VECTOR_MODULE.to_bytes());
+    if code == ffi::SQLITE_CREATE_VTABLE && second.as_deref().is_some_and(is_vectors) {
+        super::allow_overdraft();
+    }
     let plain = |kind| Action::Other(kind, Leaves::Nothing);
     let action = match code {
         ffi::SQLITE_ATTACH => Action::Attach { file: first.as_deref() },
@@ -137,18 +141,11 @@ unsafe extern "C" fn retry_write(data: *mut c_void, earlier_tries: c_int) -> c_i
     c_int::from(has_turn && earlier_tries == 0)
 }
 
-/// It stops a statement by an interrupt, not by its result. SQLite also calls it after a statement's
-/// last instruction, and a result there would report a failure for what has already been committed.
-unsafe extern "C" fn progress(db: *mut c_void) -> c_int {
-    // SAFETY: its data is the connection that is calling, whose client data is the context.
-    unsafe {
-        let data = ffi::sqlite3_get_clientdata(db.cast(), CONTEXT_NAME.as_ptr());
-        if !with_context(data, |context| context.pace.tick(&mut context.view)) {
-            ffi::sqlite3_interrupt(db.cast());
-        }
-    }
-    // An interrupt would let it run on to the end of its next loop.
-    c_int::from(super::is_cancelled())
+/// Stops the statement if it returns true. Stock SQLite would also call it after a statement's last
+/// instruction, and so report a failure for what has been committed. Ours does not.
+unsafe extern "C" fn progress(data: *mut c_void) -> c_int {
+    // SAFETY: SQLite passes back the data that it was given.
+    c_int::from(!unsafe { with_context(data, Context::tick) })
 }
 
 /// # Safety

@@ -8,7 +8,7 @@ use roost_hrana::{Column, Value, ValueRef};
 use rusqlite::ffi;
 
 use super::{Connection, SqliteError};
-use crate::sql::{Hazard, Kind, Pace};
+use crate::sql::{Kind, Pace};
 
 const MAX_CACHED: usize = 32;
 /// A longer text probably has its values written into it, and will not come again.
@@ -23,7 +23,7 @@ pub(super) struct Compiled {
     /// The integer that is bound to each parameter, if one is. SQLite compiles a statement again
     /// whenever an argument that it planned by is bound, as in `LIMIT ?`, even to the same value.
     integers: Vec<Option<i64>>,
-    hazard: Hazard,
+    is_large: bool,
     kind: Kind,
 }
 
@@ -65,16 +65,14 @@ impl Connection {
         self.check(unsafe {
             ffi::sqlite3_prepare_v3(self.db, start, len, 0, &mut raw, &mut tail)
         })?;
-        let (text, rest) = sql.split_at_checked(tail.addr() - start.addr()).unwrap_or((sql, ""));
+        let rest = sql.get(tail.addr() - start.addr()..).unwrap_or("");
         let statement = NonNull::new(raw).map(|raw| {
             // SAFETY: the statement is live.
             let bytes = unsafe {
                 ffi::sqlite3_stmt_status(raw.as_ptr(), ffi::SQLITE_STMTSTATUS_MEMUSED, 0)
             };
-            let of_size =
-                if bytes as usize > Pace::LARGE_BYTES { Hazard::Slow } else { Hazard::None };
-            let hazard = Hazard::of(text.as_bytes()).max(of_size);
-            let compiled = Compiled { raw, integers: Vec::new(), hazard, kind: Kind::Unknown };
+            let is_large = bytes as usize > Pace::LARGE_BYTES;
+            let compiled = Compiled { raw, integers: Vec::new(), is_large, kind: Kind::Unknown };
             Statement { connection: self, compiled: Some(compiled), cache_as: None }
         });
         Ok((statement, rest))
@@ -86,8 +84,8 @@ impl Statement<'_> {
         self.cache_as = (sql.len() <= MAX_CACHED_SQL_BYTES).then(|| sql.into());
     }
 
-    pub fn hazard(&self) -> Hazard {
-        self.compiled.as_ref().expect("present until dropped").hazard
+    pub fn is_large(&self) -> bool {
+        self.compiled.as_ref().expect("present until dropped").is_large
     }
 
     pub fn kind(&self) -> Kind {

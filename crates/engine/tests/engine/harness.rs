@@ -1,5 +1,6 @@
 //! A database with a log and a base, and clients of it. Time is tokio's, which tests pause.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -19,6 +20,15 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 pub const FETCH_TIME: Duration = Duration::from_millis(100);
+
+thread_local! {
+    static RUNS_ASIDE: Cell<usize> = const { Cell::new(0) };
+}
+
+/// How often this test's requests would have been given a thread of their own.
+pub fn runs_aside() -> usize {
+    RUNS_ASIDE.get()
+}
 
 pub struct TestEnvironment {
     origin: Instant,
@@ -40,6 +50,11 @@ impl Environment for TestEnvironment {
 
     fn yield_now(&self) -> BoxFuture<'static, ()> {
         tokio::task::yield_now().boxed()
+    }
+
+    fn run_aside(&self, work: Box<dyn FnOnce() + Send>) {
+        RUNS_ASIDE.set(RUNS_ASIDE.get() + 1);
+        work();
     }
 
     fn random(&self) -> u64 {
@@ -191,9 +206,18 @@ impl Entity {
     }
 
     pub fn fail_over(&self) -> Arc<Self> {
+        self.move_to(self.engine.clone())
+    }
+
+    /// To a node with other limits.
+    pub fn fail_over_to(&self, limits: Limits) -> Arc<Self> {
+        self.move_to(Self::with_limits(limits).engine.clone())
+    }
+
+    fn move_to(&self, engine: Engine) -> Arc<Self> {
         self.db.close();
         let base = Arc::new(Base { pages: self.recover(), ..Base::default() });
-        Self::open(self.engine.clone(), self.name.clone(), self.epoch.next(), self.db.txid(), base)
+        Self::open(engine, self.name.clone(), self.epoch.next(), self.db.txid(), base)
     }
 
     pub fn parse(&self, endpoint: Endpoint, body: &Value) -> Request {

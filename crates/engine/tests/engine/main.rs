@@ -9,6 +9,7 @@ mod import;
 mod limits;
 mod pages;
 mod protocol;
+mod runaway;
 mod sandbox;
 mod sharing;
 mod transactions;

@@ -4,7 +4,7 @@ use futures::future::{Either, join_all, select};
 
 use crate::harness::Fleet;
 
-/// Comparing these takes hours, in one step that SQLite cannot be stopped in.
+/// Comparing these takes hours, in one step of SQLite's virtual machine.
 const HAYSTACK: &str = "printf('%.*c', 15000000, 'a')";
 const NEEDLE: &str = "printf('%.*c', 7000000, 'a') || 'b'";
 const ENDLESS: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)";

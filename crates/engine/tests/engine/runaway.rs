@@ -1,0 +1,207 @@
+//! Whatever SQL spends its time on, it shares its thread and stops when its time is up.
+//!
+//! The clock stands still, so time is the number of calls of the progress handler. Work that does
+//! not call it takes no time, and ends with a result where these tests expect it to be stopped.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::poll;
+use roost_engine::Limits;
+use roost_oracle::loops::{self, QUERIES, SETUP, STOCK_DIGEST};
+
+use crate::harness::{Client, Entity, runs_aside};
+
+/// 250 calls of the progress handler.
+const SHORT: Duration = Duration::from_micros(500);
+
+/// SQL for a text that is `piece`, `count` times.
+fn repeated(piece: &str, count: usize) -> String {
+    format!("replace(printf('%.*c', {count}, '~'), '~', '{piece}')")
+}
+
+fn list(count: usize, separator: &str, item: impl Fn(usize) -> String) -> String {
+    Vec::from_iter((0..count).map(item)).join(separator)
+}
+
+/// A client with `statement_time`, of a database that was prepared at leisure.
+async fn hurried(prepare: &[&str], statement_time: Duration) -> Client {
+    let prepared = Entity::new();
+    prepared.client().all_ok(prepare).await;
+    prepared.fail_over_to(Limits { statement_time, ..Limits::default() }).client()
+}
+
+async fn assert_all_stopped(prepare: &[&str], attacks: &[String], code: &str) {
+    let mut client = hurried(prepare, SHORT).await;
+    for attack in attacks {
+        let outcomes = client.all(&[attack, "SELECT 1"]).await;
+        assert!(outcomes == [code, "1"], "{attack:.150} gave {:.50}", outcomes[0]);
+    }
+}
+
+/// Each takes time in the product of its arguments' lengths. `x` is a long run of `a`.
+fn slow_calls() -> [String; 9] {
+    let (needle, others) = (repeated("a", 4000), repeated("b", 4000));
+    [
+        "instr(x, substr(x, 30000) || 'b')".to_owned(),
+        "replace(x, substr(x, 30000) || 'b', '')".to_owned(),
+        format!("ltrim(x, {others} || 'a')"),
+        format!("rtrim(x, {others} || 'a')"),
+        format!("unhex(replace(x, 'a', 'z'), {others} || 'z')"),
+        format!("x LIKE '%' || {needle} || 'b'"),
+        format!("x LIKE '%' || {needle} || '!%' ESCAPE '!'"),
+        format!("replace(x, 'a', 'é') LIKE '%' || {} || 'b'", repeated("é", 2000)),
+        format!("x GLOB '*[' || {others} || ']'"),
+    ]
+}
+
+const LONG_RUN: &str = "printf('%.*c', 60000, 'a')";
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_function_is_stopped_wherever_the_schema_hides_it() {
+    for call in slow_calls() {
+        let insert = |table| format!("INSERT INTO {table}(x) VALUES ({LONG_RUN})");
+        let prepare = [
+            &format!("CREATE TABLE source AS SELECT {LONG_RUN} AS x"),
+            &format!("CREATE VIEW hidden AS SELECT {call} FROM source"),
+            &format!("CREATE TABLE checked(x CHECK (({call}) IS NOT 7))"),
+            &format!("CREATE TABLE generated(x, y AS ({call}) STORED)"),
+            "CREATE TABLE indexed_(x)",
+            &format!("CREATE INDEX slow ON indexed_({call})"),
+            "CREATE TABLE watched(x)",
+            "CREATE TRIGGER slow AFTER INSERT ON watched BEGIN SELECT * FROM hidden; END",
+        ];
+        let mut attacks = Vec::from(["checked", "generated", "indexed_", "watched"].map(insert));
+        attacks.push("SELECT * FROM hidden".to_owned());
+        attacks.push(format!("CREATE INDEX late ON source({call})"));
+        assert_all_stopped(&prepare, &attacks, "SQLITE_INTERRUPT").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_function_shares_its_thread() {
+    let (text, pattern) = (repeated("a", 30_000), repeated("a", 4000));
+    let view = format!("CREATE VIEW hidden AS SELECT {text} LIKE '%' || {pattern} || 'b'");
+    let mut client = hurried(&[&view], Limits::default().statement_time).await;
+    let mut slow = pin!(client.sql("SELECT * FROM hidden"));
+    for _ in 0..3 {
+        assert!(poll!(&mut slow).is_pending());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn json_sorts_and_programs_with_no_loop_are_stopped() {
+    let object = list(4000, ",", |key| format!("\"{key}\":0"));
+    let array = repeated("0,", 200_000);
+    let prepare = [
+        &format!(
+            "CREATE TABLE t AS SELECT '{{{object}}}' AS object, jsonb('[' || {array} || '0]') AS array"
+        ),
+        "CREATE TABLE long AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 1000) \
+            SELECT printf('%.*c', 3900, 'a') || random() AS x FROM n",
+    ];
+    let lengths = list(400, " + ", |_| "length(array)".to_owned());
+    let attacks = [
+        "SELECT json_patch(object, object) FROM t".to_owned(),
+        format!("SELECT json_extract(array, {}) FROM t", list(900, ",", |_| "'$[#-1]'".to_owned())),
+        format!("SELECT {lengths} FROM t"),
+        "SELECT length(x) FROM long ORDER BY x".to_owned(),
+    ];
+    assert_all_stopped(&prepare, &attacks, "SQLITE_INTERRUPT").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_text_searches_are_stopped() {
+    let prepare = [
+        "CREATE VIRTUAL TABLE new USING fts5(body)",
+        "CREATE VIRTUAL TABLE old USING fts4(body)",
+        &format!("INSERT INTO new VALUES ({})", repeated("a ", 4000)),
+        "INSERT INTO old SELECT * FROM new",
+    ];
+    let any = list(300, " OR ", |_| "a".to_owned());
+    let attacks = [
+        "SELECT snippet(new, 0, '', '', '', 8) FROM new('a')".to_owned(),
+        format!("SELECT rowid FROM new('{any}') ORDER BY rank"),
+        format!("SELECT highlight(new, 0, '', '') FROM new('{any}')"),
+        format!("SELECT rowid FROM new('NEAR(' || {} || ')')", repeated("a ", 300)),
+        format!("SELECT snippet(old) FROM old WHERE old MATCH '{any}'"),
+        format!("SELECT offsets(old) FROM old WHERE old MATCH '{any}'"),
+        format!("SELECT matchinfo(old, 's') FROM old WHERE old MATCH '{any}'"),
+        format!("SELECT matchinfo(old, {}) FROM old WHERE old MATCH 'a'", repeated("y", 9000)),
+    ];
+    assert_all_stopped(&prepare, &attacks, "SQLITE_INTERRUPT").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_compiler_is_stopped() {
+    let prepare = [
+        &format!("CREATE TABLE wide({})", list(2000, ",", |n| format!("c{n}"))),
+        "CREATE TABLE narrow(x)",
+        &format!(
+            "CREATE VIEW uses AS SELECT 1 IN ({}) FROM narrow",
+            list(5000, ",", |_| "x".into())
+        ),
+    ];
+    let sums = |from| list(1000, ",", |n| format!("x + {}", from + n));
+    let attacks = [
+        format!("SELECT {} FROM {}, narrow", sums(0), list(20, ",", |_| "wide".into())),
+        format!("SELECT {} FROM narrow ORDER BY {}", sums(0), sums(1000)),
+        format!("SELECT {} FROM narrow", list(1500, ",", |n| format!("sum(x + {n})"))),
+        "ALTER TABLE narrow RENAME x TO y".to_owned(),
+    ];
+    assert_all_stopped(&prepare, &attacks, "SQLITE_NOMEM").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn quick_sql_stays_on_its_thread_whatever_words_it_has() {
+    let mut client = Entity::new().client();
+    client
+        .all_ok(&[
+            "CREATE TABLE players(rank, name CHECK (trim(name) != ''))",
+            "INSERT INTO players VALUES (1, replace('vec0 like', 'like', 'match'))",
+            "SELECT rank FROM players WHERE name LIKE '%match'",
+        ])
+        .await;
+    assert_eq!(runs_aside(), 0);
+    client.all_ok(&["SELECT length(randomblob(100000) || '')"]).await;
+    assert_ne!(runs_aside(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_patched_loops_give_stock_sqlites_results_and_plans() {
+    let mut client = Entity::new().client();
+    client.all_ok(SETUP).await;
+    assert_eq!(loops::digest(&client.all(QUERIES).await), STOCK_DIGEST);
+    let plan = client.sql("EXPLAIN QUERY PLAN SELECT word FROM words WHERE word LIKE 'ab%'").await;
+    assert!(plan.contains("by_word (word>? AND word<?)"), "{plan}");
+}
+
+/// The padding moves the moment at which its time runs out through the query.
+#[tokio::test(start_paused = true)]
+async fn a_query_that_is_cut_short_anywhere_never_gives_a_wrong_answer() {
+    let mut at_leisure = Entity::new().client();
+    at_leisure.all_ok(SETUP).await;
+    let expected = at_leisure.all(QUERIES).await;
+    let (mut stopped, mut finished) = (0, 0);
+    for ticks in [2, 3, 5, 9, 17, 65] {
+        let statement_time = Duration::from_micros(2 * ticks);
+        let limits = Limits { statement_time, ..Limits::default() };
+        let mut client = at_leisure.entity.fail_over_to(limits).client();
+        for padding in (0..64_000).step_by(1500) {
+            let padding = format!("SELECT length(printf('%.*c', {padding}, 'a'))");
+            for (query, expected) in QUERIES.iter().zip(&expected) {
+                let Ok(executed) =
+                    client.attempt(&[&padding, query], client.entity.new_key()).await
+                else {
+                    continue;
+                };
+                match crate::harness::outcome(&client.accept(executed)[1]).as_str() {
+                    "SQLITE_INTERRUPT" | "SQLITE_NOMEM" => stopped += 1,
+                    outcome if outcome == expected => finished += 1,
+                    outcome => panic!("{query} gave {outcome:.200}"),
+                }
+            }
+        }
+    }
+    assert!(stopped > 500 && finished > 500, "{stopped} were stopped and {finished} finished");
+}
