@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
+use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 
 use crate::inject::Injector;
@@ -11,7 +12,7 @@ use crate::room::Room;
 use crate::spread::Spread;
 use crate::store::Store;
 use crate::tally::Tally;
-use crate::{BucketConfig, Members, Stats};
+use crate::{BucketConfig, Members, Settings, Stats};
 
 /// A request outlives its connection, so a long stall piles up as many as callers care to send.
 const REQUESTS_MAX: usize = 250_000;
@@ -21,6 +22,7 @@ const BODY_KIB_MAX: usize = 8 << 20;
 pub(crate) struct Bucket {
     pub store: Store,
     pub injector: Injector,
+    pub settings: RwLock<Settings>,
     pub tally: Tally,
     pub spread: Spread,
     pub room_for_connections: Room,
@@ -33,6 +35,7 @@ impl Bucket {
         Ok(Self {
             injector: Injector::new(config, members.count())?,
             store: Store::open(data).with_context(|| format!("opening {}", data.display()))?,
+            settings: RwLock::default(),
             tally: Tally::default(),
             spread: Spread::new(members),
             room_for_connections: Room::within_file_limit(),

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::{BucketConfig, Latency, Members, Server};
+use crate::{BucketConfig, Latency, Members, Server, Settings};
 
 /// Serve a test bucket that speaks S3. It injects nothing unless asked.
 #[derive(Clone, Debug, clap::Args)]
@@ -57,6 +57,8 @@ pub struct Args {
     /// Conditional writes that get 409 and are not applied
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
     pub conflict_fraction: f64,
+    #[command(flatten)]
+    pub settings: Settings,
 }
 
 impl Args {
@@ -98,6 +100,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None => Members::alone(args.listen),
     };
     let server = Server::start_blocking(args.listen, &args.data, args.config(), members)?;
+    server.set_settings(args.settings);
     args.also_listen.iter().try_for_each(|&address| server.also_listen(address))?;
     writeln!(io::stdout(), "listening on {}", server.address())?;
     loop {

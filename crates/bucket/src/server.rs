@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use crate::bucket::Bucket;
 use crate::s3::Front;
-use crate::{BucketConfig, Control, Members, control, spread};
+use crate::{BucketConfig, Control, Members, Settings, control, spread};
 
 const REQUEST_THREADS_MAX: usize = 4;
 const DISK_THREADS_MAX: usize = 64;
@@ -94,6 +94,10 @@ impl Server {
     /// What an S3 client wants as its endpoint.
     pub fn endpoint(&self) -> String {
         format!("http://{}", self.address)
+    }
+
+    pub fn set_settings(&self, settings: Settings) {
+        *self.bucket.settings.write() = settings;
     }
 
     pub fn control(&self) -> Control {

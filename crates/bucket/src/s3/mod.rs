@@ -9,6 +9,7 @@ mod objects;
 mod operations;
 mod passage;
 mod proxy;
+mod settings;
 
 use std::sync::Arc;
 

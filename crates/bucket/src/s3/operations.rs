@@ -2,7 +2,7 @@
 
 use s3s::{S3, S3Request, S3Response, S3Result, dto};
 
-use super::{list, multipart, objects};
+use super::{list, multipart, objects, settings};
 
 type Reply<T> = S3Result<S3Response<T>>;
 
@@ -14,21 +14,24 @@ impl S3 for Operations {
         &self,
         request: S3Request<dto::PutObjectInput>,
     ) -> Reply<dto::PutObjectOutput> {
-        objects::put(request).await.map(S3Response::new)
+        let headers = settings::headers(&request, &request.input.key);
+        Ok(S3Response::with_headers(objects::put(request).await?, headers))
     }
 
     async fn get_object(
         &self,
         request: S3Request<dto::GetObjectInput>,
     ) -> Reply<dto::GetObjectOutput> {
-        objects::get(request).await.map(S3Response::new)
+        let headers = settings::headers(&request, &request.input.key);
+        Ok(S3Response::with_headers(objects::get(request).await?, headers))
     }
 
     async fn head_object(
         &self,
         request: S3Request<dto::HeadObjectInput>,
     ) -> Reply<dto::HeadObjectOutput> {
-        objects::head(request).await.map(S3Response::new)
+        let headers = settings::headers(&request, &request.input.key);
+        Ok(S3Response::with_headers(objects::head(request).await?, headers))
     }
 
     async fn delete_object(
@@ -78,6 +81,27 @@ impl S3 for Operations {
         request: S3Request<dto::AbortMultipartUploadInput>,
     ) -> Reply<dto::AbortMultipartUploadOutput> {
         multipart::abort(request).await.map(S3Response::new)
+    }
+
+    async fn get_bucket_lifecycle_configuration(
+        &self,
+        request: S3Request<dto::GetBucketLifecycleConfigurationInput>,
+    ) -> Reply<dto::GetBucketLifecycleConfigurationOutput> {
+        settings::lifecycle(request).map(S3Response::new)
+    }
+
+    async fn get_bucket_versioning(
+        &self,
+        request: S3Request<dto::GetBucketVersioningInput>,
+    ) -> Reply<dto::GetBucketVersioningOutput> {
+        settings::versioning(request).map(S3Response::new)
+    }
+
+    async fn get_object_lock_configuration(
+        &self,
+        request: S3Request<dto::GetObjectLockConfigurationInput>,
+    ) -> Reply<dto::GetObjectLockConfigurationOutput> {
+        settings::object_lock(request).map(S3Response::new)
     }
 
     /// Every bucket exists already.

@@ -1,0 +1,44 @@
+//! The settings and flaws that make a store unfit, for testing whatever looks for them.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::store::Condition;
+
+/// The three settings are only reported: no object really expires, and no version is kept or locked.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Settings {
+    /// Report a lifecycle rule that expires the keys with this prefix
+    #[arg(long, value_name = "PREFIX")]
+    pub expire_prefix: Option<String>,
+    /// Report that versioning is on
+    #[arg(long)]
+    pub versioning: bool,
+    /// Report that Object Lock is on
+    #[arg(long)]
+    pub object_lock: bool,
+    /// Answer 403 when asked for those settings, so that they show only in replies about objects
+    #[arg(long)]
+    pub deny_settings: bool,
+    /// Leave those settings out of replies about objects
+    #[arg(long)]
+    pub plain_replies: bool,
+    /// Races to create a key that every writer wins
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    pub broken_create_fraction: f64,
+    /// Races to swap a version that every writer wins
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    pub broken_swap_fraction: f64,
+}
+
+impl Settings {
+    /// The condition that is really checked. A hash decides, so that all of a race's writers fare alike.
+    pub(crate) fn enforced(&self, key: &str, condition: Condition) -> Condition {
+        let (fraction, version) = match &condition {
+            Condition::Absent => (self.broken_create_fraction, ""),
+            Condition::Matches(version) => (self.broken_swap_fraction, version.as_str()),
+            Condition::Always | Condition::Present => return condition,
+        };
+        let draw = || xxh3_64(format!("{key} {version}").as_bytes()) as f64 / u64::MAX as f64;
+        if fraction > 0.0 && draw() < fraction { Condition::Always } else { condition }
+    }
+}
