@@ -1,22 +1,42 @@
 # Prometheus rules for a fleet that is scraped as the job "roost".
 # docs/operating.md says what to do about each. The thresholds are a place to start.
+# Test a change with: promtool test rules tests/alerts.yml
 
 groups:
   - name: roost
     rules:
+      # A fleet that is down reports nothing, so no rule about its own figures can fire.
+      - alert: RoostFleetDown
+        expr: absent(roost_ready{job="roost"} == 1)
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No node is ready, or none can be scraped" }
+
+      - alert: RoostFleetDegraded
+        expr: sum by (job) (sum_over_time(roost_ready[5m])) / sum by (job) (count_over_time(up{job="roost"}[5m])) < 0.5
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Most nodes are down, or keep going down" }
+
       - alert: RoostRequestsFailing
         expr: sum by (job) (rate(roost_requests_total{outcome=~"retry|unknown"}[2m])) / sum by (job) (rate(roost_requests_total[2m])) > 0.001
         for: 2m
         labels: { severity: page }
         annotations: { summary: "Requests are not being answered within 20 s" }
 
+      - alert: RoostRequestsRefused
+        expr: sum by (job) (rate(roost_requests_total{outcome="overloaded"}[2m])) / sum by (job) (rate(roost_requests_total[2m])) > 0.5
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "Most requests are refused with 429" }
+
       - alert: RoostDamage
-        expr: increase(roost_damage_total[10m]) > 0
+        expr: increase(roost_damage_total[10m]) > 0 or (roost_damage_total > 0 unless last_over_time(roost_damage_total[1h] offset 10m))
         labels: { severity: page }
         annotations: { summary: "A node met a damaged or missing object" }
 
       - alert: RoostSealStuck
-        expr: min by (job) (roost_terms_being_sealed) > 0
+        expr: min by (job) (roost_terms_being_sealed and roost_ready == 1) > 0
         for: 1m
         labels: { severity: page }
         annotations: { summary: "A takeover has not finished, so that node's entities are down" }
@@ -34,10 +54,10 @@ groups:
         annotations: { summary: "The p99 of commits is over a second" }
 
       - alert: RoostNodeDown
-        expr: up{job="roost"} == 0
+        expr: avg_over_time(up{job="roost"}[2m]) < 0.75
         for: 5m
         labels: { severity: ticket }
-        annotations: { summary: "A node cannot be scraped" }
+        annotations: { summary: "A node cannot be scraped, or keeps coming and going" }
 
       - alert: RoostNodeNotReady
         expr: roost_ready == 0

@@ -112,6 +112,10 @@ async fn the_alarms_and_the_manual_name_the_metrics_that_a_new_node_has() {
         let Some((name, matcher)) = ours else { continue };
         let (label, values) = matcher.split_once('"').unwrap();
         let label = label.trim_end_matches(['=', '~', '!']);
+        // Prometheus adds this one as it scrapes.
+        if label == "job" {
+            continue;
+        }
         for value in values.split('|') {
             let (name, pair) = (format!("roost_{name}"), format!(r#"{label}="{value}""#));
             let has = |line: &str| line.starts_with(&name) && line.contains(&pair);
