@@ -48,7 +48,7 @@ pub struct Direct {
 pub struct Pace {
     /// The most that is asked of the bucket. A running fleet has that much less
     #[arg(long, env = "ROOST_REQUESTS_PER_S", value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(10..))]
-    requests_per_s: u32,
+    pub(crate) requests_per_s: u32,
 }
 
 impl Direct {

@@ -7,6 +7,8 @@ pub const MEMBERS: &str = "members/";
 pub const TERMS: &str = "terms/";
 pub const ENTITIES: &str = "entities/";
 pub const BIRTHS: &str = "births/";
+/// Every key that a fleet depends on begins with one of these.
+pub const ROOTS: &[&str] = &[FLEET, MEMBERS, TERMS, "log/", "packs/", ENTITIES, BIRTHS, "layers/"];
 
 pub fn term(term: TermId) -> String {
     format!("{TERMS}{term}")

@@ -8,7 +8,9 @@ mod network;
 mod port;
 mod rest;
 
-pub use bucket::{BadLocation, CloudBucket, Location, OnProbation, ProbeError, outcome, probe};
+pub use bucket::{
+    BadLocation, CloudBucket, Location, OnProbation, ProbeError, outcome, probe, settings,
+};
 pub use disk::ScratchFile;
 pub use lanes::{Lanes, Runtimes};
 pub use network::{MAX_MESSAGE_BYTES, PeerKey, PeerServer, PeerStream, TcpNetwork};

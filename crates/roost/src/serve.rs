@@ -11,8 +11,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
 use roost_cli::Place;
+use roost_format::keys;
+use roost_host::settings::{Finding, Grade, Review, Survey, Witness};
 use roost_host::{
-    CloudBucket, Lanes, OnProbation, PeerServer, Port, Runtimes, ScratchFile, TcpNetwork,
+    CloudBucket, Lanes, Location, OnProbation, PeerServer, Port, Runtimes, ScratchFile, TcpNetwork,
 };
 use roost_node::world::World;
 use roost_node::{Config, Node};
@@ -136,6 +138,7 @@ async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
     let clients = roost_api::Server::start(listener, node.clone(), security.guard, security.tls);
     tracing::info!(name, clients = %client_address, peers = %peer_address, bucket = %args.place.bucket, "serving");
     writeln!(stdout(), "listening on {client_address}").ok();
+    tokio::spawn(report_settings(args.place.bucket.clone(), args.place.endpoint.clone()));
 
     stop.next().await;
     tracing::info!("draining; a second signal stops at once");
@@ -144,6 +147,24 @@ async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
         () = stop.next() => {}
     }
     Ok(())
+}
+
+/// Says in the log if the bucket is set to lose data, or to keep too much. The node serves all the same:
+/// stopping would not stop a lifecycle rule, and would turn the next restart into an outage as well.
+async fn report_settings(bucket: Location, endpoint: Option<String>) {
+    let witness = Witness::Existing(keys::FLEET.into());
+    let review = match Survey::begin(&bucket, endpoint.as_deref(), witness).await {
+        Ok(survey) => survey.review(keys::ROOTS),
+        Err(why) => Review::unknown(&why),
+    };
+    for (setting, Finding { grade, detail }) in review.findings() {
+        match grade {
+            Grade::Failed => tracing::error!(setting, detail, "the bucket is unfit for a fleet"),
+            Grade::Warning => tracing::warn!(setting, detail, "a setting of the bucket is costly"),
+            Grade::Unknown => tracing::info!(setting, detail, "a setting of the bucket is unknown"),
+            Grade::Ok => {}
+        }
+    }
 }
 
 /// Cutting either step short is as safe as a crash, and costs only what a failover costs.

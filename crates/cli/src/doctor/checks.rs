@@ -4,20 +4,16 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use indicatif::ProgressBar;
-use roost_host::probe::{ProbeError, persist, race, try_write};
+use roost_host::probe::{ProbeError, persist, try_write};
+use roost_host::settings::Grade;
 use roost_node::world::{Bucket, Condition, Lane, Object, Version};
 
 use super::{Check, Scratch};
 
-const RACES: usize = 24;
-const RACES_AT_ONCE: usize = 4;
-const RACERS: usize = 8;
-
 /// What was seen, if all is well.
-type Outcome<T = String> = Result<T, Fault>;
+pub(super) type Outcome<T = String> = Result<T, Fault>;
 
-struct Fault(String);
+pub(super) struct Fault(String);
 
 impl From<ProbeError> for Fault {
     fn from(error: ProbeError) -> Self {
@@ -25,27 +21,23 @@ impl From<ProbeError> for Fault {
     }
 }
 
-pub(super) async fn all(scratch: &Scratch, progress: &ProgressBar) -> Vec<Check> {
-    let mut checks = Vec::new();
-    let mut check = async |name: &'static str,
-                           test: futures::future::LocalBoxFuture<'_, Outcome>| {
-        progress.set_message(name);
-        let outcome = test.await;
-        checks.push(Check {
-            name,
-            passed: outcome.is_ok(),
-            detail: outcome.unwrap_or_else(|Fault(why)| why),
-        });
-    };
-    check("conditional writes", Box::pin(scratch.conditions())).await;
-    check("races", Box::pin(scratch.races())).await;
-    check("ranged reads", Box::pin(scratch.ranges())).await;
-    check("listing", Box::pin(scratch.listing())).await;
-    check("deletes", Box::pin(scratch.deletes())).await;
-    checks
+pub(super) async fn requests(scratch: &Scratch) -> Vec<Check> {
+    vec![
+        check("conditional writes", scratch.conditions().await),
+        check("ranged reads", scratch.ranges().await),
+        check("listing", scratch.listing().await),
+        check("deletes", scratch.deletes().await),
+    ]
 }
 
-fn expect(holds: bool, otherwise: &str) -> Outcome<()> {
+pub(super) fn check(name: &'static str, outcome: Outcome) -> Check {
+    match outcome {
+        Ok(seen) => Check::new(name, Grade::Ok.because(seen)),
+        Err(Fault(why)) => Check::new(name, Grade::Failed.because(why)),
+    }
+}
+
+pub(super) fn expect(holds: bool, otherwise: &str) -> Outcome<()> {
     if holds { Ok(()) } else { Err(Fault(otherwise.into())) }
 }
 
@@ -70,22 +62,6 @@ impl Scratch {
             "a write that was refused took effect",
         )?;
         Ok("each holds or fails as it should, and is read back at once".into())
-    }
-
-    async fn races(&self) -> Outcome {
-        let both = async || {
-            let key = self.new_key();
-            let created = race(&*self.bucket, &key, RACERS, Condition::Absent).await?;
-            let swapped = race(&*self.bucket, &key, RACERS, Condition::Matches(created)).await?;
-            let held = self.read(&key, None).await?;
-            expect(held.is_some_and(|held| held.version == swapped), "a loser's write took effect")
-        };
-        for _ in 0..RACES / RACES_AT_ONCE {
-            try_join_all((0..RACES_AT_ONCE).map(|_| both())).await?;
-        }
-        Ok(format!(
-            "one winner among {RACERS} writers, in each of {RACES} creates and {RACES} swaps"
-        ))
     }
 
     async fn ranges(&self) -> Outcome {
@@ -146,7 +122,11 @@ impl Scratch {
         Ok(try_write(&*self.bucket, key, &Bytes::from("intruder"), &when).await?.is_none())
     }
 
-    async fn read(&self, key: &str, range: Option<Range<u64>>) -> Outcome<Option<Object>> {
+    pub(super) async fn read(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Outcome<Option<Object>> {
         Ok(persist(|| self.bucket.get(Lane::Log, key, range.clone())).await?)
     }
 

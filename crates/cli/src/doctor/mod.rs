@@ -1,28 +1,36 @@
 //! `roost doctor`: whether a bucket keeps the promises that a fleet rests on, and how fast.
 
 mod checks;
+mod races;
+mod settings;
 mod timing;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use roost_host::probe::persist;
+use indicatif::ProgressBar;
+use parking_lot::Mutex;
+use roost_host::settings::{Finding, Grade};
 use roost_node::world::{Bucket, Lane};
 use serde::Serialize;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::timing::Timing;
-use crate::bucket::{Place, Watched};
+use crate::bucket::{Pace, Place, Watched};
 use crate::error::{Error, Exit, Result};
 use crate::output::Output;
-use crate::table::{columns, text};
 
 const DELETE_TIME: Duration = Duration::from_secs(10);
+const DELETE_PAUSE: Duration = Duration::from_millis(250);
 const DELETES_AT_ONCE: usize = 100;
 
-const EXAMPLES: &str = "Run it where the nodes will run, with their credentials. It writes only under probes/, and deletes
-what it wrote. It is safe beside a running fleet.
+const DURABILITY: &str = "cannot be tested by a client. Make sure that the store acknowledges a write only once it \
+    would survive a power cut: SeaweedFS, for one, does not by default (docs/operating.md)";
+
+const EXAMPLES: &str =
+    "Run it where the nodes will run, with their credentials. It writes under probes/, and deletes
+what it wrote. If it may not read the lifecycle rules, it also tries one object under each of the
+fleet's prefixes. It is safe beside a running fleet.
 
 Examples:
   roost doctor --bucket s3://my-bucket/fleet
@@ -36,6 +44,11 @@ pub struct Args {
     /// How many writes, and how many reads, to time
     #[arg(long, value_name = "N", default_value_t = 300, value_parser = clap::value_parser!(u32).range(10..=100_000))]
     samples: u32,
+    /// How many races to hold to create a key, and how many to swap one. More catch rarer flaws
+    #[arg(long, value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(10..=1_000_000))]
+    races: u32,
+    #[command(flatten)]
+    pace: Pace,
 }
 
 #[derive(Default, Serialize)]
@@ -48,7 +61,9 @@ struct Report {
 #[derive(Serialize)]
 struct Check {
     name: &'static str,
+    /// False only if it failed: `grade` tells what is known from what is not.
     passed: bool,
+    grade: Grade,
     detail: String,
 }
 
@@ -56,26 +71,19 @@ struct Check {
 struct Scratch {
     bucket: Arc<Watched>,
     prefix: String,
-    keys_used: AtomicU32,
+    keys_used: Mutex<Vec<String>>,
 }
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
     let (bucket, prefix) =
         (args.place.open(true)?, format!("probes/{:032x}/", rand::random::<u128>()));
-    let scratch = Scratch { bucket, prefix, keys_used: AtomicU32::new(0) };
+    let scratch = Scratch { bucket, prefix, keys_used: Mutex::default() };
     let progress = output.progress("{spinner} testing {msg}, {elapsed}");
-    let examine = async {
-        let checks = checks::all(&scratch, &progress).await;
-        let fit = checks.iter().all(|check| check.passed);
-        progress.set_message("latency");
-        let timing = if fit { Some(timing::measure(&scratch, args.samples).await?) } else { None };
-        Ok(Report { fit, checks, timing })
-    };
-    let report = scratch.bucket.unless_failing(examine).await;
+    let report = scratch.bucket.unless_failing(examine(&scratch, &args, &progress)).await;
     progress.finish_and_clear();
     if scratch.bucket.has_answered() && !scratch.clean_up().await {
         output.note(format!(
-            "Some objects may be left under {}{}; they can be deleted.",
+            "Some objects may be left in {}, with {} in their keys; they can be deleted.",
             args.place.bucket, scratch.prefix
         ));
     }
@@ -91,41 +99,97 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     Ok(())
 }
 
+async fn examine(scratch: &Scratch, args: &Args, progress: &ProgressBar) -> Result<Report> {
+    let all_passed = |checks: &[Check]| checks.iter().all(|check| check.passed);
+    progress.set_message("requests");
+    let mut checks = checks::requests(scratch).await;
+
+    progress.set_message("settings");
+    let review = settings::review(scratch, &args.place).await;
+    let keeps_everything =
+        review.versioning.grade == Grade::Failed || review.object_lock.grade == Grade::Failed;
+    checks.extend(review.findings().map(|(name, finding)| Check::new(name, finding)));
+
+    // Before the races, which may leave the store throttling.
+    progress.set_message("latency");
+    let timing = if all_passed(&checks) {
+        Some(timing::measure(scratch, args.samples).await?)
+    } else {
+        None
+    };
+
+    progress.set_message("races");
+    checks.push(if keeps_everything {
+        Check::new("races", Grade::Unknown.because("not run, since the store would keep them"))
+    } else {
+        checks::check("races", races::run(scratch, args.races, args.pace.requests_per_s).await)
+    });
+    checks.push(Check::new("durability", Grade::Unknown.because(DURABILITY)));
+    let fit = all_passed(&checks);
+    Ok(Report { fit, checks, timing: timing.filter(|_| fit) })
+}
+
+impl Check {
+    fn new(name: &'static str, Finding { grade, detail }: Finding) -> Self {
+        Self { name, passed: grade != Grade::Failed, grade, detail }
+    }
+
+    fn row(&self) -> String {
+        let grade = match self.grade {
+            Grade::Ok => "ok",
+            Grade::Warning => "warning",
+            Grade::Unknown => "unknown",
+            Grade::Failed => "FAILED",
+        };
+        format!("{grade:7}  {:18}  {}", self.name, self.detail)
+    }
+}
+
 impl Report {
     fn text(&self) -> String {
-        let row = |it: &Check| {
-            vec![text(if it.passed { "ok" } else { "FAILED" }), text(it.name), text(&it.detail)]
-        };
-        let checks = columns(&self.checks.iter().map(row).collect::<Vec<_>>());
-        match &self.timing {
-            Some(timing) => {
-                format!("{checks}\n\n{}\n\nThis bucket is fit for a fleet.", timing.text())
-            }
-            None => checks,
-        }
+        let checks = self.checks.iter().map(Check::row).collect::<Vec<_>>().join("\n");
+        let Some(timing) = &self.timing else { return checks };
+        let unknown = self.checks.iter().filter(|check| check.grade == Grade::Unknown);
+        format!(
+            "{checks}\n\n{}\n\nThis bucket is fit for a fleet, as far as could be tested. Check for yourself: {}.",
+            timing.text(),
+            unknown.map(|check| check.name).collect::<Vec<_>>().join(", ")
+        )
     }
 }
 
 impl Scratch {
     /// Later ones sort later.
     fn new_key(&self) -> String {
-        self.key(self.keys_used.fetch_add(1, Ordering::Relaxed))
+        self.new_key_under("")
     }
 
-    fn key(&self, number: u32) -> String {
-        format!("{}{number:07}", self.prefix)
+    fn new_key_under(&self, root: &str) -> String {
+        let mut used = self.keys_used.lock();
+        let key = format!("{root}{}{:07}", self.prefix, used.len());
+        used.push(key.clone());
+        key
     }
 
-    /// It does not go by a listing, which may be what is broken.
+    /// It does not go by a listing, which may be what is broken. A batch that fails is halved, since
+    /// one that is larger than the store's burst limit would never succeed.
     async fn clean_up(&self) -> bool {
-        let keys: Vec<_> =
-            (0..self.keys_used.load(Ordering::Relaxed)).map(|number| self.key(number)).collect();
-        for batch in keys.chunks(DELETES_AT_ONCE) {
-            let deleted = persist(|| self.bucket.delete(Lane::Background, batch.to_vec()));
-            if !matches!(timeout(DELETE_TIME, deleted).await, Ok(Ok(()))) {
-                return false;
+        let mut keys = self.keys_used.lock().clone();
+        // Those outside `probes/` go last, since a policy may forbid deleting them.
+        keys.sort_by_key(|key| !key.starts_with(&self.prefix));
+        let (mut left, mut size) = (&keys[..], DELETES_AT_ONCE);
+        let mut deadline = Instant::now() + DELETE_TIME;
+        while !left.is_empty() && Instant::now() < deadline {
+            let (batch, rest) = left.split_at(size.min(left.len()));
+            let deleted = self.bucket.delete(Lane::Background, batch.to_vec());
+            if matches!(timeout_at(deadline, deleted).await, Ok(Ok(()))) {
+                (left, size) = (rest, DELETES_AT_ONCE.min(size * 2));
+                deadline = Instant::now() + DELETE_TIME;
+            } else {
+                size = batch.len().div_ceil(2);
+                sleep(DELETE_PAUSE).await;
             }
         }
-        true
+        left.is_empty()
     }
 }

@@ -1,5 +1,6 @@
 //! How long the bucket takes, and how long a commit would therefore wait.
 
+use std::iter;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -42,7 +43,8 @@ struct Spread {
 }
 
 pub(super) async fn measure(scratch: &Scratch, samples: u32) -> Result<Timing> {
-    let bytes: Bytes = (0..OBJECT_BYTES).map(|_| rand::random::<u8>()).collect();
+    // An object that began with `<` or `{` would be taken for a proxy's error page when it was read.
+    let bytes: Bytes = iter::once(0).chain(rand::random_iter()).take(OBJECT_BYTES).collect();
     // Each on a key of its own, since some stores limit how often one may be written.
     let keys: Vec<_> = (0..samples).map(|_| scratch.new_key()).collect();
     let write = async |key: &str| {

@@ -67,7 +67,7 @@ fn options(endpoint: Option<&str>) -> Vec<(ClientConfigKey, String)> {
     options
 }
 
-fn amazon(bucket: &str, endpoint: Option<&str>) -> AmazonS3Builder {
+pub(super) fn amazon(bucket: &str, endpoint: Option<&str>) -> AmazonS3Builder {
     use AmazonS3ConfigKey::{AccessKeyId, Client, Endpoint, Region, S3Endpoint};
 
     let mut builder = AmazonS3Builder::from_env();
@@ -105,7 +105,7 @@ fn amazon(bucket: &str, endpoint: Option<&str>) -> AmazonS3Builder {
         .with_retry(no_retries())
 }
 
-fn google(bucket: &str, endpoint: Option<&str>) -> GoogleCloudStorageBuilder {
+pub(super) fn google(bucket: &str, endpoint: Option<&str>) -> GoogleCloudStorageBuilder {
     let mut builder = GoogleCloudStorageBuilder::from_env();
     if let Some(endpoint) = endpoint {
         builder = builder.with_base_url(endpoint);
@@ -122,7 +122,7 @@ fn google(bucket: &str, endpoint: Option<&str>) -> GoogleCloudStorageBuilder {
         .with_retry(no_retries())
 }
 
-fn azure(container: &str, endpoint: Option<&str>) -> MicrosoftAzureBuilder {
+pub(super) fn azure(container: &str, endpoint: Option<&str>) -> MicrosoftAzureBuilder {
     let mut builder = MicrosoftAzureBuilder::from_env();
     if let Some(endpoint) = endpoint {
         builder = builder.with_endpoint(endpoint.to_owned());

@@ -7,6 +7,7 @@ mod location;
 pub mod outcome;
 mod probation;
 pub mod probe;
+pub mod settings;
 mod vetting;
 
 use std::ops::Range;

@@ -5,6 +5,7 @@ mod bad_input;
 mod batons;
 mod client_commands;
 mod commands;
+mod doctor;
 mod failover;
 mod harness;
 mod hostile_sql;

@@ -215,7 +215,7 @@ async fn verify_finds_a_database_that_only_sqlite_can_tell_is_damaged() {
 #[tokio::test]
 async fn doctor_passes_a_sound_bucket_and_leaves_nothing_in_it() {
     let fleet = Fleet::start(0).await;
-    let report = fleet.roost(&["doctor", "--samples=20", "--json"]).await.json();
+    let report = fleet.roost(&["doctor", "--samples=20", "--races=24", "--json"]).await.json();
     assert!(report["fit"] == true && report["timing"]["write_ms"]["p99"].is_number(), "{report}");
     assert_eq!(fleet.objects().keys("").await, [""; 0]);
     fleet.roost(&["verify"]).await.fails(1, "no fleet has ever run");

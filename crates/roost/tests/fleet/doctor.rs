@@ -1,0 +1,106 @@
+//! `roost doctor`, and a node's start, on buckets that are unfit in ways that a few requests do not show.
+
+use roost_bucket::Settings;
+use serde_json::Value;
+
+use crate::harness::{Fleet, until};
+
+fn expiring(prefix: &str) -> Settings {
+    Settings { expire_prefix: Some(prefix.into()), ..Settings::default() }
+}
+
+/// The checks that have this grade.
+async fn graded(fleet: &Fleet, grade: &str, flags: &[&str]) -> Vec<String> {
+    let ran = fleet.roost(&[&["doctor", "--samples=10", "--json"], flags].concat()).await;
+    let report: Value = serde_json::from_str(&ran.out).unwrap();
+    assert_eq!(ran.exit, if report["fit"] == true { 0 } else { 8 }, "{ran:?}");
+    let checks = report["checks"].as_array().unwrap().iter();
+    let checks = checks.filter(|check| check["grade"] == grade);
+    checks.map(|check| check["name"].as_str().unwrap().to_owned()).collect()
+}
+
+#[tokio::test]
+async fn a_harmful_setting_is_found_in_the_settings_alone_and_in_the_replies_alone() {
+    let fleet = Fleet::start(0).await;
+    let cases: [(Settings, &[&str]); 8] = [
+        (expiring(""), &["lifecycle rules"]),
+        (expiring("test/log/"), &["lifecycle rules"]),
+        (expiring("test/entities/"), &["lifecycle rules"]),
+        (expiring("test/probes/"), &[]),
+        (expiring("test/other/"), &[]),
+        (expiring("log/"), &[]),
+        (Settings { versioning: true, ..Settings::default() }, &["versioning"]),
+        (Settings { object_lock: true, ..Settings::default() }, &["object lock"]),
+    ];
+    for (settings, failures) in cases {
+        for (deny_settings, plain_replies) in [(false, false), (false, true), (true, false)] {
+            let settings = Settings { deny_settings, plain_replies, ..settings.clone() };
+            fleet.bucket.set_settings(settings.clone());
+            assert_eq!(graded(&fleet, "failed", &["--races=10"]).await, failures, "{settings:?}");
+            assert_eq!(fleet.objects().keys("").await, [""; 0]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn what_cannot_be_known_is_said() {
+    let fleet = Fleet::start(0).await;
+    assert_eq!(graded(&fleet, "unknown", &["--races=10"]).await, ["durability"]);
+    fleet.bucket.set_settings(Settings {
+        deny_settings: true,
+        plain_replies: true,
+        ..expiring("")
+    });
+    let said = fleet.roost(&["doctor", "--samples=10", "--races=10"]).await.ok();
+    let unknown = "Check for yourself: lifecycle rules, versioning, object lock, durability.";
+    assert!(said.contains(unknown) && said.contains("could have been missed"), "{said}");
+}
+
+/// With the default number of races, each half of this fails by chance once in 23,000 runs.
+#[tokio::test]
+async fn a_store_that_fails_one_race_in_a_hundred_is_caught() {
+    let fleet = Fleet::start(0).await;
+    for settings in [
+        Settings { broken_create_fraction: 0.01, ..Settings::default() },
+        Settings { broken_swap_fraction: 0.01, ..Settings::default() },
+    ] {
+        fleet.bucket.set_settings(settings);
+        let failures = graded(&fleet, "failed", &["--requests-per-s=10000"]).await;
+        assert!(failures.contains(&"races".into()), "{failures:?}");
+    }
+}
+
+#[tokio::test]
+async fn objects_that_doctor_could_not_delete_do_not_disturb_a_fleet() {
+    let mut fleet = Fleet::start(1).await;
+    fleet.kill_and_wipe(0).await;
+    let objects = fleet.objects();
+    for key in objects.keys("").await {
+        objects.set(&key, None).await;
+    }
+    for root in
+        roost_format::keys::ROOTS.iter().filter(|root| !["fleet", "members/"].contains(root))
+    {
+        objects.set(&format!("{root}probes/0123/0000007"), Some(b"witness".into())).await;
+    }
+    fleet.start_node(0).await;
+    fleet.db(0, "notes").create_notes().await;
+    assert_eq!(fleet.roost(&["list"]).await.ok().trim(), "notes");
+    fleet.roost(&["verify"]).await.ok();
+}
+
+#[tokio::test]
+async fn a_node_that_starts_on_a_bucket_with_an_expiry_logs_an_error() {
+    let mut fleet = Fleet::start(1).await;
+    let errors = |fleet: &Fleet| {
+        let lines = fleet.log(0).into_iter().map(|line| line.to_string());
+        lines.filter(|line| line.contains("ERROR") && line.contains("lifecycle rules")).count()
+    };
+    for settings in [expiring("test/layers/"), Settings { deny_settings: true, ..expiring("") }] {
+        fleet.kill_and_wipe(0).await;
+        let before = errors(&fleet);
+        fleet.bucket.set_settings(settings);
+        fleet.start_node(0).await;
+        until("the node to report the rule", async || errors(&fleet) > before).await;
+    }
+}
