@@ -1,0 +1,62 @@
+# Journal
+
+Each file records one decision: the problem, the options with their numbers, what was chosen, and the wrong guesses on the way.
+It tells how things stood when it was written. For Roost as it is now, read [docs/design.md](../docs/design.md).
+When you add a file, add its line here.
+
+## The log and commits
+
+- [baseline](baseline.md): The plain design, a log for each database, that the rest is measured against.
+- [carried-log](carried-log.md): One log for each node, with each commit hedged across several writes.
+- [changed-ranges](changed-ranges.md): A commit logs the bytes that changed, not whole pages.
+- [ring-of-slots](ring-of-slots.md): Log objects are overwritten in a ring, which saves deleting them.
+- [slowest-commits](slowest-commits.md): What the slowest thousandth of commits wait for.
+
+## Storage
+
+- [record-as-head](record-as-head.md): A database's record holds its hot pages, so that it wakes in one read.
+- [garbage](garbage.md): Noticing a missing record, and collecting what a dead node left.
+- [scans](scans.md): Reading ahead, for scans of more than the caches hold.
+- [whole-databases](whole-databases.md): Delete, export, import and fork are each atomic.
+
+## Failover
+
+- [suspicion](suspicion.md): The failure detector: what evidence justifies a takeover.
+- [quick-seals](quick-seals.md): Fewer round trips to fence a dead node's log.
+- [claims-replay-the-log](claims-replay-the-log.md): A claim replays the old log at once, and inherits nothing.
+- [failover](failover.md): From the seal to the first reply, and restarts of the whole fleet.
+
+## SQL and clients
+
+- [sql-on-coroutines](sql-on-coroutines.md): SQLite runs on coroutines, so that a missing page blocks no thread.
+- [hostile-sql](hostile-sql.md): Keeping one database's SQL from hurting its neighbours.
+- [websocket](websocket.md): A WebSocket is a client of the HTTP path, not a tunnel to the owner.
+- [checkpointer](checkpointer.md): What a LangGraph save sends.
+
+## Load and cost
+
+- [overload](overload.md): An overloaded node makes work wait before it refuses it.
+- [cpu-per-request](cpu-per-request.md): Three rounds of cutting a request's CPU.
+- [ceilings](ceilings.md): The most that one database, one node and one fleet carry.
+- [host](host.md): Threads, peer connections and the bucket client.
+
+## Security and operations
+
+- [security](security.md): Tokens, and encryption between nodes.
+- [security-audit](security-audit.md): What an attacker with one token could do, and the fixes.
+- [observing](observing.md): Showing the whole fleet through any one node.
+- [reading-without-a-node](reading-without-a-node.md): `verify` and `export` read the bucket with no fleet running.
+- [doctor](doctor.md): Finding a bucket that will lose data later: its settings, rare races, and unsynced disks.
+
+## Testing
+
+- [simulator](simulator.md): The real node under deterministic simulation.
+- [model](model.md): Exhaustive models of the protocol.
+- [fuzzing](fuzzing.md): Structured fuzzing on the stable compiler.
+- [test-bucket](test-bucket.md): A store that is atomic and fast, and misbehaves on request.
+- [load-generator](load-generator.md): Open-loop load that goes on recording when the fleet does not answer.
+- [checker](checker.md): Checking a history of millions of requests.
+- [lab-faults](lab-faults.md): Cutting links and moving clocks without root.
+- [real-machines](real-machines.md): The lab on 80 machines.
+- [audit](audit.md): An independent check of the promises.
+- [bugs](bugs.md): Each bug that a test found, and why earlier tests missed it.
