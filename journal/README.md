@@ -32,6 +32,7 @@ When you add a file, add its line here.
 - [hostile-sql](hostile-sql.md): Keeping one database's SQL from hurting its neighbours.
 - [websocket](websocket.md): A WebSocket is a client of the HTTP path, not a tunnel to the owner.
 - [checkpointer](checkpointer.md): What a LangGraph save sends.
+- [session-compaction](session-compaction.md): An agent's history is replaced by its summary in one transaction.
 
 ## Load and cost
 
