@@ -91,7 +91,7 @@ pub struct Membership {
     pub node: usize,
     /// When any node was first seen to list it.
     pub joined: Duration,
-    /// When any node was first seen to have dropped it.
+    /// When half of the nodes that had listed it were seen to have dropped it.
     pub left: Option<Duration>,
 }
 

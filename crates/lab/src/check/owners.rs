@@ -191,7 +191,7 @@ fn seen_absences(node: usize, timeline: &Timeline) -> impl Iterator<Item = Range
         // A term that was never seen to end was over, at the latest, when the next began.
         let left = term.left.into_iter().chain(back).min()?;
         let back = back.map_or(Time::NEVER, |back| Time::from(back).saturating_sub(SEEN_LATE));
-        Some(Time::from(left).saturating_sub(2 * SEEN_LATE)..back)
+        Some(left.saturating_sub(2 * SEEN_LATE).max(term.joined).into()..back)
     })
 }
 

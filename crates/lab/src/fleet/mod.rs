@@ -70,6 +70,10 @@ impl View {
         Ok(serde_json::from_slice(&http.get(node, "/fleet").await?)?)
     }
 
+    pub fn lists(&self, term: &str) -> bool {
+        self.nodes.iter().any(|member| member.term == term)
+    }
+
     pub fn shed_256ths(&self) -> u8 {
         (self.shed * 256.0).round() as u8
     }
