@@ -65,6 +65,8 @@ breaks! {
     AConflictIsALoss,
     /// A drain leaves out the commits of a pack that its record does not name yet.
     ADrainForgetsAPack,
+    /// A large commit's pointer enters the log before its overflow objects have landed.
+    APointerGoesFirst,
     /// The owner takes a seal for a segment of an earlier round.
     ASealGivesWay,
     /// A reply does not wait for its commit to be durable.

@@ -6,6 +6,15 @@
 //!
 //! The checksum also covers the entity's name and epoch, so damage to an object that many entities
 //! share stops only those whose commits it touches.
+//!
+//! A large commit travels as a pointer, with the same header. Its own bytes are in
+//! [overflow objects](Overflow):
+//!
+//! ```text
+//! checksum: u32 | length of body: u32 | txid: u64 | body: ff ff ff ff | first object: u64 | bytes: u32
+//! ```
+
+use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
@@ -16,6 +25,8 @@ use crate::{Age, Damage, EntityName, Epoch, MAX_CHANGES_BYTES, MAX_REPLY_BYTES, 
 const HEADER_BYTES: usize = 16;
 /// The most that a [`Commit`]'s other fields and lengths take.
 const OVERHEAD_BYTES: usize = 64;
+/// No compressed commit begins with this.
+const POINTER_MARK: [u8; 4] = [0xff; 4];
 
 /// All that one request committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +43,26 @@ impl Commit {
     }
 }
 
-/// A commit, compressed once and from then on only copied.
+/// Where a large commit is kept, outside the log: in consecutive objects under its term's
+/// `overflow/` prefix, which together hold the commit just as a segment would.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Overflow {
+    first: u64,
+    bytes: u32,
+}
+
+impl Overflow {
+    /// The size of every object of a commit but its last.
+    pub const OBJECT_BYTES: usize = 4 << 20;
+
+    /// The objects' numbers, in order.
+    pub fn objects(self) -> Range<u64> {
+        let count = u64::from(self.bytes).div_ceil(Self::OBJECT_BYTES as u64);
+        self.first..self.first.saturating_add(count)
+    }
+}
+
+/// A commit, compressed once and from then on only copied; or a pointer to one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LogRecord {
     pub name: EntityName,
@@ -47,12 +77,15 @@ impl LogRecord {
         let expected = commit.changes.len() + commit.receipt.reply.len() + OVERHEAD_BYTES;
         let mut plain = Vec::with_capacity(expected);
         postcard::to_io(commit, &mut plain).expect("writing to memory cannot fail");
-        let body = compress_quickly(&plain);
+        Self::framed(name, epoch, txid, &compress_quickly(&plain))
+    }
+
+    fn framed(name: EntityName, epoch: Epoch, txid: TxId, body: &[u8]) -> Self {
         let mut frame = Vec::with_capacity(HEADER_BYTES + body.len());
         frame.put_u32_le(0);
         frame.put_u32_le(body.len().try_into().expect("a transaction's size is limited"));
         frame.put_u64_le(txid.0);
-        frame.put_slice(&body);
+        frame.put_slice(body);
         let checksum = checksum(&name, epoch, &frame);
         frame[..4].copy_from_slice(&checksum);
         Self { name, epoch, txid, frame: frame.into() }
@@ -70,6 +103,27 @@ impl LogRecord {
         Ok(Self { name: name.clone(), epoch, txid: TxId(txid), frame: bytes.split_to(len) })
     }
 
+    /// A pointer to this commit, and what to write to the overflow objects from number `first` on.
+    pub fn split(&self, first: u64) -> (Self, Vec<Bytes>) {
+        let bytes = u32::try_from(self.frame.len()).expect("a transaction's size is limited");
+        let body = [&POINTER_MARK[..], &first.to_le_bytes(), &bytes.to_le_bytes()].concat();
+        let objects = self.frame.chunks(Overflow::OBJECT_BYTES).map(|it| self.frame.slice_ref(it));
+        (Self::framed(self.name.clone(), self.epoch, self.txid, &body), objects.collect())
+    }
+
+    /// What this points to, if it is a pointer.
+    pub fn overflow(&self) -> Option<Overflow> {
+        let mut body = self.frame[HEADER_BYTES..].strip_prefix(&POINTER_MARK)?;
+        Some(Overflow { first: body.try_get_u64_le().ok()?, bytes: body.try_get_u32_le().ok()? })
+    }
+
+    /// Undoes [`Self::split`]: the commit that this points to, from the contents of its objects.
+    pub fn join(&self, objects: &[Bytes]) -> Result<Self, Damage> {
+        let whole = Self::take(&self.name, self.epoch, &mut objects.concat().into())?;
+        if whole.txid == self.txid { Ok(whole) } else { Err(Damage::Misplaced) }
+    }
+
+    /// A pointer must be [joined](Self::join) with its objects first.
     pub fn commit(&self) -> Result<Commit, Damage> {
         let max_bytes = MAX_CHANGES_BYTES + MAX_REPLY_BYTES + OVERHEAD_BYTES;
         let plain = decompress_either(&self.frame[HEADER_BYTES..], max_bytes)?;
@@ -91,4 +145,29 @@ fn checksum(name: &EntityName, epoch: Epoch, frame: &[u8]) -> [u8; 4] {
     crc.update(&epoch.0.to_le_bytes());
     crc.update(&frame[4..]);
     crc.finalize().to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RequestKey;
+
+    fn record(txid: u64, bytes: u64) -> LogRecord {
+        let noise = |n: u64| xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes()).to_le_bytes();
+        let receipt = Receipt { key: RequestKey([7; 16]), request: txid, reply: "ok".into() };
+        let changes = (0..bytes / 8).flat_map(noise).collect();
+        let commit = Commit { age: Age::default(), receipt, changes };
+        LogRecord::new("a".parse().unwrap(), Epoch(3), TxId(txid), &commit)
+    }
+
+    #[test]
+    fn a_pointer_gives_back_its_own_commit_and_no_other() {
+        let whole = record(1, 9 << 20);
+        let (pointer, objects) = whole.split(40);
+        assert_eq!((whole.overflow(), pointer.overflow().unwrap().objects()), (None, 40..43));
+        assert_eq!(pointer.commit(), Err(Damage::Malformed));
+        assert!(pointer.join(&objects) == Ok(whole));
+        assert_eq!(pointer.join(&objects[..2]), Err(Damage::Malformed));
+        assert_eq!(pointer.join(&record(2, 100).split(40).1), Err(Damage::Misplaced));
+    }
 }

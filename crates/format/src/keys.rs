@@ -43,6 +43,15 @@ pub fn pack(PackId { term, writer, number }: PackId) -> String {
     format!("packs/{term}/{writer}-{number}")
 }
 
+pub fn overflow(term: TermId) -> String {
+    format!("overflow/{term}/")
+}
+
+/// One object of a large commit.
+pub fn overflow_object(term: TermId, number: u64) -> String {
+    format!("overflow/{term}/{number}")
+}
+
 pub fn entity(name: &EntityName) -> String {
     format!("{ENTITIES}{:04x}/{name}", name.spread() >> 48)
 }
@@ -72,6 +81,7 @@ pub fn layer_of(key: &str) -> Option<LayerId> {
     Some(LayerId { epoch: Epoch(epoch), number })
 }
 
-pub fn pack_number_of(key: &str) -> Option<u64> {
-    key.rsplit('-').next()?.parse().ok()
+/// Of a pack's key, or an overflow object's.
+pub fn number_of(key: &str) -> Option<u64> {
+    key.rsplit(['-', '/']).next()?.parse().ok()
 }

@@ -20,7 +20,7 @@ mod superseded;
 mod term;
 
 pub use changes::{BadChanges, Changes, ChangesBuilder, MAX_CHANGED_PAGES, MAX_CHANGES_BYTES};
-pub use commit::{Commit, LogRecord};
+pub use commit::{Commit, LogRecord, Overflow};
 pub use entity::{EntityRecord, MAX_INLINE_BYTES, RecordHead};
 pub use envelope::{Damage, Stored};
 pub use ids::{Epoch, Slot, TermId, TxId};

@@ -44,7 +44,7 @@ pub enum Flaw {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
     Append,
-    AppendBulk,
+    AppendLarge,
     /// One gap passes, and the log sends all that it wants to.
     Beat,
     /// Nothing lands until the log has sent a slot again, or has long been at the end of its ring.
@@ -89,12 +89,12 @@ struct Pair {
     seen: Seen,
 }
 
-/// Each commit, small and in bulk.
+/// Each commit, small and too large to be carried.
 static RECORDS: LazyLock<[[LogRecord; 2]; COMMITS]> = LazyLock::new(|| {
     let states = std::iter::successors(Some(1u64), |state| {
         Some(state.wrapping_mul(6364136223846793005).wrapping_add(1))
     });
-    let noise: Vec<u8> = states.map(|state| (state >> 56) as u8).take(300 << 10).collect();
+    let noise: Vec<u8> = states.map(|state| (state >> 56) as u8).take(1100 << 10).collect();
     std::array::from_fn(|number| [record(number, Vec::new()), record(number, noise.clone())])
 });
 
@@ -118,8 +118,8 @@ impl Pair {
     /// `None` if the event cannot happen now.
     fn play(&mut self, event: Event) -> Option<()> {
         match event {
-            Event::Append | Event::AppendBulk => {
-                let record = &RECORDS.get(self.appended)?[usize::from(event == Event::AppendBulk)];
+            Event::Append | Event::AppendLarge => {
+                let record = &RECORDS.get(self.appended)?[usize::from(event == Event::AppendLarge)];
                 self.real.append(record.clone(), ());
                 self.appended += 1;
             }
@@ -209,7 +209,7 @@ impl Protocol for Conformance {
             return;
         }
         let writes = [Write::Oldest, Write::SecondOldest, Write::Newest];
-        let events = [Event::Append, Event::AppendBulk, Event::Beat, Event::Stall, Event::Publish]
+        let events = [Event::Append, Event::AppendLarge, Event::Beat, Event::Stall, Event::Publish]
             .into_iter();
         for event in events.chain(writes.map(Event::Land)).chain(writes.map(Event::Fail)) {
             let mut pair = Pair::new(self.flaw);

@@ -3,6 +3,7 @@
 pub mod budget;
 mod claim_pace;
 pub mod custody;
+pub mod intake;
 pub mod latency;
 pub mod log;
 pub mod merge;

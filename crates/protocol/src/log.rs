@@ -8,6 +8,7 @@
 //! whose place it takes.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::slice;
 use std::time::Duration;
 
 use roost_breaks::broken;
@@ -51,8 +52,6 @@ const COPY_BYTES_WHEN_SLOW: usize = 1 << 20;
 /// A write that has taken this long is taken for lost, and counts against that limit no more.
 const GIVEN_UP: Duration = Duration::from_secs(3);
 const SEGMENT_BYTES: usize = 4 << 20;
-/// A larger record would slow the segments that it rode in, so it goes in a bulk segment.
-const BULK_BYTES: usize = 256 << 10;
 /// A record that is not being carried is sent again after this, plus the time that its bytes need.
 const RESEND: Duration = Duration::from_millis(350);
 const RESEND_BYTES_PER_S: f64 = 20e6;
@@ -87,7 +86,6 @@ pub struct Log<T> {
     /// The same for the newest segment that was sent.
     trust_stated_until: Instant,
     last_sent: Option<Instant>,
-    last_bulk_sent: Option<Instant>,
     last_heartbeat: Option<Instant>,
     /// The first send since anything landed.
     unanswered_since: Option<Instant>,
@@ -103,6 +101,7 @@ struct Pending<T> {
     sends: u32,
     /// How many of those have not failed.
     live_sends: u32,
+    first_sent: Option<Instant>,
     resend_at: Instant,
     /// It is in the bucket, but an earlier record of its entity is not.
     landed: bool,
@@ -153,7 +152,6 @@ impl<T> Log<T> {
             trusted_until: now,
             trust_stated_until: now,
             last_sent: None,
-            last_bulk_sent: None,
             last_heartbeat: None,
             unanswered_since: None,
             health: None,
@@ -169,6 +167,7 @@ impl<T> Log<T> {
             tag,
             sends: 0,
             live_sends: 0,
+            first_sent: None,
             resend_at: Instant::default(),
             landed: false,
         });
@@ -201,13 +200,6 @@ impl<T> Log<T> {
         if room == 0 {
             return Step::Pace(now + gap.max(HEARTBEAT_RETRY));
         }
-        if now >= after(self.last_bulk_sent, gap) {
-            let bulk = self.choose(now, gap, true);
-            if !bulk.is_empty() {
-                self.last_bulk_sent = Some(now);
-                return self.send(&bulk, now);
-            }
-        }
         let heartbeat_gap = HEARTBEAT_RETRY.max(gap * 2);
         let stale = self.proof.map_or(now, |sent| renewal_due(sent, self.trusted_until - sent));
         let heartbeat = stale.max(after(self.last_heartbeat, heartbeat_gap));
@@ -218,7 +210,7 @@ impl<T> Log<T> {
         if now < next_beat {
             return Step::Pace(next_beat);
         }
-        let chosen = self.choose(now, gap, false);
+        let chosen = self.choose(now, gap);
         if !chosen.is_empty() || self.landed_to < self.wanted_to {
             // A timer that fires a little late must not slow the pace.
             self.last_sent = Some(if now - next_beat < gap / 2 { next_beat } else { now });
@@ -306,13 +298,26 @@ impl<T> Log<T> {
         self.pending.is_empty()
     }
 
+    /// When the log began to wait for what it has waited for longest, be that a commit or the
+    /// renewal of its proof, and how large a write that takes.
+    pub fn oldest_wait(&self) -> Option<(Instant, usize)> {
+        let mut unlanded = self.pending.iter().filter(|pending| !pending.landed);
+        let commit = unlanded.next().and_then(|oldest| {
+            let latest = self.flights.values().rfind(|flight| flight.holds(oldest));
+            let records = latest.map_or(slice::from_ref(&oldest.record), |it| &it.segment.records);
+            Some((oldest.first_sent?, records.iter().map(LogRecord::stored_bytes).sum()))
+        });
+        let unanswered = self.flights.range(self.landed_to..).next();
+        commit.or(unanswered.map(|(_, flight)| (flight.first_sent, 0)))
+    }
+
     /// Since when this node's writes have been landing without a break, if they are.
     pub fn healthy_since(&self, now: Instant) -> Option<Instant> {
         self.health.filter(|&(_, latest)| now - latest <= HEALTH_GAP).map(|(first, _)| first)
     }
 
-    /// The indexes of the pending records that the next segment of this kind should hold.
-    fn choose(&self, now: Instant, gap: Duration, bulk: bool) -> Vec<usize> {
+    /// The indexes of the pending records that the next segment should hold.
+    fn choose(&self, now: Instant, gap: Duration) -> Vec<usize> {
         let under_way = self.flights.values().filter(|flight| flight.writes_under_way > 0);
         let recent = under_way.filter(|flight| now - flight.last_sent < GIVEN_UP);
         let copy_limit = if self.bucket_is_slow {
@@ -324,12 +329,11 @@ impl<T> Log<T> {
         let (mut chosen, mut bytes, mut copy_bytes) = (Vec::new(), 0, 0);
         for (index, pending) in self.pending.iter().enumerate() {
             let size = pending.record.stored_bytes();
-            if pending.landed || (size > BULK_BYTES) != bulk {
+            if pending.landed {
                 continue;
             }
             if pending.live_sends > 0 {
-                let rides =
-                    !bulk && pending.sends < MAX_CARRIES && copy_bytes + size <= CARRIED_BYTES;
+                let rides = pending.sends < MAX_CARRIES && copy_bytes + size <= CARRIED_BYTES;
                 if copy_bytes >= copy_room || !(rides || now >= pending.resend_at) {
                     continue;
                 }
@@ -357,6 +361,7 @@ impl<T> Log<T> {
             copy_bytes += if pending.live_sends > 0 { pending.record.stored_bytes() } else { 0 };
             pending.live_sends += 1;
             pending.sends += 1;
+            pending.first_sent.get_or_insert(now);
             // On a narrow bucket, copies that come too soon only slow each other.
             pending.resend_at = now + RESEND + transfer * pending.sends.min(MAX_CARRIES);
         }
@@ -421,4 +426,4 @@ pub fn outlasting(trust_ms: u16) -> Duration {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -16,6 +16,7 @@ const SEEDS_THAT_HAVE_FAILED: &[u64] = &[
 const RARE_PATHS: &[&str] = &[
     "bucket: a read of layers found nothing",
     "bucket: a read of log found nothing",
+    "bucket: a read of overflow found something",
     "bucket: a read of packs found nothing",
     "bucket: a write to entities lost to another",
     "bucket: a write to entities lost to its own copy",

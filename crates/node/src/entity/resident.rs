@@ -33,6 +33,9 @@ const REPEAT_WAIT: Duration = Duration::from_secs(1);
 /// A busy entity comes out of a failover with thousands of requests. Each that runs has a stack and
 /// a connection, even if it only waits for the writer's turn, and stands in line ahead of other entities'.
 const ROOM: usize = 64;
+/// However much memory the node has: this is what the database's heir must read, and may have to
+/// write again as one record.
+const MAX_DEBT_BYTES: u64 = 256 << 20;
 
 pub(super) struct Resident {
     pub name: EntityName,
@@ -65,8 +68,9 @@ struct State {
 impl State {
     /// One entity may have half of what makes the whole node refuse requests.
     fn check_room(&self, config: &Config) -> Result<(), Failure> {
+        let share = (config.debt_limit_bytes() / 2).min(MAX_DEBT_BYTES);
         // A share that one transaction can overrun would protect nobody.
-        let max_debt = (config.debt_limit_bytes() / 2).max(config.limits.transaction_bytes as u64);
+        let max_debt = share.max(config.limits.transaction_bytes as u64);
         if self.standing.debt > max_debt
             || self.receipts.memory_bytes() as u64 > config.receipt_limit_bytes() / 2
         {
@@ -251,7 +255,7 @@ impl Resident {
     /// Runs a request, or finds its receipt, and hands whatever it committed to the log.
     pub async fn execute(
         &self,
-        term: &Term,
+        term: &Arc<Term>,
         sql: &Sql,
         request: &roost_engine::Request,
         deadline: Instant,
@@ -291,7 +295,7 @@ impl Resident {
             state.receipts.insert(receipt.clone(), age);
             let commit = Commit { age, receipt, changes };
             let record = LogRecord::new(self.name.clone(), self.epoch, txid, &commit);
-            term.log.append(record, self.gate.clone());
+            term.append(record, self.gate.clone());
         });
         let txid = published.map_err(|_| ExecuteError::Closed)?;
         Ok(Ungated { reply: executed.reply, needs: Some(txid), committed: true })

@@ -84,7 +84,9 @@ impl Inspector {
             let part = self.span(&key, span).await?;
             for (run, place) in runs {
                 let records = run.records(part(place.clone())).map_err(Damaged::at(&key))?;
-                let unpacked = records.iter().try_for_each(|record| record.commit().map(drop));
+                // What a pointer points to is read with its database, if that still needs it.
+                let mut commits = records.iter().filter(|record| record.overflow().is_none());
+                let unpacked = commits.try_for_each(|record| record.commit().map(drop));
                 unpacked.map_err(Damaged::at(&key))?;
                 newest.note(&run.name, run.epoch, run.last);
             }

@@ -13,7 +13,7 @@ use roost_protocol::seal::Tail;
 use super::{Inspector, WHY};
 use crate::request::Damaged;
 use crate::store::Store;
-use crate::takeover::{following, is_free};
+use crate::takeover::{Unreadable, is_free};
 
 const SLOTS_AT_ONCE: usize = 64;
 
@@ -47,7 +47,7 @@ impl Log {
 }
 
 impl Inspector {
-    /// The commits that follow `entity` in its owner's log. `None` if a pack has gone since.
+    /// The commits that follow `entity` in its owner's log. `None` if some have moved since.
     pub(super) async fn commits(
         &self,
         log: &Log,
@@ -58,7 +58,12 @@ impl Inspector {
                 if let Some(tail) = &log.tail {
                     records.extend(tail.records_of(&entity.name, entity.epoch).cloned());
                 }
-                Ok(Some(following(entity, records)))
+                let term = log.record.member.term;
+                match self.estates.following(&self.store, WHY, term, entity, records).await {
+                    Ok(commits) => Ok(Some(commits)),
+                    Err(Unreadable::Stale) => Ok(None),
+                    Err(Unreadable::Damaged(damaged)) => Err(damaged),
+                }
             }
             Err(damaged) if self.is_stale(log, &damaged).await? => Ok(None),
             Err(damaged) => {

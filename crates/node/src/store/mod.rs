@@ -62,13 +62,14 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE_OF_FAILOVER_READS: Duration = Duration::from_millis(120);
 /// When nobody is waiting, a slow request is given this much longer before it is sent again.
 const UNHURRIED: Duration = Duration::from_millis(1500);
-/// A request that makes no progress for this and twenty times its transfer time is given up, and
-/// sent anew. An upload shows no progress until it ends.
+/// A request that makes no progress for this long is given up, and sent anew.
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(20);
-/// Transfers are expected to be no slower than this.
+/// An upload shows no progress until it ends, so it also has the time that it needs at this speed.
+const SLOWEST_UPLOAD_BYTES_PER_S: f64 = 200e3;
+/// Transfers are expected to be no faster than this, and slower if they have been lately.
 const BYTES_PER_S: f64 = 4e6;
 /// A whole failover waits for the last pack, so on a quick bucket that is expected to go this much faster.
-const SEAL_HASTE: u32 = 8;
+const SEAL_HASTE: f64 = 8.0;
 /// A seal waits for the slowest of its writes, so those up to this size are sent twice from the start.
 const SENT_TWICE_BYTES: u64 = 4 << 20;
 /// Deletes go in small batches, because the bucket counts each key.
@@ -152,6 +153,11 @@ impl Store {
 
     pub fn is_slow(&self) -> bool {
         self.latency.lock().slow() > SLOW_BUCKET
+    }
+
+    /// What one large transfer has been getting.
+    pub fn bytes_per_s(&self) -> Option<f64> {
+        self.latency.lock().bytes_per_s()
     }
 
     pub fn is_throttled(&self) -> bool {
@@ -280,7 +286,8 @@ impl Store {
         let hurry = if why.lane() == Lane::Background { UNHURRIED } else { Duration::ZERO };
         let _room = self.wait_for_turn(why, cost).await;
         let is_pressed = why == Purpose::Seal && !self.is_slow();
-        let transfer = cost.transfer_time() / if is_pressed { SEAL_HASTE } else { 1 };
+        let bytes_per_s = BYTES_PER_S * if is_pressed { SEAL_HASTE } else { 1.0 };
+        let transfer = self.latency.lock().transfer_time(cost.bytes, bytes_per_s);
         let mut slow = self.latency.lock().slow() + hurry + transfer;
         if why == Purpose::Claim && cost.pacer.is_throttled() {
             slow *= PATIENCE_WHEN_THROTTLED;
@@ -288,7 +295,7 @@ impl Store {
         let progress = Progress::default();
         let send = || self.attempt(why.priority(), cost, &progress, request(progress.clone()));
         let mut copies: FuturesUnordered<_> = [send()].into_iter().collect();
-        let is_read = std::ptr::eq(cost.pacer, &raw const self.reads);
+        let is_read = cost.is_read();
         // A later copy of a write mostly finds that the slow one has landed, and needs a read as well.
         if is_pressed && !is_read && cost.bytes <= SENT_TWICE_BYTES && !self.writes.is_throttled() {
             cost.pacer.spend(Priority::Now, cost.requests).await;
@@ -373,9 +380,14 @@ impl Store {
         progress: &Progress,
         request: impl Future<Output = Result<T, BucketError>>,
     ) -> Option<T> {
-        let mut timing =
-            Timing { store: self, cost, sent: self.tasks.now(), answer: Answer::Abandoned };
-        let limit = ATTEMPT_LIMIT + cost.transfer_time() * 20;
+        let mut timing = Timing {
+            store: self,
+            cost,
+            progress,
+            sent: self.tasks.now(),
+            answer: Answer::Abandoned,
+        };
+        let limit = ATTEMPT_LIMIT + cost.longest_upload();
         let result = self.while_moving(progress, limit, request).await?;
         timing.answer = match &result {
             Ok(_) => Answer::Answered,
@@ -396,18 +408,19 @@ impl Store {
 struct Timing<'a> {
     store: &'a Store,
     cost: Cost<'a>,
+    progress: &'a Progress,
     sent: Instant,
     answer: Answer,
 }
 
 impl Drop for Timing<'_> {
     fn drop(&mut self) {
-        let Self { store, cost, sent, answer } = *self;
+        let Self { store, cost, progress, sent, answer } = *self;
         let took = store.tasks.now() - sent;
         store.metrics.count_trip(cost.trip, cost.requests, answer, took);
         let is_refused = matches!(answer, Answer::Throttled | Answer::Failed);
-        if !is_refused && cost.transfer_time() <= FIRST_PAUSE {
-            store.latency.lock().handle_sample(took);
+        if !is_refused {
+            store.latency.lock().handle_sample(cost.bytes.max(progress.bytes()), took);
         }
     }
 }
@@ -418,7 +431,12 @@ impl Cost<'_> {
         1 + (self.bytes / HEDGE_BYTES).min(u64::from(MAX_HEDGES / 2)) as u32
     }
 
-    fn transfer_time(&self) -> Duration {
-        Duration::from_secs_f64(self.bytes as f64 / BYTES_PER_S)
+    fn is_read(&self) -> bool {
+        matches!(self.trip, Trip::For(_, Verb::Get))
+    }
+
+    fn longest_upload(&self) -> Duration {
+        let sent = if self.is_read() { 0 } else { self.bytes };
+        Duration::from_secs_f64(sent as f64 / SLOWEST_UPLOAD_BYTES_PER_S)
     }
 }

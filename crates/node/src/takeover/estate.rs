@@ -6,13 +6,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::UnitWeighter;
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
-    Damage, EntityName, EntityRecord, LogRecord, PackId, PackRef, TermId, TermRecord, keys,
+    Damage, EntityName, EntityRecord, LogRecord, Overflow, PackId, PackRef, TermId, TermRecord,
+    keys,
 };
 use roost_protocol::shares::{Share, Shares};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::cache::{self, BlockKey, Caches};
 use crate::node::Shared;
@@ -24,6 +26,8 @@ use crate::tasks::until;
 const BLOCK_BYTES: u64 = 512 << 10;
 const BLOCKS_AT_ONCE: u64 = 64;
 const INDEXES_KEPT: usize = 512;
+/// Overflow objects have turns of their own, so that no small database waits behind a large one.
+const OVERFLOW_READS: usize = 8;
 
 pub(crate) struct Estates {
     /// Of the packs that have been read lately. Each is fetched once however many want it.
@@ -31,6 +35,7 @@ pub(crate) struct Estates {
     /// The last packs that sealers have told of.
     expected: cache::Memory<TermId, PackRef, UnitWeighter>,
     foretold: Notify,
+    overflow_reads: Semaphore,
 }
 
 pub(crate) enum Unreadable {
@@ -45,6 +50,7 @@ impl Default for Estates {
             indexes: cache::new(INDEXES_KEPT, INDEXES_KEPT as u64, UnitWeighter),
             expected: cache::new(INDEXES_KEPT, INDEXES_KEPT as u64, UnitWeighter),
             foretold: Notify::new(),
+            overflow_reads: Semaphore::new(OVERFLOW_READS),
         }
     }
 }
@@ -77,10 +83,67 @@ impl Estates {
         // A sweep wants a few entities from all over the pack, and no client should queue behind it.
         let blocks = (why == Purpose::Estate).then_some(&node.caches);
         match self.packed(&node.store, blocks, why, dead, entity).await {
-            Ok(records) => Ok(following(entity, records)),
+            Ok(records) => {
+                let why = if why == Purpose::Estate { Purpose::Claim } else { why };
+                self.following(&node.store, why, dead.member.term, entity, records).await
+            }
             Err(damaged) if is_dropped(node, dead, &damaged).await => Err(Unreadable::Stale),
             Err(damaged) => Err(Unreadable::Damaged(damaged)),
         }
+    }
+
+    /// Those of `term`'s `records` that follow `entity`, in order, with their overflow read back.
+    /// It stops at the first that is missing, since nothing after a gap was ever durable.
+    pub async fn following(
+        &self,
+        store: &Store,
+        why: Purpose,
+        term: TermId,
+        entity: &EntityRecord,
+        records: Vec<LogRecord>,
+    ) -> Result<Vec<LogRecord>, Unreadable> {
+        let mut by_txid: BTreeMap<_, _> = records.into_iter().map(|r| (r.txid, r)).collect();
+        let txids = std::iter::successors(Some(entity.txid.next()), |txid| Some(txid.next()));
+        let mut commits: Vec<_> = txids.map_while(|txid| by_txid.remove(&txid)).collect();
+        let follow = async |pointer: &mut LogRecord| {
+            *pointer = self.follow(store, why, term, pointer).await?;
+            Ok::<_, Damaged>(())
+        };
+        let pointers = commits.iter_mut().filter(|commit| commit.overflow().is_some());
+        let reads: Vec<_> = pointers.map(&follow).collect();
+        match stream::iter(reads).buffer_unordered(OVERFLOW_READS).try_collect().await {
+            Ok(()) => Ok(commits),
+            // Overflow objects are deleted only after a swap of the database's record.
+            Err(damaged) => {
+                let key = keys::entity(&entity.name);
+                let now = store.read::<EntityRecord>(why, &key).await.ok().flatten();
+                let is_stale = now.is_some_and(|(now, _)| {
+                    (now.epoch, now.revision) > (entity.epoch, entity.revision)
+                });
+                Err(if is_stale { Unreadable::Stale } else { Unreadable::Damaged(damaged) })
+            }
+        }
+    }
+
+    /// The commit that a pointer in `term`'s log points to.
+    async fn follow(
+        &self,
+        store: &Store,
+        why: Purpose,
+        term: TermId,
+        pointer: &LogRecord,
+    ) -> Result<LogRecord, Damaged> {
+        let read = async |number| {
+            let _turn = self.overflow_reads.acquire().await;
+            let key = keys::overflow_object(term, number);
+            store.range(why, &key, 0..Overflow::OBJECT_BYTES as u64).await
+        };
+        let numbers = pointer.overflow().map_or(0..0, Overflow::objects);
+        let first_key = keys::overflow_object(term, numbers.start);
+        let reads: Vec<_> = numbers.map(&read).collect();
+        let objects: Vec<_> =
+            stream::iter(reads).buffered(OVERFLOW_READS / 2).try_collect().await?;
+        pointer.join(&objects).map_err(Damaged::at(&first_key))
     }
 
     /// The runs in `term`'s packs that `entity` may need. With `blocks`, neighbours share reads.
@@ -140,18 +203,6 @@ impl Estates {
 pub(super) async fn is_dropped(node: &Shared, dead: &TermRecord, damaged: &Damaged) -> bool {
     damaged.damage == Damage::Missing
         && node.read_term(dead.member.term).await.is_some_and(|(now, _)| now.packs != dead.packs)
-}
-
-/// Those of `records` that follow `entity`, in order, up to the first that is missing. Nothing
-/// after a gap was ever durable.
-pub(crate) fn following(entity: &EntityRecord, records: Vec<LogRecord>) -> Vec<LogRecord> {
-    let mut by_txid: BTreeMap<_, _> = records.into_iter().map(|r| (r.txid, r)).collect();
-    let mut last = entity.txid;
-    let next = || {
-        last = last.next();
-        by_txid.remove(&last)
-    };
-    std::iter::from_fn(next).collect()
 }
 
 pub(crate) async fn index_of(

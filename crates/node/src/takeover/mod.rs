@@ -8,7 +8,7 @@ mod slots;
 mod sweep;
 mod watch;
 
-pub(crate) use estate::{Estates, Unreadable, following, index_of};
+pub(crate) use estate::{Estates, Unreadable, index_of};
 pub(crate) use look::Look;
 pub(crate) use seal::{Leads, seal, seal_predecessors};
 pub(crate) use slots::{Remembered, is_free};

@@ -72,15 +72,14 @@ fn too_new(tail: &Tail) -> Option<(Slot, Damage)> {
     tail.damage().find(|(_, damage)| matches!(damage, Damage::Newer(_)))
 }
 
-/// `None` if there is nothing to pack.
-async fn pack(node: &Arc<Shared>, term: TermId, records: &[LogRecord]) -> Option<PackRef> {
-    records.first()?;
+async fn pack(node: &Arc<Shared>, term: TermId, records: &[LogRecord]) -> Vec<PackRef> {
+    // A name that nobody else, and no other attempt of ours, will use.
+    let new_id = || PackId { term, writer: TermId(node.tasks.random()), number: 0 };
     loop {
-        // A name that nobody else, and no other attempt of ours, will use.
-        let id = PackId { term, writer: TermId(node.tasks.random()), number: 0 };
-        if let Some(pack) = write_pack(node, Purpose::Seal, id, records.iter().collect()).await {
-            foretell(node, pack);
-            return Some(pack);
+        let contents = records.iter().collect();
+        if let Some(objects) = write_pack(node, Purpose::Seal, term, new_id, contents).await {
+            objects.iter().for_each(|&object| foretell(node, object));
+            return objects;
         }
     }
 }

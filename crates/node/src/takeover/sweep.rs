@@ -152,7 +152,8 @@ async fn try_to_sweep(node: &Arc<Shared>, dead: TermId) -> Result<bool, Damaged>
     let mut segments = store.list(Purpose::Upkeep, &keys::log(dead), None).await;
     let seals: BTreeSet<_> = record.seals.iter().map(|&slot| record.key_of(slot)).collect();
     segments.retain(|key| !seals.contains(key));
-    let garbage = [packs, segments].concat();
+    let overflow = store.list(Purpose::Upkeep, &keys::overflow(dead), None).await;
+    let garbage = [packs, segments, overflow].concat();
     // Most second sweeps find nothing.
     if !garbage.is_empty() || !record.packs.is_empty() {
         let mut swept = TermRecord { packs: Vec::new(), ..record.revised() };

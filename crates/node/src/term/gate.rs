@@ -46,9 +46,9 @@ impl Gate {
         }
     }
 
-    /// The entity's record is known to hold everything up to here, so packs may leave it out.
-    pub fn checkpointed(&self) -> TxId {
-        self.0.lock().checkpointed
+    /// False once the entity's record is known to hold the transaction, so that packs may leave it out.
+    pub fn needs_log_for(&self, txid: TxId) -> bool {
+        txid > self.0.lock().checkpointed
     }
 
     pub fn mark_checkpointed(&self, txid: TxId) {

@@ -1,8 +1,10 @@
 //! One life of a node's log. Everything that depends on holding it hangs off a [`Term`] and goes with it.
 
 mod cells;
+mod garbage;
 mod gate;
 mod lease;
+mod overflow;
 mod packer;
 mod shipper;
 
@@ -10,14 +12,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join;
 use parking_lot::Mutex;
-use roost_format::{Member, Stored, TermId, TermRecord, keys};
+use roost_format::{LogRecord, Member, Stored, TermId, TermRecord, keys};
 use roost_protocol::custody::Serials;
+use roost_protocol::intake::MAX_INLINE_BYTES;
 use roost_protocol::suspicion::Reason;
 
+use self::garbage::Series;
 pub(crate) use self::gate::Gate;
 use self::lease::Lease;
-use self::packer::Garbage;
+use self::overflow::Overflows;
 pub(crate) use self::packer::write_pack;
 pub(crate) use self::shipper::ProofNeeded;
 use self::shipper::Shipper;
@@ -43,7 +48,9 @@ pub(crate) struct Term {
     pub entities: Table,
     pub janitor: Janitor,
     pub serials: Mutex<Serials>,
-    garbage: Garbage,
+    /// As of the latest renewal.
+    packs: Mutex<Series>,
+    overflows: Overflows,
 }
 
 /// A term whose record is written, and that is not yet among the members. It gives a node that
@@ -92,7 +99,8 @@ impl Term {
             entities: Table::default(),
             janitor: Janitor::default(),
             serials: Mutex::default(),
-            garbage: Garbage::default(),
+            packs: Mutex::default(),
+            overflows: Overflows::new(id),
             tasks,
         });
         // A peer that finds it listed may ping at once, and would take any other answer for a death.
@@ -104,10 +112,40 @@ impl Term {
         term.tasks.spawn(Lane::Log, shipper::ship(term.clone()));
         term.tasks.spawn(Lane::Log, takeover::watch(term.clone()));
         term.tasks.spawn(Lane::Background, packer::roll_packs(term.clone()));
-        term.tasks.spawn(Lane::Background, packer::collect_garbage(term.clone()));
+        term.tasks.spawn(Lane::Background, term.clone().collect_garbage());
         term.tasks.spawn(Lane::Background, entity::keep_house(term.clone()));
         term.tasks.spawn(Lane::Background, entity::run_errands(term.clone()));
         term
+    }
+
+    /// Puts a commit in the log, and opens `gate` when it is durable.
+    pub fn append(self: &Arc<Self>, commit: LogRecord, gate: Arc<Gate>) {
+        if commit.stored_bytes() <= MAX_INLINE_BYTES {
+            return self.log.append(commit, gate);
+        }
+        let (pointer, objects) = self.overflows.split(&commit, &gate);
+        self.log.append(pointer.clone(), gate);
+        let term = self.clone();
+        self.tasks.spawn(Lane::Requests, async move {
+            if term.overflows.upload(&term.node.store, objects).await {
+                term.log.handle_uploaded(&pointer);
+            } else {
+                term.resign_in_background("an overflow object's key was taken");
+            }
+        });
+    }
+
+    async fn collect_garbage(self: Arc<Self>) {
+        let (store, tasks, id) = (&self.node.store, &self.tasks, self.id);
+        let pack = |number| keys::pack(packer::own_pack(id, number));
+        let overflow = |number| keys::overflow_object(id, number);
+        join(
+            garbage::collect(store, tasks, keys::packs(id), pack, || self.packs.lock().clone()),
+            garbage::collect(store, tasks, keys::overflow(id), overflow, || {
+                self.overflows.series()
+            }),
+        )
+        .await;
     }
 
     /// Stops admitting, lets the log drain, and seals the term just as a peer would.

@@ -4,22 +4,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use futures::{StreamExt, stream};
 use roost_breaks::broken;
 use roost_format::bundle::{self, Label};
-use roost_format::{LogRecord, PackId, PackRef, keys};
+use roost_format::{LogRecord, PackId, PackRef, TermId, keys};
 use roost_protocol::merge;
-use tokio::sync::Notify;
 
+use super::garbage::Series;
 use super::gate::Gate;
 use super::{Term, lease};
 use crate::node::Shared;
 use crate::store::{Purpose, Written};
-use crate::tasks::until;
+use crate::tasks::unless;
 use crate::world::{Condition, Instant};
 
-/// A late copy of a write can bring back an object that was deleted, so now and then we look.
-const STRAGGLERS_EVERY: Duration = Duration::from_secs(120);
+/// A larger pack is written as several objects, side by side.
+const OBJECT_BYTES: usize = 32 << 20;
+const OBJECTS_AT_ONCE: usize = 4;
 /// A pack that is still needed is rewritten this long after any part of it ceased to be. That part
 /// may be of a database that has been deleted since, by this owner or a later one.
 const NEEDLESS_KEPT: Duration = Duration::from_secs(300);
@@ -27,7 +28,7 @@ const NEEDLESS_KEPT: Duration = Duration::from_secs(300);
 /// A pack, and those of its records that no checkpoint has made needless. They are kept so that
 /// merging reads nothing back; the cap on what is not checkpointed bounds them.
 struct Pack {
-    reference: PackRef,
+    objects: Vec<PackRef>,
     records: Vec<(LogRecord, Arc<Gate>)>,
     rewrite_at: Option<Instant>,
 }
@@ -44,20 +45,6 @@ impl Pack {
     }
 }
 
-/// What the latest renewal has made safe to delete.
-#[derive(Default)]
-pub(super) struct Garbage {
-    published: Mutex<Published>,
-    changed: Notify,
-}
-
-#[derive(Clone, Default, PartialEq)]
-struct Published {
-    packs: Vec<PackId>,
-    /// Of the packs numbered below this, only those in `packs` will ever be needed.
-    packs_written: u64,
-}
-
 pub(super) async fn roll_packs(term: Arc<Term>) {
     // Newest first.
     let mut packs: Vec<Pack> = Vec::new();
@@ -65,14 +52,17 @@ pub(super) async fn roll_packs(term: Arc<Term>) {
     let mut due = term.tasks.now();
     loop {
         due = term.tasks.now().max(due + lease::period(term.node.config.lease));
-        term.tasks.sleep(due - term.tasks.now()).await;
+        let on_time = term.tasks.sleep(due - term.tasks.now());
+        if unless(term.log.filling_up(), on_time).await.is_none() {
+            due = term.tasks.now();
+        }
 
         let (mut records, floor) = term.log.take_unpacked();
         if broken!(FloorPassesUnpackedRecords) {
             records.pop();
         }
         if broken!(ReuseBeforeTheFloorIsPublished) {
-            term.log.handle_published(floor);
+            term.log.handle_published(floor, None);
         }
         let now = term.tasks.now();
         keep_needed(&mut records);
@@ -83,85 +73,72 @@ pub(super) async fn roll_packs(term: Arc<Term>) {
             let live_bytes: Vec<_> = packs.iter().map(|pack| stored_bytes(&pack.records)).collect();
             let absorbed = merge::PACKS.absorbed(stored_bytes(&records), &live_bytes);
             records.extend(packs.drain(..absorbed).flat_map(|pack| pack.records));
-            let id = PackId { term: term.id, writer: term.id, number: packs_written };
-            packs_written += 1;
+            let next_id = || {
+                packs_written += 1;
+                own_pack(term.id, packs_written - 1)
+            };
             let contents = records.iter().map(|(record, _)| record).collect();
-            let Some(reference) = write_pack(&term.node, Purpose::Upkeep, id, contents).await
+            let Some(objects) =
+                write_pack(&term.node, Purpose::Upkeep, term.id, next_id, contents).await
             else {
                 return term.resign_in_background("a pack's key was taken");
             };
-            packs.insert(0, Pack { reference, records, rewrite_at: None });
+            packs.insert(0, Pack { objects, records, rewrite_at: None });
         }
 
-        let references: Vec<_> = packs.iter().map(|pack| pack.reference).collect();
-        let ids = references.iter().map(|pack| pack.id).collect();
+        let references: Vec<_> = packs.iter().flat_map(|pack| &pack.objects).copied().collect();
+        let needed = references.iter().map(|pack| pack.id.number).collect();
         // After the needless commits were dropped, so that it covers every checkpoint that made them so.
         let superseded = term.serials.lock().superseded();
         term.lease.amend(|record| record.superseded = superseded);
         term.lease.publish(|record| (record.packs, record.floor) = (references, floor)).await;
-        term.log.handle_published(floor);
-        *term.garbage.published.lock() = Published { packs: ids, packs_written };
-        term.garbage.changed.notify_waiters();
+        term.log.handle_published(floor, term.node.store.bytes_per_s());
+        *term.packs.lock() = Series { written: packs_written, needed };
     }
 }
 
+pub(super) fn own_pack(term: TermId, number: u64) -> PackId {
+    PackId { term, writer: term, number }
+}
+
 fn keep_needed(records: &mut Vec<(LogRecord, Arc<Gate>)>) {
-    records.retain(|(record, gate)| record.txid > gate.checkpointed());
+    records.retain(|(record, gate)| gate.needs_log_for(record.txid));
 }
 
 fn stored_bytes(records: &[(LogRecord, Arc<Gate>)]) -> u64 {
     records.iter().map(|(record, _)| record.stored_bytes() as u64).sum()
 }
 
-/// Lays the records out by the node that would inherit them, so that each heir's share is in one
-/// piece. `None` if something else already has the pack's key.
+/// Lays `term`'s records out by the node that would inherit them, so that each heir's share is in
+/// one piece. `None` if something else already has the key of one of the objects.
 pub(crate) async fn write_pack(
     node: &Shared,
     why: Purpose,
-    id: PackId,
+    term: TermId,
+    mut next_id: impl FnMut() -> PackId,
     mut records: Vec<&LogRecord>,
-) -> Option<PackRef> {
+) -> Option<Vec<PackRef>> {
     let view = node.roster.view();
     records.sort_by_cached_key(|record| {
-        (view.heir(&record.name, id.term), record.name.spread(), record.epoch, record.txid)
+        (view.heir(&record.name, term), record.name.spread(), record.epoch, record.txid)
     });
-    let bytes = bundle::encode(Label::Pack(id), records.into_iter());
-    let head_bytes = bundle::head_bytes(&bytes).expect("just encoded");
-    match node.store.write(why, &keys::pack(id), bytes, Condition::Absent).await {
-        Written::Won(_) => Some(PackRef { id, head_bytes }),
-        Written::Lost(_) => None,
-    }
-}
-
-/// Deletes the packs that the record no longer names.
-pub(super) async fn collect_garbage(term: Arc<Term>) {
-    let (store, garbage) = (&term.node.store, &term.garbage);
-    let mut collected = Published::default();
-    let mut looked = term.tasks.now();
-    loop {
-        let newer = || (*garbage.published.lock() != collected).then_some(());
-        term.tasks.within(STRAGGLERS_EVERY, until(&garbage.changed, newer)).await;
-        let published = garbage.published.lock().clone();
-        let own_pack = |number| PackId { term: term.id, writer: term.id, number };
-        let is_needless = |id: &PackId| !published.packs.contains(id);
-
-        let new_packs = (collected.packs_written..published.packs_written).map(own_pack);
-        let packs = collected.packs.iter().copied().chain(new_packs).filter(is_needless);
-        store.delete(Purpose::Cleanup, &packs.map(keys::pack).collect::<Vec<_>>()).await;
-
-        if term.tasks.now() - looked >= STRAGGLERS_EVERY {
-            looked = term.tasks.now();
-            let mut packs = store.list(Purpose::Cleanup, &keys::packs(term.id), None).await;
-            packs.retain(|key| {
-                let id = keys::pack_number_of(key).map(own_pack);
-                id.is_some_and(|id| {
-                    keys::pack(id) == *key
-                        && id.number < published.packs_written
-                        && is_needless(&id)
-                })
-            });
-            store.delete(Purpose::Cleanup, &packs).await;
+    let write = async |id, records: &[&LogRecord]| {
+        let bytes = bundle::encode(Label::Pack(id), records.iter().copied());
+        let head_bytes = bundle::head_bytes(&bytes).expect("just encoded");
+        match node.store.write(why, &keys::pack(id), bytes, Condition::Absent).await {
+            Written::Won(_) => Some(PackRef { id, head_bytes }),
+            Written::Lost(_) => None,
         }
-        collected = published;
+    };
+    let (mut writes, mut rest) = (Vec::new(), &records[..]);
+    while !rest.is_empty() {
+        let mut bytes = 0;
+        let is_past_the_limit = |record: &&LogRecord| {
+            bytes += record.stored_bytes();
+            bytes > OBJECT_BYTES
+        };
+        let count = rest.iter().position(is_past_the_limit).map_or(rest.len(), |at| at.max(1));
+        writes.push(write(next_id(), rest.split_off(..count)?));
     }
+    stream::iter(writes).buffered(OBJECTS_AT_ONCE).collect::<Vec<_>>().await.into_iter().collect()
 }

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::bundle::Segment;
 use roost_format::{LogRecord, Slot, TermRecord};
+use roost_protocol::intake::Intake;
 use roost_protocol::log::{Log, PROOF_TRUSTED, Step};
 use roost_protocol::suspicion::Sighting;
 use tokio::sync::Notify;
@@ -25,6 +26,7 @@ pub(crate) struct Shipper {
     proof: Mutex<Proof>,
     work_arrived: Notify,
     landed: Notify,
+    filling_up: Notify,
     /// However a request arrived, a node that is cut off answers nothing after this.
     oldest_proof: Duration,
     tasks: Tasks,
@@ -37,11 +39,11 @@ pub(crate) struct ProofNeeded {
 }
 
 struct State {
+    intake: Intake<Arc<Gate>>,
     log: Log<Arc<Gate>>,
-    /// Waiting for the next pack, durable or not, so that no record can hold the floor back.
-    unpacked: Vec<(LogRecord, Arc<Gate>)>,
-    /// The first slot that each of those could be sent in.
-    first_slots: Vec<Slot>,
+    /// Waiting for the next pack, durable or not, so that no record can hold the floor back. Each
+    /// is with the first slot that it could be sent in.
+    unpacked: Vec<(Slot, (LogRecord, Arc<Gate>))>,
     /// In a pack that the term's record does not name yet.
     unpublished: Vec<(LogRecord, Arc<Gate>)>,
     /// While the shipper keeps its pace, appending needs to wake no thread.
@@ -61,9 +63,9 @@ impl Shipper {
         let log = Log::new(record.ring, tasks.now());
         Self {
             state: Mutex::new(State {
+                intake: Intake::default(),
                 log,
                 unpacked: Vec::new(),
-                first_slots: Vec::new(),
                 unpublished: Vec::new(),
                 idle: false,
             }),
@@ -71,18 +73,40 @@ impl Shipper {
             proof: Mutex::default(),
             work_arrived: Notify::new(),
             landed: Notify::new(),
+            filling_up: Notify::new(),
             oldest_proof: lease * 9 / 10,
             tasks,
         }
     }
 
-    /// `gate` is opened when the record is durable.
-    pub fn append(&self, record: LogRecord, gate: Arc<Gate>) {
-        self.give_work(|state| {
-            state.unpacked.push((record.clone(), gate.clone()));
-            state.first_slots.push(state.log.next_slot());
-            state.log.append(record, gate);
+    /// `gate` is opened when the record is durable. A pointer waits for [`Self::handle_uploaded`].
+    pub(super) fn append(&self, record: LogRecord, gate: Arc<Gate>) {
+        self.take_in(|intake| intake.offer(record, gate));
+    }
+
+    pub(super) fn handle_uploaded(&self, pointer: &LogRecord) {
+        self.take_in(|intake| intake.handle_uploaded(&pointer.name, pointer.txid));
+    }
+
+    /// Appends to the log whatever `step` lets through the intake.
+    fn take_in<R>(&self, step: impl FnOnce(&mut Intake<Arc<Gate>>) -> R)
+    where
+        R: IntoIterator<Item = (LogRecord, Arc<Gate>)>,
+    {
+        self.give_work(|State { intake, log, unpacked, .. }| {
+            for (record, gate) in step(intake) {
+                unpacked.push((log.next_slot(), (record.clone(), gate.clone())));
+                log.append(record, gate);
+            }
+            if intake.is_filling_up() {
+                self.filling_up.notify_waiters();
+            }
         });
+    }
+
+    /// Returns once the next pack is worth writing before its usual time.
+    pub(super) async fn filling_up(&self) {
+        until(&self.filling_up, || self.state.lock().intake.is_filling_up().then_some(())).await;
     }
 
     /// What a request that arrives now needs of a proof. A strict one trusts no clock, and asks for
@@ -135,16 +159,19 @@ impl Shipper {
     pub(super) fn take_unpacked(&self) -> (Vec<(LogRecord, Arc<Gate>)>, Slot) {
         let mut state = self.state.lock();
         let floor = state.log.landed_to();
-        let count = state.first_slots.partition_point(|&first| first < floor);
-        state.first_slots.drain(..count);
-        state.unpublished = state.unpacked.drain(..count).collect();
+        let count = state.unpacked.partition_point(|&(first_slot, _)| first_slot < floor);
+        state.unpublished = state.unpacked.drain(..count).map(|(_, record)| record).collect();
         (state.unpublished.clone(), floor)
     }
 
-    pub(super) fn handle_published(&self, floor: Slot) {
-        let mut state = self.state.lock();
-        state.log.handle_published(floor, self.tasks.now());
-        state.unpublished.clear();
+    pub(super) fn handle_published(&self, floor: Slot, bytes_per_s: Option<f64>) {
+        let packed = {
+            let mut state = self.state.lock();
+            state.log.handle_published(floor, self.tasks.now());
+            std::mem::take(&mut state.unpublished)
+        };
+        let bytes = packed.iter().map(|(record, _)| record.stored_bytes()).sum();
+        self.take_in(|intake| intake.handle_packed(bytes, bytes_per_s));
     }
 
     /// What a sealer would find from `floor` on, as far as the holder knows.
@@ -157,8 +184,8 @@ impl Shipper {
         let mut remembered = Remembered::default();
         if state.log.is_all_durable() {
             let unpublished = state.unpublished.iter().filter(|_| !broken!(ADrainForgetsAPack));
-            let recent = unpublished.chain(&state.unpacked);
-            let needed = recent.filter(|(record, gate)| record.txid > gate.checkpointed());
+            let recent = unpublished.chain(state.unpacked.iter().map(|(_, record)| record));
+            let needed = recent.filter(|(record, gate)| gate.needs_log_for(record.txid));
             remembered =
                 Remembered { landed, records: needed.map(|(record, _)| record.clone()).collect() };
         }

@@ -8,14 +8,18 @@ fn at(ms: u64) -> Instant {
     Instant::from_origin(Duration::from_millis(ms))
 }
 
-/// A record of about `bytes` bytes, tagged with its name and txid.
-fn append(log: &mut Log<String>, name: &str, txid: u64, bytes: u64) {
+/// A record of about `bytes` bytes.
+pub(crate) fn record(name: &str, txid: u64, bytes: u64) -> LogRecord {
     let noise =
         (0..bytes / 8).flat_map(|n| xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes()).to_le_bytes());
     let receipt = Receipt { key: RequestKey([0; 16]), request: 0, reply: "".into() };
     let commit = Commit { age: Age::default(), receipt, changes: noise.collect() };
-    let record = LogRecord::new(name.parse().unwrap(), Epoch(1), TxId(txid), &commit);
-    log.append(record, format!("{name}{txid}"));
+    LogRecord::new(name.parse().unwrap(), Epoch(1), TxId(txid), &commit)
+}
+
+/// The record is tagged with its name and txid.
+fn append(log: &mut Log<String>, name: &str, txid: u64, bytes: u64) {
+    log.append(record(name, txid, bytes), format!("{name}{txid}"));
 }
 
 fn new_log() -> Log<String> {
@@ -56,14 +60,14 @@ fn a_commit_waits_for_the_fastest_segment_that_carries_it() {
 }
 
 #[test]
-fn a_large_commit_holds_up_only_its_own_entity() {
+fn a_commit_that_is_too_large_to_be_carried_holds_up_only_its_own_entity() {
     let mut log = proven_log();
-    append(&mut log, "a", 1, 10 << 20);
+    append(&mut log, "a", 1, 2 << 20);
+    assert_eq!(send(&mut log, 0), (1, "a1".into()));
     append(&mut log, "a", 2, 100);
     append(&mut log, "b", 1, 100);
-    assert_eq!(send(&mut log, 0), (1, "a1".into()));
-    assert_eq!(send(&mut log, 0), (2, "a2 b1".into()));
-    assert_eq!(land(&mut log, 2, 60), "b1");
+    assert_eq!(send(&mut log, 50), (2, "a2 b1".into()));
+    assert_eq!(land(&mut log, 2, 110), "b1");
     assert_eq!(land(&mut log, 1, 300), "a1 a2");
 }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use roost_format::{EntityName, Epoch, TxId};
 
-use super::ledger::{Change, Ledger};
+use super::ledger::{Change, Ledger, records_in, term_of};
 use super::{Finding, require};
 use crate::clients::sql::{Reply, State};
 
@@ -19,28 +19,37 @@ pub struct Durability {
 }
 
 impl Durability {
-    pub fn note(&mut self, change: &Change<'_>, bytes: &Bytes) {
-        let (Change::Segment(.., index) | Change::Pack(_, index)) = change else { return };
-        for (run, place) in &index.runs {
-            let mut txids = (run.first.0..=run.last.0).map(TxId);
-            if txids.all(|txid| self.decoded.contains(&(run.name.clone(), run.epoch, txid))) {
+    pub fn note(
+        &mut self,
+        ledger: &Ledger,
+        key: &str,
+        change: &Change<'_>,
+        bytes: &Bytes,
+    ) -> Finding {
+        let (Change::Segment(.., index) | Change::Pack(_, index)) = change else { return Ok(()) };
+        for mut record in records_in(index, bytes) {
+            if !self.decoded.insert((record.name.clone(), record.epoch, record.txid)) {
                 continue;
             }
-            let records = run.records(bytes.slice(place.start as usize..place.end as usize));
-            for record in records.expect("a node writes intact bundles") {
-                if !self.decoded.insert((record.name.clone(), record.epoch, record.txid)) {
-                    continue;
-                }
-                let commit = record.commit().expect("a node writes intact commits");
-                if let Reply { state: Some((state, _)), error: None, .. } =
-                    Reply::parse(&commit.receipt.reply)
-                {
-                    // A retry may make the same state again in a later epoch.
-                    let txid = self.made_by.entry((record.name, state)).or_insert(record.txid);
-                    *txid = record.txid.min(*txid);
+            if record.overflow().is_some() {
+                let term = term_of(key).expect("a bundle's key names its term");
+                match ledger.objects_of(term, &record) {
+                    Some(objects) => record = record.join(&objects).expect("they are intact"),
+                    // A write that lands after the sweep is in no log.
+                    None if ledger.is_sealed(term) => continue,
+                    None => return Err(format!("{key} has a pointer to nothing: {record:?}")),
                 }
             }
+            let commit = record.commit().expect("a node writes intact commits");
+            if let Reply { state: Some((state, _)), error: None, .. } =
+                Reply::parse(&commit.receipt.reply)
+            {
+                // A retry may make the same state again in a later epoch.
+                let txid = self.made_by.entry((record.name, state)).or_insert(record.txid);
+                *txid = record.txid.min(*txid);
+            }
         }
+        Ok(())
     }
 
     pub fn is_durable(&mut self, ledger: &Ledger, name: &EntityName, state: State) -> Finding {

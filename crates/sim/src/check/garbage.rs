@@ -13,9 +13,10 @@ pub fn is_collected(ledger: &Ledger, alive: &[TermId]) -> Finding {
     let listed: Vec<_> = ledger.members.iter().filter(|term| !alive.contains(term)).collect();
     require(listed.is_empty(), || format!("the dead terms {listed:?} are not swept"))?;
     let segments = ledger.segments.keys().map(|&(term, _)| term);
-    let mut writers = segments.chain(ledger.packs.keys().filter_map(|key| term_of(key)));
+    let others = ledger.packs.keys().chain(ledger.overflow.keys());
+    let mut writers = segments.chain(others.filter_map(|key| term_of(key)));
     if let Some(term) = writers.find(|&term| ledger.is_sealed(term)) {
-        return Err(format!("the sweep of {term} left a segment or a pack"));
+        return Err(format!("the sweep of {term} left a segment, a pack or an overflow object"));
     }
     if let Some(layer) = ledger.layers.iter().find(|key| !ledger.refers_to(key)) {
         return Err(format!("{layer} is an orphan"));

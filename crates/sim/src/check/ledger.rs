@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
-    Cell, Damage, EntityName, EntityRecord, Slot, Stored, TermId, TermRecord, TermState, TxId, keys,
+    Cell, Damage, EntityName, EntityRecord, LogRecord, Slot, Stored, TermId, TermRecord, TermState,
+    TxId, keys,
 };
 
 /// One write or deletion that has taken effect.
@@ -18,6 +20,7 @@ pub enum Change<'a> {
     Seal(TermId, Cell),
     Pack(&'a str, Index),
     Layer(&'a str),
+    Overflow(&'a str),
     Member(TermId),
     Fleet,
     Deletion(&'a str),
@@ -46,6 +49,7 @@ impl<'a> Change<'a> {
             }
             Some("packs") => Self::Pack(key, Index::decode(bytes)?),
             Some("layers") => Self::Layer(key),
+            Some("overflow") => Self::Overflow(key),
             Some("members") => Self::Member(term()?),
             Some(keys::FLEET) => Self::Fleet,
             _ => return Err(Damage::Misplaced),
@@ -63,8 +67,17 @@ fn cell_of(key: &str) -> Option<(TermId, Cell)> {
         .filter(|_| key.starts_with("log/"))
 }
 
+pub fn records_in(index: &Index, bundle: &Bytes) -> impl Iterator<Item = LogRecord> {
+    index.runs.iter().flat_map(|(run, place)| {
+        let records = run.records(bundle.slice(place.start as usize..place.end as usize));
+        records.expect("a node writes intact bundles")
+    })
+}
+
 pub struct Bundle {
     pub runs: Vec<Run>,
+    /// Those of its records that point to overflow objects.
+    pub pointers: Vec<LogRecord>,
 }
 
 #[derive(Default)]
@@ -81,12 +94,15 @@ pub struct Ledger {
     pub seals: BTreeSet<(TermId, Cell)>,
     pub packs: BTreeMap<String, Bundle>,
     pub layers: BTreeSet<String>,
+    pub overflow: BTreeMap<String, Bytes>,
 }
 
 impl Ledger {
-    pub fn apply(&mut self, change: Change<'_>, now: Duration) {
-        let bundle =
-            |index: Index| Bundle { runs: index.runs.into_iter().map(|(run, _)| run).collect() };
+    pub fn apply(&mut self, change: Change<'_>, bytes: &Bytes, now: Duration) {
+        let bundle = |index: Index| Bundle {
+            pointers: records_in(&index, bytes).filter(|it| it.overflow().is_some()).collect(),
+            runs: index.runs.into_iter().map(|(run, _)| run).collect(),
+        };
         match change {
             Change::Entity(record) => drop(self.entities.insert(record.name.clone(), record)),
             Change::Birth(name) => drop(self.births.insert(name)),
@@ -108,6 +124,7 @@ impl Ledger {
             }
             Change::Pack(key, index) => drop(self.packs.insert(key.to_owned(), bundle(index))),
             Change::Layer(key) => drop(self.layers.insert(key.to_owned())),
+            Change::Overflow(key) => drop(self.overflow.insert(key.to_owned(), bytes.clone())),
             Change::Member(term) => drop(self.members.insert(term)),
             Change::Fleet => {}
             Change::Deletion(key) => {
@@ -119,6 +136,7 @@ impl Ledger {
                 }
                 self.packs.remove(key);
                 self.layers.remove(key);
+                self.overflow.remove(key);
             }
         }
     }
@@ -156,13 +174,27 @@ impl Ledger {
         let packs = term.packs.iter().filter_map(|pack| self.packs.get(&keys::pack(pack.id)));
         let tail = self.segments_from(term.member.term, term.floor).map(|(_, segment)| segment);
         let tail = tail.take_while(|_| term.state < TermState::Fenced);
-        let runs = packs.chain(tail).flat_map(|bundle| &bundle.runs);
+        let bundles: Vec<_> = packs.chain(tail).collect();
+        let runs = bundles.iter().flat_map(|bundle| &bundle.runs);
         let runs = runs.filter(|run| run.epoch == entity.epoch && run.name == *name);
         let spans: BTreeSet<_> = runs.map(|run| (run.first, run.last)).collect();
         let extend = |end: TxId, (first, last): (TxId, TxId)| {
             if first <= end.next() { end.max(last) } else { end }
         };
-        spans.into_iter().fold(entity.txid, extend)
+        let pointers = bundles.iter().flat_map(|bundle| &bundle.pointers);
+        let dangling = pointers.filter(|pointer| {
+            (pointer.epoch, &pointer.name) == (entity.epoch, name)
+                && pointer.txid > entity.txid
+                && self.objects_of(term.member.term, pointer).is_none()
+        });
+        let end = spans.into_iter().fold(entity.txid, extend);
+        dangling.map(|pointer| TxId(pointer.txid.0 - 1)).fold(end, TxId::min)
+    }
+
+    /// What a pointer in `term`'s log points to, if all of it is there.
+    pub fn objects_of(&self, term: TermId, pointer: &LogRecord) -> Option<Vec<Bytes>> {
+        let object = |number| self.overflow.get(&keys::overflow_object(term, number)).cloned();
+        pointer.overflow()?.objects().map(object).collect()
     }
 
     /// Whether a record that is in the bucket now depends on this object.
@@ -172,6 +204,8 @@ impl Ledger {
             Some("layers") => self.entities.values().any(|entity| {
                 entity.layers.iter().any(|layer| keys::layer(&entity.name, layer.id) == key)
             }),
+            // Whether a commit that is still needed points to it shows in what is `recoverable`.
+            Some("overflow") => false,
             Some("packs") => term.is_some_and(|t| t.packs.iter().any(|p| keys::pack(p.id) == key)),
             // Until the seal ends, even a needless segment is the condition of the next write.
             Some("log") => term.is_some_and(|term| {

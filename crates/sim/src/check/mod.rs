@@ -87,7 +87,7 @@ impl Audit {
 
     pub(crate) fn handle_preload(&self, key: &str, bytes: &Bytes) {
         let change = Change::of_write(key, bytes).expect("what is preloaded is intact");
-        self.books.lock().ledger.apply(change, self.sim.now());
+        self.books.lock().ledger.apply(change, bytes, self.sim.now());
     }
 
     pub(crate) fn handle_delete(&self, from: Machine, key: &str) {
@@ -131,16 +131,18 @@ impl Audit {
             }
         }
         if books.is_stopped {
-            return books.ledger.apply(change, sim.now());
+            return books.ledger.apply(change, bytes, sim.now());
         }
         for (rule, check) in rules::RULES {
             sim.uphold(rule, check(&books.ledger, &change));
         }
-        books.durability.note(&change, bytes);
+        let finding = books.durability.note(&books.ledger, key, &change, bytes);
+        sim.uphold("a pointer comes after what it points to", finding);
         books.fencing.note(&books.ledger, &change, sim.now());
-        let is_record = matches!(change, Change::Entity(_) | Change::Term(_));
-        books.ledger.apply(change, sim.now());
-        if is_record {
+        let may_lose = matches!(change, Change::Entity(_) | Change::Term(_))
+            || matches!(change, Change::Deletion(key) if key.starts_with("overflow/"));
+        books.ledger.apply(change, bytes, sim.now());
+        if may_lose {
             sim.uphold("what is durable stays so", books.durability.nothing_is_lost(&books.ledger));
         }
     }

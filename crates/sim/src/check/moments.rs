@@ -21,6 +21,7 @@ pub enum Moment {
     SealFinished,
     Swept,
     PackWritten,
+    OverflowWritten,
     Claimed,
     /// A claim from a sealed term whose log held commits.
     Inherited,
@@ -70,6 +71,7 @@ pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
         Change::Seal(..) => Moment::SealPlaced,
         Change::Pack(..) => Moment::PackWritten,
         Change::Layer(_) => Moment::LayerWritten,
+        Change::Overflow(_) => Moment::OverflowWritten,
         Change::Deletion(key) if key.starts_with("layers/") => Moment::LayerDeleted,
         Change::Deletion(_) | Change::Birth(_) | Change::Member(_) | Change::Fleet => {
             return Vec::new();

@@ -57,11 +57,14 @@ fn contents(stage: &Stage, key: &str) -> Vec<Bytes> {
             let records = runs.flat_map(|(run, place)| {
                 run.records(stored.slice(place.start as usize..place.end as usize)).unwrap()
             });
-            let commits = records.map(|record| record.commit().unwrap());
+            let inline = records.filter(|record| record.overflow().is_none());
+            let commits = inline.map(|record| record.commit().unwrap());
             commits.flat_map(|commit| [commit.changes, commit.receipt.reply]).collect()
         }
         // A layer belongs to one entity, and cannot be read without the record that named it.
         "layers" if key.starts_with(&keys::layers(&name(DOOMED))) => vec![SECRET.into()],
+        // Only the doomed database makes commits this large.
+        "overflow" => vec![SECRET.into()],
         _ => vec![stored],
     }
 }

@@ -8,6 +8,7 @@ mod deletion;
 mod failover;
 mod garbage;
 mod heirs;
+mod large;
 mod newer;
 mod partitions;
 mod ring;
