@@ -73,7 +73,7 @@ impl Sim {
         *trace = xxhash_rust::xxh3::xxh3_64_with_seed(bytes, *trace);
     }
 
-    pub(crate) fn expect_damage(&self) {
+    pub fn expect_damage(&self) {
         self.report().is_tampered = true;
     }
 

@@ -40,6 +40,8 @@ impl Rig {
     {
         let output = Arc::new(Mutex::new(None));
         let begin = |sim: Sim| {
+            // Every story here damages objects or messages, and a node is right to say so.
+            sim.expect_damage();
             let (bucket, network) = (Bucket::new(&sim, objects), Network::new(&sim));
             let (story, output) = (story(Self { sim, bucket, network }), output.clone());
             async move {
