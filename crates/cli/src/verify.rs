@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use futures::{StreamExt, stream};
 use indicatif::{HumanBytes, ProgressBar};
 use roost_format::{EntityName, keys};
-use roost_node::{Damaged, Failure, Inspector, Names, StoredState, Verdict};
+use roost_node::{Damaged, Failure, Inspector, Names, StoredState, TermVerdict, Verdict};
 use rusqlite::{Connection, ErrorCode};
 use serde::Serialize;
 use serde_json::json;
@@ -20,9 +20,9 @@ use crate::output::{Output, count, one_line};
 const OBJECTS_REMEMBERED: usize = 100_000;
 
 /// A sound verdict is easily taken to mean more than it does.
-const CAVEAT: &str = "This shows that the objects agree with each other. It cannot show that a copy of the bucket is complete,
-unless every node was stopped while the copy was made: a database that was asleep or not yet created when its
-record was copied may have had later commits, of which the copy has no trace.";
+const CAVEAT: &str =
+    "This shows that the objects agree with each other. It cannot show that a copy of the bucket is
+complete, unless every node was stopped while the copy was made.";
 
 const EXAMPLES: &str = "It writes nothing to the bucket, and prints a line for each thing that is wrong. Each database is
 rebuilt in TMPDIR, with the commits that are still in a log, for SQLite's integrity check.
@@ -44,6 +44,9 @@ pub struct Args {
     /// How many databases to check at once
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=1024))]
     jobs: u16,
+    /// Accept that this many wakes are counted by no database's record, as after one was given up
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    lost_wakes: u64,
     #[command(flatten)]
     pace: Pace,
 }
@@ -100,19 +103,24 @@ async fn check(args: &Args, inspector: &Inspector, report: &mut Report) -> Resul
         Err(damaged) => report.add(&Finding::of(damaged, None))?,
     }
     if let Some(name) = &args.db {
-        let (state, findings) = check_database(inspector, name.clone(), args.quick).await?;
+        let verdict = inspector.check_entity(name).await;
+        let (state, findings) =
+            check_database(inspector, name.clone(), verdict, args.quick).await?;
         if findings.is_empty() && !state.as_ref().is_some_and(StoredState::exists) {
             return Err(Failure::no_database(name).into());
         }
         return report.add_database(state, &findings);
     }
+    // The terms are read first, so a running fleet can only add to the databases' count.
+    let mut uncounted_wakes = 0_u64;
     let mut terms = inspector.terms(None).await;
     while let Some(&last) = terms.last() {
         let mut checks =
             stream::iter(terms).map(|term| inspector.check_term(term)).buffered(args.jobs.into());
-        while let Some(found) = checks.next().await {
+        while let Some(TermVerdict { wakes, damaged }) = checks.next().await {
             report.totals.terms += 1;
-            found.into_iter().try_for_each(|damaged| report.add_from_term(damaged))?;
+            uncounted_wakes = uncounted_wakes.saturating_add(wakes);
+            damaged.into_iter().try_for_each(|damaged| report.add_from_term(damaged))?;
         }
         terms = inspector.terms(Some(last)).await;
     }
@@ -123,11 +131,21 @@ async fn check(args: &Args, inspector: &Inspector, report: &mut Report) -> Resul
     });
     let contradicted = std::mem::take(&mut report.contradicted);
     let names = pages.flatten().filter(|name| std::future::ready(!contradicted.contains(name)));
-    let checks = names.map(|name| check_database(inspector, name, args.quick));
+    let checks = names.map(async |name| {
+        let verdict = inspector.check_entity(&name).await;
+        let wakes = verdict.state.as_ref().map_or(0, |state| state.record.wakes);
+        (wakes, check_database(inspector, name, verdict, args.quick).await)
+    });
     let mut checks = std::pin::pin!(checks.buffer_unordered(args.jobs.into()));
-    while let Some(checked) = checks.next().await {
+    while let Some((wakes, checked)) = checks.next().await {
         let (state, findings) = checked?;
+        uncounted_wakes = uncounted_wakes.saturating_sub(wakes);
         report.add_database(state, &findings)?;
+    }
+    // A database whose record cannot be used has not been counted.
+    let are_all_counted = report.totals.damaged_databases + report.totals.unchecked == 0;
+    if are_all_counted && uncounted_wakes > args.lost_wakes {
+        report.add(&Finding::of_lost_wakes(uncounted_wakes))?;
     }
     Ok(())
 }
@@ -135,9 +153,9 @@ async fn check(args: &Args, inspector: &Inspector, report: &mut Report) -> Resul
 async fn check_database(
     inspector: &Inspector,
     name: EntityName,
+    Verdict { state, damaged }: Verdict,
     quick: bool,
 ) -> Result<(Option<StoredState>, Vec<Finding>)> {
-    let Verdict { state, damaged } = inspector.check_entity(&name).await;
     let state = match state {
         Some(state) if state.exists() && damaged.is_empty() && !quick => state,
         state => {
@@ -205,6 +223,15 @@ impl Finding {
             object: Some(key),
             problem: damage.to_string(),
         }
+    }
+
+    fn of_lost_wakes(wakes: u64) -> Self {
+        let problem = format!(
+            "the terms count {} more than the databases do, so some database's record is missing or \
+             older than the logs, as in a copy of a running fleet; --lost-wakes {wakes} accepts that",
+            count(wakes, "wake")
+        );
+        Self { damaged: true, database: None, object: Some(keys::ENTITIES.into()), problem }
     }
 
     fn line(&self) -> String {

@@ -36,6 +36,9 @@ pub struct EntityRecord {
     pub page_count: u32,
     /// Numbers the records that `owner` has written, of all its databases. See [`Superseded`](crate::Superseded).
     pub serial: u64,
+    /// How many claims have given it an owner. See [`TermRecord::wakes`](crate::TermRecord::wakes).
+    #[serde(deserialize_with = "crate::ids::count")]
+    pub wakes: u64,
     /// Newest first.
     pub layers: Vec<LayerRef>,
     /// Hottest first.
@@ -59,6 +62,7 @@ impl EntityRecord {
             is_void_if_empty: false,
             page_count: 0,
             serial: 0,
+            wakes: 0,
             layers: Vec::new(),
             pages: Vec::new(),
             receipts: Vec::new(),

@@ -48,6 +48,10 @@ pub struct TermRecord {
     pub losses: Vec<Loss>,
     /// The database records that need commits which the log has dropped.
     pub superseded: Superseded,
+    /// How many claims the term has won. Each is counted in its database's record first, and neither
+    /// kind of record is ever deleted. So if all terms count more than all databases do, some
+    /// database's record is an older copy, although nothing else may be left to show it.
+    pub wakes: u64,
     /// Once it is no longer open: why.
     pub seal_note: Option<SealNote>,
 }
@@ -73,6 +77,7 @@ impl TermRecord {
             seals: Vec::new(),
             losses: Vec::new(),
             superseded: Superseded::default(),
+            wakes: 0,
             seal_note: None,
         }
     }

@@ -22,7 +22,8 @@ pub mod world;
 pub use config::Config;
 pub use files::Export;
 pub use inspector::{
-    Holder, Inspector, LayerOutline, Listing, ListingQuery, Names, Outline, StoredState, Verdict,
+    Holder, Inspector, LayerOutline, Listing, ListingQuery, Names, Outline, StoredState,
+    TermVerdict, Verdict,
 };
 pub use node::Node;
 pub use observe::{

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roost_format::{Damage, EntityName, EntityRecord, Epoch, Superseded, TermId, TxId};
+use roost_format::{Damage, EntityName, EntityRecord, Epoch, Superseded, TermId, TermRecord, TxId};
 
 /// The newest commit that a log holds of each database.
 #[derive(Default)]
@@ -59,11 +59,12 @@ impl Custody {
     }
 }
 
-/// An owner's account of the records that it has written, from which it publishes [`Superseded`].
+/// An owner's account of the records that it has written, by which an older copy of one can be told.
 #[derive(Default)]
 pub struct Serials {
     next: u64,
     in_use: BTreeSet<u64>,
+    wakes: u64,
 }
 
 impl Serials {
@@ -80,8 +81,14 @@ impl Serials {
         self.in_use.remove(&serial);
     }
 
-    pub fn superseded(&self) -> Superseded {
-        Superseded::all_but(self.in_use.iter().copied(), self.next)
+    /// A claim has won.
+    pub fn count_wake(&mut self) {
+        self.wakes += 1;
+    }
+
+    pub fn publish_in(&self, term: &mut TermRecord) {
+        term.superseded = Superseded::all_but(self.in_use.iter().copied(), self.next);
+        term.wakes = self.wakes;
     }
 }
 

@@ -57,6 +57,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
         is_void_if_empty: old.record.is_void_if_empty,
         page_count: cut.page_count,
         serial: if then == Then::Keep { term.serials.lock().issue() } else { 0 },
+        wakes: old.record.wakes,
         layers: Vec::new(),
         pages: hottest_first(&old, pack_pages(&term.tasks, changed).await, cut.page_count),
         receipts: resident.receipt_blocks(base.first_inline_block..end_block),

@@ -214,13 +214,20 @@ async fn read_record_or_mark(
 async fn take(term: &Term, record: &mut EntityRecord, when: Condition) -> Option<Version> {
     let own_earlier = (record.owner == Some(term.id)).then_some(record.serial);
     (record.owner, record.serial) = (Some(term.id), term.serials.lock().issue());
-    let (version, replaced) = match swap(&term.node, Purpose::Claim, record, when).await {
-        Written::Won(version) => (Some(version), own_earlier),
+    record.wakes += 1;
+    let written = swap(&term.node, Purpose::Claim, record, when).await;
+    let mut serials = term.serials.lock();
+    match written {
+        Written::Won(version) => {
+            own_earlier.inspect(|&serial| serials.retire(serial));
+            serials.count_wake();
+            return Some(version);
+        }
+        Written::Lost(Some(_)) => serials.retire(record.serial),
         // Finding nothing there does not show that no copy of ours has landed.
-        Written::Lost(found) => (None, found.map(|_| record.serial)),
-    };
-    replaced.inspect(|&serial| term.serials.lock().retire(serial));
-    version
+        Written::Lost(None) => {}
+    }
+    None
 }
 
 /// The swap that begins a new epoch.

@@ -26,6 +26,12 @@ pub struct Verdict {
     pub damaged: Vec<Damaged>,
 }
 
+pub struct TermVerdict {
+    /// The claims that it has won, each of which a database's record must have counted too.
+    pub wakes: u64,
+    pub damaged: Vec<Damaged>,
+}
+
 impl Inspector {
     /// False if no node has ever run here.
     pub async fn check_fleet(&self) -> Result<bool, Damaged> {
@@ -39,11 +45,12 @@ impl Inspector {
 
     /// The term's record, its packs, its segments from the floor on, and that each database with
     /// commits in those has a record which is no older than they are.
-    pub async fn check_term(&self, term: TermId) -> Vec<Damaged> {
-        self.try_to_check_term(term).await.unwrap_or_else(|its_record| vec![its_record])
+    pub async fn check_term(&self, term: TermId) -> TermVerdict {
+        let unreadable = |its_record| TermVerdict { wakes: 0, damaged: vec![its_record] };
+        self.try_to_check_term(term).await.unwrap_or_else(unreadable)
     }
 
-    async fn try_to_check_term(&self, term: TermId) -> Result<Vec<Damaged>, Damaged> {
+    async fn try_to_check_term(&self, term: TermId) -> Result<TermVerdict, Damaged> {
         let log = self.log(term).await?;
         let in_cell = |(slot, damage)| Damaged { key: log.record.key_of(slot), damage };
         let mut found: Vec<_> = log.damage().into_iter().map(in_cell).collect();
@@ -62,7 +69,7 @@ impl Inspector {
             newest.iter().map(|(name, logged)| self.check_custody(name, logged, term)).collect();
         let checked: Vec<_> = stream::iter(checks).buffered(RECORDS_AT_ONCE).collect().await;
         found.extend(checked.into_iter().flatten());
-        Ok(found)
+        Ok(TermVerdict { wakes: log.record.wakes, damaged: found })
     }
 
     async fn check_custody(

@@ -19,7 +19,7 @@ use roost_format::{
     Damage, EntityName, EntityRecord, LayerId, PAGE_BYTES, PackedPage, TermId, keys,
 };
 
-pub use self::check::Verdict;
+pub use self::check::{TermVerdict, Verdict};
 pub use self::listing::{Listing, ListingQuery, Names};
 use self::log::Log;
 pub use self::outline::{Holder, LayerOutline, Outline};

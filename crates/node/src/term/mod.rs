@@ -159,7 +159,7 @@ impl Term {
             let (mut record, version) = self.lease.published();
             let (look, remembered) = self.log.recall(record.floor);
             // What is remembered leaves out the commits that were checkpointed since the last renewal.
-            record.superseded = self.serials.lock().superseded();
+            self.serials.lock().publish_in(&mut record);
             (leads.record, leads.look, leads.remembered) =
                 (Some((record, version)), Some(look), remembered);
         }

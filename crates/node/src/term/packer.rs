@@ -89,8 +89,7 @@ pub(super) async fn roll_packs(term: Arc<Term>) {
         let references: Vec<_> = packs.iter().flat_map(|pack| &pack.objects).copied().collect();
         let needed = references.iter().map(|pack| pack.id.number).collect();
         // After the needless commits were dropped, so that it covers every checkpoint that made them so.
-        let superseded = term.serials.lock().superseded();
-        term.lease.amend(|record| record.superseded = superseded);
+        term.lease.amend(|record| term.serials.lock().publish_in(record));
         term.lease.publish(|record| (record.packs, record.floor) = (references, floor)).await;
         term.log.handle_published(floor, term.node.store.bytes_per_s());
         *term.packs.lock() = Series { written: packs_written, needed };

@@ -193,6 +193,23 @@ async fn verify_refuses_a_copy_whose_records_are_older_than_its_log() {
 }
 
 #[tokio::test]
+async fn verify_notices_an_older_record_of_which_no_log_has_a_trace() {
+    let mut fleet = Fleet::start(1).await;
+    let (objects, record) = (fleet.objects(), keys::entity(&"a".parse().unwrap()));
+    fleet.import_notes("a", 1).await;
+    let older = objects.get(&record).await;
+    // An import goes through no log, and leaves its database asleep.
+    fleet.import_notes("a", 2).await;
+    fleet.signal(0, Signal::TERM);
+    assert!(fleet.exits_cleanly(0).await);
+    fleet.roost(&["verify"]).await.ok();
+
+    objects.set(&record, older).await;
+    assert_eq!(fleet.damaged_objects().await, [keys::ENTITIES]);
+    fleet.roost(&["verify", "--lost-wakes=1"]).await.ok();
+}
+
+#[tokio::test]
 async fn verify_finds_a_database_that_only_sqlite_can_tell_is_damaged() {
     let mut fleet = Fleet::start_with_flags(1, &["--sqlite-vec"]).await;
     let schema = "CREATE VIRTUAL TABLE texts USING fts5(body); INSERT INTO texts VALUES ('hello'); \

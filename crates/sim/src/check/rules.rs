@@ -8,12 +8,13 @@ use super::{Finding, require};
 
 type Checker = fn(&Ledger, &Change<'_>) -> Finding;
 
-pub const RULES: [(&str, Checker); 11] = [
+pub const RULES: [(&str, Checker); 12] = [
     ("an epoch is taken only from a released, sealed or own term", claims),
     ("a record holds only what is durable, and a claim all of it", checkpoints),
     ("no two versions of a record have the same bytes", revisions),
     ("a record names only what is there", references),
     ("a term never says that the record in the bucket is superseded", supersession),
+    ("a wake is counted by its database before its term", wakes),
     ("an owner changes layers only of an entity that it lists as untidy", tidiness),
     ("a birth mark comes after its record, and before its entity sleeps", births),
     ("nothing that a record names is deleted, nor a seal", deletions),
@@ -98,6 +99,15 @@ fn supersession(ledger: &Ledger, change: &Change<'_>) -> Finding {
         }
         _ => Ok(()),
     }
+}
+
+/// Otherwise `verify` would take a sound bucket for a torn copy.
+fn wakes(ledger: &Ledger, change: &Change<'_>) -> Finding {
+    let Change::Term(new) = change else { return Ok(()) };
+    let others = ledger.terms.values().filter(|term| term.member.term != new.member.term);
+    let by_terms = new.wakes + others.map(|term| term.wakes).sum::<u64>();
+    let by_databases: u64 = ledger.entities.values().map(|record| record.wakes).sum();
+    require(by_terms <= by_databases, || format!("{by_terms} against {by_databases}"))
 }
 
 /// Otherwise a death at the wrong moment leaves an orphan, which few runs would come upon.
