@@ -5,31 +5,29 @@ use roost_format::keys;
 use roost_node::Config;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
+use roost_sim::world::BucketFault::{DeniesKeys, ShortListings};
 use roost_sim::world::{BucketFault, Cut, InForce, Machine};
 
 use crate::damage::{expect_damage, replace_the_node};
 use crate::stage::{ROW, Stage, config, name, play, seconds, sleepy};
 
 const DATABASES: usize = 4;
-/// What the bucket says is not there. A record and its birth mark together make a database look unused.
-const HIDDEN: [&[&str]; 8] = [
-    &["entities/", "births/"],
-    &["entities/"],
-    &["terms/"],
-    &[],
-    &["packs/"],
-    &["log/"],
-    &["layers/"],
-    &[""],
+/// A record and its birth mark together make a database look unused. Short listings come apart,
+/// because they hide the dead term from its sweeper, which then meets none of the other lies.
+const LIES: [&[BucketFault]; 9] = [
+    &[DeniesKeys("entities/"), DeniesKeys("births/")],
+    &[DeniesKeys("entities/")],
+    &[DeniesKeys("terms/")],
+    &[DeniesKeys("packs/")],
+    &[DeniesKeys("log/")],
+    &[DeniesKeys("layers/")],
+    &[DeniesKeys("")],
+    &[ShortListings],
+    &[ShortListings, DeniesKeys("")],
 ];
 
-/// Reads miss what is under these prefixes, and listings miss anything at all.
-fn hide(stage: &Stage, prefixes: &[&'static str]) -> Vec<InForce> {
-    let denials = prefixes.iter().map(|at| BucketFault::DeniesKeys(at));
-    denials
-        .chain([BucketFault::ShortListings])
-        .map(|fault| stage.bucket.inject(None, fault))
-        .collect()
+fn tell(stage: &Stage, lies: &[BucketFault]) -> Vec<InForce> {
+    lies.iter().map(|&lie| stage.bucket.inject(None, lie)).collect()
 }
 
 /// Leaves commits in layers, in records, in packs and in segments.
@@ -65,7 +63,7 @@ fn damage_reports(stage: &Stage, machine: Machine) -> u64 {
 
 #[test]
 fn a_failover_loses_nothing_while_the_bucket_denies_what_it_holds() {
-    for prefixes in HIDDEN {
+    for lies in LIES {
         for is_from_the_start in [true, false] {
             play(2, drowsy(), move |stage| async move {
                 fill(&stage).await;
@@ -75,12 +73,12 @@ fn a_failover_loses_nothing_while_the_bucket_denies_what_it_holds() {
                 if !is_from_the_start {
                     sealed.await;
                 }
-                let hidden = hide(&stage, prefixes);
+                let lying = tell(&stage, lies);
                 // The others are left to the sweep.
                 keep_asking(&stage, DATABASES / 2).await;
-                drop(hidden);
+                drop(lying);
                 let is_swept = || stage.bucket.keys(&packs).is_empty();
-                assert!(stage.sim.eventually(seconds(600), is_swept).await, "{prefixes:?}");
+                assert!(stage.sim.eventually(seconds(600), is_swept).await, "{lies:?}");
                 stage.read_back(DATABASES).await;
             });
         }
@@ -89,13 +87,13 @@ fn a_failover_loses_nothing_while_the_bucket_denies_what_it_holds() {
 
 #[test]
 fn a_running_fleet_gives_no_wrong_answer_while_the_bucket_denies_what_it_holds() {
-    for prefixes in HIDDEN {
+    for lies in LIES {
         for nodes in [1, 3] {
             play(nodes, drowsy(), move |stage| async move {
                 fill(&stage).await;
-                let hidden = hide(&stage, prefixes);
+                let lying = tell(&stage, lies);
                 keep_asking(&stage, DATABASES).await;
-                drop(hidden);
+                drop(lying);
                 stage.write_all(DATABASES, Manner::DOGGED).await;
                 stage.read_back(DATABASES).await;
             });
