@@ -133,6 +133,12 @@ impl Index {
     }
 }
 
+/// Whether these bytes are as long as their own index says. The records are not checked.
+pub fn is_whole(bundle: &[u8]) -> bool {
+    let reaches = |(_, place): &(Run, Range<u64>)| place.end <= bundle.len() as u64;
+    Index::decode(bundle).is_ok_and(|index| index.runs.last().is_none_or(reaches))
+}
+
 /// Where a bundle's index ends.
 pub fn head_bytes(bundle: &[u8]) -> Result<u64, Damage> {
     Ok(index_place(bundle)?.end as u64)

@@ -223,9 +223,11 @@ async fn take(term: &Term, record: &mut EntityRecord, when: Condition) -> Option
             serials.count_wake();
             return Some(version);
         }
-        Written::Lost(Some(_)) => serials.retire(record.serial),
-        // Finding nothing there does not show that no copy of ours has landed.
-        Written::Lost(None) => {}
+        Written::Lost(Some(found)) if EntityRecord::decode(&found.bytes).is_ok() => {
+            serials.retire(record.serial);
+        }
+        // Only another record in its place shows that no copy of ours is there.
+        Written::Lost(_) => {}
     }
     None
 }

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -21,6 +22,8 @@ use crate::request::Damaged;
 use crate::store::{Purpose, Written};
 use crate::term::write_pack;
 use crate::world::{Condition, Instant, Object};
+
+const READ_AGAIN: Duration = Duration::from_millis(250);
 
 /// What a holder need not read back from its own log.
 #[derive(Default)]
@@ -133,7 +136,14 @@ impl Taker<'_> {
         };
         loop {
             let when = match held {
-                Held::Content(content) => return content,
+                Held::Content(content) if self.is_as_stored(&key, &content).await => {
+                    return content;
+                }
+                Held::Content(_) => {
+                    self.node.tasks.sleep_about(READ_AGAIN).await;
+                    held = self.read(slot, &key).await;
+                    continue;
+                }
                 Held::Nothing(_) if broken!(NoSeal) => return bundle::seal(),
                 Held::Nothing(when) => when,
             };
@@ -142,6 +152,16 @@ impl Taker<'_> {
                 // The write of an earlier round may land first, and then the slot is still free.
                 Written::Lost(instead) => self.judge(slot, instead),
             };
+        }
+    }
+
+    /// A seal records damage for good, so it must be the object's and not the reply's. A proxy can cut
+    /// an object short or put a page in its place, but the reply to a range states its own length.
+    async fn is_as_stored(&self, key: &str, content: &Bytes) -> bool {
+        bundle::is_whole(content) || {
+            let and_one_more = Some(0..content.len() as u64 + 1);
+            let again = self.node.store.get(Purpose::Seal, key, and_one_more).await;
+            again.is_some_and(|again| again.bytes == content)
         }
     }
 

@@ -5,7 +5,7 @@ use roost_format::keys;
 use roost_node::Config;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::BucketFault::{DeniesKeys, ShortListings};
+use roost_sim::world::BucketFault::{CutsObjects, DeniesKeys, ShortListings};
 use roost_sim::world::{BucketFault, Cut, InForce, Machine};
 
 use crate::damage::{expect_damage, replace_the_node};
@@ -14,7 +14,7 @@ use crate::stage::{ROW, Stage, config, name, play, seconds, sleepy};
 const DATABASES: usize = 4;
 /// A record and its birth mark together make a database look unused. Short listings come apart,
 /// because they hide the dead term from its sweeper, which then meets none of the other lies.
-const LIES: [&[BucketFault]; 9] = [
+const LIES: [&[BucketFault]; 12] = [
     &[DeniesKeys("entities/"), DeniesKeys("births/")],
     &[DeniesKeys("entities/")],
     &[DeniesKeys("terms/")],
@@ -22,6 +22,9 @@ const LIES: [&[BucketFault]; 9] = [
     &[DeniesKeys("log/")],
     &[DeniesKeys("layers/")],
     &[DeniesKeys("")],
+    &[CutsObjects("log/")],
+    &[CutsObjects("entities/")],
+    &[CutsObjects("")],
     &[ShortListings],
     &[ShortListings, DeniesKeys("")],
 ];

@@ -38,6 +38,9 @@ pub enum BucketFault {
     ShortListings,
     /// Reads under this prefix get the store's own "no such key". Writes see what is there.
     DeniesKeys(&'static str),
+    /// A proxy passes on half of each object under this prefix, as if that were all. It cannot do so
+    /// with a range, whose reply states its own length.
+    CutsObjects(&'static str),
 }
 
 /// The requests that a fault picks out.

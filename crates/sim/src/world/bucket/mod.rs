@@ -118,7 +118,7 @@ impl Bucket {
     }
 
     pub fn inject(&self, on: Option<Machine>, fault: BucketFault) -> InForce {
-        if matches!(fault, BucketFault::DeniesKeys(_)) {
+        if matches!(fault, BucketFault::DeniesKeys(_) | BucketFault::CutsObjects(_)) {
             self.0.sim.expect_damage();
         }
         self.0.faults.add(&self.0.sim, Injected { on, fault, at: self.0.sim.now() })

@@ -11,7 +11,7 @@ use roost_node::world::{
     self, BoxFuture, BucketError, Condition, Lane, Line, Object, Progress, Put, Version,
 };
 
-use super::{BucketRequest, Refuser, Shared, Verb, object};
+use super::{BucketFault, BucketRequest, Refuser, Shared, Verb, object};
 use crate::record::Logs;
 use crate::sim::Process;
 use crate::world::Machine;
@@ -99,9 +99,13 @@ impl world::Bucket for Port {
         range: Option<Range<u64>>,
         progress: Progress,
     ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
-        let wanted = key.to_owned();
+        let (from, wanted) = (self.machine, key.to_owned());
         let sent = self.send(Verb::Get, key, 0, progress, move |bucket| {
-            bucket.get(&wanted, range).map(|found| (found.clone(), found.bytes.len()))
+            let cuts = |it| matches!(it, BucketFault::CutsObjects(at) if wanted.starts_with(at));
+            let is_cut = range.is_none() && bucket.has_fault(from, cuts);
+            let mut found = bucket.get(&wanted, range)?;
+            found.bytes.truncate(found.bytes.len() / if is_cut { 2 } else { 1 });
+            Ok((found.clone(), found.bytes.len()))
         });
         let judge = |mishap: Mishap| match mishap.verdict(Request::Read) {
             Verdict::Done => Ok(Some(object(STRANGERS_PAGE.into()))),
