@@ -16,6 +16,7 @@ When you add a file, add its line here.
 
 - [record-as-head](record-as-head.md): A database's record holds its hot pages, so that it wakes in one read.
 - [garbage](garbage.md): Noticing a missing record, and collecting what a dead node left.
+- [absence](absence.md): What "not found" proves, and noticing a record that is older than its log.
 - [scans](scans.md): Reading ahead, for scans of more than the caches hold.
 - [whole-databases](whole-databases.md): Delete, export, import and fork are each atomic.
 
