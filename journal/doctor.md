@@ -34,13 +34,13 @@ On the test bucket with no latency (`--broken-create-fraction`, `--broken-swap-f
 | 1% of creates and of swaps | 25 | 60 |
 | 1% of creates | | 60 |
 | 1% of swaps | | 60 |
-| 0.1% of swaps | | 34 (38 expected) |
+| 0.1% of swaps | | 34, and 42 in a second round (38 expected) |
 
 So a rarer flaw still passes, and the output says how rare. The test bucket's flaw does not depend on timing. A real one would, and four writers give it fewer chances in each race than eight.
 A run on a sound bucket takes 9 s with no latency, 18 s with `cloud`, and 35 s if the store allows only 300 writes a second (with `--samples 10`).
 
 **Two false alarms** came up on sound buckets. On one limited to 80 writes a second, the races used up its burst, and the latency test that followed took the 503s for a broken store;
-it now runs first. And 3 runs of 170 on a faulty bucket said that most requests failed. We suspected ports and pooled connections. In fact the test object is random bytes,
+it now runs first, and the clean-up halves a batch of deletes that fails. And 3 runs of 170 on a faulty bucket said that most requests failed. We suspected ports and pooled connections. In fact the test object is random bytes,
 and the client takes an object that begins with `<` or `{` for a proxy's error page. It now begins with a zero.
 
 ## SeaweedFS
