@@ -52,9 +52,8 @@ fn main() -> ExitCode {
     roost_engine::Recycler::keep_freed_memory_longer();
     let cli = Cli::parse();
     // The client commands say what went wrong in their own words.
-    if !matches!(cli.command, Command::Client(_)) {
-        logs::to_stderr(cli.command.log_format());
-    }
+    let has_log = !matches!(cli.command, Command::Client(_));
+    let log = has_log.then(|| logs::to_stderr(cli.command.log_format()));
     if cli.exit_with_stdin {
         stop::exit_with_stdin();
     }
@@ -65,11 +64,11 @@ fn main() -> ExitCode {
         Command::Token(args) => token::run(args),
         Command::Bucket(args) => roost_bucket::run(args),
     };
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+    if let Some(log) = log {
+        if let Err(error) = &result {
+            log.say(format!("error: {error:#}"));
         }
+        log.wait_until_written();
     }
+    if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -137,7 +137,8 @@ async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
     let listener = client_port.listen(max_clients).context("cannot listen for clients")?;
     let clients = roost_api::Server::start(listener, node.clone(), security.guard, security.tls);
     tracing::info!(name, clients = %client_address, peers = %peer_address, bucket = %args.place.bucket, "serving");
-    writeln!(stdout(), "listening on {client_address}").ok();
+    // Standard output may be as blocked as the log.
+    std::thread::spawn(move || writeln!(stdout(), "listening on {client_address}"));
     tokio::spawn(report_settings(args.place.bucket.clone(), args.place.endpoint.clone()));
 
     stop.next().await;

@@ -3,6 +3,7 @@
 mod any_node;
 mod bad_input;
 mod batons;
+mod blocked_log;
 mod client_commands;
 mod commands;
 mod doctor;

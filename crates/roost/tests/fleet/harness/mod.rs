@@ -24,7 +24,7 @@ pub use self::issuer::Issuer;
 pub use self::socket::{Socket, execute};
 
 /// Long enough for a failover on a small, busy machine. Only a failing test waits this long.
-const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE: Duration = Duration::from_secs(90);
 
 pub fn roost() -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_roost"));
