@@ -42,6 +42,19 @@ impl Fleet {
     pub fn new(sim: &Sim, config: Config, climate: Climate) -> Arc<Self> {
         let audit = Audit::new(sim);
         let (bucket, network) = (Bucket::new(sim, audit.clone(), climate), Network::new(sim));
+        Self::on(sim, config, bucket, network, audit)
+    }
+
+    /// A second fleet on the same network, with a copy of the bucket and no nodes yet. Its audit
+    /// checks nothing, since it has not seen the bucket's past.
+    pub fn on_a_copy(&self) -> Arc<Self> {
+        let audit = Audit::new(&self.sim);
+        audit.stop();
+        let bucket = self.bucket.copy(audit.clone());
+        Self::on(&self.sim, self.config.clone(), bucket, self.network.clone(), audit)
+    }
+
+    fn on(sim: &Sim, config: Config, bucket: Bucket, network: Network, audit: Audit) -> Arc<Self> {
         let (disks, running, draining) = Default::default();
         Arc::new(Self {
             sim: sim.clone(),

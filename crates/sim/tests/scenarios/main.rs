@@ -2,6 +2,7 @@
 
 mod absence;
 mod backlog;
+mod copies;
 mod cost;
 mod damage;
 mod deletion;

@@ -76,6 +76,13 @@ where
 }
 
 impl Stage {
+    /// The value of one series of a node's metrics.
+    pub fn metric(&self, machine: Machine, series: &str) -> f64 {
+        let metrics = self.node(machine).unwrap().metrics();
+        let value = metrics.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
+        value.unwrap().parse().unwrap()
+    }
+
     pub fn times(&self, moment: Moment) -> u64 {
         self.sim.times_reached(&format!("step: {moment:?}"))
     }

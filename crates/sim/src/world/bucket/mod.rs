@@ -147,6 +147,14 @@ impl Bucket {
         }
     }
 
+    /// Another bucket, with the objects that this one has now.
+    pub(crate) fn copy(&self, audit: Audit) -> Self {
+        let copy = Self::new(&self.0.sim, audit, *self.0.climate.lock());
+        let objects = self.0.objects.lock();
+        copy.preload(objects.iter().map(|(key, it)| (key.clone(), it.bytes.clone())).collect());
+        copy
+    }
+
     /// Changes an object behind everyone's back, or with `None` removes it. It ends the audit.
     pub fn tamper(&self, key: &str, change: impl FnOnce(Vec<u8>) -> Option<Vec<u8>>) {
         self.0.audit.stop();

@@ -1,0 +1,131 @@
+//! A restore drill: nodes run on a copy of the bucket, on the same network as the original's.
+
+use std::collections::BTreeSet;
+
+use futures::future::{join, join_all};
+use roost_sim::Fleet;
+use roost_sim::clients::Manner;
+use roost_sim::world::{BucketFault, Cut, Machine, Verb};
+use serde_json::json;
+
+use crate::stage::{ROUND_TRIP, Stage, config, pipeline, play, seconds};
+
+const ENTITIES: usize = 20;
+const DRILL: [Machine; 2] = [Machine(10), Machine(11)];
+
+/// The reply's text, or nothing if the request failed.
+async fn run(fleet: &Fleet, via: Machine, entity: usize, sql: &str) -> String {
+    let body = json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}]}).to_string();
+    let reply = fleet.request(via, pipeline(entity, body)).await;
+    String::from_utf8(reply.unwrap_or_default().into()).unwrap()
+}
+
+/// Every term that some node of the fleet takes for a member.
+fn terms(fleet: &Fleet) -> BTreeSet<String> {
+    let nodes = fleet.running().into_iter().filter_map(|machine| fleet.node(machine));
+    nodes.flat_map(|node| node.fleet().nodes).map(|member| member.term).collect()
+}
+
+/// Changes every database of the copy from its nodes' first moment, while the original is in use.
+/// The copy must serve within 20 s, and the original must not notice, except to count it.
+async fn drill(stage: &Stage, copy: &Fleet, machines: &[Machine]) {
+    let (before, live) = (terms(stage), stage.running()[0]);
+    machines.iter().for_each(|&machine| drop(copy.start(machine)));
+    let mark = async |entity: usize| {
+        let via = machines[entity % machines.len()];
+        while run(copy, via, entity, "CREATE TABLE IF NOT EXISTS drill (x)").await.is_empty() {
+            stage.sim.sleep(ROUND_TRIP).await;
+        }
+    };
+    let marked = stage.sim.within(seconds(20), join_all((0..ENTITIES).map(&mark)));
+    let in_use = async {
+        // Long enough for the copy to seal and sweep the original's terms.
+        for _ in 0..60 {
+            stage.keep_writing(ENTITIES, seconds(1), Manner::once_via(live)).await;
+            assert_eq!(terms(stage), before);
+        }
+    };
+    assert!(join(marked, in_use).await.0.is_some());
+    assert!(copy.has_settled() && stage.has_settled());
+
+    for entity in 0..ENTITIES {
+        let tables = "SELECT group_concat(name) FROM sqlite_schema";
+        assert!(run(copy, machines[0], entity, tables).await.contains("drill"));
+        assert!(!run(stage, live, entity, tables).await.contains("drill"));
+    }
+    // The clients try any address that has been the original's.
+    machines.iter().for_each(|&machine| copy.crash(machine));
+    stage.read_back(ENTITIES).await;
+}
+
+#[test]
+fn a_copy_of_a_running_fleet_becomes_a_fleet_of_its_own_and_both_say_so() {
+    for nodes in [1, 2] {
+        play(3, config(), move |stage| async move {
+            stage.write_all(ENTITIES, Manner::DOGGED).await;
+            drill(&stage, &stage.on_a_copy(), &DRILL[..nodes]).await;
+            assert!(stage.metric(Machine(0), "roost_strangers_total") > 0.0);
+        });
+    }
+}
+
+#[test]
+fn a_copy_of_a_killed_fleet_leaves_it_alone_once_it_is_back_at_the_same_addresses() {
+    play(3, config(), async |stage| {
+        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        let machines = stage.running();
+        machines.iter().for_each(|&machine| stage.crash(machine));
+        let copy = stage.on_a_copy();
+        machines.iter().for_each(|&machine| drop(stage.start(machine)));
+        stage.until(|| stage.has_settled()).await;
+        drill(&stage, &copy, &DRILL).await;
+    });
+}
+
+#[test]
+fn a_copys_node_at_a_dead_nodes_address_is_not_taken_for_it() {
+    play(3, config(), async |stage| {
+        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        let (copy, dead) = (stage.on_a_copy(), Machine(2));
+        stage.crash(dead);
+        // Before the original has noticed, so that its calls, pings and news all arrive here.
+        copy.start(dead);
+        let longest = stage.keep_writing(ENTITIES, seconds(30), Manner::once_via(Machine(0))).await;
+        assert!(longest < seconds(10), "{longest:?}");
+        assert!(terms(&stage).is_disjoint(&terms(&copy)));
+        drill(&stage, &copy, &[dead]).await;
+    });
+}
+
+/// The copy's node cannot reach the owners, so it would go through the node that it can reach.
+#[test]
+fn a_relay_carries_nothing_for_a_copys_node() {
+    play(3, config(), async |stage| {
+        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        let _cuts = stage.network.split(&DRILL, &[Machine(1), Machine(2)], Cut::Unroutable);
+        drill(&stage, &stage.on_a_copy(), &DRILL).await;
+    });
+}
+
+/// Its log does not land, so it seals nobody, and goes on taking the original for its fleet.
+#[test]
+fn a_copys_node_that_keeps_calling_costs_the_original_two_reads_a_minute() {
+    play(1, config(), async |stage| {
+        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        let copy = stage.on_a_copy();
+        let _stall = copy.bucket.inject(None, BucketFault::StallUnder("log/"));
+        copy.start(DRILL[0]);
+        let pester = async |entity| {
+            loop {
+                run(&copy, DRILL[0], entity, "CREATE TABLE IF NOT EXISTS drill (x)").await;
+                stage.sim.sleep(ROUND_TRIP).await;
+            }
+        };
+        let minute = stage.sim.within(seconds(59), join_all((0..ENTITIES).map(&pester)));
+        let mut reads = stage.bucket.requests_during(minute).await;
+        let ours = stage.bucket.keys("terms/");
+        reads.retain(|read| read.verb == Verb::Get && read.key.starts_with("terms/"));
+        reads.retain(|read| !ours.contains(&read.key));
+        assert_eq!(reads.len(), 2);
+    });
+}
