@@ -8,6 +8,7 @@ const STATES = {
   overloaded: ["overloaded", "warn", "It refuses some requests."],
   draining: ["draining", "warn", "It is shutting down."],
   joining: ["joining", "warn", "It has no term, and only forwards."],
+  cannot_dial: ["cannot dial", "bad", "Its peers reach it, but it reaches none of them."],
   no_proof: ["no proof", "bad", "Its writes to the bucket are not landing."],
   silent: ["silent", "bad", "It did not answer within a second."],
 };

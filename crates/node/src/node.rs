@@ -20,6 +20,7 @@ use crate::cache::Caches;
 use crate::config::Config;
 use crate::entity::{self, Prefetcher};
 use crate::files::Transfers;
+use crate::fleet::dialling::{self, Outbound};
 use crate::fleet::envelope::{self, Envelope, Reply};
 use crate::fleet::identity::Identities;
 use crate::fleet::messages::{Call, Ending, Message, Outcome, Pong, Sql, Work};
@@ -48,6 +49,7 @@ pub(crate) struct Shared {
     pub engine: Engine,
     pub roster: Roster,
     pub identities: Identities,
+    pub outbound: Outbound,
     pub caches: Caches,
     pub estates: Estates,
     pub prefetcher: Prefetcher,
@@ -84,6 +86,7 @@ impl Node {
             network: world.network,
             roster: Roster::default(),
             identities: Identities::default(),
+            outbound: Outbound::default(),
             estates: Estates::default(),
             prefetcher: Prefetcher::default(),
             windows: Windows::default(),
@@ -99,6 +102,7 @@ impl Node {
         node.tasks.spawn(Lane::Log, backlog::send_markers(node.clone()));
         node.tasks.spawn(Lane::Background, entity::prefetch(node.clone()));
         node.tasks.spawn(Lane::Background, observe::keep_history(node.clone()));
+        node.tasks.spawn(Lane::Requests, dialling::watch(node.clone()));
         node.tasks.spawn(Lane::Log, membership::follow(node.clone()));
         node.tasks.spawn(Lane::Log, node.clone().hold_terms());
         Ok(Self(node))
@@ -162,7 +166,7 @@ impl Node {
 
     pub async fn answer_peer(&self, envelope: Bytes, hang_up: HangUp) -> Bytes {
         let node = &self.0;
-        let Envelope { to, message, .. } = match envelope::open(node, &envelope).await {
+        let Envelope { from, to, message } = match envelope::open(node, &envelope).await {
             Ok(opened) => opened,
             Err(refusal) => return refusal.into(),
         };
@@ -186,6 +190,7 @@ impl Node {
                 Reply::of(&Box::pin(entity::orphans::remove_as_owner(node, &name, layers)).await)
             }
             Message::Ping => {
+                dialling::note_ping(node, from);
                 let term = node.term();
                 Reply::of(&Pong {
                     term: term.as_ref().map(|term| term.id),
@@ -214,7 +219,7 @@ impl Node {
     /// Whether a client would do well to send its requests here.
     pub fn is_ready(&self) -> bool {
         let is_serving = |term: Arc<Term>| term.log.is_proven() && !term.admission.is_closed();
-        self.0.term().is_some_and(is_serving)
+        self.0.term().is_some_and(is_serving) && !self.0.outbound.is_blocked()
     }
 
     /// Gives up this node's entities for good. It goes on forwarding requests.

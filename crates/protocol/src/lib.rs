@@ -3,6 +3,7 @@
 pub mod budget;
 mod claim_pace;
 pub mod custody;
+pub mod dialling;
 pub mod intake;
 pub mod latency;
 pub mod log;

@@ -97,7 +97,10 @@ fn read_reply<T: DeserializeOwned>(
     reply: &[u8],
 ) -> Result<T, CallError> {
     match decode(reply).ok_or(CallError::Broken)? {
-        Ok(answer) => Ok(answer),
+        Ok(answer) => {
+            node.outbound.note_answer();
+            Ok(answer)
+        }
         Err(Refusal::Misaddressed(Some(other))) if standing(node, other) == Standing::Member => {
             Err(CallError::Replaced)
         }

@@ -1,5 +1,6 @@
 //! The other nodes: who they are and how to reach them.
 
+pub(crate) mod dialling;
 pub(crate) mod envelope;
 pub(crate) mod identity;
 pub(crate) mod membership;

@@ -104,6 +104,10 @@ impl Journey<'_> {
         loop {
             let roster_changed = self.node.roster.changed.notified();
             if let Some(peer) = self.next_peer() {
+                let is_remote = peer.member.address != self.node.config.address;
+                if is_remote && self.node.outbound.is_blocked() && !self.in_doubt {
+                    return Err(Failure::retry("This node cannot dial its peers, so use another"));
+                }
                 let outcome = self.attempt(&peer).await;
                 // Its answer told us the time on its clock, so the same hop will do better.
                 if matches!(outcome, Outcome::Late) && !std::mem::replace(&mut was_late, true) {

@@ -16,6 +16,8 @@ pub enum State {
     Overloaded,
     /// Its log's writes are not landing, so it answers for none of its entities.
     NoProof,
+    /// Its peers reach it and its databases, but it cannot forward its clients' requests.
+    CannotDial,
     Draining,
     /// It has no term, and only forwards.
     Joining,
@@ -43,6 +45,7 @@ impl State {
             _ if node.is_draining() => Self::Draining,
             None => Self::Joining,
             Some(term) if !term.log.is_proven() => Self::NoProof,
+            Some(_) if node.outbound.is_blocked() => Self::CannotDial,
             Some(term) if term.entities.is_backlogged() => Self::Overloaded,
             Some(_) if node.lines.is_overloaded() => Self::Overloaded,
             Some(_) => Self::Serving,
@@ -96,7 +99,7 @@ fn gauges(node: &Shared) -> Registry {
     let is_ready = matches!(state, State::Serving | State::Overloaded);
     gauge(
         "roost_ready",
-        "1 if the node holds a term, has a proof and is not draining.",
+        "1 if the node holds a term, has a proof, can dial its peers and is not draining.",
         flag(is_ready),
     );
     gauge("roost_overloaded", "1 while the node refuses work.", flag(state == State::Overloaded));

@@ -44,6 +44,8 @@ struct Shared {
     listeners: Mutex<BTreeMap<Machine, (Process, Node)>>,
     /// Each is one way: from, to.
     cuts: Faults<(Machine, Machine, Cut)>,
+    /// The same, but they let answers pass, as a firewall that tracks connections does.
+    blocked_dials: Faults<(Machine, Machine, Cut)>,
     /// The chance that a message is slow, and the same that its connection breaks.
     trouble: Mutex<f64>,
     /// With `None`, it is drawn for each call.
@@ -52,13 +54,25 @@ struct Shared {
 
 impl Network {
     pub(crate) fn new(sim: &Sim) -> Self {
-        let (listeners, cuts, trouble, dropped) = Default::default();
-        Self(Arc::new(Shared { sim: sim.clone(), listeners, cuts, trouble, dropped }))
+        let (listeners, cuts, blocked_dials, trouble, dropped) = Default::default();
+        Self(Arc::new(Shared {
+            sim: sim.clone(),
+            listeners,
+            cuts,
+            blocked_dials,
+            trouble,
+            dropped,
+        }))
     }
 
     /// Cuts one direction only.
     pub fn cut(&self, from: Machine, to: Machine, how: Cut) -> InForce {
         self.0.cuts.add(&self.0.sim, (from, to, how))
+    }
+
+    /// `from` cannot call `to`, but can answer it.
+    pub fn block_dials(&self, from: Machine, to: Machine, how: Cut) -> InForce {
+        self.0.blocked_dials.add(&self.0.sim, (from, to, how))
     }
 
     /// Cuts every link between the two sides, both ways.
@@ -100,7 +114,7 @@ impl Network {
         message: Bytes,
         hang_up: HangUp,
     ) -> Result<Bytes, CallError> {
-        self.travel(from, to).await?;
+        self.travel(from, to, &[&self.0.cuts, &self.0.blocked_dials]).await?;
         let answer = match self.listener(to) {
             None => Err(CallError::Refused),
             Some((process, node)) => {
@@ -111,15 +125,21 @@ impl Network {
                 answer.flatten().ok_or(CallError::Broken)
             }
         };
-        self.travel(to, from).await.or(Err(CallError::Broken))?;
+        self.travel(to, from, &[&self.0.cuts]).await.or(Err(CallError::Broken))?;
         answer
     }
 
-    async fn travel(&self, from: Machine, to: Machine) -> Result<(), CallError> {
+    async fn travel(
+        &self,
+        from: Machine,
+        to: Machine,
+        obstacles: &[&Faults<(Machine, Machine, Cut)>],
+    ) -> Result<(), CallError> {
         let (sim, dice, trouble) = (&self.0.sim, self.0.sim.dice(), *self.0.trouble.lock());
         let longest_s = if dice.chance(trouble) { 5.0 } else { 0.002 };
         sim.sleep(dice.seconds(0.000_1..longest_s)).await;
-        let cut = || self.0.cuts.find(|&(a, b, how)| (a == from && b == to).then_some(how));
+        let on_this_link = |&(a, b, how): &_| (a == from && b == to).then_some(how);
+        let cut = || obstacles.iter().find_map(|cuts| cuts.find(on_this_link));
         let mut breaks = trouble;
         while let Some(how) = cut() {
             breaks = 0.5;

@@ -6,6 +6,7 @@ mod copies;
 mod cost;
 mod damage;
 mod deletion;
+mod dialling;
 mod failover;
 mod garbage;
 mod heirs;
