@@ -1,73 +1,105 @@
 //! The node's disk: scratch files, which are never synced and never outlive the process.
+//!
+//! Any call to a file system may block for ever, even one that opens or closes a file. So all of
+//! them are made on a few threads that do nothing else, and that nothing waits for at exit.
 
 use std::fs::{self, File, TryLockError};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
-use roost_node::world::{BoxFuture, Disk, Lane};
-use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
-
-use crate::Lanes;
+use parking_lot::Mutex;
+use roost_node::world::{BoxFuture, Disk};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
 
 const FILE_NAME: &str = "scratch";
-/// A hung disk fails further operations at once, and their callers turn to the bucket.
+const MAX_THREADS: usize = 16;
+/// Further operations fail at once, and their callers turn to the bucket.
 const MAX_OPERATIONS: usize = 4096;
+/// How long a node's start waits to hear whether its directory is usable.
+const OPEN_LIMIT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
-pub struct ScratchFile {
+pub struct ScratchFile(Arc<Inner>);
+
+struct Inner {
     directory: Arc<Path>,
-    file: Arc<File>,
-    runtime: Handle,
-    operations: Arc<Semaphore>,
+    /// Empty until the disk has let it be opened, which every operation tries.
+    file: OnceLock<File>,
+    threads: Arc<Threads>,
 }
 
 impl ScratchFile {
     /// Takes `directory` for this process alone, and discards what an earlier one left.
-    pub fn open(directory: &Path, lanes: &Lanes) -> io::Result<Self> {
-        fs::create_dir_all(directory)?;
-        // Emptied only once it is ours.
-        let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        let file = options.open(directory.join(FILE_NAME))?;
-        file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => io::Error::other("another node is using it"),
-            TryLockError::Error(error) => error,
-        })?;
-        file.set_len(0)?;
-        Ok(Self {
-            directory: directory.into(),
-            file: Arc::new(file),
-            runtime: lanes.handle(Lane::Requests).clone(),
-            operations: Arc::new(Semaphore::new(MAX_OPERATIONS)),
-        })
+    ///
+    /// It fails if the directory is the wrong one. A disk that is only hung, full or broken is no
+    /// reason not to start.
+    pub async fn open(directory: &Path) -> io::Result<Self> {
+        let (directory, threads) = (directory.into(), Arc::new(Threads::new()?));
+        let scratch = Self(Arc::new(Inner { directory, file: OnceLock::new(), threads }));
+        let opened = timeout(OPEN_LIMIT, scratch.with_file(|_| Ok(()))).await;
+        match opened.unwrap_or_else(|late| Err(late.into())) {
+            Ok(()) => {}
+            Err(error) if is_operators_mistake(&error) => return Err(error),
+            Err(error) => tracing::warn!(%error, "starting without the cache's disk"),
+        }
+        Ok(scratch)
     }
 
-    fn off_thread<T: Send + 'static>(
+    fn with_file<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
     ) -> BoxFuture<'static, io::Result<T>> {
-        let (file, runtime) = (self.file.clone(), self.runtime.clone());
-        let operations = self.operations.clone();
-        Box::pin(async move {
-            let permit = operations
-                .try_acquire_owned()
-                .map_err(|_| io::Error::other("the disk is too far behind"))?;
-            let done = runtime.spawn_blocking(move || {
-                let _permit = permit;
-                operation(&file)
-            });
-            done.await?
-        })
+        let inner = self.0.clone();
+        self.0.threads.clone().run(move || operation(inner.file()?))
+    }
+}
+
+fn is_operators_mistake(error: &io::Error) -> bool {
+    use ErrorKind::{AlreadyExists, NotADirectory, NotFound, PermissionDenied, ResourceBusy};
+    matches!(
+        error.kind(),
+        AlreadyExists | NotADirectory | NotFound | PermissionDenied | ResourceBusy
+    )
+}
+
+impl Inner {
+    fn file(&self) -> io::Result<&File> {
+        if let Some(file) = self.file.get() {
+            return Ok(file);
+        }
+        fs::create_dir_all(&self.directory)?;
+        // Emptied only once it is ours. The lock also lets only one of our own threads get that far.
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false).mode(0o600);
+        let file = options.open(self.directory.join(FILE_NAME))?;
+        file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => {
+                io::Error::new(ErrorKind::ResourceBusy, "another node is using it")
+            }
+            TryLockError::Error(error) => error,
+        })?;
+        file.set_len(0)?;
+        Ok(self.file.get_or_init(|| file))
+    }
+}
+
+impl Drop for Inner {
+    fn drop(&mut self) {
+        if let Some(file) = self.file.take() {
+            self.threads.spawn(|| drop(file));
+        }
     }
 }
 
 impl Disk for ScratchFile {
     fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, io::Result<Bytes>> {
-        self.off_thread(move |file| {
+        self.with_file(move |file| {
             let mut bytes = vec![0; len];
             file.read_exact_at(&mut bytes, offset)?;
             Ok(bytes.into())
@@ -75,31 +107,111 @@ impl Disk for ScratchFile {
     }
 
     fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
-        self.off_thread(move |file| file.write_all_at(&bytes, offset))
+        self.with_file(move |file| file.write_all_at(&bytes, offset))
     }
 
     fn another(&self) -> BoxFuture<'static, io::Result<Arc<dyn Disk>>> {
-        let first = self.clone();
-        self.off_thread(move |_| {
-            let file = Arc::new(tempfile::tempfile_in(&first.directory)?);
-            Ok(Arc::new(Self { file, ..first }) as _)
+        let (directory, threads) = (self.0.directory.clone(), self.0.threads.clone());
+        self.with_file(move |_| {
+            let file = tempfile::tempfile_in(&directory)?.into();
+            Ok(Arc::new(Self(Arc::new(Inner { directory, file, threads }))) as _)
         })
+    }
+}
+
+/// A pool of blocking threads, started when needed. Those of the lanes also look up names, so a
+/// disk that hung there would take the bucket and the peers with it.
+struct Threads {
+    runtime: Option<Runtime>,
+    operations: Arc<Semaphore>,
+}
+
+impl Threads {
+    fn new() -> io::Result<Self> {
+        let mut builder = Builder::new_current_thread();
+        let runtime = builder.thread_name("disk").max_blocking_threads(MAX_THREADS).build()?;
+        Ok(Self { runtime: Some(runtime), operations: Arc::new(Semaphore::new(MAX_OPERATIONS)) })
+    }
+
+    fn spawn(&self, work: impl FnOnce() + Send + 'static) {
+        self.runtime.as_ref().expect("present until dropped").spawn_blocking(work);
+    }
+
+    /// An operation whose caller has left by the time that its turn comes is skipped. The caller
+    /// owns it until then, so the queue of a hung disk does not keep the bytes of old writes.
+    fn run<T: Send + 'static>(
+        self: Arc<Self>,
+        operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> BoxFuture<'static, io::Result<T>> {
+        Box::pin(async move {
+            let permit = self.operations.clone().try_acquire_owned();
+            let permit = permit.map_err(|_| io::Error::other("the disk is too far behind"))?;
+            let (finish, finished) = oneshot::channel();
+            let operation = Arc::new(Mutex::new(Some(operation)));
+            let wanted = Arc::downgrade(&operation);
+            self.spawn(move || {
+                let _permit = permit;
+                if let Some(operation) = wanted.upgrade().and_then(|it| it.lock().take()) {
+                    finish.send(operation()).ok();
+                }
+            });
+            finished.await.map_err(io::Error::other)?
+        })
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.runtime.take().expect("present until dropped").shutdown_background();
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     #[tokio::test]
     async fn a_directory_serves_one_node_at_a_time_and_each_starts_empty() {
         let directory = tempfile::tempdir().unwrap();
-        let open = || ScratchFile::open(directory.path(), &Lanes::shared());
-        let first = open().unwrap();
+        let open = || ScratchFile::open(directory.path());
+        let first = open().await.unwrap();
         first.write(4096, Bytes::from("page")).await.unwrap();
-        assert!(open().is_err());
+        assert!(open().await.is_err());
         assert_eq!(first.read(4096, 4).await.unwrap(), "page");
         drop(first);
-        assert!(open().unwrap().read(4096, 4).await.is_err());
+        // The first is closed on its own threads, a moment later.
+        let second = loop {
+            if let Ok(second) = open().await {
+                break second;
+            }
+        };
+        assert!(second.read(4096, 4).await.is_err());
+    }
+
+    #[test]
+    fn a_hung_disk_holds_up_no_name_look_up_and_skips_what_was_given_up() {
+        let runtime = Builder::new_current_thread().max_blocking_threads(1).enable_all().build();
+        runtime.unwrap().block_on(async {
+            let directory = tempfile::tempdir().unwrap();
+            let disk = ScratchFile::open(directory.path()).await.unwrap();
+            let (recovered, stuck) = (Arc::new(OnceLock::new()), Arc::new(Semaphore::new(0)));
+            for _ in 0..MAX_THREADS {
+                let (recovered, stuck) = (recovered.clone(), stuck.clone());
+                disk.0.threads.spawn(move || {
+                    stuck.add_permits(1);
+                    recovered.wait();
+                });
+            }
+            stuck.acquire_many(MAX_THREADS as u32).await.unwrap().forget();
+            assert!(disk.write(0, Bytes::from("late")).now_or_never().is_none());
+
+            assert!(tokio::net::lookup_host("localhost:1").await.is_ok());
+            recovered.set(()).unwrap();
+            let all_ended = disk.0.threads.operations.acquire_many(MAX_OPERATIONS as u32).await;
+            drop(all_ended);
+            assert_eq!(disk.read(0, 4).await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+        });
     }
 }

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 
 use crate::rest::rest_between_rounds;
 
-/// Threads for disk I/O and name look-ups, started only when needed.
+/// Threads for name look-ups, started only when needed.
 const MAX_BLOCKING_THREADS: usize = 16;
 
 /// More than the engine asks for, so that nothing waits here.

@@ -221,7 +221,7 @@ pub enum CallError {
     Broken,
 }
 
-/// One scratch file. It may fail, fill up or return anything: its reader checks what it gets.
+/// One scratch file. It may hang, fail, fill up or return anything: its reader checks what it gets.
 pub trait Disk: Send + Sync {
     fn read(&self, offset: u64, len: usize) -> BoxFuture<'static, std::io::Result<Bytes>>;
     fn write(&self, offset: u64, bytes: Bytes) -> BoxFuture<'static, std::io::Result<()>>;

@@ -100,7 +100,8 @@ async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
     let name = config.name.clone();
 
     let network = Arc::new(TcpNetwork::new(args.peer_listen.ip(), &lanes));
-    let disk = ScratchFile::open(&args.data, &lanes)
+    let disk = ScratchFile::open(&args.data)
+        .await
         .with_context(|| format!("cannot use the directory {}", args.data.display()))?;
     let unusable = || format!("cannot use the bucket {}", args.place.bucket);
     let Place { bucket, endpoint } = &args.place;

@@ -1,6 +1,7 @@
 //! What a node keeps of the bucket's contents. All of it can be lost at any time, at the cost of time alone.
 
 mod disk;
+mod guard;
 
 use std::hash::Hash;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tokio::sync::Semaphore;
 pub(crate) use self::disk::{DiskCache, DiskPlace};
 use crate::config::Config;
 use crate::request::Damaged;
+use crate::tasks::Tasks;
 use crate::world::Disk;
 
 /// Fixed, like the hash, so that a simulation evicts the same entries on any machine.
@@ -81,13 +83,13 @@ pub(crate) struct CacheUsage {
 }
 
 impl Caches {
-    pub fn new(config: &Config, disk: Arc<dyn Disk>) -> Self {
+    pub fn new(config: &Config, disk: Arc<dyn Disk>, tasks: &Tasks) -> Self {
         let pages = config.page_cache_bytes() / PAGE_BYTES as u64;
         let block_bytes = config.block_cache_bytes().max(MIN_BLOCK_CACHE_BYTES);
         Self {
             pages: new(pages as usize, pages, quick_cache::UnitWeighter),
             blocks: new((block_bytes >> 17) as usize, block_bytes, ByLength),
-            disk: DiskCache::new(disk, config.disk_bytes),
+            disk: DiskCache::new(disk, config.disk_bytes, tasks),
             scans: Arc::new(Semaphore::new(SCANS_AT_ONCE)),
             sources: AtomicU64::new(0),
         }

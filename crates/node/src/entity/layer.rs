@@ -149,9 +149,9 @@ impl Layer {
         let pick = |span: Span| -> Result<Vec<_>, _> {
             positions.iter().map(|&position| self.page_in(&span, position)).collect()
         };
-        match self.chunk_from_disk(chunk).await.map(pick) {
-            Some(Ok(intact)) => Ok(intact),
-            _ => pick(self.fetch(chunk..chunk + 1, why).await?),
+        match self.chunk_from_disk(chunk, |span| pick(span).ok()).await {
+            Some(intact) => Ok(intact),
+            None => pick(self.fetch(chunk..chunk + 1, why).await?),
         }
     }
 
@@ -166,6 +166,9 @@ impl Layer {
 
     /// Brings a span to the disk. False if the object is gone or the disk is of no use.
     pub async fn prefetch(&self, span: Range<usize>, why: Purpose) -> bool {
+        if self.node.caches.disk.bypassed().contains(&true) {
+            return false;
+        }
         let Some(span) = self.missing_of(span) else { return true };
         match self.fetch(span, why).await {
             Ok(span) => self.keep_on_disk(&span).await,
@@ -177,7 +180,7 @@ impl Layer {
     pub fn missing_of(&self, mut chunks: Range<usize>) -> Option<Range<usize>> {
         let (on_disk, disk) = (self.on_disk.lock(), &self.node.caches.disk);
         chunks.end = chunks.end.min(on_disk.len());
-        let mut missing = chunks.filter(|&chunk| on_disk[chunk].is_none_or(|at| !disk.holds(at)));
+        let mut missing = chunks.filter(|&chunk| on_disk[chunk].is_none_or(|at| !disk.offers(at)));
         let first = missing.next()?;
         Some(first..missing.next_back().unwrap_or(first) + 1)
     }
@@ -197,26 +200,37 @@ impl Layer {
         let chunk = position / CHUNK_PAGES;
         if extent == Extent::Page {
             let place = self.index.place(position..position + 1);
-            return self.index.verify(position, self.read_disk(chunk, place).await?).ok();
+            let verify = |bytes| self.index.verify(position, bytes).ok();
+            return self.read_disk(chunk, place, verify).await;
         }
-        let span = self.chunk_from_disk(chunk).await?;
         // Damage to the disk must not get as far as memory, where it would be blamed on the bucket.
         let mut positions =
             chunk * CHUNK_PAGES..self.index.page_count().min((chunk + 1) * CHUNK_PAGES);
-        positions.try_for_each(|position| self.page_in(&span, position).map(drop)).ok()?;
+        let verify = |span| positions.all(|at| self.page_in(&span, at).is_ok()).then_some(span);
+        let span = self.chunk_from_disk(chunk, verify).await?;
         self.node.caches.keep_block(BlockKey::Chunk(self.source, chunk), span.bytes.clone());
         self.page_in(&span, position).ok()
     }
 
-    async fn chunk_from_disk(&self, chunk: usize) -> Option<Span> {
-        Some(Span::of_chunk(chunk, self.read_disk(chunk, self.place(chunk..chunk + 1)).await?))
+    async fn chunk_from_disk<T>(
+        &self,
+        chunk: usize,
+        check: impl FnOnce(Span) -> Option<T>,
+    ) -> Option<T> {
+        let check = |bytes| check(Span::of_chunk(chunk, bytes));
+        self.read_disk(chunk, self.place(chunk..chunk + 1), check).await
     }
 
     /// `place` is in the layer's object, and within `chunk`.
-    async fn read_disk(&self, chunk: usize, place: Range<u64>) -> Option<Bytes> {
+    async fn read_disk<T>(
+        &self,
+        chunk: usize,
+        place: Range<u64>,
+        check: impl FnOnce(Bytes) -> Option<T>,
+    ) -> Option<T> {
         let on_disk = self.on_disk.lock()[chunk]?;
         let offset = place.start - self.place(chunk..chunk + 1).start;
-        self.node.caches.disk.read(on_disk, offset, (place.end - place.start) as usize).await
+        self.node.caches.disk.read(on_disk, offset, (place.end - place.start) as usize, check).await
     }
 
     fn keep_on_disk_later(self: &Arc<Self>, span: Span) {

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -12,14 +13,18 @@ use roost_breaks::broken;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::node::Shared;
+use crate::tasks::Tasks;
 use crate::world::{BoxFuture, Disk};
 
 const BLOCK_BYTES: usize = 64 << 10;
+/// Far longer than the cache would wait, because the alternative is to fail the import.
+const DISK_LIMIT: Duration = Duration::from_secs(5);
 
 pub(super) struct Spool {
     /// A small file never needs the disk.
     file: Option<Arc<dyn Disk>>,
     disk: Arc<dyn Disk>,
+    tasks: Tasks,
     len_bytes: u64,
     /// Of each block that is on the disk.
     hashes: Vec<Option<u64>>,
@@ -40,6 +45,7 @@ impl Spool {
         Self {
             file: None,
             disk: node.disk.clone(),
+            tasks: node.tasks.clone(),
             len_bytes: 0,
             hashes: Vec::new(),
             in_memory: Vec::new(),
@@ -57,8 +63,13 @@ impl Spool {
             None => {
                 // It stays set unless we get to the end, since a block may be lost on the way.
                 self.has_failed = true;
-                self.make_room().await?;
-                let block = self.load(number).await?;
+                let tasks = self.tasks.clone();
+                let swap = async {
+                    self.make_room().await?;
+                    self.load(number).await
+                };
+                let block =
+                    tasks.within(DISK_LIMIT, swap).await.ok_or(io::ErrorKind::TimedOut)??;
                 self.has_failed = false;
                 block
             }

@@ -133,6 +133,13 @@ fn gauges(node: &Shared) -> Registry {
     gauges("roost_cache_bytes", "What each cache holds.", "cache", &used);
     let capacity = caches.map(|(cache, fill)| (cache, fill.capacity_bytes as f64));
     gauges("roost_cache_capacity_bytes", "What each cache may hold.", "cache", &capacity);
+    let [reads, writes] = node.caches.disk.bypassed().map(flag);
+    gauges(
+        "roost_disk_bypassed",
+        "1 while the cache goes without its disk, which hung, failed or was slow.",
+        "operations",
+        &[("reads", reads), ("writes", writes)],
+    );
 
     gauge("process_resident_memory_bytes", "Resident memory.", levels.memory_bytes as f64);
     register(&registry, Counter::new("process_cpu_seconds_total", "User and system time."))

@@ -7,6 +7,7 @@ mod cost;
 mod damage;
 mod deletion;
 mod dialling;
+mod disks;
 mod failover;
 mod garbage;
 mod heirs;
