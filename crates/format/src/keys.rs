@@ -3,6 +3,7 @@
 use crate::{Cell, EntityName, Epoch, LayerId, PackId, TermId};
 
 pub const FLEET: &str = "fleet";
+pub const QUARANTINE: &str = "quarantine";
 pub const MEMBERS: &str = "members/";
 pub const TERMS: &str = "terms/";
 pub const ENTITIES: &str = "entities/";

@@ -5,6 +5,7 @@ pub mod bundle;
 mod changes;
 mod commit;
 mod compress;
+mod crash;
 mod entity;
 mod envelope;
 mod ids;
@@ -21,6 +22,10 @@ mod term;
 
 pub use changes::{BadChanges, Changes, ChangesBuilder, MAX_CHANGED_PAGES, MAX_CHANGES_BYTES};
 pub use commit::{Commit, LogRecord, Overflow};
+pub use crash::{
+    Activity, Crash, CrashId, CrashRecord, CrashState, Evidence, Fingerprint, Sender, SenderSet,
+    SqlPrint,
+};
 pub use entity::{EntityRecord, MAX_INLINE_BYTES, RecordHead};
 pub use envelope::{Damage, Stored};
 pub use ids::{Epoch, Slot, TermId, TxId};

@@ -13,6 +13,7 @@ pub mod misses;
 pub mod overload;
 pub mod peer_clock;
 pub mod placement;
+pub mod quarantine;
 pub mod receipts;
 pub mod scan;
 pub mod seal;

@@ -1,0 +1,151 @@
+//! `quarantine`: the crashes that SQL has caused, from which every node works out what to refuse.
+//!
+//! It holds no SQL and no token, only hashes, since both are their sender's secrets.
+
+use std::fmt;
+use std::net::{IpAddr, Ipv4Addr};
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{EntityName, Stored};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CrashRecord {
+    pub crashes: Vec<Crash>,
+}
+
+impl Stored for CrashRecord {
+    const KIND: [u8; 4] = *b"crsh";
+}
+
+/// The end of one process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Crash {
+    pub id: CrashId,
+    /// The name of the node that crashed, and its wall clock.
+    pub node: String,
+    pub at_ms: u64,
+    pub evidence: Evidence,
+    pub state: CrashState,
+}
+
+/// Random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CrashId(pub u64);
+
+/// It only moves forward, so two copies of a crash are merged by taking the later state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CrashState {
+    Standing,
+    /// The database that could not be opened has been deleted or replaced. The crash still counts
+    /// against its sender.
+    DatabaseGone,
+    /// By an operator. It is remembered so that an older copy cannot bring the crash back.
+    Lifted,
+}
+
+/// What a thread is doing in SQLite, and for whom.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    pub sender: Sender,
+    pub read_only: bool,
+    pub database: EntityName,
+    pub activity: Activity,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Activity {
+    /// Compiling, running or resetting one statement.
+    Statement(SqlPrint),
+    /// What follows from all the statements of a request: a commit, a rollback, or the close of a
+    /// connection that no other stream has used.
+    Request(SqlPrint),
+    /// Checking a file, whose hash this is.
+    Import(Fingerprint),
+    /// Opening a connection and reading the schema, before any of the sender's SQL.
+    Opening,
+    /// Closing a connection that has served several streams, of these senders.
+    Closing(SenderSet),
+}
+
+/// Recognises SQL when it comes again, whatever its arguments, its key, its baton or its database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SqlPrint {
+    /// Of the text of the statement, or of the texts of the request.
+    pub text: Fingerprint,
+    /// Of the database's schema, and of every text that the connection has been given since this
+    /// stream took it. Only arguments, settings and rows can differ between two runs that agree in it.
+    pub history: Fingerprint,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fingerprint(pub u64);
+
+/// Who answers for a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Sender {
+    /// A hash of the token.
+    Token([u8; 8]),
+    /// The client's, in a fleet without keys.
+    Address(IpAddr),
+}
+
+impl Sender {
+    pub const LOCALHOST: Self = Self::Address(IpAddr::V4(Ipv4Addr::LOCALHOST));
+}
+
+/// A Bloom filter with one hash. It has every sender that was put in, and one in 256 of all others
+/// for each of those.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SenderSet([u64; 4]);
+
+impl SenderSet {
+    pub fn of(sender: Sender) -> Self {
+        let bit = match sender {
+            Sender::Token(hash) => hash[0],
+            Sender::Address(IpAddr::V4(address)) => xxh3_64(&address.octets()) as u8,
+            Sender::Address(IpAddr::V6(address)) => xxh3_64(&address.octets()) as u8,
+        };
+        let mut words = [0; 4];
+        words[usize::from(bit / 64)] = 1 << (bit % 64);
+        Self(words)
+    }
+
+    #[must_use]
+    pub fn union(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] | other.0[word]))
+    }
+
+    pub fn contains(self, sender: Sender) -> bool {
+        self.union(Self::of(sender)) == self
+    }
+}
+
+impl fmt::Display for CrashId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Display for Sender {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Token(hash) => write!(f, "token-{:016x}", u64::from_be_bytes(*hash)),
+            Self::Address(address) => address.fmt(f),
+        }
+    }
+}
+
+impl Activity {
+    /// One word, for people.
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Statement(_) => "statement",
+            Self::Request(_) => "request",
+            Self::Import(_) => "import",
+            Self::Opening => "opening",
+            Self::Closing(_) => "closing",
+        }
+    }
+}

@@ -1,0 +1,130 @@
+use roost_format::SqlPrint;
+
+use super::*;
+
+fn writer(token: u8, database: &str, activity: Activity) -> Evidence {
+    let (sender, database) = (Sender::Token([token; 8]), database.parse().unwrap());
+    Evidence { sender, read_only: false, database, activity }
+}
+
+fn reader(token: u8, database: &str, activity: Activity) -> Evidence {
+    Evidence { read_only: true, ..writer(token, database, activity) }
+}
+
+fn statement(text: u64, history: u64) -> Activity {
+    Activity::Statement(SqlPrint { text: Fingerprint(text), history: Fingerprint(history) })
+}
+
+fn crash(number: u64, evidence: Evidence) -> Crash {
+    let state = CrashState::Standing;
+    Crash { id: CrashId(number), node: "n".into(), at_ms: number, evidence, state }
+}
+
+fn after(evidence: impl IntoIterator<Item = Evidence>) -> Crashes {
+    let mut crashes = Crashes::default();
+    crashes.merge((0..).zip(evidence).map(|(number, evidence)| crash(number, evidence)));
+    crashes
+}
+
+fn refusal(crashes: &Crashes, intended: Evidence) -> Option<Scope> {
+    Holds::of(crashes).check(&intended).err().map(|hold| hold.scope)
+}
+
+#[test]
+fn the_first_guilty_statement_is_held_for_its_sender_alone_on_every_database() {
+    let crashes = after([writer(1, "a", statement(1, 10))]);
+    assert_eq!(refusal(&crashes, writer(1, "b", statement(1, 11))), Some(Scope::Statement));
+    assert_eq!(refusal(&crashes, writer(1, "a", statement(2, 12))), None);
+    assert_eq!(refusal(&crashes, writer(2, "a", statement(1, 10))), None);
+}
+
+#[test]
+fn a_sender_is_held_for_a_second_statement_and_not_for_copies_of_the_first() {
+    let copies = || ["a", "b", "c", "d"].map(|name| writer(1, name, statement(1, 10)));
+    let innocent = || writer(1, "e", statement(3, 30));
+    assert_eq!(refusal(&after(copies()), innocent()), None);
+    let second = writer(1, "a", Activity::Import(Fingerprint(2)));
+    let crashes = after(copies().into_iter().chain([second]));
+    assert_eq!(refusal(&crashes, innocent()), Some(Scope::Sender));
+}
+
+#[test]
+fn a_history_that_crashes_for_two_senders_is_held_for_all() {
+    let crashes = after([writer(1, "a", statement(1, 10)), reader(2, "b", statement(1, 10))]);
+    assert_eq!(refusal(&crashes, writer(3, "c", statement(1, 10))), Some(Scope::Everyone));
+    // The same text means something else under another schema.
+    assert_eq!(refusal(&crashes, writer(3, "c", statement(1, 11))), None);
+}
+
+#[test]
+fn readers_get_nothing_held_against_a_writer() {
+    let crashes = after((1..9).flat_map(|token| {
+        let closing = Activity::Closing(SenderSet::of(Sender::Token([0; 8])));
+        [statement(1, 10), statement(2, 20), closing].map(|what| reader(token, "a", what))
+    }));
+    assert_eq!(refusal(&crashes, reader(9, "a", statement(1, 10))), Some(Scope::Everyone));
+    assert_eq!(refusal(&crashes, writer(0, "a", statement(1, 10))), None);
+}
+
+#[test]
+fn a_database_that_cannot_be_opened_is_held_until_it_is_replaced() {
+    let mut crashes = after([reader(1, "a", Activity::Opening)]);
+    assert_eq!(refusal(&crashes, writer(2, "a", statement(1, 10))), Some(Scope::Database));
+    assert_eq!(refusal(&crashes, reader(1, "b", statement(1, 10))), None);
+    assert_eq!(refusal(&crashes, writer(2, "a", Activity::Import(Fingerprint(1)))), None);
+    crashes.merge(crashes.replacing(&"a".parse().unwrap()));
+    assert_eq!(refusal(&crashes, writer(2, "a", statement(1, 10))), None);
+}
+
+/// Every sequence of six attempts, each with a new text and history, and with a new database or one
+/// that it deletes and makes again.
+#[test]
+fn whatever_one_sender_tries_it_ends_at_most_four_nodes() {
+    let sender = Sender::Token([1; 8]);
+    for mut plan in 0..5u32.pow(6) {
+        let mut crashes = Crashes::default();
+        for step in 0..6 {
+            let (holds, new_name) = (Holds::of(&crashes), format!("db{step}"));
+            let attempt = match plan % 5 {
+                0 => writer(1, &new_name, statement(step, step)),
+                1 => writer(1, &new_name, Activity::Import(Fingerprint(step))),
+                2 => writer(1, &new_name, Activity::Opening),
+                3 => writer(1, "again", Activity::Opening),
+                _ if holds.isolates(sender) => writer(1, &new_name, statement(step, step)),
+                _ => writer(1, &new_name, Activity::Closing(SenderSet::of(sender))),
+            };
+            plan /= 5;
+            if holds.check(&attempt).is_ok() {
+                crashes.merge([crash(step, attempt)]);
+                crashes.merge(crashes.replacing(&"again".parse().unwrap()));
+            }
+        }
+        assert!(crashes.all().len() <= 4, "{crashes:?}");
+    }
+}
+
+#[test]
+fn an_old_copy_does_not_undo_a_lift() {
+    let old = after([writer(1, "a", statement(1, 10)), writer(1, "a", statement(2, 20))]);
+    let mut crashes = old.clone();
+    assert_eq!(crashes.merge(crashes.lifting(|crash| crash.id == CrashId(1))).len(), 1);
+    assert_eq!(crashes.merge(old.all().to_vec()), []);
+    assert_eq!(refusal(&crashes, writer(1, "a", statement(2, 20))), None);
+    assert_eq!(refusal(&crashes, writer(1, "a", statement(1, 10))), Some(Scope::Statement));
+
+    let mut behind = old;
+    behind.merge(crashes.all().to_vec());
+    assert_eq!(behind, crashes);
+}
+
+#[test]
+fn the_list_is_bounded_and_forgets_lifted_crashes_first() {
+    let evidence = |number| writer(number as u8, "a", statement(number, number));
+    let mut crashes = after((0..MAX_CRASHES as u64).map(evidence));
+    crashes.merge(crashes.lifting(|crash| crash.id == CrashId(7)));
+    let has = |crashes: &Crashes, id| crashes.all().iter().any(|crash| crash.id == CrashId(id));
+    crashes.merge([crash(1000, evidence(0))]);
+    assert!(has(&crashes, 0) && !has(&crashes, 7));
+    crashes.merge([crash(1001, evidence(1))]);
+    assert!(!has(&crashes, 0) && crashes.all().len() == MAX_CRASHES);
+}
