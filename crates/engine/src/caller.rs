@@ -2,15 +2,18 @@
 
 use std::fmt;
 
+use roost_format::{Activity, EntityName, Evidence, Sender};
 use serde::{Deserialize, Serialize};
 
-/// Callers that differ share no baton and no idempotency key, so neither can take over the other's
+/// Callers that differ in subject or role share no baton and no idempotency key, so neither can take over the other's
 /// stream or be given the other's reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caller {
     pub subject: Subject,
     /// Its statements may not write, and never take the writer's turn.
     pub read_only: bool,
+    /// Who is quarantined if its SQL crashes a node. Batons and keys do not depend on it.
+    pub sender: Sender,
 }
 
 /// A hash of the name of whoever holds a token. It outlasts the token, so that a request repeated
@@ -28,8 +31,13 @@ impl Subject {
 }
 
 impl Caller {
-    /// Everyone, in a fleet without keys.
-    pub const ANY_WRITER: Self = Self { subject: Subject::NOBODY, read_only: false };
+    /// A client on this machine, in a fleet without keys.
+    pub const ANY_WRITER: Self =
+        Self { subject: Subject::NOBODY, read_only: false, sender: Sender::LOCALHOST };
+
+    pub fn evidence(self, database: EntityName, activity: Activity) -> Evidence {
+        Evidence { sender: self.sender, read_only: self.read_only, database, activity }
+    }
 
     /// Of one length, so that it can be hashed with other things unambiguously.
     pub fn to_bytes(self) -> [u8; 17] {

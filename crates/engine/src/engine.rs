@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use roost_format::{EntityName, Epoch, TxId};
 use roost_hrana::{Endpoint, Pipeline, Sql, StreamRequest};
+use roost_protocol::quarantine::Holds;
 use tokio::sync::Semaphore;
 
 use crate::allowance::Allowances;
+use crate::blame::Hasher;
 use crate::pages::History;
 use crate::stream::{Baton, BatonKey, Hold};
 use crate::{BadRequest, Caller, Database, Environment, ExecuteError, Limits, PageSource, vfs};
@@ -19,6 +22,9 @@ pub struct Engine(pub(crate) Arc<Common>);
 pub(crate) struct Common {
     pub env: Arc<dyn Environment>,
     pub baton_key: BatonKey,
+    pub hasher: Hasher,
+    /// `None` while nothing is in quarantine.
+    pub holds: Mutex<Option<Arc<Holds>>>,
     pub limits: Limits,
     pub request_quota: Semaphore,
     pub held_stream_quota: Arc<Semaphore>,
@@ -34,12 +40,19 @@ impl Engine {
         Self(Arc::new(Common {
             env,
             baton_key: BatonKey::new(baton_key),
+            hasher: Hasher::new(&baton_key),
+            holds: Mutex::default(),
             request_quota: Semaphore::new(limits.requests_per_node),
             held_stream_quota: Arc::new(Semaphore::new(limits.held_streams_per_node)),
             pool_quota: Arc::new(Semaphore::new(limits.pooled_connections_per_node)),
             allowances: Allowances::new(&limits),
             limits,
         }))
+    }
+
+    /// What to refuse from now on.
+    pub fn set_holds(&self, holds: Option<Arc<Holds>>) {
+        *self.0.holds.lock() = holds;
     }
 
     /// As [`Self::parse`], on one of the database's own threads, for a body that would hold up a shared one.

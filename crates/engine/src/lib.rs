@@ -8,9 +8,11 @@
 //! - `sql`: what a statement may do, for how long, and how it is run.
 //! - `pages`: the versions of the database, and one connection's view of them.
 //! - `import`: judging a file that comes from outside.
+//! - `blame`: whose SQL a crash would be put down to, and refusing what is in quarantine.
 //! - `vfs`: SQLite's C interface, and the stacks on which it can wait. All `unsafe` is there.
 
 mod allowance;
+mod blame;
 mod caller;
 mod database;
 mod engine;
@@ -35,4 +37,7 @@ pub use limits::Limits;
 pub use outside::{Environment, PageReader, PageSource, SourceError, Spool};
 pub use pages::Cut;
 pub use stream::{Executed, Write, baton_holds_connection, continues_a_stream};
-pub use vfs::Recycler;
+pub use vfs::{Recycler, report_crash_with};
+
+/// Whether this is a test build, in which SQL can crash the process on purpose.
+pub const HAS_DELIBERATE_CRASHES: bool = cfg!(feature = "deliberate-crashes");

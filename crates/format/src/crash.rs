@@ -70,7 +70,7 @@ pub enum Activity {
 }
 
 /// Recognises SQL when it comes again, whatever its arguments, its key, its baton or its database.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SqlPrint {
     /// Of the text of the statement, or of the texts of the request.
     pub text: Fingerprint,

@@ -9,7 +9,7 @@ mod schema;
 
 use std::sync::Arc;
 
-use roost_format::{Epoch, PAGE_BYTES, Page, PageNo, TxId};
+use roost_format::{Epoch, Evidence, PAGE_BYTES, Page, PageNo, TxId};
 use roost_hrana::ValueRef;
 
 use self::header::Header;
@@ -42,11 +42,12 @@ pub struct Imported<S> {
 }
 
 impl Engine {
-    /// `spare` must be empty.
+    /// `spare` must be empty. If the file crashes SQLite, that is put down to `evidence`.
     pub async fn import<S: Spool + 'static>(
         &self,
         mut file: S,
         mut spare: S,
+        evidence: Option<Evidence>,
     ) -> Result<Imported<S>, ImportError> {
         let header = Header::settle(&mut file).await?;
         let turns = 1 + (header.database_bytes() / BYTES_PER_STATEMENT_TIME) as u32;
@@ -58,6 +59,7 @@ impl Engine {
         let common = engine.0.clone();
         let allowance = self.0.allowances.of_nobody(&self.0.limits);
         let work = move || {
+            let _noted = vfs::note(evidence);
             vfs::go_aside();
             (examine(&engine, (&mut file, &mut spare), &header), file, spare)
         };
@@ -88,7 +90,9 @@ fn examine(
         sql::run_own(file, "PRAGMA ignore_check_constraints = ON")?;
         sql::run_own(file, "PRAGMA cell_size_check = ON")?;
         sql::run_own(file, &format!("PRAGMA cache_size = -{CACHE_KIB}"))?;
-        schema::replay(file, &sql::connect(empty, &Settings::default())?)?;
+        schema::replay(file, &sql::connect(empty, &Settings::default(), false)?)?;
+        #[cfg(feature = "deliberate-crashes")]
+        vfs::deliberate::crash_if_table_exists(file, c"roost_crash_on_import");
         check_integrity(file, "1")?;
         // If the first table that SQLite comes to is a view or a virtual one, it takes the check for
         // a partial one, and leaves out the free pages and the pointer maps. A copy has new ones.

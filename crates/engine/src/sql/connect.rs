@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roost_format::{PAGE_BYTES, TxId};
+use roost_format::{Activity, PAGE_BYTES, TxId};
 
 use super::{Context, Flags, Settings, run_own, schema};
 use crate::database::Shared;
@@ -15,13 +15,26 @@ use crate::{ExecuteError, SourceError};
 const CACHE_PAGES: usize = 64;
 
 /// A connection in autocommit, with a stream's settings and nothing left of any other stream.
-pub fn connect(shared: &Arc<Shared>, settings: &Settings) -> Result<Connection, ExecuteError> {
+/// Unless it `may_share`, it is a new one.
+pub fn connect(
+    shared: &Arc<Shared>,
+    settings: &Settings,
+    may_share: bool,
+) -> Result<Connection, ExecuteError> {
     // It belongs to a connection that this request has given up.
     vfs::take_growth();
-    let connection = match take_pooled(shared, settings.flags()) {
+    let pooled = may_share.then(|| take_pooled(shared, settings.flags())).flatten();
+    let connection = match pooled {
         Some(connection) => connection,
-        None => open(shared)?,
+        None => {
+            // Nothing of the client's may come in here, or it could get the database held.
+            let before = vfs::note_activity(Activity::Opening);
+            let opened = open(shared)?;
+            vfs::note_activity(before);
+            opened
+        }
     };
+    connection.context().trail.begin_stream();
     connection.context().begin_request();
     settings.apply(&connection).map_err(|error| unusable(&connection, error))?;
     Ok(connection)
@@ -52,6 +65,8 @@ fn open(shared: &Arc<Shared>) -> Result<Connection, ExecuteError> {
     }
     let schema = schema::load(&connection).map_err(|error| unusable(&connection, error))?;
     connection.context().schema = schema;
+    #[cfg(feature = "deliberate-crashes")]
+    vfs::deliberate::crash_if_table_exists(&connection, c"roost_crash_on_open");
     connection.context().weigh();
     Ok(connection)
 }

@@ -21,6 +21,7 @@ pub use statement::{
 };
 
 use crate::allowance::Grant;
+use crate::blame::Trail;
 use crate::pages::{SchemaCookie, View};
 use crate::vfs;
 
@@ -39,12 +40,14 @@ pub struct Context {
     /// For what a stream keeps between requests.
     pub kept_memory: Option<Grant>,
     pub flags: Flags,
+    pub trail: Trail,
 }
 
 impl Context {
     pub fn new(view: View) -> Self {
         Self {
             pace: Pace::new(&view),
+            trail: Trail::new(view.shared().engine.hasher),
             view,
             sandbox: sandbox::Sandbox::default(),
             tally: settings::Tally::default(),

@@ -1,6 +1,7 @@
 //! Which of its database's schemas a connection has parsed.
 
 use roost_format::PageNo;
+use roost_hrana::ValueRef;
 
 use super::statement::with_own;
 use crate::pages::{SchemaCookie, View};
@@ -8,14 +9,20 @@ use crate::vfs::{Connection, SqliteError, codes};
 
 const HEADER_BYTES: usize = 100;
 
-/// It has a row even for an empty schema, at which the header can be read from the same snapshot.
-const ROW: &str = "SELECT count(*) FROM main.sqlite_schema";
+/// The first row is there so that even an empty schema has one, at which the header can be read from
+/// the same snapshot.
+const ROWS: &str = "SELECT NULL UNION ALL SELECT sql FROM main.sqlite_schema";
 
 /// Makes SQLite parse the schema, and returns the cookie of that very one.
 pub(super) fn load(connection: &Connection) -> Result<SchemaCookie, SqliteError> {
-    with_own(connection, ROW, |mut row| {
-        row.step()?;
+    with_own(connection, ROWS, |mut rows| {
+        rows.step()?;
         let header = read_header(&mut connection.context().view)?;
+        while rows.step()? {
+            if let Some(ValueRef::Text(text)) = rows.row().next() {
+                connection.context().trail.add_to_schema(text);
+            }
+        }
         Ok(SchemaCookie::of(&header))
     })
 }

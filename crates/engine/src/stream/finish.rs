@@ -11,6 +11,7 @@ use super::runner::{Runner, Status, Trace, check_reply_size};
 use super::table::Answer;
 use super::ticket::{Destination, Ticket};
 use crate::allowance::PIECE_BYTES;
+use crate::blame::Suspect;
 use crate::database::State;
 use crate::pages::Turn;
 use crate::sql::{self, Settings};
@@ -98,6 +99,12 @@ pub fn run(
     ticket: Ticket,
     mut held: Option<Connection>,
 ) -> Result<Executed, ExecuteError> {
+    let engine = &ticket.shared.engine;
+    let (suspect, holds) = (Suspect::new(request, engine.hasher), engine.holds.lock().clone());
+    let _noted = vfs::note(Some(suspect.evidence()));
+    // Here a repeat has been answered already, so what is refused has never run.
+    holds.iter().try_for_each(|holds| suspect.check(holds))?;
+    let may_share = holds.as_ref().is_none_or(|holds| !holds.isolates(request.caller.sender));
     let mut turn: Option<Turn> = None;
     loop {
         let is_fresh = held.is_none();
@@ -112,8 +119,10 @@ pub fn run(
                 connection.context().begin_request();
                 connection
             }
-            None => sql::connect(&ticket.shared, &request.baton.settings)?,
+            None => sql::connect(&ticket.shared, &request.baton.settings, may_share)?,
         };
+        connection.context().trail.begin_request(&suspect);
+        holds.iter().try_for_each(|holds| connection.context().trail.check(&suspect, holds))?;
         connection.context().view.caller_is_read_only = request.caller.read_only;
         if let Some(turn) = turn.take() {
             connection.context().view.give_turn(turn);
@@ -123,8 +132,9 @@ pub fn run(
         let mut reply = Reply::new(request.endpoint, ticket.shared.engine.limits.reply_bytes);
         let runner = Runner::new(&connection, status, is_fresh);
         let trace = runner.run(&request.requests, &mut baton.stored_sql, &mut reply);
+        connection.context().trail.blame_request();
         if !trace.overtaken {
-            return finish(ticket, request.caller, connection, trace, baton, reply);
+            return finish(ticket, request.caller, may_share, connection, trace, baton, reply);
         }
         // Nothing can overtake a run that has the turn from its start.
         turn = connection.context().view.seize_turn();
@@ -134,6 +144,7 @@ pub fn run(
 fn finish(
     ticket: Ticket,
     caller: Caller,
+    may_share: bool,
     connection: Connection,
     trace: Trace,
     mut baton: Baton,
@@ -157,7 +168,11 @@ fn finish(
 
     baton.sequence = baton.sequence.wrapping_add(1);
     baton.settings = settings;
-    let destination = destination(&ticket, &connection, trace.status, baton.sequence, &reply)?;
+    let destination = match destination(&ticket, &connection, trace.status, baton.sequence, &reply)?
+    {
+        Destination::Pool if !may_share => Destination::Nowhere,
+        destination => destination,
+    };
     let shared = &ticket.shared;
     baton.hold = match destination {
         Destination::Stream { id, .. } => {

@@ -134,16 +134,20 @@ impl<'a> Runner<'a> {
         let Statement { sql, args, named_args, want_rows } = statement;
         let sql = text(sql, stored)?;
         let connection = self.connection;
+        vfs::note_activity(connection.context().trail.statement(sql));
         self.statement(|| sql::compile(connection, sql), args, named_args, Some((rows, *want_rows)))
     }
 
     fn sequence(&mut self, script: &str) -> Result<(), Error> {
         sql::check_text(script)?;
+        // Only compiling a script tells its statements apart, so quarantine holds it whole.
+        let activity = self.connection.context().trail.statement(script);
         // With no NUL to end it, SQLite would copy the rest of the script for each statement.
         let script = format!("{script}\0");
         let mut rest = script.as_str();
         let connection = self.connection;
         while rest != "\0" {
+            vfs::note_activity(activity);
             let compile = || {
                 let statement;
                 (statement, rest) = sql::compile_first(connection, rest)?;
@@ -161,6 +165,7 @@ impl<'a> Runner<'a> {
     fn describe(&mut self, sql: &str, reply: &mut Reply) -> Result<(), Error> {
         self.begin_statement()?;
         self.trace.touched_data = true;
+        vfs::note_activity(self.connection.context().trail.statement(sql));
         let compiled = sql::compile_afresh(self.connection, sql);
         let statement = compiled.map_err(|failure| sql::explain(self.connection, failure))?;
         let parameters = 0..statement.parameter_count();
@@ -188,6 +193,7 @@ impl<'a> Runner<'a> {
     }
 
     fn close(&mut self) {
+        self.connection.context().trail.blame_request();
         if !self.connection.is_autocommit() {
             self.own("ROLLBACK");
         }
@@ -221,6 +227,7 @@ impl<'a> Runner<'a> {
             self.connection.context().view.read_only = kind == Kind::Begin { read_only: true };
         }
         let controls = kind.controls_transaction();
+        self.connection.context().trail.handle_compiled(controls);
         let mut writes = kind.may_write();
         let outcome = compiled.and_then(|mut statement| {
             writes = !controls && !statement.is_readonly() && !statement.is_explain();

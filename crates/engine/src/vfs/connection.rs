@@ -9,6 +9,7 @@ use roost_format::PAGE_BYTES;
 use rusqlite::ffi::{self, SQLITE_OK};
 
 use super::arena::Arena;
+use super::crash::{self, Noted};
 use super::file::{File, VFS_NAME};
 use super::hooks;
 use super::statement::StatementCache;
@@ -37,6 +38,8 @@ pub struct Connection {
     pub(super) arena: Arena,
     /// SQLite keeps pointers to it, which would not survive the move of a `Box`.
     context: Rc<RefCell<Context>>,
+    /// Set as it is dropped. Being last, it lasts until all the rest has been freed.
+    closing: Option<Box<Noted>>,
 }
 
 // SAFETY: SQLite lets a connection move between threads, and the `Rc` is never cloned.
@@ -72,7 +75,7 @@ impl Connection {
         // SAFETY: the names are strings. Whatever the result, `db` can be asked for its message.
         let opened = unsafe { ffi::sqlite3_open_v2(file.as_ptr(), &mut db, flags, vfs.as_ptr()) };
         drop(entered);
-        let connection = Self { db, statements: RefCell::default(), arena, context };
+        let connection = Self { db, statements: RefCell::default(), arena, context, closing: None };
         connection.check(opened)?;
         let entered = connection.arena.enter();
 
@@ -96,6 +99,8 @@ impl Connection {
             connection.check(unsafe { hooks::install_vectors(db) })?;
         }
         drop(entered);
+        #[cfg(feature = "deliberate-crashes")]
+        super::deliberate::install(&connection);
         Ok(connection)
     }
 
@@ -168,5 +173,15 @@ pub(super) unsafe fn change_counts(db: *mut ffi::sqlite3) -> ChangeCounts {
     // SAFETY: as the caller promises.
     unsafe {
         ChangeCounts { latest: ffi::sqlite3_changes64(db), total: ffi::sqlite3_total_changes64(db) }
+    }
+}
+
+impl Drop for Connection {
+    /// SQL may have damaged the memory that is about to be freed, and this may be another's thread.
+    fn drop(&mut self) {
+        let evidence = self.context().trail.take_evidence();
+        self.closing = evidence.map(|evidence| Box::new(crash::note(Some(evidence))));
+        #[cfg(feature = "deliberate-crashes")]
+        super::deliberate::crash_if_asked_to_on_close(self);
     }
 }

@@ -144,7 +144,7 @@ impl Fiber<'_> {
     fn pause(&self, pause: Pause) {
         if !self.cancelled.get() {
             let _outside = arena::leave();
-            let began = self.engine.env.now();
+            let (began, _taken_along) = (self.engine.env.now(), super::note(None));
             self.cancelled.set(self.yielder.suspend(pause).is_err());
             self.waited.set(self.waited.get() + self.engine.env.now().saturating_sub(began));
             self.running_since.set(None);
@@ -230,7 +230,7 @@ impl<T> Suspended<T> {
                 swap_current(self.0);
             }
         }
-        let _restore = Restore(current());
+        let _restore = (Restore(current()), super::note(None));
         self.0.as_mut().expect("present until dropped").resume(resume)
     }
 }

@@ -4,6 +4,9 @@
 
 mod arena;
 mod connection;
+mod crash;
+#[cfg(feature = "deliberate-crashes")]
+pub mod deliberate;
 mod fiber;
 mod file;
 mod heap;
@@ -16,6 +19,7 @@ mod statement;
 use std::sync::Once;
 
 pub use connection::{Connection, SqliteError};
+pub use crash::{note, note_activity, report_crash_with};
 pub use fiber::{go_aside, is_aside, is_cancelled, run, wait, waited};
 pub use heap::{allow_overdraft, is_overdrawn, reserve, return_grants, take_growth};
 pub use recycler::Recycler;

@@ -46,7 +46,9 @@ unsafe impl GlobalAlloc for Recycler {
         let class = Class::of(layout);
         let spare = class.and_then(|class| SPARES.try_with(|all| all.0[class.0].pop()).ok()?);
         // SAFETY: neither layout is empty.
-        spare.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, Class::layout)) })
+        spare.unwrap_or_else(|| {
+            checked(unsafe { MiMalloc.alloc(class.map_or(layout, Class::layout)) })
+        })
     }
 
     #[inline(never)]
@@ -63,7 +65,7 @@ unsafe impl GlobalAlloc for Recycler {
         // SAFETY: the layout is as the caller promises, and the block has room for it.
         unsafe {
             if Class::of(layout).is_none() {
-                return MiMalloc.alloc_zeroed(layout);
+                return checked(MiMalloc.alloc_zeroed(layout));
             }
             let block = self.alloc(layout);
             if !block.is_null() {
@@ -78,7 +80,7 @@ unsafe impl GlobalAlloc for Recycler {
         unsafe {
             let new = Layout::from_size_align_unchecked(bytes, old.align());
             match (Class::of(old), Class::of(new)) {
-                (None, None) => MiMalloc.realloc(block, old, bytes),
+                (None, None) => checked(MiMalloc.realloc(block, old, bytes)),
                 (from, to) if from == to => block,
                 _ => {
                     let moved = self.alloc(new);
@@ -91,6 +93,14 @@ unsafe impl GlobalAlloc for Recycler {
             }
         }
     }
+}
+
+/// Rust aborts when the system refuses memory, on whichever thread happened to ask.
+fn checked(block: *mut u8) -> *mut u8 {
+    if block.is_null() {
+        super::crash::withdraw_note();
+    }
+    block
 }
 
 /// The number of a size in the series 64, 80, 96, 112, 128, 160 and so on.

@@ -97,7 +97,7 @@ fn answers(file: &[u8]) -> Vec<Vec<Vec<Value>>> {
 
 async fn import_within(limits: Limits, file: Vec<u8>) -> Result<Vec<u8>, ImportError> {
     let engine = Entity::with_limits(limits).engine.clone();
-    let imported = engine.import(InMemory(file), InMemory::default()).await?;
+    let imported = engine.import(InMemory(file), InMemory::default(), None).await?;
     Ok(imported.spool.0[..imported.page_count as usize * PAGE_BYTES].to_vec())
 }
 

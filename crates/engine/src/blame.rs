@@ -1,0 +1,185 @@
+//! Whose SQL a crash would be put down to, and refusing SQL that one has been put down to.
+//!
+//! SQL is known by a hash of its text, so a retry is the same whatever its arguments, idempotency
+//! key, baton or database. A crash in a statement is that statement's. A crash in a `COMMIT`, in a
+//! `ROLLBACK` or after the last statement comes of what went before, and holding `COMMIT` would stop
+//! all the sender's transactions. So it is put down to the stream's latest request that ran anything
+//! else, taken as a whole.
+//!
+//! The hashes are seeded by the fleet's secret and never shown to a client, so nobody can write SQL
+//! that passes for another's.
+
+use std::collections::BTreeSet;
+
+use roost_format::{Activity, Evidence, Fingerprint, SenderSet, SqlPrint};
+use roost_hrana::{Sql, StreamRequest};
+use roost_protocol::quarantine::{Hold, Holds};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{BadRequest, ExecuteError, Request, vfs};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hasher {
+    seed: u64,
+}
+
+impl Hasher {
+    pub fn new(secret: &[u8; 32]) -> Self {
+        let seed = blake3::derive_key("roost fingerprints", secret);
+        Self { seed: u64::from_le_bytes(*seed.first_chunk().expect("32 bytes")) }
+    }
+
+    /// Of `text` after those that gave `before`. A list of one text is known by that text's fingerprint.
+    pub fn chain(self, before: Fingerprint, text: &[u8]) -> Fingerprint {
+        Fingerprint(xxh3_64_with_seed(text, self.seed ^ before.0))
+    }
+
+    fn of(self, text: &str) -> Fingerprint {
+        self.chain(Fingerprint::default(), text.as_bytes())
+    }
+}
+
+/// A request, as quarantine sees it.
+pub struct Suspect<'a> {
+    request: &'a Request,
+    hasher: Hasher,
+    /// Of all its texts.
+    print: Fingerprint,
+}
+
+impl<'a> Suspect<'a> {
+    pub fn new(request: &'a Request, hasher: Hasher) -> Self {
+        let mut print = Fingerprint::default();
+        for_each_text(request, |text| print = hasher.chain(print, text.as_bytes()));
+        Self { request, hasher, print }
+    }
+
+    /// For the time before it has a connection, and so a history.
+    pub fn evidence(&self) -> Evidence {
+        self.evidence_of(Activity::Request(self.without_history(self.print)))
+    }
+
+    /// The database's name stands in for the history, so that no other database's is matched.
+    fn without_history(&self, text: Fingerprint) -> SqlPrint {
+        SqlPrint { text, history: self.hasher.chain(text, self.request.name.as_str().as_bytes()) }
+    }
+
+    fn evidence_of(&self, activity: Activity) -> Evidence {
+        self.request.caller.evidence(self.request.name.clone(), activity)
+    }
+
+    /// Refuses the whole request, before any of it runs, if any of it is held.
+    pub fn check(&self, holds: &Holds) -> Result<(), Hold> {
+        let mut intended = self.evidence();
+        let mut verdict = holds.check(&intended);
+        for_each_text(self.request, |text| {
+            intended.activity = Activity::Statement(self.without_history(self.hasher.of(text)));
+            verdict = verdict.and_then(|()| holds.check(&intended));
+        });
+        verdict
+    }
+}
+
+/// Every text that the request could run. One that it stores is taken as run, and one that its baton
+/// has stored is visited once.
+fn for_each_text(request: &Request, mut visit: impl FnMut(&str)) {
+    let mut visited = BTreeSet::new();
+    for part in request.requests.iter() {
+        let mut visit_sql = |sql: &Sql| match sql {
+            Sql::Text(text) => visit(text),
+            Sql::Stored(id) => match request.baton.stored_sql.get(id) {
+                Some(text) if visited.insert(*id) => visit(text),
+                _ => {}
+            },
+        };
+        match part {
+            StreamRequest::Execute(statement) => visit_sql(&statement.sql),
+            StreamRequest::Batch(batch) => {
+                batch.steps.iter().for_each(|step| visit_sql(&step.statement.sql));
+            }
+            StreamRequest::Sequence(sql) | StreamRequest::Describe(sql) => visit_sql(sql),
+            StreamRequest::StoreSql { sql, .. } => visit(sql),
+            StreamRequest::CloseSql { .. }
+            | StreamRequest::GetAutocommit
+            | StreamRequest::Close => {}
+        }
+    }
+}
+
+/// What a connection has been used for.
+#[derive(Default)]
+pub struct Trail {
+    hasher: Hasher,
+    /// As it was when the connection was opened. One that changes it is not used by another stream.
+    schema: Fingerprint,
+    /// Who has it now, or had it last.
+    user: Option<Evidence>,
+    request: SqlPrint,
+    /// The stream's latest request that did more than begin or end a transaction.
+    latest_work: Option<SqlPrint>,
+    has_served_others: bool,
+    senders: SenderSet,
+}
+
+impl Trail {
+    pub fn new(hasher: Hasher) -> Self {
+        Self { hasher, ..Self::default() }
+    }
+
+    pub fn add_to_schema(&mut self, text: &[u8]) {
+        self.schema = self.hasher.chain(self.schema, text);
+    }
+
+    pub fn begin_stream(&mut self) {
+        self.has_served_others = self.user.is_some();
+        (self.request.history, self.latest_work) = (self.schema, None);
+    }
+
+    pub fn begin_request(&mut self, suspect: &Suspect<'_>) {
+        let history = self.hasher.chain(self.request.history, &suspect.print.0.to_le_bytes());
+        self.request = SqlPrint { text: suspect.print, history };
+        self.user = Some(suspect.evidence_of(Activity::Request(self.request)));
+        self.senders = self.senders.union(SenderSet::of(suspect.request.caller.sender));
+        self.blame_request();
+    }
+
+    /// Refuses the request if its history is held, or if it would end work that has been held since.
+    pub fn check(&self, suspect: &Suspect<'_>, holds: &Holds) -> Result<(), Hold> {
+        let mut prints = self.latest_work.into_iter().chain([self.request]);
+        prints.try_for_each(|sql| holds.check(&suspect.evidence_of(Activity::Request(sql))))
+    }
+
+    pub fn statement(&self, text: &str) -> Activity {
+        Activity::Statement(SqlPrint { text: self.hasher.of(text), ..self.request })
+    }
+
+    /// Once a statement is compiled, and SQLite has said what it is.
+    pub fn handle_compiled(&mut self, controls_transaction: bool) {
+        if controls_transaction {
+            self.blame_request();
+        } else {
+            self.latest_work = Some(self.request);
+        }
+    }
+
+    pub fn blame_request(&self) {
+        vfs::note_activity(self.aftermath());
+    }
+
+    fn aftermath(&self) -> Activity {
+        Activity::Request(self.latest_work.unwrap_or(self.request))
+    }
+
+    /// Who would answer for a crash as the connection is closed. `None` if it served no request.
+    pub fn take_evidence(&mut self) -> Option<Evidence> {
+        let activity =
+            if self.has_served_others { Activity::Closing(self.senders) } else { self.aftermath() };
+        self.user.take().map(|user| Evidence { activity, ..user })
+    }
+}
+
+impl From<Hold> for ExecuteError {
+    fn from(hold: Hold) -> Self {
+        BadRequest { code: Hold::CODE, message: hold.to_string() }.into()
+    }
+}
