@@ -1,12 +1,13 @@
 //! Who may do what. `docs/security.md` is the reference.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
-use roost_format::EntityName;
-use roost_node::{Caller, Subject};
+use roost_format::{EntityName, Sender};
+use roost_node::Caller;
 
 use crate::browser;
 use crate::token::{BadToken, Scope, UnixTime, Verifier};
@@ -32,20 +33,21 @@ impl Guard {
 
     /// Cheap for a token that has been seen before. A connection that outlasts its request asks
     /// again for each piece of work, because tokens expire and keys are removed.
-    pub fn admit(&self, token: Option<&str>) -> Result<Access, Denied> {
+    pub fn admit(&self, token: Option<&str>, client: IpAddr) -> Result<Access, Denied> {
         let Self::Tokens(verifier) = self else {
-            return Ok(Access::new(Scope::Admin, false, Subject::NOBODY));
+            let sender = Sender::Address(client.to_canonical());
+            return Ok(Access::new(Scope::Admin, Caller { sender, ..Caller::ANY_WRITER }));
         };
         let token = token.filter(|token| !token.is_empty()).ok_or(Denied::NoToken)?;
         Ok(verifier.verify(token, UnixTime::now())?)
     }
 
     /// By the `Authorization` header.
-    pub fn admit_bearer(&self, headers: &HeaderMap) -> Result<Access, Denied> {
+    pub fn admit_bearer(&self, headers: &HeaderMap, client: IpAddr) -> Result<Access, Denied> {
         let value = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         let parts = value.and_then(|value| value.split_once(' '));
         let bearer = parts.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-        self.admit(bearer.map(|(_, token)| token.trim_start()))
+        self.admit(bearer.map(|(_, token)| token.trim_start()), client)
     }
 }
 
@@ -53,17 +55,16 @@ impl Guard {
 #[derive(Clone, Debug)]
 pub struct Access {
     scope: Scope,
-    read_only: bool,
-    subject: Subject,
+    caller: Caller,
 }
 
 impl Access {
-    pub(crate) fn new(scope: Scope, read_only: bool, subject: Subject) -> Self {
-        Self { scope, read_only, subject }
+    pub(crate) fn new(scope: Scope, caller: Caller) -> Self {
+        Self { scope, caller }
     }
 
     pub fn caller(&self) -> Caller {
-        Caller { subject: self.subject, read_only: self.read_only }
+        self.caller
     }
 
     pub fn read(&self, name: &EntityName) -> Result<(), Denied> {
@@ -77,7 +78,7 @@ impl Access {
 
     pub fn write(&self, name: &EntityName) -> Result<(), Denied> {
         self.read(name)?;
-        if self.read_only { Err(Denied::ReadOnly) } else { Ok(()) }
+        if self.caller.read_only { Err(Denied::ReadOnly) } else { Ok(()) }
     }
 
     /// Whether SQL writes is known only as it runs, so the engine is told who is asking.
@@ -89,6 +90,12 @@ impl Access {
     /// For looking at the fleet, which a read-only admin token may do too.
     pub fn admin(&self) -> Result<(), Denied> {
         if self.scope == Scope::Admin { Ok(()) } else { Err(Denied::NotAdmin) }
+    }
+
+    /// For changing what the fleet does.
+    pub fn operate(&self) -> Result<(), Denied> {
+        self.admin()?;
+        if self.caller.read_only { Err(Denied::ReadOnly) } else { Ok(()) }
     }
 }
 

@@ -1,9 +1,10 @@
-//! `/fleet` and `/metrics`.
+//! `/fleet`, `/metrics` and `/quarantine`.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use prometheus::core::Collector;
 use prometheus::{IntCounterVec, Opts, TEXT_FORMAT, TextEncoder};
+use serde_json::json;
 
 use crate::handler::{Handler, Reply, json_reply, reply};
 use crate::problem::Problem;
@@ -36,6 +37,16 @@ impl Handler {
         let errors = self.errors.0.collect();
         TextEncoder::new().encode_utf8(&errors, &mut text).expect("the family is not empty");
         reply(TEXT_FORMAT, text.into())
+    }
+
+    pub fn quarantine(&self) -> Reply {
+        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        json_reply(&json!({ "quarantine": self.node.quarantine(), "now_ms": now_ms }))
+    }
+
+    pub async fn lift(&self, which: &str) -> Result<Reply, Problem> {
+        let lifted = self.node.lift_quarantine(Some(which).filter(|&it| it != "all")).await?;
+        Ok(json_reply(&json!({ "lifted": lifted })))
     }
 
     pub async fn fleet(&self, query: Option<&str>) -> Result<Reply, Problem> {

@@ -9,7 +9,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Response};
 use http_body_util::{BodyExt, Either, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
 use roost_format::EntityName;
-use roost_node::Failure;
+use roost_node::{Caller, Failure};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{Instant, timeout_at};
@@ -47,7 +47,7 @@ impl Handler {
         body: &mut Incoming,
         activity: &Activity,
     ) -> Result<Reply, Problem> {
-        let access = self.guard.admit_bearer(headers)?;
+        let access = self.guard.admit_bearer(headers, activity.client())?;
         match operation {
             Operation::Export | Operation::Fork => access.read(&name)?,
             Operation::Delete | Operation::Import => access.write(&name)?,
@@ -56,7 +56,7 @@ impl Handler {
         let transfer = activity.begin_transfer();
         match operation {
             Operation::Delete => self.node.delete(&name, key.as_deref()).await?,
-            Operation::Import => self.import(&name, key.as_deref(), body).await?,
+            Operation::Import => self.import(&name, access.caller(), key.as_deref(), body).await?,
             Operation::Fork => {
                 let (body, _charge) = self.memory.read(&name, body).await?;
                 let Fork { to } = serde_json::from_slice(&body).or(Err(Problem::BadFork))?;
@@ -86,6 +86,7 @@ impl Handler {
     async fn import(
         &self,
         name: &EntityName,
+        caller: Caller,
         key: Option<&str>,
         body: &mut Incoming,
     ) -> Result<(), Problem> {
@@ -103,6 +104,6 @@ impl Handler {
             let owed = owed.saturating_sub(chunk.len());
             Ok::<_, Problem>(Some((chunk, (chunks, owed, due))))
         });
-        self.node.import(name, key, pin!(chunks)).await
+        self.node.import(name, caller, key, pin!(chunks)).await
     }
 }

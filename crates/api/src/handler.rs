@@ -76,9 +76,11 @@ impl Handler {
         activity: &Activity,
     ) -> Result<Reply, Problem> {
         self.guard.check_sender(&head)?;
-        let access = || self.guard.admit_bearer(&head.headers);
+        let access = || self.guard.admit_bearer(&head.headers, activity.client());
         match Route::find(&head.method, head.uri.path())? {
-            Route::Hrana(name, endpoint) => self.hrana(name, endpoint, head.headers, body).await,
+            Route::Hrana(name, endpoint) => {
+                self.hrana(name, endpoint, head.headers, body, activity).await
+            }
             Route::Describe(name) if socket::is_asked_for(&head) => {
                 socket::accept(name, head, activity)
             }
@@ -103,6 +105,14 @@ impl Handler {
                 access()?.admin()?;
                 Box::pin(self.fleet(head.uri.query())).await
             }
+            Route::Quarantine => {
+                access()?.admin()?;
+                Ok(self.quarantine())
+            }
+            Route::Lift(which) => {
+                access()?.operate()?;
+                Box::pin(self.lift(&which)).await
+            }
             Route::Metrics => {
                 access()?.admin()?;
                 Ok(self.metrics())
@@ -119,8 +129,9 @@ impl Handler {
         endpoint: Endpoint,
         headers: HeaderMap,
         body: &mut Incoming,
+        activity: &Activity,
     ) -> Result<Reply, Problem> {
-        let caller = self.guard.admit_bearer(&headers)?.sql(&name)?;
+        let caller = self.guard.admit_bearer(&headers, activity.client())?.sql(&name)?;
         let (idempotency_key, strict) = (idempotency_key(&headers, caller)?, is_strict(&headers)?);
         let wants_route = headers.contains_key(&ROOST_ROUTE);
         // They can be large, and are not counted.

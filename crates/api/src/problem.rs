@@ -113,6 +113,7 @@ fn status_of(code: &str) -> StatusCode {
     match code {
         Failure::NO_SUCH_DATABASE => StatusCode::NOT_FOUND,
         Failure::DATABASE_EXISTS => StatusCode::CONFLICT,
+        Failure::QUARANTINED => StatusCode::FORBIDDEN,
         Failure::REPLY_DELETED => StatusCode::GONE,
         Failure::FILE_TOO_LARGE => StatusCode::PAYLOAD_TOO_LARGE,
         _ => StatusCode::BAD_REQUEST,

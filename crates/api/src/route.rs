@@ -21,6 +21,9 @@ pub enum Route {
     Ready,
     Fleet,
     Metrics,
+    Quarantine,
+    /// A crash's id, a sender, or `all`.
+    Lift(Box<str>),
     Console(&'static File),
 }
 
@@ -46,6 +49,8 @@ impl Route {
             ["ready", "", "", "", ""] => Self::Ready,
             ["fleet", "", "", "", ""] => Self::Fleet,
             ["metrics", "", "", "", ""] => Self::Metrics,
+            ["quarantine", "", "", "", ""] => Self::Quarantine,
+            ["quarantine", which, "", "", ""] => Self::Lift(which.into()),
             ["", ..] => Self::Console(&console::PAGE),
             ["console", name, "", "", ""] => {
                 Self::Console(File::named(name).ok_or(Problem::NoRoute)?)
@@ -61,6 +66,8 @@ impl Route {
         let allowed = match (self, method) {
             (route @ (Self::Hrana(..) | Self::Whole(Fork, _)), &Method::POST) => return Ok(route),
             (Self::Hrana(..) | Self::Whole(Fork, _), _) => "POST",
+            (route @ Self::Lift(_), &Method::DELETE) => return Ok(route),
+            (Self::Lift(_), _) => "DELETE",
             (route, &Method::GET | &Method::HEAD) => return Ok(route),
             (Self::Describe(name), &Method::DELETE) => return Ok(Self::Whole(Delete, name)),
             (Self::Describe(_), _) => "GET, HEAD, DELETE",

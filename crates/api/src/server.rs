@@ -1,6 +1,7 @@
 //! Client connections: HTTP/1.1, or HTTP/2 for a client that starts with its preface.
 
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -48,12 +49,12 @@ pub struct Server {
     tasks: TaskTracker,
 }
 
-/// What keeps a connection from counting as idle.
-#[derive(Clone, Default)]
+/// Whose a connection is, and what keeps it from counting as idle.
+#[derive(Clone)]
 pub struct Activity(Arc<Signs>);
 
-#[derive(Default)]
 struct Signs {
+    client: IpAddr,
     was_used: AtomicBool,
     /// Shared with each transfer that is under way.
     transfers: Arc<()>,
@@ -62,6 +63,15 @@ struct Signs {
 }
 
 impl Activity {
+    fn new(client: IpAddr) -> Self {
+        let (was_used, transfers, upgrade) = Default::default();
+        Self(Arc::new(Signs { client, was_used, transfers, upgrade }))
+    }
+
+    pub fn client(&self) -> IpAddr {
+        self.0.client
+    }
+
     pub fn note(&self) {
         self.0.was_used.store(true, Relaxed);
     }
@@ -107,13 +117,15 @@ async fn accept(
 ) {
     loop {
         let (stream, permit) = listener.accept().await;
+        // This fails only if the client has gone already.
+        let Ok(client) = stream.peer_addr().map(|address| address.ip()) else { continue };
         // A token of its own, because every poll of a token takes that token's lock.
         let (tls, handler, closing) = (tls.clone(), handler.clone(), closing.child_token());
         tasks.spawn(async move {
             match tls {
-                None => serve(stream, handler, closing).await,
+                None => serve(stream, client, handler, closing).await,
                 // Boxed, so that its size is not added to that of plain connections.
-                Some(tls) => Box::pin(serve_tls(&tls, stream, handler, closing)).await,
+                Some(tls) => Box::pin(serve_tls(&tls, stream, client, handler, closing)).await,
             }
             drop(permit);
         });
@@ -123,18 +135,24 @@ async fn accept(
 async fn serve_tls(
     tls: &Tls,
     stream: TcpStream,
+    client: IpAddr,
     handler: Arc<Handler>,
     closing: CancellationToken,
 ) {
     match closing.run_until_cancelled(tls.accept(stream)).await {
-        Some(Ok(stream)) => serve(stream, handler, closing).await,
+        Some(Ok(stream)) => serve(stream, client, handler, closing).await,
         Some(Err(error)) => tracing::debug!(%error, "a client's TLS handshake failed"),
         None => {}
     }
 }
 
-async fn serve(stream: impl Stream, handler: Arc<Handler>, closing: CancellationToken) {
-    let activity = Activity::default();
+async fn serve(
+    stream: impl Stream,
+    client: IpAddr,
+    handler: Arc<Handler>,
+    closing: CancellationToken,
+) {
+    let activity = Activity::new(client);
     serve_http(stream, &handler, &activity, &closing).await;
     let upgrade = activity.0.upgrade.lock().take();
     if let Some(upgrade) = upgrade {

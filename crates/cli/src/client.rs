@@ -194,6 +194,7 @@ impl Client {
             }
             (_, "OUTCOME_UNKNOWN") => return Err(Miss::InDoubt(error.message)),
             (_, "NO_SUCH_DATABASE") => Exit::NoSuchDatabase,
+            (_, "QUARANTINED") => Exit::Failed,
             (_, "DAMAGED") => Exit::Damaged,
             (401 | 403, _) => Exit::Denied,
             _ => Exit::Failed,

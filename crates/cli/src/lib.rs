@@ -9,6 +9,7 @@ mod files;
 mod inspect;
 mod list;
 mod output;
+mod quarantine;
 mod sql;
 mod status;
 mod table;
@@ -40,6 +41,9 @@ pub enum Command {
     Inspect(Args<inspect::Args>),
     /// Show the nodes, their load and recent takeovers
     Status(Args<status::Args>),
+    /// List or lift what is refused because it crashed a node
+    #[command(subcommand)]
+    Quarantine(quarantine::Command),
     /// Test whether a bucket is fit for a fleet, and how fast it is
     Doctor(Args<doctor::Args>),
     /// Check the data in a bucket, with or without a fleet running
@@ -67,6 +71,8 @@ impl Command {
             Self::List(args) => args.run(list::run),
             Self::Inspect(args) => args.run(inspect::run),
             Self::Status(args) => args.run(status::run),
+            Self::Quarantine(quarantine::Command::List(args)) => args.run(quarantine::list),
+            Self::Quarantine(quarantine::Command::Lift(args)) => args.run(quarantine::lift),
             Self::Doctor(args) => args.run(doctor::run),
             Self::Verify(args) => args.run(verify::run),
         }

@@ -8,6 +8,7 @@ use serde_json::Value;
 use crate::client::Connection;
 use crate::error::Result;
 use crate::output::{Output, count, one_line};
+use crate::quarantine;
 use crate::table::{Cell, number, table, text};
 
 const TAKEOVERS_SHOWN: usize = 10;
@@ -26,7 +27,8 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Result<()> {
     // Taken loosely, so that it can show a fleet of another version.
     let fleet: Value = args.connection.open()?.get("fleet?load").await?;
-    output.show(&fleet, || [summary(&fleet), nodes(&fleet), takeovers(&fleet)].join("\n\n"))
+    let parts = [summary, nodes, takeovers, quarantine::crashes];
+    output.show(&fleet, || parts.map(|part| part(&fleet)).join("\n\n"))
 }
 
 fn summary(fleet: &Value) -> String {
@@ -99,7 +101,7 @@ fn takeovers(fleet: &Value) -> String {
 }
 
 /// In its two largest units.
-fn age(fleet: &Value, at_ms: &Value) -> Cell {
+pub fn age(fleet: &Value, at_ms: &Value) -> Cell {
     let (Some(now), Some(at)) = (fleet["now_ms"].as_u64(), at_ms.as_u64()) else {
         return number("-");
     };
@@ -108,11 +110,11 @@ fn age(fleet: &Value, at_ms: &Value) -> Cell {
     number(age.split(' ').take(2).collect::<Vec<_>>().join(" "))
 }
 
-fn items(list: &Value) -> &[Value] {
+pub fn items(list: &Value) -> &[Value] {
     list.as_array().map_or(&[], Vec::as_slice)
 }
 
-fn word(value: &Value) -> &str {
+pub fn word(value: &Value) -> &str {
     value.as_str().unwrap_or("-")
 }
 

@@ -10,6 +10,7 @@ mod fleet;
 mod inspector;
 mod node;
 mod observe;
+mod quarantine;
 mod request;
 mod shares;
 mod steps;
@@ -29,6 +30,7 @@ pub use node::Node;
 pub use observe::{
     Fleet, FleetNode, Levels, Load, Point, Rates, State, Survey, SurveyedNode, Takeover,
 };
+pub use quarantine::{CrashExit, ListedCrash};
 pub use request::{Damaged, Description, Failure, Request};
 pub use roost_engine::{Caller, Subject, baton_holds_connection};
 pub use shares::Shares;

@@ -27,6 +27,7 @@ use crate::fleet::messages::{Call, Ending, Message, Outcome, Pong, Sql, Work};
 use crate::fleet::roster::{Peer, Roster};
 use crate::fleet::{membership, router};
 use crate::observe::{self, History, Metrics};
+use crate::quarantine::{self, Quarantine};
 use crate::request::{Damaged, Description, Failure, Request};
 use crate::store::{Purpose, Store};
 use crate::takeover::{self, Estates};
@@ -50,6 +51,7 @@ pub(crate) struct Shared {
     pub roster: Roster,
     pub identities: Identities,
     pub outbound: Outbound,
+    pub quarantine: Quarantine,
     pub caches: Caches,
     pub estates: Estates,
     pub prefetcher: Prefetcher,
@@ -72,7 +74,9 @@ impl Node {
         let tasks = Tasks::new(world.host);
         let metrics = Arc::new(Metrics::new());
         let store = Store::new(world.bucket, tasks.clone(), metrics.clone(), &config);
-        let fleet = fleet_record(&store, &tasks).await?;
+        let crashes = store.get(Purpose::Lease, keys::QUARANTINE, None);
+        let (fleet, crashes) = join(fleet_record(&store, &tasks), crashes).await;
+        let fleet = fleet?;
         world.network.set_key(&blake3::derive_key("roost peer", &fleet.secret));
         let baton_key = blake3::derive_key("roost baton", &fleet.secret);
         let node = Arc::new(Shared {
@@ -87,6 +91,7 @@ impl Node {
             roster: Roster::default(),
             identities: Identities::default(),
             outbound: Outbound::default(),
+            quarantine: Quarantine::default(),
             estates: Estates::default(),
             prefetcher: Prefetcher::default(),
             windows: Windows::default(),
@@ -99,6 +104,8 @@ impl Node {
             damage_logged: Mutex::default(),
             draining: AtomicBool::new(false),
         });
+        quarantine::learn_stored(&node, crashes.as_ref());
+        node.tasks.spawn(Lane::Log, quarantine::follow(node.clone()));
         node.tasks.spawn(Lane::Log, backlog::send_markers(node.clone()));
         node.tasks.spawn(Lane::Background, entity::prefetch(node.clone()));
         node.tasks.spawn(Lane::Background, observe::keep_history(node.clone()));
@@ -200,6 +207,10 @@ impl Node {
                 })
             }
             Message::Report(question) => Reply::of(&observe::report(node, question)),
+            Message::Crashes(news) => {
+                quarantine::learn(node, news);
+                Reply::of(&())
+            }
             Message::Relay { address, envelope } => {
                 let answer = unless(hang_up, envelope::relay(node, &address, envelope)).await;
                 Reply::of(&answer.unwrap_or(Err(CallError::Broken)))
@@ -240,6 +251,15 @@ impl Shared {
         *self.term.lock() = term;
         self.metrics.entities.set(0);
         self.metrics.uncheckpointed_bytes.set(0);
+    }
+
+    /// Ends the term here and now, without a seal, and begins no other.
+    pub fn halt(&self) {
+        self.draining.store(true, Ordering::SeqCst);
+        if let Some(term) = self.term() {
+            term.log.renounce();
+            term.tasks.end();
+        }
     }
 
     pub fn is_draining(&self) -> bool {

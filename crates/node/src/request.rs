@@ -46,6 +46,11 @@ impl Failure {
     pub const DATABASE_EXISTS: &str = "DATABASE_EXISTS";
     pub const REPLY_DELETED: &str = "REPLY_DELETED";
     pub const FILE_TOO_LARGE: &str = "FILE_TOO_LARGE";
+    pub const QUARANTINED: &str = roost_protocol::quarantine::Hold::CODE;
+
+    pub(crate) fn is_quarantined(&self) -> bool {
+        matches!(self, Self::BadRequest { code, .. } if code == Self::QUARANTINED)
+    }
 
     pub(crate) fn bad_request(code: &str, message: impl Into<String>) -> Self {
         Self::BadRequest { code: code.into(), message: message.into() }

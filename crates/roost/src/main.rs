@@ -1,5 +1,6 @@
 //! The `roost` command.
 
+mod crash;
 mod dev;
 mod logs;
 mod security;

@@ -21,6 +21,7 @@ use roost_node::{Config, Node};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::time::timeout;
 
+use crate::crash;
 use crate::security::{self, Security};
 use crate::stop::StopSignals;
 
@@ -126,6 +127,7 @@ async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
         () = stop.next() => return Ok(()),
     };
     let node = node.context("cannot join the fleet")?;
+    crash::prepare(&node, &args.place, &network, &args.data).await?;
     let answer = {
         let node = node.clone();
         move |message, hang_up| {

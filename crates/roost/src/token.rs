@@ -154,10 +154,14 @@ fn decode(token: &str, keys_file: Option<&Path>, as_json: bool) -> Result<()> {
     let keys = keys_file.map(|file| parse_keys(file, &read(file)?)).transpose()?;
     let signer = keys.map(|keys| keys.verify(token).map(|(key, _)| key)).transpose();
     let verdict = signer.clone().and(claims.check_time(UnixTime::now()));
+    let sender = roost_api::token::sender(token).to_string();
     let signer = signer.ok().flatten().as_ref().map(KeyId::to_string);
     if as_json {
         let problem = verdict.as_ref().err().map(ToString::to_string);
-        println!("{}", json!({ "claims": claims, "signed_by": signer, "problem": problem }));
+        println!(
+            "{}",
+            json!({ "claims": claims, "sender": sender, "signed_by": signer, "problem": problem })
+        );
     } else {
         let covers = match &claims.scope {
             Scope::Database(name) => format!("the database {name}"),
@@ -169,6 +173,7 @@ fn decode(token: &str, keys_file: Option<&Path>, as_json: bool) -> Result<()> {
         println!("covers     {covers}");
         println!("access     {}", if claims.read_only { "read-only" } else { "read-write" });
         println!("subject    {}", claims.subject.as_deref().unwrap_or("none").escape_debug());
+        println!("sender     {sender}");
         println!("expires    {}", date(claims.expires));
         println!("signed by  {}", signer.as_deref().unwrap_or(unsigned));
     }

@@ -4,6 +4,8 @@ mod conversation;
 mod wire;
 mod work;
 
+use std::net::IpAddr;
+
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD;
 use http::header::{
@@ -35,6 +37,7 @@ pub struct Upgrade {
     connection: OnUpgrade,
     name: EntityName,
     strict: bool,
+    client: IpAddr,
 }
 
 impl Upgrade {
@@ -42,7 +45,7 @@ impl Upgrade {
         let Ok(connection) = self.connection.await else { return };
         let wire = Wire::new(TokioIo::new(connection));
         let charge = handler.memory.charge(&self.name);
-        let work = Work::new(handler, self.name, self.strict);
+        let work = Work::new(handler, self.name, self.strict, self.client);
         Conversation::new(wire, work, charge).run(draining).await;
     }
 }
@@ -70,7 +73,7 @@ pub fn accept(name: EntityName, mut head: Parts, activity: &Activity) -> Result<
     }
     let strict = is_strict(headers)?;
     let connection = head.extensions.remove().ok_or(bad("use HTTP/1.1"))?;
-    activity.become_socket(Upgrade { connection, name, strict });
+    activity.become_socket(Upgrade { connection, name, strict, client: activity.client() });
 
     let proof = STANDARD.encode(Sha1::new_with_prefix(key).chain_update(KEY_SUFFIX).finalize());
     let mut reply = Response::new(Either::Left(Full::default()));

@@ -1,6 +1,7 @@
 //! A socket's calls to the node. They outlast its connection, to let go of its transactions.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
 use bytes::Bytes;
 use roost_format::EntityName;
@@ -16,6 +17,7 @@ pub struct Work<'a> {
     handler: &'a Handler,
     name: EntityName,
     strict: bool,
+    client: IpAddr,
     /// From the latest hello, once there has been one.
     pub token: Option<Option<String>>,
     pub session: Session,
@@ -32,9 +34,9 @@ struct Ended {
 }
 
 impl<'a> Work<'a> {
-    pub fn new(handler: &'a Handler, name: EntityName, strict: bool) -> Self {
+    pub fn new(handler: &'a Handler, name: EntityName, strict: bool, client: IpAddr) -> Self {
         let (session, calls, holders) = Default::default();
-        Self { handler, name, strict, token: None, session, calls, holders }
+        Self { handler, name, strict, client, token: None, session, calls, holders }
     }
 
     pub fn has_calls(&self) -> bool {
@@ -43,7 +45,8 @@ impl<'a> Work<'a> {
 
     /// Asked afresh for each call, since tokens expire.
     pub fn caller(&self) -> Result<Caller, Denied> {
-        self.handler.guard.admit(self.token.as_ref().and_then(Option::as_deref))?.sql(&self.name)
+        let token = self.token.as_ref().and_then(Option::as_deref);
+        self.handler.guard.admit(token, self.client)?.sql(&self.name)
     }
 
     pub fn begin_calls(&mut self) {

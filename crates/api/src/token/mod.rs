@@ -6,7 +6,7 @@ mod verifier;
 
 pub use claims::{Claims, Scope, UnixTime};
 pub use keys::{BadKey, KeyId, PublicKeys, SigningKey};
-pub use verifier::Verifier;
+pub use verifier::{Verifier, sender};
 
 /// Why a token is not accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
-use roost_node::Subject;
+use roost_format::Sender;
+use roost_node::{Caller, Subject};
 
 use super::{BadToken, Claims, KeyId, PublicKeys, UnixTime};
 use crate::access::Access;
@@ -23,6 +24,14 @@ struct Signed {
     key: KeyId,
     claims: Claims,
     subject: Subject,
+    sender: Sender,
+}
+
+/// What quarantine knows a token as. The signature is left out, so that its holder could not pass
+/// for another sender by spelling that differently.
+pub fn sender(token: &str) -> Sender {
+    let (signed, _signature) = token.rsplit_once('.').unwrap_or_default();
+    Sender::Token(*blake3::hash(signed.as_bytes()).as_bytes().first_chunk().expect("32 bytes"))
 }
 
 impl Verifier {
@@ -43,17 +52,20 @@ impl Verifier {
                 let keys = self.keys.read().clone();
                 let (key, claims) = keys.verify(token)?;
                 let subject = claims.subject.as_deref().map_or(Subject::NOBODY, Subject::named);
-                let signed = Arc::new(Signed { key, claims, subject });
+                let signed = Arc::new(Signed { key, claims, subject, sender: sender(token) });
                 self.signed.insert(hash, signed.clone());
                 signed
             }
         };
-        let Signed { key, claims, subject } = &*signed;
+        let &Signed { ref key, ref claims, subject, sender } = &*signed;
         if !self.keys.read().ids().contains(key) {
             return Err(BadToken::UnknownSigner);
         }
         claims.check_time(now)?;
-        Ok(Access::new(claims.scope.clone(), claims.read_only, *subject))
+        Ok(Access::new(
+            claims.scope.clone(),
+            Caller { subject, read_only: claims.read_only, sender },
+        ))
     }
 }
 

@@ -45,10 +45,9 @@ unsafe impl GlobalAlloc for Recycler {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = Class::of(layout);
         let spare = class.and_then(|class| SPARES.try_with(|all| all.0[class.0].pop()).ok()?);
+        let layout = class.map_or(layout, Class::layout);
         // SAFETY: neither layout is empty.
-        spare.unwrap_or_else(|| {
-            checked(unsafe { MiMalloc.alloc(class.map_or(layout, Class::layout)) })
-        })
+        spare.unwrap_or_else(|| checked(unsafe { MiMalloc.alloc(layout) }))
     }
 
     #[inline(never)]

@@ -59,6 +59,11 @@ impl TcpNetwork {
         Self { peers, source, key: OnceLock::new(), runtime }
     }
 
+    /// A network with this one's address and key, and none of its connections or threads.
+    pub fn twin_on(&self, lanes: &Lanes) -> Self {
+        Self { key: self.key.clone(), ..Self::new(self.source, lanes) }
+    }
+
     /// Until there is one, nothing is sent.
     pub fn key(&self) -> Option<PeerKey> {
         self.key.get().cloned()

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use roost_engine::{ImportError, Imported, Spool as _};
-use roost_format::{EntityName, PAGE_BYTES, PackedPage};
+use roost_engine::{Caller, ImportError, Imported, Spool as _};
+use roost_format::{Activity, EntityName, Fingerprint, PAGE_BYTES, PackedPage};
 use tokio::sync::Mutex;
 
 use super::export::Snapshot;
@@ -15,6 +15,7 @@ use super::stage::{Stretches, replace};
 use super::{in_background, take_turn};
 use crate::fleet::whole::{Intent, Purport};
 use crate::node::{Node, Shared};
+use crate::quarantine::release_database;
 use crate::request::Failure;
 
 /// Packing this many pages takes about a millisecond.
@@ -30,6 +31,7 @@ impl Node {
     pub async fn import<E: From<Failure>>(
         &self,
         name: &EntityName,
+        caller: Caller,
         key: Option<&str>,
         mut file: impl Stream<Item = Result<Bytes, E>> + Unpin,
     ) -> Result<(), E> {
@@ -43,16 +45,22 @@ impl Node {
             hash.update(&chunk);
             spool.write(spool.len_bytes(), &chunk).await.map_err(|_| disk_failed())?;
         }
-        let intent =
-            Intent::new(node.request_key(key), Purport::Import, hash.finalize().as_bytes());
+        let hash = hash.finalize();
+        let intent = Intent::new(node.request_key(key), Purport::Import, hash.as_bytes());
+        let print =
+            Fingerprint(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")));
+        let evidence = caller.evidence(name.clone(), Activity::Import(print));
         let work = async move {
             // Having come this far it is not refused. Few can be ahead of it, each for a limited time.
             let _turns = (turn, node.transfers.copies.take(&name).await);
-            let checked = node.engine.import(spool, Spool::new(&node)).await;
+            node.quarantine.holds().check(&evidence)?;
+            let checked = node.engine.import(spool, Spool::new(&node), Some(evidence)).await;
             let Imported { spool, page_count } = checked.map_err(|error| failure(&node, error))?;
             let spool = Arc::new(Mutex::new(spool));
             let read = || std::future::ready(Ok(pack(&node, &spool, page_count)));
-            replace(&node, &name, intent, read).await
+            replace(&node, &name, intent, read).await?;
+            release_database(&node, &name).await;
+            Ok(())
         };
         Ok(in_background(&self.0, work).await?)
     }
@@ -77,6 +85,8 @@ impl Node {
 
 /// The pages are copied as they are packed, and no layer is shared, so each entity's are its own to delete.
 async fn copy(node: &Arc<Shared>, from: &EntityName) -> Result<Stretches, Failure> {
+    // The copy would crash a node too.
+    node.quarantine.holds().check_database(from)?;
     let snapshot = Snapshot::take(node, from).await?;
     let (page_count, pages) = (snapshot.pages.page_count(), snapshot.stretches());
     let staying = async move { snapshot.while_staying(std::future::pending()).await };

@@ -23,6 +23,7 @@ use crate::fleet::messages::{Outcome, Work};
 use crate::fleet::router;
 use crate::fleet::whole::{Answer, Intent, Purport, Visit, Whole};
 use crate::node::{Node, Shared};
+use crate::quarantine::release_database;
 use crate::request::Failure;
 use crate::tasks::unless;
 use crate::world::Lane;
@@ -60,7 +61,9 @@ impl Node {
     pub async fn delete(&self, name: &EntityName, key: Option<&str>) -> Result<(), Failure> {
         let intent = Intent::new(self.0.request_key(key), Purport::Delete, b"");
         let answer = ask(&self.0, name, Whole::Replace(intent, Arc::default())).await?;
-        conclude(name, &answer)
+        conclude(name, &answer)?;
+        release_database(&self.0, name).await;
+        Ok(())
     }
 }
 

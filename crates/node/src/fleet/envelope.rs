@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::identity::{settled_standing, standing};
 use super::messages::{Message, decode, encode};
 use crate::node::Shared;
-use crate::world::{BoxFuture, CallError};
+use crate::world::{BoxFuture, CallError, Network};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope<M = Message> {
@@ -61,7 +61,18 @@ pub(crate) fn ask<'a, T: DeserializeOwned>(
     relay: Option<&Member>,
     message: &Message,
 ) -> impl Future<Output = Result<T, CallError>> + use<'a, T> {
-    let sent = send(node, to, relay, message);
+    ask_on(&*node.network, node, to, relay, message)
+}
+
+/// The same, on a network other than the node's own.
+pub(crate) fn ask_on<'a, T: DeserializeOwned>(
+    network: &dyn Network,
+    node: &'a Arc<Shared>,
+    to: &'a Member,
+    relay: Option<&Member>,
+    message: &Message,
+) -> impl Future<Output = Result<T, CallError>> + use<'a, T> {
+    let sent = send(network, node, to, relay, message);
     let relay = relay.map(|relay| relay.term);
     async move {
         let mut reply = sent.ok_or(CallError::NotSent)?.await;
@@ -78,6 +89,7 @@ pub(crate) fn ask<'a, T: DeserializeOwned>(
 }
 
 fn send(
+    network: &dyn Network,
     node: &Shared,
     to: &Member,
     relay: Option<&Member>,
@@ -85,10 +97,10 @@ fn send(
 ) -> Option<BoxFuture<'static, Result<Bytes, CallError>>> {
     let from = node.identities.own()?;
     let envelope = encode(&Envelope { from, to: to.term, message });
-    let Some(relay) = relay else { return Some(node.network.call(&to.address, envelope)) };
+    let Some(relay) = relay else { return Some(network.call(&to.address, envelope)) };
     // The inner envelope is passed on unchanged, so the receiver checks the true sender.
     let message = Message::Relay { address: to.address.clone(), envelope };
-    Some(node.network.call(&relay.address, encode(&Envelope { from, to: relay.term, message })))
+    Some(network.call(&relay.address, encode(&Envelope { from, to: relay.term, message })))
 }
 
 fn read_reply<T: DeserializeOwned>(

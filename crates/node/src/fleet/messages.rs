@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use roost_engine::Caller;
-use roost_format::{EntityName, LayerId, PackRef, RequestKey, Slot, TermId, TermRecord};
+use roost_format::{Crash, EntityName, LayerId, PackRef, RequestKey, Slot, TermId, TermRecord};
 use roost_hrana::Endpoint;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,8 @@ pub(crate) enum Message {
     Relay { address: String, envelope: Bytes },
     /// An operator wants to know how you are.
     Report(Question),
+    /// SQL has caused these crashes, or they have been lifted. Answered once that has taken effect.
+    Crashes(Vec<Crash>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

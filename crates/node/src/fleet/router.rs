@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use roost_breaks::broken;
-use roost_format::{EntityName, TermId};
+use roost_format::{EntityName, TermId, TermState};
 
 use super::envelope::ask;
 use super::messages::{Addressee, Call, Ending, Message, Outcome, Work};
@@ -57,17 +57,20 @@ struct Journey<'a> {
     void_at: Instant,
     next: Hop,
     /// Once an attempt has ended in doubt, no refusal may be passed on as "not executed".
-    in_doubt: bool,
+    /// These are the terms that such attempts went to.
+    in_doubt: Vec<TermId>,
     attempt_under_way: bool,
 }
 
 /// Ends with a reply or a description. Every attempt bears the same key, so at most one applies.
-pub(crate) async fn route(
+///
+/// It is no `async fn`, whose task would hold the work both as its argument and in the journey.
+pub(crate) fn route(
     node: &Arc<Shared>,
     name: EntityName,
     work: Work,
     arrived: Instant,
-) -> Result<Outcome, Failure> {
+) -> impl Future<Output = Result<Outcome, Failure>> {
     let now = node.tasks.now();
     let patience = node.config.patience.saturating_sub(now - arrived);
     let mut journey = Journey {
@@ -76,21 +79,25 @@ pub(crate) async fn route(
         work,
         void_at: now + patience.saturating_sub(VOID_EARLY),
         next: Hop::Home { not: None },
-        in_doubt: false,
+        in_doubt: Vec::new(),
         attempt_under_way: false,
     };
-    let travel = async {
-        let ended = journey.travel().await;
-        if ended.is_err() && journey.in_doubt {
-            // The client may look next, and no copy must be able to commit after that.
-            std::future::pending::<()>().await;
+    async move {
+        let travel = async {
+            let ended = journey.travel().await;
+            if ended.is_err() && !journey.in_doubt.is_empty() {
+                // The client may look next, and no copy must be able to commit after that.
+                std::future::pending::<()>().await;
+            }
+            ended
+        };
+        match node.tasks.within(patience, travel).await {
+            Some(ended) => ended,
+            None if journey.in_doubt.is_empty() && !journey.attempt_under_way => {
+                Err(unreachable_owner())
+            }
+            None => Err(Failure::unknown("The database's owner did not answer in time")),
         }
-        ended
-    };
-    match node.tasks.within(patience, travel).await {
-        Some(ended) => ended,
-        None if !journey.in_doubt && !journey.attempt_under_way => Err(unreachable_owner()),
-        None => Err(Failure::unknown("The database's owner did not answer in time")),
     }
 }
 
@@ -105,9 +112,10 @@ impl Journey<'_> {
             let roster_changed = self.node.roster.changed.notified();
             if let Some(peer) = self.next_peer() {
                 let is_remote = peer.member.address != self.node.config.address;
-                if is_remote && self.node.outbound.is_blocked() && !self.in_doubt {
+                if is_remote && self.node.outbound.is_blocked() && self.in_doubt.is_empty() {
                     return Err(Failure::retry("This node cannot dial its peers, so use another"));
                 }
+                let is_doubt_fenced = self.in_doubt.iter().all(|&term| self.is_fenced(term));
                 let outcome = self.attempt(&peer).await;
                 // Its answer told us the time on its clock, so the same hop will do better.
                 if matches!(outcome, Outcome::Late) && !std::mem::replace(&mut was_late, true) {
@@ -132,9 +140,20 @@ impl Journey<'_> {
                         }
                     }
                     Outcome::Failed(Failure::OutcomeUnknown(_)) if broken!(DoubtIsForgotten) => {}
-                    Outcome::Failed(Failure::OutcomeUnknown(_)) => self.in_doubt = true,
+                    Outcome::Failed(Failure::OutcomeUnknown(_)) => {
+                        self.in_doubt.retain(|&term| term != peer.member.term);
+                        self.in_doubt.push(peer.member.term);
+                    }
+                    // The owner has looked for the reply to an earlier attempt, and found none. That
+                    // settles the doubt if no earlier attempt could still commit when this one began.
+                    Outcome::Failed(held) if held.is_quarantined() => {
+                        if is_doubt_fenced {
+                            self.in_doubt.clear();
+                            return Err(held);
+                        }
+                    }
                     Outcome::Failed(retry @ Failure::Retry(_)) => refusal = Some(retry),
-                    Outcome::Failed(Failure::Overloaded(_)) if self.in_doubt => {
+                    Outcome::Failed(Failure::Overloaded(_)) if !self.in_doubt.is_empty() => {
                         pause = LONGEST_PAUSE;
                     }
                     Outcome::Failed(failure) => return Err(failure),
@@ -151,6 +170,10 @@ impl Journey<'_> {
             unless(roster_changed, self.node.tasks.sleep_about(pause)).await;
             (pause, was_late) = ((pause * 2).min(LONGEST_PAUSE), false);
         }
+    }
+
+    fn is_fenced(&self, term: TermId) -> bool {
+        self.node.roster.record(term).is_some_and(|record| record.state >= TermState::Fenced)
     }
 
     fn next_peer(&self) -> Option<Arc<Peer>> {

@@ -19,7 +19,8 @@ pub(super) const WAITS: [f64; 27] = [
 ];
 const BUCKET_WAITS: [f64; 10] = [0.01, 0.025, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6, 5.0, 20.0];
 
-const OUTCOMES: [&str; 6] = ["answered", "bad", "retry", "overloaded", "unknown", "damaged"];
+const OUTCOMES: [&str; 7] =
+    ["answered", "bad", "retry", "overloaded", "unknown", "damaged", "quarantined"];
 /// Those of [`Purpose`], and then the log's.
 const PURPOSES: [&str; 7] = ["lease", "seal", "claim", "estate", "upkeep", "cleanup", "log"];
 const VERBS: [&str; 4] = ["get", "put", "list", "delete"];
@@ -154,6 +155,7 @@ impl Metrics {
     pub fn count_request(&self, failure: Option<&Failure>, took: Duration) {
         let outcome = match failure {
             None => 0,
+            Some(held) if held.is_quarantined() => 6,
             Some(Failure::BadRequest { .. }) => 1,
             Some(Failure::Retry(_)) => 2,
             Some(Failure::Overloaded(_)) => 3,
@@ -179,7 +181,7 @@ impl Metrics {
 
     /// Requests that ended badly through no fault of their client's.
     pub(super) fn failures(&self) -> u64 {
-        self.outcomes[2..].iter().map(IntCounter::get).sum()
+        self.outcomes[2..6].iter().map(IntCounter::get).sum()
     }
 
     pub(super) fn sent(&self, verb: Verb) -> u64 {

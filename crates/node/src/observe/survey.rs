@@ -15,6 +15,7 @@ use crate::fleet::envelope;
 use crate::fleet::messages::Message;
 use crate::fleet::roster::Peer;
 use crate::node::{Node, Shared};
+use crate::quarantine::ListedCrash;
 
 const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 /// A node's present rates are those of this many ticks.
@@ -53,6 +54,8 @@ pub struct Survey {
     pub total: Rates,
     /// Newest first.
     pub takeovers: Vec<Takeover>,
+    /// Newest first.
+    pub quarantine: Vec<ListedCrash>,
     /// Oldest first. It holds only the work of the nodes that answered.
     pub history: Vec<Point>,
 }
@@ -156,6 +159,7 @@ impl Node {
             now_ms: now.as_millis() as u64,
             total: total.rates(TICK * RECENT_TICKS),
             takeovers: takeovers(seals),
+            quarantine: node.quarantine.list(),
             history: points(reports.iter().flatten(), now, history.min(KEPT)),
         }
     }

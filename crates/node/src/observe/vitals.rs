@@ -1,6 +1,7 @@
 //! How a node is at this moment. These are read when somebody asks, and cost nothing otherwise.
 
 use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TextEncoder};
+use roost_protocol::quarantine::Scope;
 use serde::{Deserialize, Serialize};
 
 use super::metrics::register;
@@ -108,6 +109,15 @@ fn gauges(node: &Shared) -> Registry {
     gauge("roost_fleet_nodes", "Nodes with an open term, as this node sees it.", nodes as f64);
     let sealing = node.roster.sealing_terms().len();
     gauge("roost_terms_being_sealed", "Seals that are begun and not finished.", sealing as f64);
+
+    let (crashes, holds) = (node.quarantine.crash_count(), node.quarantine.holds());
+    gauge(
+        "roost_quarantine_crashes",
+        "Crashes that SQL caused, until they are lifted.",
+        crashes as f64,
+    );
+    let holds = Scope::ALL.map(|scope| (scope.label(), holds.count(scope) as f64));
+    gauges("roost_quarantine_holds", "What is refused because of those.", "scope", &holds);
 
     let proof_age = levels.proof_age_ms.map_or(f64::NAN, |ms| ms as f64 / 1e3);
     gauge("roost_proof_age_seconds", "Since the newest landed segment was sent.", proof_age);

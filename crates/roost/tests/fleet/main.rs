@@ -14,6 +14,7 @@ mod idempotency;
 mod keyless;
 mod observing;
 mod peers;
+mod quarantine;
 mod read_only;
 mod sockets;
 mod stored_data;

@@ -32,19 +32,19 @@ pub fn notes_in(file: &[u8]) -> Vec<String> {
 }
 
 impl Fleet {
-    fn delete(&self, node: usize, name: &str) -> Call {
+    pub fn delete(&self, node: usize, name: &str) -> Call {
         Call::new(Method::DELETE, self.address(node), &format!("/db/{name}"))
     }
 
-    fn export(&self, node: usize, name: &str) -> Call {
+    pub fn export(&self, node: usize, name: &str) -> Call {
         Call::get(self.address(node), &format!("/db/{name}/file"))
     }
 
-    fn import(&self, node: usize, name: &str, file: Vec<u8>) -> Call {
+    pub fn import(&self, node: usize, name: &str, file: Vec<u8>) -> Call {
         Call::new(Method::PUT, self.address(node), &format!("/db/{name}/file")).body(file)
     }
 
-    fn fork(&self, node: usize, from: &str, to: &str) -> Call {
+    pub fn fork(&self, node: usize, from: &str, to: &str) -> Call {
         Call::post(self.address(node), &format!("/db/{from}/fork"), json!({"to": to}).to_string())
     }
 }

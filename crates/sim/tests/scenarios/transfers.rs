@@ -36,7 +36,12 @@ async fn finish(export: Export) -> Result<Vec<u8>, Failure> {
 
 async fn import(stage: &Stage, via: Machine, file: &[u8]) -> bool {
     let file = stream::iter([Ok::<_, Failure>(file.to_vec().into())]);
-    stage.call(via, async |node: Node| node.import(&name(1), None, file).await).await.is_ok()
+    stage
+        .call(via, async |node: Node| {
+            node.import(&name(1), roost_node::Caller::ANY_WRITER, None, file).await
+        })
+        .await
+        .is_ok()
 }
 
 fn unnamed_layers(stage: &Stage, entity: usize) -> usize {

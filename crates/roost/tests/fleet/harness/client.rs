@@ -1,6 +1,6 @@
 //! Just enough of a Hrana client, which hides nothing and retries only when told to.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::LazyLock;
 
 use bytes::Bytes;
@@ -52,8 +52,21 @@ impl Call {
         self.0.try_clone().unwrap().send().await.unwrap()
     }
 
+    pub fn sent_from(self, address: IpAddr) -> Self {
+        let client = Client::builder().tls_certs_only([]).no_proxy().local_address(address);
+        Self(RequestBuilder::from_parts(client.build().unwrap(), self.0.build().unwrap()))
+    }
+
     pub async fn send(&self) -> Reply {
-        let response = self.begin().await;
+        Self::read(self.begin().await).await
+    }
+
+    /// `None` if the node is gone, or goes before it answers.
+    pub async fn try_send(&self) -> Option<Reply> {
+        Some(Self::read(self.0.try_clone().unwrap().send().await.ok()?).await)
+    }
+
+    async fn read(response: Response) -> Reply {
         let (status, headers) = (response.status().as_u16(), response.headers().clone());
         let bytes = response.bytes().await.unwrap();
         Reply { status, headers, text: String::from_utf8_lossy(&bytes).into(), bytes }

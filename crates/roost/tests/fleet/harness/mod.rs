@@ -151,12 +151,39 @@ impl Fleet {
 
     /// SIGKILL, and the loss of the node's disk.
     pub async fn kill_and_wipe(&mut self, node: usize) {
-        self.nodes[node].take().unwrap().process.kill().await.unwrap();
+        let mut process = self.nodes[node].take().unwrap().process;
+        if process.try_wait().unwrap().is_none() {
+            process.kill().await.unwrap();
+        }
         fs::remove_dir_all(self.directory.path().join(format!("n{node}"))).unwrap();
     }
 
     pub fn signal(&self, node: usize, which: Signal) {
         signal(&self.node(node).process, which);
+    }
+
+    /// The nodes whose processes have ended by themselves.
+    pub fn ended(&mut self) -> Vec<usize> {
+        let has_ended = |node: &mut Node| node.process.try_wait().unwrap().is_some();
+        let nodes = self.nodes.iter_mut().enumerate();
+        nodes
+            .filter_map(|(index, node)| node.as_mut().is_some_and(has_ended).then_some(index))
+            .collect()
+    }
+
+    /// Signals a thread of this name that is on a processor, and returns whether there was one.
+    #[cfg(target_os = "linux")]
+    pub fn signal_running_thread(&self, node: usize, name: &str, which: Signal) -> bool {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.node(node).process.id().unwrap()));
+        let running = threads.unwrap().find_map(|thread| {
+            let stat = fs::read_to_string(thread.ok()?.path().join("stat")).ok()?;
+            Pid::from_raw(stat.split_once(&format!(" ({name}) R "))?.0.parse().ok()?)
+        });
+        running.is_some_and(|thread| kill_process(thread, which).is_ok())
+    }
+
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        self.nodes.iter().flatten().map(|node| node.address).collect()
     }
 
     /// Returns once all the node's threads have stopped, which can be well after the signal is sent.

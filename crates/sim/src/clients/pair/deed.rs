@@ -85,6 +85,7 @@ impl Errand {
                     file.chunks(50_000).map(|piece| file.slice_ref(piece)).collect();
                 node.import(
                     &name,
+                    Caller::ANY_WRITER,
                     Some(&key),
                     stream::iter(pieces.into_iter().map(Ok::<_, Failure>)),
                 )

@@ -1,0 +1,246 @@
+//! Spreading the evidence of crashes, so that every node refuses the same things.
+//! [`roost_protocol::quarantine`] decides what those are.
+//!
+//! Whoever has news tells every peer and writes it to the bucket's one `quarantine` object. A node
+//! that has crashed does both before its process ends. Its client and the router that would retry
+//! learn of the crash only from that end, so their next attempt finds the hold in place.
+//!
+//! For news that missed it, a node reads the object when it starts, when a term ends, and every few
+//! seconds. It then writes whatever it knows that the object lacks, so it is enough that the news
+//! reached one peer or the bucket. That is one small read for each node, whatever the databases.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use parking_lot::Mutex;
+use roost_format::{
+    Crash, CrashId, CrashRecord, CrashState, Damage, EntityName, Evidence, Stored, keys,
+};
+use roost_protocol::quarantine::{Crashes, Hold, Holds, Scope};
+use serde::Serialize;
+
+use crate::fleet::envelope::ask_on;
+use crate::fleet::messages::Message;
+use crate::node::{Node, Shared};
+use crate::request::{Damaged, Failure};
+use crate::store::{Purpose, Store, Written};
+use crate::tasks::{Tasks, until};
+use crate::world::{Bucket, Condition, Host, Network, Object};
+
+const READ_EVERY: Duration = Duration::from_secs(5);
+/// A peer that has not answered by then reads the news from the bucket.
+const ANSWER_LIMIT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Quarantine(Mutex<Known>);
+
+#[derive(Default)]
+struct Known {
+    crashes: Crashes,
+    holds: Arc<Holds>,
+}
+
+impl Quarantine {
+    pub fn holds(&self) -> Arc<Holds> {
+        self.0.lock().holds.clone()
+    }
+
+    pub fn crash_count(&self) -> usize {
+        self.0.lock().crashes.unlifted().count()
+    }
+
+    /// The crashes that have not been lifted, newest first.
+    pub fn list(&self) -> Vec<ListedCrash> {
+        let Known { crashes, holds } = &*self.0.lock();
+        crashes.unlifted().map(|crash| ListedCrash::new(crash, holds)).collect()
+    }
+}
+
+/// A crash, as an operator is shown it.
+#[derive(Clone, Debug, Serialize)]
+pub struct ListedCrash {
+    pub id: String,
+    pub at_ms: u64,
+    pub node: String,
+    pub sender: String,
+    pub database: EntityName,
+    pub during: &'static str,
+    pub holds: Vec<&'static str>,
+}
+
+impl ListedCrash {
+    fn new(crash: &Crash, holds: &Holds) -> Self {
+        Self {
+            id: crash.id.to_string(),
+            at_ms: crash.at_ms,
+            node: crash.node.clone(),
+            sender: crash.evidence.sender.to_string(),
+            database: crash.evidence.database.clone(),
+            during: crash.evidence.activity.label(),
+            holds: holds.scopes_of(crash).into_iter().map(Scope::label).collect(),
+        }
+    }
+}
+
+/// The way out for the report of a crash. It shares no thread with the node's own `World`, any of
+/// whose threads may be the one that crashed, or be waiting for it.
+pub struct CrashExit {
+    pub host: Arc<dyn Host>,
+    pub bucket: Arc<dyn Bucket>,
+    pub network: Arc<dyn Network>,
+}
+
+impl Node {
+    /// Stops the node for good, since its memory may be damaged: it logs no more commits and lets no
+    /// more replies through the output gate. Returns what there is to report.
+    pub fn halt_after_crash(&self, evidence: Evidence) -> CrashRecord {
+        let node = &self.0;
+        node.halt();
+        let crash = Crash {
+            id: CrashId(node.tasks.random()),
+            node: node.config.name.clone(),
+            at_ms: node.tasks.wall_clock().as_millis() as u64,
+            evidence,
+            state: CrashState::Standing,
+        };
+        CrashRecord { crashes: vec![crash] }
+    }
+
+    /// Returns once the bucket has the report, and the peers that can be reached.
+    pub async fn report_crash(&self, report: CrashRecord, exit: CrashExit) {
+        let (node, tasks) = (&self.0, Tasks::new(exit.host));
+        let store = Store::new(exit.bucket, tasks.clone(), node.metrics.clone(), &node.config);
+        publish(node, report.crashes, &tasks, &store, &*exit.network).await;
+    }
+
+    /// For a report that an earlier process may have failed to deliver. It takes effect here at
+    /// once, and the future ends when the bucket has it.
+    pub fn resend_crash(&self, report: CrashRecord) -> impl Future<Output = ()> + use<> {
+        let node = self.0.clone();
+        learn(&node, report.crashes.clone());
+        async move { publish_as_usual(&node, report.crashes).await }
+    }
+
+    pub fn quarantine(&self) -> Vec<ListedCrash> {
+        self.0.quarantine.list()
+    }
+
+    /// Lifts the crash with this id, or those of this sender, or with `None` all. Returns their ids.
+    pub async fn lift_quarantine(&self, which: Option<&str>) -> Result<Vec<String>, Failure> {
+        let node = &self.0;
+        let is_chosen = |crash: &Crash| {
+            which.is_none_or(|which| {
+                which == crash.id.to_string() || which == crash.evidence.sender.to_string()
+            })
+        };
+        let lift = async {
+            reconcile(node, &node.store).await;
+            let news = node.quarantine.0.lock().crashes.lifting(is_chosen);
+            let ids = news.iter().map(|crash| crash.id.to_string()).collect();
+            publish_as_usual(node, news).await;
+            ids
+        };
+        let lifted = node.tasks.within(node.config.patience, lift).await;
+        lifted.ok_or_else(|| Failure::unknown("The bucket did not answer in time"))
+    }
+}
+
+/// Ends the hold on a database that has just been deleted or replaced, if there is one.
+pub(crate) async fn release_database(node: &Arc<Shared>, name: &EntityName) {
+    let news = node.quarantine.0.lock().crashes.replacing(name);
+    // What is not in the bucket by then is written after this node's next read.
+    node.tasks.within(ANSWER_LIMIT * 2, publish_as_usual(node, news)).await;
+}
+
+pub(crate) async fn follow(node: Arc<Shared>) {
+    let mut open = node.roster.open_terms();
+    loop {
+        let has_one_ended = || open.iter().any(|peer| peer.over.is_cancelled()).then_some(());
+        node.tasks.within(READ_EVERY, until(&node.roster.changed, has_one_ended)).await;
+        open = node.roster.open_terms();
+        reconcile(&node, &node.store).await;
+    }
+}
+
+pub(crate) fn learn(node: &Shared, news: Vec<Crash>) {
+    let mut known = node.quarantine.0.lock();
+    let changed = known.crashes.merge(news);
+    if changed.is_empty() {
+        return;
+    }
+    let holds = Arc::new(Holds::of(&known.crashes));
+    node.engine.set_holds(known.crashes.unlifted().next().map(|_| holds.clone()));
+    known.holds = holds.clone();
+    drop(known);
+    for crash in changed {
+        let ListedCrash { id, node, sender, database, during, holds, .. } =
+            ListedCrash::new(&crash, &holds);
+        if crash.state == CrashState::Standing {
+            let holds = holds.join(",");
+            tracing::error!(id, node, sender, %database, during, holds, "SQL crashed a node, and is in quarantine");
+        } else {
+            tracing::info!(id, sender, %database, state = ?crash.state, "a quarantine has ended");
+        }
+    }
+}
+
+/// Takes in the bucket's object, and returns the crashes that it has. `None` if it is a newer
+/// node's, which must not be overwritten.
+pub(crate) fn learn_stored(node: &Shared, found: Option<&Object>) -> Option<Vec<Crash>> {
+    match found.map_or(Ok(CrashRecord::default()), |found| CrashRecord::decode(&found.bytes)) {
+        Ok(CrashRecord { crashes }) => {
+            learn(node, crashes.clone());
+            Some(crashes)
+        }
+        Err(damage) => {
+            let damaged = Damaged::at(keys::QUARANTINE)(damage);
+            node.report_damage(&damaged, "only the crashes that this node knows of are held");
+            (!matches!(damage, Damage::Newer(_))).then(Vec::new)
+        }
+    }
+}
+
+/// Returns once this node and the bucket know of the same crashes.
+async fn reconcile(node: &Shared, store: &Store) {
+    let mut found = store.get(Purpose::Lease, keys::QUARANTINE, None).await;
+    while let Some(stored) = learn_stored(node, found.as_ref()) {
+        let crashes = node.quarantine.0.lock().crashes.all().to_vec();
+        if crashes == stored {
+            return;
+        }
+        let (bytes, when) = (CrashRecord { crashes }.encode(), Condition::of(found));
+        match store.write(Purpose::Lease, keys::QUARANTINE, bytes, when).await {
+            Written::Won(_) => return,
+            Written::Lost(instead) => found = instead,
+        }
+    }
+}
+
+async fn publish_as_usual(node: &Arc<Shared>, news: Vec<Crash>) {
+    if !news.is_empty() {
+        publish(node, news, &node.tasks, &node.store, &*node.network).await;
+    }
+}
+
+async fn publish(
+    node: &Arc<Shared>,
+    news: Vec<Crash>,
+    tasks: &Tasks,
+    store: &Store,
+    network: &dyn Network,
+) {
+    learn(node, news.clone());
+    let (message, mut peers) = (Message::Crashes(news), node.roster.open_terms());
+    peers.retain(|peer| peer.member.address != node.config.address);
+    let told = peers.iter().map(|peer| {
+        ask_on::<()>(network, node, &peer.member, peer.route().relay.as_deref(), &message)
+    });
+    join(tasks.within(ANSWER_LIMIT, join_all(told)), reconcile(node, store)).await;
+}
+
+impl From<Hold> for Failure {
+    fn from(hold: Hold) -> Self {
+        Self::bad_request(Self::QUARANTINED, hold.to_string())
+    }
+}

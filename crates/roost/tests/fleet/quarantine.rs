@@ -1,0 +1,323 @@
+//! SQL that crashes a node, by way of the test build's `roost_crash()`, and what is refused after it.
+
+use std::net::SocketAddr;
+
+use futures::future::join_all;
+use reqwest::Method;
+use roost_bucket::{Callers, Fault};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Call, Db, Fleet, Issuer, Reply, Socket, until};
+use crate::whole_databases::{file_of_notes, notes_in};
+
+const SEGV: &str = "SELECT roost_crash('segv')";
+const ENDLESS: &str =
+    "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n";
+
+#[track_caller]
+fn assert_held(reply: &Reply, saying: &str) {
+    assert_eq!(reply.refusal(), (403, "QUARANTINED".into()));
+    assert!(reply.text.contains(saying), "{reply:?}");
+}
+
+impl Fleet {
+    /// Goes to the next node the moment that one fails it, as an eager client would.
+    async fn insist(&self, mut call: impl FnMut(SocketAddr) -> Call) -> Reply {
+        let mut addresses = self.addresses().into_iter().cycle();
+        for _ in 0..100 {
+            let reply = call(addresses.next().unwrap()).try_send().await;
+            if let Some(reply) = reply.filter(|reply| !matches!(reply.status, 429 | 503 | 504)) {
+                return reply;
+            }
+        }
+        panic!("no node answers");
+    }
+
+    async fn insist_on(&self, token: &str, name: &str, statements: &[&str]) -> Reply {
+        self.insist(|node| Db::new(node, name).call(statements).token(token)).await
+    }
+
+    /// Exactly `count` nodes have ended, and each of the others knows why. Returns the crashes.
+    async fn expect_crashes(&mut self, count: usize) -> Vec<Value> {
+        until("the crashed nodes to end", async || self.ended().len() >= count).await;
+        let ended = self.ended();
+        assert_eq!(ended.len(), count);
+        let mut lists = Vec::new();
+        for node in (0..self.addresses().len()).filter(|node| !ended.contains(node)) {
+            lists.push(self.crashes(node).await);
+        }
+        assert!(lists.iter().all(|list| list.len() == count && *list == lists[0]), "{lists:?}");
+        lists.remove(0)
+    }
+
+    async fn crashes(&self, node: usize) -> Vec<Value> {
+        self.get(node, "/quarantine").await.json()["quarantine"].as_array().unwrap().clone()
+    }
+
+    async fn restart_ended(&mut self) {
+        for node in self.ended() {
+            self.start_node(node).await;
+        }
+    }
+}
+
+/// The first request is the one that the router would have carried from each owner to the next.
+async fn ends_one_node(statements: &[&str], during: &str) -> Fleet {
+    let mut fleet = Fleet::start(3).await;
+    fleet.db(0, "a").create_notes().await;
+    fleet.db(0, "a").run(&["INSERT INTO notes VALUES ('kept')"]).await;
+    let (_, other) = fleet.owner_and_other("a").await;
+    let db = fleet.db(other, "a");
+    assert_held(&db.call(statements).executed().await, "roost quarantine lift");
+    assert_held(&db.call(statements).key("another").executed().await, "when you last sent it");
+    let crashes = fleet.expect_crashes(1).await;
+    assert_eq!(
+        (&crashes[0]["during"], &crashes[0]["holds"]),
+        (&json!(during), &json!(["statement"]))
+    );
+    db.run(&["BEGIN", "INSERT INTO notes VALUES ('new')", "COMMIT"]).await;
+    assert_eq!(db.notes().await, ["kept", "new"]);
+    fleet
+}
+
+#[tokio::test]
+async fn a_fault_an_abort_a_panic_and_a_stack_overflow_each_end_one_node() {
+    for how in ["segv", "abort", "panic", "overflow"] {
+        let crash = format!("SELECT roost_crash('{how}')");
+        ends_one_node(&["INSERT INTO notes VALUES ('new')", &crash], "statement").await;
+    }
+}
+
+#[tokio::test]
+async fn a_crash_in_a_commit_holds_what_was_committed_and_not_every_commit() {
+    let poison = "INSERT INTO notes VALUES (roost_crash('commit'))";
+    ends_one_node(&["BEGIN", poison, "COMMIT"], "request").await;
+
+    let mut fleet = Fleet::start(2).await;
+    fleet.db(0, "a").create_notes().await;
+    let (_, other) = fleet.owner_and_other("a").await;
+    let db = fleet.db(other, "a");
+    let begin = async || db.call(&["BEGIN"]).executed().await.baton();
+    let baton = db.stream(Some(&begin().await), &[poison]).executed().await.baton();
+    let commit = db.stream(Some(&baton), &["COMMIT"]).executed().await;
+    assert_eq!(commit.sql_error().as_deref(), Some("TRANSACTION_LOST"));
+    assert_held(&db.stream(Some(&begin().await), &[poison]).executed().await, "rolled back");
+    db.run(&["BEGIN", "INSERT INTO notes VALUES ('new')", "COMMIT"]).await;
+    fleet.expect_crashes(1).await;
+}
+
+#[tokio::test]
+async fn a_crash_in_closing_a_shared_connection_holds_nobody_until_it_has_one_suspect() {
+    let mut fleet = Fleet::start(4).await;
+    // It leaves the connection in the pool.
+    fleet.db(0, "a").create_notes().await;
+    fleet.db(0, "a").notes().await;
+    let execute = |sql| json!({"type": "execute", "stmt": {"sql": sql}});
+    let [poison, temp] = ["SELECT roost_crash('close')", "CREATE TEMP TABLE t (x)"].map(execute);
+    let body = json!({"requests": [poison, temp, {"type": "close"}]}).to_string();
+    assert_held(&fleet.insist(|node| Db::new(node, "a").post(body.clone())).await, "last sent");
+    let crashes = fleet.expect_crashes(2).await;
+    let found: Vec<_> = crashes.iter().map(|it| json!([it["during"], it["holds"]])).collect();
+    assert_eq!(found, [json!(["request", ["statement"]]), json!(["closing", []])]);
+    assert_eq!(fleet.insist_on("", "a", &["SELECT 1"]).await.column(), ["1"]);
+}
+
+#[tokio::test]
+async fn a_sender_is_held_at_its_second_statement_whatever_names_and_arguments_it_tries() {
+    let issuer = Issuer::new().await;
+    let mut fleet = Fleet::start_with_keys(5, &issuer).await;
+    let (guilty, other) = (issuer.token("--prefix d").await, issuer.token("--prefix db").await);
+    let mut tries = 0;
+    let mut crash = async |fleet: &Fleet, sql: &str| {
+        let call = |node| {
+            tries += 1;
+            let how = ["segv", "abort"][tries % 2];
+            let statement = json!({"sql": sql, "args": [{"type": "text", "value": how}]});
+            let body = json!({"requests": [{"type": "execute", "stmt": statement}]}).to_string();
+            Db::new(node, &format!("db{tries}")).post(body).token(&guilty).key(&tries.to_string())
+        };
+        fleet.insist(call).await
+    };
+    for _ in 0..8 {
+        assert_held(&crash(&fleet, "SELECT roost_crash(?)").await, "when you last sent it");
+    }
+    fleet.expect_crashes(1).await;
+    assert_eq!(fleet.insist_on(&guilty, "db1", &["SELECT 1"]).await.column(), ["1"]);
+
+    for column in 0..8 {
+        let sql = format!("SELECT {column}, roost_crash(?)");
+        assert_held(&crash(&fleet, &sql).await, "all its SQL is held");
+    }
+    let crashes = fleet.expect_crashes(2).await;
+    assert_held(&fleet.insist_on(&guilty, "db1", &["SELECT 1"]).await, "all its SQL is held");
+    assert_eq!(fleet.insist_on(&other, "db1", &["SELECT 1"]).await.column(), ["1"]);
+
+    let decoded = issuer.run(&format!("decode {guilty} --json")).await;
+    let sender = &serde_json::from_slice::<Value>(&decoded.stdout).unwrap()["sender"];
+    assert_eq!(crashes[0]["sender"], *sender);
+    let path = format!("/quarantine/{}", sender.as_str().unwrap());
+    for (flags, status) in [("--prefix d", 403), ("--admin --read-only", 403), ("--admin", 200)] {
+        let token = issuer.token(flags).await;
+        let lift = |node| Call::new(Method::DELETE, node, &path).token(&token);
+        assert_eq!(fleet.insist(lift).await.status, status);
+    }
+    assert_eq!(fleet.insist(|node| Call::get(node, "/quarantine").token(&other)).await.status, 403);
+    assert_eq!(fleet.insist_on(&guilty, "db1", &["SELECT 1"]).await.column(), ["1"]);
+}
+
+#[tokio::test]
+async fn one_request_ends_two_nodes_however_many_tokens_send_it() {
+    let issuer = Issuer::new().await;
+    let mut fleet = Fleet::start_with_keys(4, &issuer).await;
+    for agent in 0..6 {
+        let name = format!("agent{agent}");
+        let token = issuer.token(&format!("--db {name}")).await;
+        let saying = if agent < 2 { "when you last sent it" } else { "for several clients" };
+        assert_held(&fleet.insist_on(&token, &name, &[SEGV]).await, saying);
+        assert_eq!(fleet.insist_on(&token, &name, &["SELECT 1"]).await.column(), ["1"]);
+    }
+    fleet.expect_crashes(2).await;
+}
+
+#[tokio::test]
+async fn a_reader_gets_nothing_held_against_the_writer_nor_against_a_bystander() {
+    let issuer = Issuer::new().await;
+    let mut fleet = Fleet::start_with_keys(2, &issuer).await;
+    let (writer, reader) = (issuer.token("--db a").await, issuer.token("--db a --read-only").await);
+    let create = "CREATE TABLE notes AS SELECT 'kept' AS body";
+    fleet.insist_on(&writer, "a", &[create]).await;
+    let (owner, other) = fleet.owner_and_other("a").await;
+    let (read, db) = ("SELECT body FROM notes", fleet.db(other, "a"));
+    let shadow = "CREATE TEMP VIEW notes AS SELECT roost_crash('segv') AS body";
+
+    // The writer's SQL is running, on every thread, and has the reader's between its pauses.
+    let endless = fleet.db(owner, "a").call(&[ENDLESS]).token(&writer);
+    let bystanders = join_all((0..4).map(|_| endless.try_send()));
+    let attack = async {
+        db.call(&[read]).token(&reader).executed().await;
+        db.call(&[shadow, read]).token(&reader).executed().await
+    };
+    assert_held(&tokio::join!(bystanders, attack).1, "when you last sent it");
+    let crashes = fleet.expect_crashes(1).await;
+    assert_held(
+        &db.call(&[read]).token(&reader).executed().await,
+        crashes[0]["id"].as_str().unwrap(),
+    );
+    assert_eq!(db.call(&[read]).token(&writer).executed().await.column(), ["kept"]);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn nobody_is_held_when_owners_are_killed_in_the_midst_of_a_request() {
+    let mut fleet = Fleet::start(1).await;
+    fleet.db(0, "a").create_notes().await;
+    for signal in [Signal::KILL, Signal::ABORT, Signal::SEGV] {
+        let endless = fleet.db(0, "a").call(&[ENDLESS]);
+        let kill = async {
+            // The kernel gives a signal that is sent to a thread's id to that thread.
+            let is_sent = async || fleet.signal_running_thread(0, "aside", signal);
+            until("the SQL to be running", is_sent).await;
+        };
+        tokio::join!(endless.try_send(), kill);
+        until("the node to end", async || fleet.ended() == [0]).await;
+        fleet.restart_ended().await;
+        assert_eq!(fleet.crashes(0).await, [] as [Value; 0]);
+        fleet.db(0, "a").notes().await;
+    }
+}
+
+#[tokio::test]
+async fn a_database_that_crashes_when_opened_is_held_and_can_be_exported_and_deleted() {
+    let mut fleet = Fleet::start(3).await;
+    let file = file_of_notes("CREATE TABLE roost_crash_on_open (x)", 1);
+    assert_eq!(fleet.import(0, "a", file).executed().await.status, 200);
+    for sql in ["SELECT 1", "SELECT 2"] {
+        assert_held(&fleet.insist_on("", "a", &[sql]).await, "Opening this database");
+    }
+    let crashes = fleet.expect_crashes(1).await;
+    assert_eq!(crashes[0]["holds"], json!(["database"]));
+    let node = (fleet.ended()[0] + 1) % 3;
+    assert_eq!(fleet.db(node, "b").run(&["SELECT 1"]).await, ["1"]);
+    assert_held(&fleet.fork(node, "a", "c").executed().await, "Opening this database");
+    assert_eq!(notes_in(&fleet.export(node, "a").executed().await.bytes), ["é1"]);
+    assert_eq!(fleet.delete(node, "a").executed().await.status, 200);
+    fleet.db(node, "a").create_notes().await;
+}
+
+#[tokio::test]
+async fn imports_and_sockets_count_against_the_clients_address() {
+    let mut fleet = Fleet::start(4).await;
+    let file = file_of_notes("CREATE TABLE roost_crash_on_import (x)", 1);
+    let import = |node| Call::new(Method::PUT, node, "/db/a/file").body(file.clone());
+    assert_held(&fleet.insist(import).await, "when you last sent it");
+    assert_eq!(fleet.expect_crashes(1).await[0]["during"], "import");
+
+    fleet.db(1, "b").create_notes().await;
+    let owner = fleet.get(1, "/db/b").await.json()["owner"].clone();
+    let other = if owner == "n1" { 2 } else { 1 };
+    let mut socket = Socket::open(fleet.address(other), "b").await;
+    assert_eq!(socket.run(0, SEGV).await, Err("QUARANTINED".into()));
+    assert_eq!(socket.run(1, "SELECT 1").await, Err("QUARANTINED".into()));
+    assert_eq!(fleet.expect_crashes(2).await[0]["sender"], "127.0.0.1");
+    let harmless = fleet.import(other, "c", file_of_notes("", 1));
+    assert_held(&harmless.executed().await, "all its SQL is held");
+    if cfg!(target_os = "linux") {
+        let neighbour = fleet.db(other, "b").call(&["SELECT 1"]).sent_from([127, 0, 0, 2].into());
+        assert_eq!(neighbour.executed().await.column(), ["1"]);
+    }
+}
+
+#[tokio::test]
+async fn a_hold_is_reported_and_outlasts_every_node_and_disk_until_it_is_lifted() {
+    let mut fleet = ends_one_node(&[SEGV], "statement").await;
+    let survivor = (fleet.ended()[0] + 1) % 3;
+    let id = fleet.crashes(survivor).await[0]["id"].as_str().unwrap().to_owned();
+    assert!(fleet.log(survivor).iter().any(|line| line["level"] == "ERROR" && line["id"] == id));
+    for node in 0..3 {
+        fleet.kill_and_wipe(node).await;
+    }
+    fleet.start_node(0).await;
+    let crash = fleet.db(0, "a").call(&[SEGV]);
+    assert_held(&crash.executed().await, &id);
+    let metrics = fleet.get(0, "/metrics").await.text;
+    for line in [
+        "roost_quarantine_crashes 1",
+        "roost_quarantine_holds{scope=\"statement\"} 1",
+        "roost_requests_total{outcome=\"quarantined\"} 1",
+    ] {
+        assert!(metrics.lines().any(|it| it == line), "{line}");
+    }
+    assert!(fleet.roost(&["status"]).await.ok().contains(&id));
+    assert!(fleet.roost(&["quarantine", "list"]).await.ok().contains(&id));
+    fleet.roost(&["verify"]).await.ok();
+
+    fleet.roost(&["quarantine", "lift", &id]).await.ok();
+    fleet.roost(&["quarantine", "lift", &id]).await.fails(1, "nothing is in quarantine");
+    fleet.kill_and_wipe(0).await;
+    fleet.start_node(0).await;
+    assert!(fleet.db(0, "a").call(&[SEGV]).try_send().await.is_none());
+}
+
+#[tokio::test]
+async fn a_report_that_cannot_reach_the_bucket_is_saved_by_a_peer_or_after_a_restart() {
+    for size in [2, 1] {
+        let mut fleet = Fleet::start(size).await;
+        fleet.db(0, "a").create_notes().await;
+        let (owner, _) = fleet.owner_and_other("a").await;
+        // A report begins with a read, and the lease needs none.
+        let control = fleet.bucket.control();
+        let refuse = Fault::ProxyErrors { requests: roost_bucket::Requests::Reads, status: 502 };
+        let fault = control.inject(Callers::one(format!("n{owner}")), refuse).await.unwrap();
+        assert!(fleet.db(owner, "a").call(&[SEGV]).try_send().await.is_none());
+        until("the node to end", async || fleet.ended() == [owner]).await;
+        control.lift(fault).await.unwrap();
+        if size == 1 {
+            assert_eq!(fleet.objects().get("quarantine").await, None);
+            fleet.restart_ended().await;
+        }
+        assert_held(&fleet.insist_on("", "a", &[SEGV]).await, "when you last sent it");
+        let is_saved = async || fleet.objects().get("quarantine").await.is_some();
+        until("the report to be in the bucket", is_saved).await;
+    }
+}
