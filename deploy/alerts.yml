@@ -35,6 +35,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A node met a damaged or missing object" }
 
+      - alert: RoostQuarantine
+        expr: max by (job) (roost_quarantine_crashes) > 0
+        labels: { severity: page }
+        annotations: { summary: "SQL has crashed a node, and is being refused" }
+
       - alert: RoostSealStuck
         expr: min by (job) (roost_terms_being_sealed and roost_ready == 1) > 0
         for: 1m
