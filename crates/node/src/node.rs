@@ -116,11 +116,14 @@ impl Node {
     }
 
     /// Runs a request wherever its entity is, and returns the body of the response.
-    pub async fn request(&self, request: Request) -> Result<Bytes, Failure> {
+    pub fn request(&self, request: Request) -> impl Future<Output = Result<Bytes, Failure>> {
         let arrived = self.0.tasks.now();
-        let ended = self.reply(self.send(&request, arrived).await, arrived).await;
-        self.0.metrics.count_request(ended.as_ref().err(), self.0.tasks.now() - arrived);
-        ended
+        // The task of an `async fn` would have room for the request twice.
+        async move {
+            let ended = self.reply(self.send(&request, arrived).await, arrived).await;
+            self.0.metrics.count_request(ended.as_ref().err(), self.0.tasks.now() - arrived);
+            ended
+        }
     }
 
     async fn send(&self, request: &Request, arrived: Instant) -> Result<Outcome, Failure> {
