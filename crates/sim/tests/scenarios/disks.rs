@@ -75,7 +75,9 @@ fn an_import_that_needs_a_hung_disk_is_refused_and_not_left_waiting() {
     play(1, little_memory(), async |stage| {
         let _hung = stage.disk(NODE).inject(DiskFault::Hung);
         let file = stream::iter([Ok::<_, Failure>(Bytes::from(vec![0; 1 << 20]))]);
-        let import = stage.call(NODE, async |node: Node| node.import(&name(0), None, file).await);
+        let import = stage.call(NODE, async |node: Node| {
+            node.import(&name(0), roost_node::Caller::ANY_WRITER, None, file).await
+        });
         let ended = stage.sim.within(seconds(6), import).await;
         assert!(matches!(ended, Some(Err(Unanswered::Failed(Failure::Retry(_))))), "{ended:?}");
     });
