@@ -52,7 +52,8 @@ The sweep's list is by name *and epoch*, because a dead node's last claim may la
 With that, the copy above fails `verify`, and a node on it answers `DAMAGED`. But a copy in which the database slept both when its record was taken and when
 the log was still passed, and was served with 0 of 76 rows. Nothing about that database is left to contradict it, so the contradiction has to be in a total.
 Summing epochs would have needed no new field in the database's record, but sweeps raise epochs too, and two sweepers can both believe that they won one swap.
-So wakes are counted, on both sides. The total cannot name the database, and no node can use it.
+So wakes are counted, on both sides, and that copy now fails `verify` by one wake. The total cannot name the database, and no node can use it: one
+that is started on that copy still serves 0 rows.
 
 ## The tests
 
