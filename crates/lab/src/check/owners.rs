@@ -191,7 +191,9 @@ fn seen_absences(node: usize, timeline: &Timeline) -> impl Iterator<Item = Range
         // A term that was never seen to end was over, at the latest, when the next began.
         let left = term.left.into_iter().chain(back).min()?;
         let back = back.map_or(Time::NEVER, |back| Time::from(back).saturating_sub(SEEN_LATE));
-        Some(left.saturating_sub(2 * SEEN_LATE).max(term.joined).into()..back)
+        // However short the term was, the node was a member for a moment.
+        let left = left.saturating_sub(2 * SEEN_LATE).max(term.joined + Duration::from_nanos(1));
+        Some(left.into()..back)
     })
 }
 

@@ -51,7 +51,7 @@ struct Life {
     told_to_end: bool,
     /// Freezes may overlap, and the last to end thaws the node.
     freezes: u32,
-    _proxy: Option<AbortOnDropHandle<()>>,
+    proxy: Option<AbortOnDropHandle<()>>,
 }
 
 impl Life {
@@ -103,13 +103,8 @@ impl Node {
         proxy: Option<AbortOnDropHandle<()>>,
     ) -> Result<()> {
         let mut state = self.state.lock();
-        state.life = Some(Life {
-            process,
-            began: Instant::now(),
-            told_to_end: false,
-            freezes: 0,
-            _proxy: proxy,
-        });
+        state.life =
+            Some(Life { process, began: Instant::now(), told_to_end: false, freezes: 0, proxy });
         state.lives += 1;
         state.limit_files()
     }
@@ -137,9 +132,17 @@ impl Node {
             self.with_life(|life| Ok(life.process.exit()?.is_some())).unwrap_or(Ok(true))
         };
         until(SIGNAL_LIMIT, is_gone).await.with_context(|| format!("ending {}", self.name))?;
-        let mut state = self.state.lock();
-        let Some(mut life) = state.life.take() else { return Ok(None) };
-        state.cpu_of_past_lives += life.process.cpu();
+        let mut life = {
+            let mut state = self.state.lock();
+            let Some(life) = state.life.take() else { return Ok(None) };
+            state.cpu_of_past_lives += life.process.cpu();
+            life
+        };
+        // The next life may want the proxy's port at once.
+        if let Some(proxy) = life.proxy.take() {
+            proxy.abort();
+            _ = proxy.await;
+        }
         life.process.exit()
     }
 

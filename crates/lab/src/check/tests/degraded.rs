@@ -19,7 +19,7 @@ fn heir() -> usize {
 /// A story in which the database's home is seen to be out of the fleet for `away_s`, if at all.
 fn watched(away_s: Option<[u64; 2]>) -> Story {
     let mut story = Story::new();
-    let from_the_start = |node| Membership { node, joined: Duration::from_millis(1), left: None };
+    let from_the_start = |node| Membership { node, joined: Duration::ZERO, left: None };
     let memberships = &mut story.timeline.memberships;
     memberships.extend((0..nodes().len()).map(from_the_start));
     if let Some([left, joined]) = away_s.map(|times| times.map(Duration::from_secs)) {
