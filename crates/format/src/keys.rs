@@ -9,7 +9,18 @@ pub const TERMS: &str = "terms/";
 pub const ENTITIES: &str = "entities/";
 pub const BIRTHS: &str = "births/";
 /// Every key that a fleet depends on begins with one of these.
-pub const ROOTS: &[&str] = &[FLEET, MEMBERS, TERMS, "log/", "packs/", ENTITIES, BIRTHS, "layers/"];
+pub const ROOTS: &[&str] = &[
+    FLEET,
+    QUARANTINE,
+    MEMBERS,
+    TERMS,
+    "log/",
+    "packs/",
+    "overflow/",
+    ENTITIES,
+    BIRTHS,
+    "layers/",
+];
 
 pub fn term(term: TermId) -> String {
     format!("{TERMS}{term}")

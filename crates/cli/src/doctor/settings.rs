@@ -30,7 +30,7 @@ pub(super) async fn review(scratch: &Scratch, place: &Place) -> Review {
 /// A rule for `log/` alone shows only in replies about objects there, so if there is none we write one.
 /// Nodes pass over a key that is not theirs, except that they take any member as proof that a fleet has run.
 async fn witness(scratch: &Scratch, root: &str) -> Option<Witness> {
-    if root == keys::FLEET {
+    if !root.ends_with('/') {
         return Some(Witness::Existing(root.into()));
     }
     let listing = persist(|| scratch.bucket.list_page(Lane::Log, root, None, 1));

@@ -79,7 +79,7 @@ async fn objects_that_doctor_could_not_delete_do_not_disturb_a_fleet() {
         objects.set(&key, None).await;
     }
     for root in
-        roost_format::keys::ROOTS.iter().filter(|root| !["fleet", "members/"].contains(root))
+        roost_format::keys::ROOTS.iter().filter(|root| root.ends_with('/') && **root != "members/")
     {
         objects.set(&format!("{root}probes/0123/0000007"), Some(b"witness".into())).await;
     }
@@ -102,5 +102,17 @@ async fn a_node_that_starts_on_a_bucket_with_an_expiry_logs_an_error() {
         fleet.bucket.set_settings(settings);
         fleet.start_node(0).await;
         until("the node to report the rule", async || errors(&fleet) > before).await;
+    }
+}
+
+/// A new prefix that was left out would be open to a lifecycle rule, unnoticed.
+#[test]
+fn doctor_looks_under_every_documented_prefix() {
+    let formats = include_str!("../../../../docs/formats.md");
+    let table = formats.lines().skip_while(|line| !line.starts_with("| key |")).skip(2);
+    let keys: Vec<_> = table.map_while(|row| row.strip_prefix("| `")).collect();
+    assert!(!keys.is_empty());
+    for key in keys.iter().filter(|key| !key.starts_with("probes/")) {
+        assert!(roost_format::keys::ROOTS.iter().any(|root| key.starts_with(root)), "{key}");
     }
 }
