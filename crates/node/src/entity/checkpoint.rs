@@ -84,7 +84,11 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
                     layers.drain(..absorbed).next_back().map_or(first_block, |s| s.first_block);
                 receipts = resident.receipt_blocks(first_block..end_block);
             }
-            Err(damaged) => node.report_damage(&damaged, "layers cannot be merged"),
+            Err(damaged) => {
+                // An heir may have merged it away, unless this term is still unsealed after the read.
+                term.log.proven(term.log.need_proof(true)).await;
+                node.report_damage(&damaged, "layers cannot be merged");
+            }
         }
         let id = LayerId { epoch: record.epoch, number: record.revision };
         let (key, new) = (keys::layer(&record.name, id), NewLayer::new(id, pages, receipts));

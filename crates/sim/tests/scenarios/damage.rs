@@ -7,7 +7,7 @@ use roost_node::{Config, Failure};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::BucketFault;
+use roost_sim::world::{BucketFault, Cut, Verb};
 
 use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 
@@ -264,4 +264,29 @@ fn a_node_does_not_start_without_its_fleets_secret() {
             stage.write(0, ROW).await;
         });
     }
+}
+
+#[test]
+fn a_replaced_owner_does_not_report_a_layer_that_its_heir_has_merged_away() {
+    const SPILLS: Effect = Effect::Row { bytes: 3_000_000 };
+    play(3, sleepy(), async |stage| {
+        stage.write(0, SPILLS).await;
+        stage.until_asleep(0).await;
+        stage.write(0, SPILLS).await;
+        let (owner, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
+        let stall = |prefix| stage.bucket.inject(Some(owner), BucketFault::StallUnder(prefix));
+        // Its release has to merge the first layer, and is left waiting for that.
+        let merge_waits = stall("layers/");
+        let reads = stage.bucket.requests_during(stage.sim.sleep(seconds(5))).await;
+        assert!(reads.iter().any(|it| it.verb == Verb::Get && it.key.starts_with("layers/")));
+
+        let _unaware = ["log/", "terms/", "members/", "entities/"].map(stall);
+        let _cut = stage.network.split(&[owner], &others, Cut::Refused);
+        let via_heir = Manner { via: Some(others[0]), ..Manner::DOGGED };
+        stage.clients.write(&name(0), SPILLS, via_heir).await;
+        stage.until(|| stage.times(Moment::LayerDeleted) > 0).await;
+        drop(merge_waits);
+        stage.sim.sleep(seconds(5)).await;
+        assert!(stage.sim.times_reached("bucket: a read of layers found nothing") > 0);
+    });
 }
