@@ -62,8 +62,10 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE_OF_FAILOVER_READS: Duration = Duration::from_millis(120);
 /// When nobody is waiting, a slow request is given this much longer before it is sent again.
 const UNHURRIED: Duration = Duration::from_millis(1500);
-/// A request that makes no progress for this long is given up, and sent anew.
-const ATTEMPT_LIMIT: Duration = Duration::from_secs(20);
+/// A request that makes no progress for this long is given up, and sent anew. A route that drops
+/// packets for a moment can swallow every copy of a request, so this is how long a database may stay
+/// down after the route has healed. It must leave time for a wake within the 20 s that P5 allows.
+const ATTEMPT_LIMIT: Duration = Duration::from_secs(10);
 /// An upload shows no progress until it ends, so it also has the time that it needs at this speed.
 const SLOWEST_UPLOAD_BYTES_PER_S: f64 = 200e3;
 /// Transfers are expected to be no faster than this, and slower if they have been lately.

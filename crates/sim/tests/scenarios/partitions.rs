@@ -4,7 +4,7 @@ use futures::future::join;
 use roost_protocol::placement::Placement;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
-use roost_sim::world::{BucketFault, Cut, Machine};
+use roost_sim::world::{BucketFault, Cut, Machine, Requests};
 
 use crate::stage::{ROUND_TRIP, ROW, config, name, play, seconds};
 
@@ -30,6 +30,19 @@ fn trouble_with_the_whole_bucket_ends_with_no_takeover() {
             stage.read_back(ENTITIES).await;
         });
     }
+}
+
+#[test]
+fn requests_that_a_black_hole_swallowed_are_sent_again_well_within_a_failovers_time() {
+    play(2, config(), async |stage| {
+        let black_hole = async {
+            let _hole = stage.bucket.inject(None, BucketFault::Hang(Requests::Under("entities/")));
+            // Long enough to take every hedged copy.
+            stage.sim.sleep(seconds(2)).await;
+        };
+        let ((), took) = join(black_hole, stage.write_all(1, Manner::DOGGED)).await;
+        assert!(took < seconds(15), "{took:?}");
+    });
 }
 
 #[test]
