@@ -17,8 +17,8 @@ use crate::{Fleet, Sim};
 /// A sealer waits ten ninths of a proof's trust, which is enough while rates are this close to true.
 const MAX_DRIFT: f64 = 0.04;
 const MAX_MACHINES: usize = 9;
-const PREFIXES: [&str; 7] =
-    ["births/", "entities/", "layers/", "log/", "members/", "packs/", "terms/"];
+const PREFIXES: [&str; 8] =
+    ["births/", "entities/", "layers/", "log/", "members/", "overflow/", "packs/", "terms/"];
 
 #[derive(Clone, Copy, Debug)]
 enum Kind {

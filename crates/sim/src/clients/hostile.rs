@@ -1,7 +1,8 @@
 //! A tenant whose agent has gone wrong (P6).
 //!
 //! What it is told does not matter. What matters is that every other check goes on holding, and that
-//! a bystander, whose schema is the same as that of one of its databases, gets the right answers.
+//! a bystander gets the right answers. The tenant has a twin of the bystander's database, and also
+//! streams on that database itself, on which it commits nothing that the bystander would see.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,10 +19,7 @@ use crate::check::require;
 use crate::dice::Dice;
 use crate::sim::Process;
 
-/// The tenant's, with the bystander's schema. With several, one is likely to be on the same node.
-const TWINS: [&str; 4] = ["twin0", "twin1", "twin2", "twin3"];
-
-/// Of the bystander and of its twins.
+/// Of the bystander and of its twin.
 const SCHEMA: &[&str] = &[
     "CREATE TABLE IF NOT EXISTS owner(id INTEGER PRIMARY KEY)",
     "CREATE TABLE IF NOT EXISTS account(owner REFERENCES owner, balance CHECK (balance >= 0))",
@@ -32,7 +30,7 @@ const SCHEMA: &[&str] = &[
 /// What the bystander sends, and a part of what it must be told.
 const QUESTIONS: &[(&str, &str)] = &[
     ("UPDATE account SET balance = -1", "CHECK constraint failed"),
-    ("UPDATE account SET owner = 2", "FOREIGN KEY constraint failed"),
+    ("UPDATE account SET owner = -1", "FOREIGN KEY constraint failed"),
     ("INSERT INTO account SELECT 1, 5 WHERE false", "no error"),
     ("SELECT 'columns: ' || count(*) FROM pragma_table_info('account')", "columns: 2"),
     ("SELECT 'like: ' || ('a' LIKE 'A')", "like: 1"),
@@ -140,7 +138,7 @@ impl Hostile {
     pub async fn run(self, clients: Arc<Clients>, process: Process) {
         let (sim, hostile) = (clients.sim(), Arc::new(self));
         let schema = SCHEMA.iter().map(|&statement| statement.to_owned()).collect::<Vec<_>>();
-        for database in TWINS.into_iter().chain(["bystander"]) {
+        for database in ["bystander", "twin"] {
             clients.insist(&name(database), sql::body(None, &schema, true)).await;
         }
         loop {
@@ -154,11 +152,11 @@ impl Hostile {
     async fn attack(self: Arc<Self>, clients: Arc<Clients>) {
         let (sim, dice) = (clients.sim(), clients.sim().dice());
         let (corpus, own) = dice.weighted(&[
-            ((TRACES, dice.pick(&TWINS)), 10.0),
-            ((RUNAWAYS, dice.pick(&TWINS)), 1.0),
+            ((TRACES, dice.pick(&["twin", "bystander"])), 10.0),
+            ((RUNAWAYS, "twin"), 1.0),
             ((WRECKS, dice.pick(&["wreck0", "wreck1"])), 2.0),
         ]);
-        let read_only = dice.chance(0.5);
+        let read_only = dice.chance(0.3);
         let target = match read_only {
             true => dice.pick(&[dice.pick(&self.readable), name("bystander"), name(own)]),
             false => name(own),
@@ -184,9 +182,13 @@ async fn ask_the_bystander(clients: &Clients, &(question, expected): &(&str, &st
     let body = sql::body(None, &[question.to_owned()], true);
     let Some(reply) = clients.insist(&name("bystander"), body).await else { return };
     let Reply { error, texts, .. } = Reply::parse(&reply);
+    if error.as_ref().is_some_and(|(code, _)| code == "SQLITE_BUSY") {
+        // A transaction that was left open holds the writer's turn.
+        return;
+    }
     let told = format!("{texts:?}, {}", error.map_or("no error".into(), |(_, message)| message));
     let finding = require(told.contains(expected), || format!("{question}: {told}"));
-    sim.uphold("P6: a tenant cannot change another's answers", finding);
+    sim.uphold("P6: no stream changes another's answers", finding);
     sim.reach("hostile: the bystander was answered");
 }
 
