@@ -59,6 +59,7 @@ When you add a file, add its line here.
 - [load-generator](load-generator.md): Open-loop load that goes on recording when the fleet does not answer.
 - [checker](checker.md): Checking a history of millions of requests.
 - [lab-faults](lab-faults.md): Cutting links and moving clocks without root.
+- [gray-failures-in-the-lab](gray-failures-in-the-lab.md): Nodes that live and do not serve, and how the check knows who owned what.
 - [real-machines](real-machines.md): The lab on 80 machines.
 - [audit](audit.md): An independent check of the promises.
 - [bugs](bugs.md): Each bug that a test found, and why earlier tests missed it.
