@@ -22,13 +22,14 @@ const PING_PERIOD: Duration = Duration::from_secs(30);
 const MAX_UNANSWERED_PINGS: u32 = 2;
 /// In a drain, how long a socket may wait for a moment when closing it would lose nothing.
 const DRAIN_GRACE: Duration = Duration::from_secs(3);
-/// All that a stranger can make us hold.
+/// All that a client with no token can make us hold, of its message and our pongs together.
 const MAX_HELLO_BYTES: usize = 16 << 10;
 
 pub struct Conversation<'a, S> {
     wire: Wire<S>,
     work: Work<'a>,
-    charge: Charge,
+    /// To the database, from the first hello that is admitted. Anyone can put its name in a URL.
+    charge: Option<Charge>,
     unanswered_pings: u32,
 }
 
@@ -45,8 +46,8 @@ impl From<Farewell> for Ending {
 }
 
 impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
-    pub fn new(wire: Wire<S>, work: Work<'a>, charge: Charge) -> Self {
-        Self { wire, work, charge, unanswered_pings: 0 }
+    pub fn new(wire: Wire<S>, work: Work<'a>) -> Self {
+        Self { wire, work, charge: None, unanswered_pings: 0 }
     }
 
     pub async fn run(mut self, draining: &CancellationToken) {
@@ -138,7 +139,7 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
                 Frame::Close(farewell) => return Err(Ending::Theirs(farewell)),
             }
         }
-        self.count_memory().map_err(|full| CloseCode::TryLater.because(full).into())
+        Ok(self.count_memory()?)
     }
 
     fn handle_message(&mut self, text: &str) -> Result<(), Farewell> {
@@ -148,7 +149,9 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
                 let admitted = self.work.caller().map(drop);
                 let admitted = admitted.map_err(|denied| Problem::from(denied).into_refusal());
                 self.wire.send_message(&hello_answer(admitted.as_ref().copied()));
-                admitted.map_err(|refusal| CloseCode::Policy.because(refusal.message))
+                admitted.map_err(|refusal| CloseCode::Policy.because(refusal.message))?;
+                self.charge.get_or_insert_with(|| self.work.charge());
+                Ok(())
             }
             ClientMessage::Request(..) if self.work.token.is_none() => {
                 Err(CloseCode::Protocol.because("the first message must be a hello"))
@@ -165,8 +168,13 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         self.count_memory().ok();
     }
 
-    fn count_memory(&mut self) -> Result<(), Problem> {
-        self.charge.resize(self.wire.memory_bytes() + self.work.session.memory_bytes())
+    fn count_memory(&mut self) -> Result<(), Farewell> {
+        let bytes = self.wire.memory_bytes() + self.work.session.memory_bytes();
+        match &mut self.charge {
+            Some(charge) => charge.resize(bytes).map_err(|full| CloseCode::TryLater.because(full)),
+            None if bytes <= MAX_HELLO_BYTES => Ok(()),
+            None => Err(CloseCode::Policy.because("too much came before a hello")),
+        }
     }
 
     fn tick(&mut self) -> Result<(), Farewell> {

@@ -44,9 +44,8 @@ impl Upgrade {
     pub async fn serve(self, handler: &Handler, draining: &CancellationToken) {
         let Ok(connection) = self.connection.await else { return };
         let wire = Wire::new(TokioIo::new(connection));
-        let charge = handler.memory.charge(&self.name);
         let work = Work::new(handler, self.name, self.strict, self.client);
-        Conversation::new(wire, work, charge).run(draining).await;
+        Conversation::new(wire, work).run(draining).await;
     }
 }
 

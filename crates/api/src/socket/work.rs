@@ -10,6 +10,7 @@ use roost_node::{Caller, Failure, Request, baton_holds_connection};
 use tokio::task::JoinSet;
 
 use crate::access::Denied;
+use crate::body::Charge;
 use crate::handler::Handler;
 use crate::problem::Problem;
 
@@ -37,6 +38,10 @@ impl<'a> Work<'a> {
     pub fn new(handler: &'a Handler, name: EntityName, strict: bool, client: IpAddr) -> Self {
         let (session, calls, holders) = Default::default();
         Self { handler, name, strict, client, token: None, session, calls, holders }
+    }
+
+    pub fn charge(&self) -> Charge {
+        self.handler.memory.charge(&self.name)
     }
 
     pub fn has_calls(&self) -> bool {

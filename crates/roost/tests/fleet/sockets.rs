@@ -1,9 +1,11 @@
 //! Hrana over WebSocket.
 
-use futures::SinkExt;
+use futures::{SinkExt, StreamExt};
 use rustix::process::Signal;
 use serde_json::json;
 use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::frame::Frame;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
 
 use crate::harness::{Call, Fleet, Issuer, Socket, execute, until};
 
@@ -216,4 +218,24 @@ async fn a_socket_can_do_only_what_its_latest_token_allows() {
     assert_eq!(socket.run(0, "COMMIT").await.unwrap_err(), "BATON_INVALID");
     assert_eq!(socket.run(2, &insert("refused")).await.unwrap_err(), "SQLITE_READONLY");
     assert_eq!(socket.run(2, "SELECT body FROM notes").await.unwrap(), ["kept"]);
+}
+
+#[tokio::test]
+async fn a_socket_with_no_token_can_make_the_node_hold_next_to_nothing() {
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys(1, &issuer).await;
+    let mut stranger = Socket::connect(fleet.address(0), "a").await;
+    // Nearly all that a hello may have, and then pings, whose pongs have to be kept too.
+    let unfinished = Frame::message(vec![b' '; 16_000], OpCode::Data(Data::Text), false);
+    stranger.wire.feed(Message::Frame(unfinished)).await.unwrap();
+    for _ in 0..100 {
+        stranger.wire.feed(Message::Ping(vec![0; 125].into())).await.unwrap();
+    }
+    stranger.wire.flush().await.unwrap();
+    while let Some(Ok(message)) = stranger.wire.next().await {
+        if let Message::Close(Some(farewell)) = message {
+            return assert_eq!(farewell.reason, "too much came before a hello");
+        }
+    }
+    panic!("there was no farewell");
 }
