@@ -250,3 +250,30 @@ async fn a_damaged_file_is_refused_or_else_is_intact_to_stock_sqlite() {
     }
     assert!(refused > 50, "{refused}");
 }
+
+/// 12 KB, with one row whose index entry takes hours to work out.
+fn file_with_a_slow_index() -> Vec<u8> {
+    let run = |bytes: u32| format!("printf('%.*c', n * {bytes}, 'a')");
+    let index =
+        format!("CREATE INDEX i ON t (instr({}, {} || 'b'))", run(15_000_000), run(7_000_000));
+    file(&format!(
+        "CREATE TABLE t (n); INSERT INTO t VALUES (1); CREATE INDEX i ON t (n + 0); \
+         PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = \"{index}\" WHERE name = 'i'"
+    ))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_whose_index_takes_for_ever_to_check_is_refused() {
+    let limits = Limits { statement_time: Duration::from_millis(1), ..Limits::default() };
+    let refusal = import_within(limits, file_with_a_slow_index()).await.map(drop);
+    assert_eq!(refusal, Err(ImportError::BadFile("checking it takes too long".into())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_import_stops_and_gives_back_its_thread() {
+    let entity = Entity::with_limits(Limits { threads_per_node: 1, ..Limits::default() });
+    let import =
+        entity.engine.import(InMemory(file_with_a_slow_index()), InMemory::default(), None);
+    assert!(import.now_or_never().is_none());
+    assert_eq!(entity.client().sql("SELECT length(randomblob(100000))").await, "100000");
+}
