@@ -27,10 +27,12 @@ pub enum Reason {
     /// For this and the next, a node seals its own term.
     Draining,
     Contradicted,
+    /// Its holder asked for the seal.
+    Unwell,
 }
 
 impl Reason {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Gone,
         Self::Silent,
         Self::Unproven,
@@ -39,6 +41,7 @@ impl Reason {
         Self::Unfinished,
         Self::Draining,
         Self::Contradicted,
+        Self::Unwell,
     ];
 
     /// One word, for metrics and logs.
@@ -52,6 +55,7 @@ impl Reason {
             Self::Unfinished => "unfinished",
             Self::Draining => "draining",
             Self::Contradicted => "contradicted",
+            Self::Unwell => "unwell",
         }
     }
 }
@@ -67,6 +71,7 @@ impl fmt::Display for Reason {
             Self::Unfinished => "its seal was left unfinished",
             Self::Draining => "it is shutting down",
             Self::Contradicted => "the bucket contradicted what it knew",
+            Self::Unwell => "it made no progress where a peer did",
         })
     }
 }

@@ -26,6 +26,8 @@ pub struct Config {
     pub patience: Duration,
     /// How many requests may begin while the threads go once through their queue.
     pub requests_per_round: usize,
+    /// How many databases the term's record may list as having layers to delete.
+    pub max_untidy: usize,
     pub limits: roost_engine::Limits,
 }
 
@@ -44,6 +46,7 @@ impl Config {
             sleep_after: Duration::from_secs(60),
             patience: Duration::from_secs(20),
             requests_per_round: 128,
+            max_untidy: 4096,
             limits: roost_engine::Limits::default(),
         }
     }

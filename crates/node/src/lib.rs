@@ -7,6 +7,7 @@ mod config;
 mod entity;
 mod files;
 mod fleet;
+mod health;
 mod inspector;
 mod node;
 mod observe;

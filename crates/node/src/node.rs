@@ -26,6 +26,7 @@ use crate::fleet::identity::Identities;
 use crate::fleet::messages::{Call, Ending, Message, Outcome, Pong, Sql, Work};
 use crate::fleet::roster::{Peer, Roster};
 use crate::fleet::{membership, router};
+use crate::health::{self, Monitor};
 use crate::observe::{self, History, Metrics};
 use crate::quarantine::{self, Quarantine};
 use crate::request::{Damaged, Description, Failure, Request};
@@ -61,6 +62,7 @@ pub(crate) struct Shared {
     pub transfers: Transfers,
     pub metrics: Arc<Metrics>,
     pub history: History,
+    pub health: Monitor,
     /// The requests of this node's own clients.
     clients: Admission,
     term: Mutex<Option<Arc<Term>>>,
@@ -99,6 +101,7 @@ impl Node {
             transfers: Transfers::default(),
             metrics,
             history: History::default(),
+            health: Monitor::default(),
             clients: Admission::default(),
             term: Mutex::default(),
             damage_logged: Mutex::default(),
@@ -110,6 +113,7 @@ impl Node {
         node.tasks.spawn(Lane::Background, entity::prefetch(node.clone()));
         node.tasks.spawn(Lane::Background, observe::keep_history(node.clone()));
         node.tasks.spawn(Lane::Requests, dialling::watch(node.clone()));
+        node.tasks.spawn(Lane::Log, health::monitor(node.clone()));
         node.tasks.spawn(Lane::Log, membership::follow(node.clone()));
         node.tasks.spawn(Lane::Log, node.clone().hold_terms());
         Ok(Self(node))
@@ -197,8 +201,13 @@ impl Node {
                 Reply::of(&())
             }
             Message::Strays { name, layers } => {
-                Reply::of(&Box::pin(entity::orphans::remove_as_owner(node, &name, layers)).await)
+                let removed = Box::pin(entity::orphans::remove_as_owner(node, &name, layers));
+                Reply::of(&node.tasks.within(node.config.patience, removed).await.unwrap_or(false))
             }
+            Message::SecondOpinion(trials) => {
+                Reply::of(&Box::pin(health::second_opinion(node, trials)).await)
+            }
+            Message::TakeOver(term) => Reply::of(&health::take_over(node, term)),
             Message::Ping => {
                 dialling::note_ping(node, from);
                 let term = node.term();
@@ -207,6 +216,7 @@ impl Node {
                     landed_to: term.as_ref().map_or(Slot(0), |term| term.log.landed_to()),
                     proven: term.is_some_and(|term| term.log.is_proven()),
                     throttled: node.store.writes.is_throttled(),
+                    excused: node.health.is_excused(node.tasks.now()),
                 })
             }
             Message::Report(question) => Reply::of(&observe::report(node, question)),
@@ -232,8 +242,7 @@ impl Node {
 
     /// Whether a client would do well to send its requests here.
     pub fn is_ready(&self) -> bool {
-        let is_serving = |term: Arc<Term>| term.log.is_proven() && !term.admission.is_closed();
-        self.0.term().is_some_and(is_serving) && !self.0.outbound.is_blocked()
+        self.0.is_serving() && !self.0.outbound.is_blocked()
     }
 
     /// Gives up this node's entities for good. It goes on forwarding requests.
@@ -254,6 +263,10 @@ impl Shared {
         *self.term.lock() = term;
         self.metrics.entities.set(0);
         self.metrics.uncheckpointed_bytes.set(0);
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.term().is_some_and(|term| term.log.is_proven() && !term.admission.is_closed())
     }
 
     /// Ends the term here and now, without a seal, and begins no other.
@@ -320,6 +333,7 @@ impl Shared {
             let first_cell = keys::cell(id, Cell(0));
             self.store.write(Purpose::Lease, &first_cell, bundle::seal(), Condition::Absent).await;
             self.tasks.spawn(Lane::Background, takeover::sweep_own(self.clone(), id));
+            self.health.until_clear().await;
             (_, next) = join(membership::refresh(&self), Reserved::new(&self)).await;
             membership::wait_until_reachable(&self, next.member(), false).await;
         }

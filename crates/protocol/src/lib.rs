@@ -5,6 +5,7 @@ pub mod budget;
 mod claim_pace;
 pub mod custody;
 pub mod dialling;
+pub mod health;
 pub mod intake;
 pub mod latency;
 pub mod log;

@@ -17,6 +17,7 @@ use roost_format::{EntityName, LogRecord, Ring, Slot};
 use rustc_hash::FxHashSet;
 
 use crate::Instant;
+use crate::health::Wait;
 
 /// The owner never uses a slot more than this far past the newest that it knows has landed, so a
 /// sealer knows when it has taken every slot that could still be used.
@@ -298,17 +299,23 @@ impl<T> Log<T> {
         self.pending.is_empty()
     }
 
-    /// When the log began to wait for what it has waited for longest, be that a commit or the
-    /// renewal of its proof, and how large a write that takes.
-    pub fn oldest_wait(&self) -> Option<(Instant, usize)> {
-        let mut unlanded = self.pending.iter().filter(|pending| !pending.landed);
-        let commit = unlanded.next().and_then(|oldest| {
+    /// The oldest commit that has been sent and has not landed, or else the oldest segment that
+    /// would renew the proof.
+    pub fn oldest_wait(&self) -> Option<Wait> {
+        let bytes_of =
+            |records: &[LogRecord]| records.iter().map(|it| it.stored_bytes() as u64).sum();
+        let commit = self.pending.iter().find(|pending| !pending.landed).and_then(|oldest| {
             let latest = self.flights.values().rfind(|flight| flight.holds(oldest));
             let records = latest.map_or(slice::from_ref(&oldest.record), |it| &it.segment.records);
-            Some((oldest.first_sent?, records.iter().map(LogRecord::stored_bytes).sum()))
+            let has_failed = oldest.live_sends < oldest.sends;
+            Some(Wait { since: oldest.first_sent?, bytes: bytes_of(records), has_failed })
         });
-        let unanswered = self.flights.range(self.landed_to..).next();
-        commit.or(unanswered.map(|(_, flight)| (flight.first_sent, 0)))
+        commit.or_else(|| {
+            let (_, flight) = self.flights.range(self.landed_to..).next()?;
+            let (bytes, has_failed) =
+                (bytes_of(&flight.segment.records), flight.writes_under_way == 0);
+            Some(Wait { since: flight.first_sent, bytes, has_failed })
+        })
     }
 
     /// Since when this node's writes have been landing without a break, if they are.

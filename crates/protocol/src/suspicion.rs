@@ -25,6 +25,7 @@ const ISOLATION_COUNTS: u32 = 3;
 /// What came of asking a peer how it is, directly and through others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Probe {
+    /// Or no worse off than its peers.
     Healthy,
     /// It answers, but its writes are not landing.
     Unproven,

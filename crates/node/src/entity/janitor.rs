@@ -3,13 +3,17 @@
 //! A term lists an entity as *untidy* in its own record before it writes or drops a layer of it, and
 //! until nothing is left to delete. The list goes out with the lease, so it costs no write. The
 //! sweep looks for [orphans](super::orphans) among the layers of those that a dead term had listed.
+//!
+//! The list has a limit, at which checkpoints wait for deletions. But if the bucket refuses deletes
+//! altogether, waiting would stop the node, and garbage is the lesser harm. Entities then leave the
+//! list before their layers have gone, and only this term's memory knows of those.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{EntityName, LayerId, keys};
@@ -19,8 +23,8 @@ use crate::store::{LATE_WRITES, Purpose, Written};
 use crate::term::Term;
 use crate::world::{Condition, Instant};
 
-/// The list is in every renewal. While it is full, checkpoints wait for deletions.
-const MAX_UNTIDY: usize = 4096;
+/// A few megabytes. Further layers that cannot be deleted stay in the bucket for good.
+const MAX_UNLISTED: usize = 50_000;
 /// An entity that was listed in advance stays so for this long, which is two renewals.
 const EXPECTED_WITHIN: Duration = Duration::from_secs(8);
 const ROUND: Duration = Duration::from_secs(1);
@@ -71,7 +75,7 @@ impl Errand {
 
     fn list(term: &Term, name: &EntityName) -> Option<Self> {
         let mut untidy = term.janitor.0.lock();
-        if !untidy.contains_key(name) && untidy.len() < MAX_UNTIDY {
+        if !untidy.contains_key(name) && untidy.len() < term.node.config.max_untidy {
             let revision = term.lease.amend(|record| record.untidy.push(name.clone()));
             let listing = Listing { name: name.clone(), revision, left: Mutex::default() };
             untidy.insert(name.clone(), Self(Arc::new(listing)));
@@ -101,33 +105,70 @@ impl Errand {
         *search_at = Some(time).max(*search_at);
     }
 
-    /// Asked of the janitor's own copy, under its lock, so that no other can be made meanwhile.
-    fn is_done(&self, now: Instant) -> bool {
-        Arc::strong_count(&self.0) == 1 && {
-            let left = self.0.left.lock();
-            left.deletions.is_empty() && left.search_at.is_none() && left.expected_until < Some(now)
-        }
+    /// Whether nobody is writing or dropping layers, or is about to. It is asked of the janitor's own
+    /// copy, under its lock, so that no other can be made meanwhile.
+    fn is_idle(&self, now: Instant) -> bool {
+        Arc::strong_count(&self.0) == 1 && self.0.left.lock().expected_until < Some(now)
+    }
+
+    fn has_work_left(&self) -> bool {
+        let left = self.0.left.lock();
+        !left.deletions.is_empty() || left.search_at.is_some()
+    }
+
+    fn take_deletions(&self) -> Vec<String> {
+        let layers = std::mem::take(&mut self.0.left.lock().deletions);
+        layers.into_iter().map(|id| keys::layer(&self.0.name, id)).collect()
     }
 }
 
 pub(crate) async fn run_errands(term: Arc<Term>) {
+    // The keys of layers whose entities have left the list.
+    let unlisted = Mutex::default();
+    join(delete_and_search(&term, &unlisted), shorten_list(&term, &unlisted)).await;
+}
+
+async fn delete_and_search(term: &Term, unlisted: &Mutex<Vec<String>>) {
     loop {
         term.tasks.sleep_about(ROUND).await;
         let now = term.tasks.now();
-        let (mut keys, mut searches) = (Vec::new(), Vec::new());
+        let (mut keys, mut deleting, mut searches) = (Vec::new(), Vec::new(), Vec::new());
         for errand in term.janitor.0.lock().values() {
-            let mut left = errand.0.left.lock();
-            keys.extend(left.deletions.drain(..).map(|id| keys::layer(&errand.0.name, id)));
+            if let deletions @ [_, ..] = &errand.take_deletions()[..] {
+                keys.extend_from_slice(deletions);
+                // A copy keeps its entity listed.
+                deleting.push(errand.clone());
+            }
             if searches.len() < SEARCHES_PER_ROUND {
-                searches.extend(left.search_at.take_if(|at| *at <= now).map(|_| errand.clone()));
+                let search_at = &mut errand.0.left.lock().search_at;
+                searches.extend(search_at.take_if(|at| *at <= now).map(|_| errand.clone()));
             }
         }
+        keys.append(&mut unlisted.lock());
         term.node.store.delete(Purpose::Cleanup, &keys).await;
-        join_all(searches.into_iter().map(|errand| search(&term, errand))).await;
+        drop(deleting);
+        join_all(searches.into_iter().map(|errand| search(term, errand))).await;
+    }
+}
 
-        let mut untidy = term.janitor.0.lock();
-        if untidy.extract_if(.., |_, errand| errand.is_done(now)).count() > 0 {
+async fn shorten_list(term: &Term, unlisted: &Mutex<Vec<String>>) {
+    loop {
+        term.tasks.sleep_about(ROUND).await;
+        let (now, mut untidy) = (term.tasks.now(), term.janitor.0.lock());
+        let must_make_room = untidy.len() >= term.node.config.max_untidy / 2
+            && term.node.store.is_failing_to_delete();
+        let may_leave = |_: &_, errand: &mut Errand| {
+            errand.is_idle(now) && (must_make_room || !errand.has_work_left())
+        };
+        let leaving: Vec<_> = untidy.extract_if(.., may_leave).map(|(_, errand)| errand).collect();
+        if !leaving.is_empty() {
             term.lease.amend(|record| record.untidy = untidy.keys().cloned().collect());
+        }
+        for errand in leaving.into_iter().filter(Errand::has_work_left) {
+            term.node.metrics.garbage_unlisted.inc();
+            let mut unlisted = unlisted.lock();
+            unlisted.extend(errand.take_deletions());
+            unlisted.truncate(MAX_UNLISTED);
         }
     }
 }

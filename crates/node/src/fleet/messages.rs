@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::whole::{Answer, Whole};
 use crate::observe::Question;
 use crate::request::{Description, Failure};
+use crate::store::Trial;
 use crate::world::Instant;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -22,6 +23,10 @@ pub(crate) enum Message {
     LastPack(PackRef),
     /// The record of this entity of yours does not name these layers. Answered with whether you hold it.
     Strays { name: EntityName, layers: Vec<LayerId> },
+    /// Answered with whether you are well, and pass all of these.
+    SecondOpinion(Vec<Trial>),
+    /// I have given up this term of mine. Seal it.
+    TakeOver(TermId),
     /// Answered with a [`Pong`].
     Ping,
     /// Pass this on for me. Answered with a `Result<Bytes, CallError>`.
@@ -39,6 +44,8 @@ pub(crate) struct Pong {
     /// Where a sealer should begin to look, should this be the last answer.
     pub landed_to: Slot,
     pub throttled: bool,
+    /// A peer has just failed the same trial as this node.
+    pub excused: bool,
 }
 
 /// A client's request, on its way to the entity's owner.

@@ -26,7 +26,7 @@ const PURPOSES: [&str; 7] = ["lease", "seal", "claim", "estate", "upkeep", "clea
 const VERBS: [&str; 4] = ["get", "put", "list", "delete"];
 const ANSWERS: [&str; 4] = ["answered", "throttled", "failed", "abandoned"];
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Verb {
     Get,
     Put,
@@ -62,6 +62,8 @@ pub(crate) struct Metrics {
     pub peer_bytes: IntCounter,
     pub terms_lost: IntCounter,
     pub damage: IntCounter,
+    pub unwell: IntGauge,
+    pub garbage_unlisted: IntCounter,
     pub strangers: IntCounter,
     pub(super) request_waits: Histogram,
     outcomes: [IntCounter; OUTCOMES.len()],
@@ -138,6 +140,14 @@ impl Metrics {
             strangers: counter(
                 "roost_strangers_total",
                 "Times a node was met that has the fleet's secret and another bucket.",
+            ),
+            unwell: gauge(
+                "roost_unwell",
+                "1 while this node stays out of the fleet because its peers do better.",
+            ),
+            garbage_unlisted: counter(
+                "roost_garbage_unlisted_total",
+                "Databases whose unused layers may stay in the bucket, because deletes kept failing.",
             ),
             outcomes: OUTCOMES.map(|outcome| outcomes.with_label_values(&[outcome])),
             seals: Reason::ALL.map(|reason| seals.with_label_values(&[reason.label()])),

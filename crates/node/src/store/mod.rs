@@ -2,10 +2,11 @@
 
 mod pacer;
 mod purpose;
+mod trial;
 
 use std::ops::Range;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,11 +16,14 @@ use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{Damage, Stored};
 use roost_protocol::budget::Priority;
+use roost_protocol::health::Wait;
 use roost_protocol::latency::Latency;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::pacer::Pacer;
 pub(crate) use self::purpose::Purpose;
+pub(crate) use self::trial::Trial;
+use self::trial::{Overdue, UNKNOWN_READ_BYTES};
 use crate::config::Config;
 use crate::observe::{Answer, Metrics, Trip, Verb};
 use crate::request::Damaged;
@@ -99,6 +103,10 @@ pub(crate) struct Store {
     estate_requests: Semaphore,
     seal_requests: Semaphore,
     hedges: Semaphore,
+    overdue: Overdue,
+    bytes_in_flight: AtomicU64,
+    /// Of any object. A trial needs one that the store takes for well formed.
+    some_version: OnceLock<Version>,
 }
 
 /// One operation's size, as the budget and the network see it.
@@ -128,6 +136,9 @@ impl Store {
             estate_requests: Semaphore::new(MAX_ESTATE_REQUESTS),
             seal_requests: Semaphore::new(MAX_SEAL_REQUESTS),
             hedges: Semaphore::new(MAX_HEDGES as usize),
+            overdue: Overdue::default(),
+            bytes_in_flight: AtomicU64::new(0),
+            some_version: OnceLock::new(),
         }
     }
 
@@ -170,7 +181,8 @@ impl Store {
         let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
         let cost = self.cost(Trip::For(why, Verb::Get), 1, bytes);
         let send = |progress| self.bucket.download(why.lane(), key, range.clone(), progress);
-        self.persist(why, cost, send).await
+        let found = self.persist(why, key, cost, send).await;
+        found.inspect(|found| _ = self.some_version.get_or_init(|| found.version.clone()))
     }
 
     /// Part of an object that some record says is there.
@@ -195,14 +207,16 @@ impl Store {
 
     pub async fn list(&self, why: Purpose, prefix: &str, after: Option<&str>) -> Vec<String> {
         let cost = self.cost(Trip::For(why, Verb::List), 1, 0);
-        self.persist(why, cost, |_| self.bucket.list(why.lane(), prefix, after)).await
+        self.persist(why, prefix, cost, |_| self.bucket.list(why.lane(), prefix, after)).await
     }
 
     /// At most [`PAGE_KEYS`]; fewer only at the end.
     pub async fn list_page(&self, why: Purpose, prefix: &str, after: Option<&str>) -> Vec<String> {
         let cost = self.cost(Trip::For(why, Verb::List), 1, 0);
-        self.persist(why, cost, |_| self.bucket.list_page(why.lane(), prefix, after, PAGE_KEYS))
-            .await
+        self.persist(why, prefix, cost, |_| {
+            self.bucket.list_page(why.lane(), prefix, after, PAGE_KEYS)
+        })
+        .await
     }
 
     pub async fn delete(&self, why: Purpose, mut keys: &[String]) {
@@ -211,7 +225,8 @@ impl Store {
                 ((self.writes.share() * DELETE_BATCH_S) as usize).clamp(MIN_DELETE_BATCH, 1000);
             let batch = keys.split_off(..most.min(keys.len())).expect("within the slice");
             let cost = self.cost(Trip::For(why, Verb::Delete), batch.len(), 0);
-            self.persist(why, cost, |_| self.bucket.delete(why.lane(), batch.to_vec())).await;
+            self.persist(why, &batch[0], cost, |_| self.bucket.delete(why.lane(), batch.to_vec()))
+                .await;
         }
     }
 
@@ -238,7 +253,7 @@ impl Store {
             copies.fetch_add(1, Ordering::Relaxed);
             self.write_once(why.lane(), key, &bytes, &when, progress)
         };
-        (self.persist(why, cost, send).await, copies.into_inner() > 1)
+        (self.persist(why, key, cost, send).await, copies.into_inner() > 1)
     }
 
     /// One attempt at a slot of our own log, where later segments make up for a failure.
@@ -247,7 +262,7 @@ impl Store {
         self.writes.spend(Priority::Segment, 1).await;
         let progress = Progress::default();
         let write = self.write_once(Lane::Log, key, &bytes, &when, progress.clone());
-        self.attempt(Priority::Segment, cost, &progress, write).await
+        self.attempt(Priority::Segment, cost, &progress, write).await.ok()
     }
 
     /// A refusal may be caused by an earlier copy of our own, so the object is read to tell.
@@ -279,6 +294,7 @@ impl Store {
     async fn persist<T, F>(
         &self,
         why: Purpose,
+        key: &str,
         cost: Cost<'_>,
         request: impl Fn(Progress) -> F,
     ) -> T
@@ -310,16 +326,24 @@ impl Store {
             }
             _ => LONGEST_PAUSE,
         };
-        let mut pause = FIRST_PAUSE;
+        let (mut pause, since) = (FIRST_PAUSE, self.tasks.now());
+        let (mut error, mut _overdue) = (None, None);
         loop {
             let patience = slow * copies.len() as u32;
             match self.while_moving(&progress, patience, copies.next()).await {
-                Some(Some(Some(answer))) => return answer,
-                Some(_) => {
+                Some(Some(Ok(answer))) => return answer,
+                Some(failed) => {
+                    error = failed.and_then(Result::err);
                     self.tasks.sleep_about(pause).await;
                     pause = (pause * 2).min(longest_pause);
                 }
                 None => {}
+            }
+            let wait = Wait { since, bytes: cost.bytes, has_failed: error.is_some() };
+            let now = self.tasks.now();
+            if wait.is_overdue(now) {
+                _overdue =
+                    Some(self.overdue.enter((why, cost.verb(), key), wait, error.as_ref(), now));
             }
             if copies.is_empty() {
                 // At the back of a line that is seconds long, each refusal would add the whole wait again.
@@ -381,7 +405,8 @@ impl Store {
         cost: Cost<'_>,
         progress: &Progress,
         request: impl Future<Output = Result<T, BucketError>>,
-    ) -> Option<T> {
+    ) -> Result<T, BucketError> {
+        self.bytes_in_flight.fetch_add(cost.likely_bytes(), Ordering::Relaxed);
         let mut timing = Timing {
             store: self,
             cost,
@@ -390,7 +415,8 @@ impl Store {
             answer: Answer::Abandoned,
         };
         let limit = ATTEMPT_LIMIT + cost.longest_upload();
-        let result = self.while_moving(progress, limit, request).await?;
+        let result = self.while_moving(progress, limit, request).await;
+        let result = result.ok_or_else(|| BucketError::Failed("no answer in time".into()))?;
         timing.answer = match &result {
             Ok(_) => Answer::Answered,
             Err(BucketError::Throttled) => {
@@ -402,7 +428,7 @@ impl Store {
                 Answer::Failed
             }
         };
-        result.ok()
+        result
     }
 }
 
@@ -419,6 +445,7 @@ impl Drop for Timing<'_> {
     fn drop(&mut self) {
         let Self { store, cost, progress, sent, answer } = *self;
         let took = store.tasks.now() - sent;
+        store.bytes_in_flight.fetch_sub(cost.likely_bytes(), Ordering::Relaxed);
         store.metrics.count_trip(cost.trip, cost.requests, answer, took);
         let is_refused = matches!(answer, Answer::Throttled | Answer::Failed);
         if !is_refused {
@@ -433,8 +460,19 @@ impl Cost<'_> {
         1 + (self.bytes / HEDGE_BYTES).min(u64::from(MAX_HEDGES / 2)) as u32
     }
 
+    fn verb(&self) -> Verb {
+        match self.trip {
+            Trip::For(_, verb) => verb,
+            Trip::Segment => Verb::Put,
+        }
+    }
+
     fn is_read(&self) -> bool {
-        matches!(self.trip, Trip::For(_, Verb::Get))
+        self.verb() == Verb::Get
+    }
+
+    fn likely_bytes(&self) -> u64 {
+        if self.is_read() && self.bytes == 0 { UNKNOWN_READ_BYTES } else { self.bytes }
     }
 
     fn longest_upload(&self) -> Duration {

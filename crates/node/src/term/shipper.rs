@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::bundle::Segment;
 use roost_format::{LogRecord, Slot, TermRecord};
+use roost_protocol::health::Wait;
 use roost_protocol::intake::Intake;
 use roost_protocol::log::{Log, PROOF_TRUSTED, Step};
 use roost_protocol::suspicion::Sighting;
@@ -138,6 +139,10 @@ impl Shipper {
 
     pub fn healthy_since(&self) -> Option<Instant> {
         self.state.lock().log.healthy_since(self.tasks.now())
+    }
+
+    pub fn oldest_wait(&self) -> Option<Wait> {
+        self.state.lock().log.oldest_wait()
     }
 
     pub fn landed_to(&self) -> Slot {

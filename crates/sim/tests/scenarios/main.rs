@@ -10,6 +10,7 @@ mod dialling;
 mod disks;
 mod failover;
 mod garbage;
+mod health;
 mod heirs;
 mod large;
 mod newer;

@@ -1,0 +1,208 @@
+//! Runs a node's [`Health`]: compares it with its peers while work is overdue, and hands its term
+//! to one that does better.
+//!
+//! Nothing here is needed for safety. Giving up a term is what a crash does too, and the peer seals
+//! it in the usual way.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roost_format::{Cell, Reason, TermId, keys};
+use roost_protocol::health::{
+    ALLOWED, BACKGROUND_STUCK, Health, MAX_BACKLOG_BYTES, ROUND, Round, allowed_for,
+};
+use tokio::sync::Notify;
+
+use crate::fleet::envelope::ask;
+use crate::fleet::messages::Message;
+use crate::fleet::roster::Peer;
+use crate::node::Shared;
+use crate::store::Trial;
+use crate::takeover::{Leads, seal};
+use crate::tasks::until;
+use crate::world::{Instant, Lane};
+
+#[derive(Default)]
+pub(crate) struct Monitor {
+    state: Mutex<State>,
+    changed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    health: Health,
+    /// The last trial that only the peer passed. It is repeated for as long as that goes on, so
+    /// that a request which fails for everyone, or a peer that is ill too, hides nothing.
+    trial: Option<Trial>,
+    peer: Option<Arc<Peer>>,
+    /// When a task was given to the background threads that they have not run yet.
+    background_asked: Option<Instant>,
+}
+
+impl Monitor {
+    /// A node that joined with its fault would take databases, and lose them again.
+    pub async fn until_clear(&self) {
+        until(&self.changed, || self.state.lock().health.is_clear().then_some(())).await;
+    }
+
+    pub fn is_excused(&self, now: Instant) -> bool {
+        self.state.lock().health.is_excused(now)
+    }
+}
+
+/// Costs the bucket and the peers nothing while no work is overdue.
+pub(crate) async fn monitor(node: Arc<Shared>) {
+    let mut next_round = node.tasks.now();
+    loop {
+        let asleep_since = node.tasks.now();
+        node.tasks.sleep(ROUND).await;
+        let now = node.tasks.now();
+        let is_stuck = background_lag(&node) >= BACKGROUND_STUCK && !node.lines.is_overloaded();
+        if now - asleep_since >= ALLOWED || is_stuck && now >= next_round {
+            next_round = now + if is_stuck { ALLOWED } else { Duration::ZERO };
+            node.tasks.spawn(Lane::Log, report_pause(node.clone()));
+        } else if now >= next_round {
+            let telling = node.health.state.lock().trial.clone();
+            match telling.or_else(|| choose_trial(&node)) {
+                Some(trial) => {
+                    // Less half a tick, since a timer may be a little early or late.
+                    next_round =
+                        now + (node.health.state.lock().health.gap(trial.bytes) - ROUND / 2);
+                    node.tasks.spawn(Lane::Log, play_round(node.clone(), trial));
+                }
+                None => record(&node, Round::Passed, None, None),
+            }
+        }
+    }
+}
+
+/// How long the background threads have left a task waiting. If they have none, they are given one.
+fn background_lag(node: &Arc<Shared>) -> Duration {
+    let now = node.tasks.now();
+    let mut state = node.health.state.lock();
+    if let Some(asked) = state.background_asked {
+        return now - asked;
+    }
+    state.background_asked = Some(now);
+    drop(state);
+    let marked = node.clone();
+    node.tasks
+        .spawn(Lane::Background, async move { marked.health.state.lock().background_asked = None });
+    Duration::ZERO
+}
+
+fn choose_trial(node: &Shared) -> Option<Trial> {
+    let of_log = node.term().and_then(|term| {
+        let wait = term.log.oldest_wait().filter(|wait| wait.is_overdue(node.tasks.now()))?;
+        Some(Trial::of_write(&keys::cell(term.id, Cell(0)), wait))
+    });
+    let mut trials = node.store.trials();
+    trials.extend(of_log);
+    any_of(node, trials)
+}
+
+fn any_of<T>(node: &Shared, mut items: Vec<T>) -> Option<T> {
+    let count = items.len();
+    (count > 0).then(|| items.swap_remove(node.tasks.random() as usize % count))
+}
+
+async fn play_round(node: Arc<Shared>, trial: Trial) {
+    if node.store.passes(&trial).await {
+        return record(&node, Round::Passed, None, None);
+    }
+    let backlog = node.store.bytes_in_flight().min(MAX_BACKLOG_BYTES);
+    let mut trials = vec![trial.clone()];
+    trials.extend((backlog > trial.bytes).then(|| trial.with_upload(backlog)));
+    match ask_a_peer(&node, trials).await {
+        Some((peer, true)) => record(&node, Round::OnlyPeerPassed, Some(trial), Some(peer)),
+        Some((_, false)) => record(&node, Round::BothFailed, None, None),
+        None => record(&node, Round::NoPeer, None, None),
+    }
+}
+
+async fn report_pause(node: Arc<Shared>) {
+    match ask_a_peer(&node, Vec::new()).await {
+        Some((peer, true)) => record(&node, Round::Paused, None, Some(peer)),
+        _ => node.health.state.lock().peer = None,
+    }
+}
+
+/// The peer that was asked, and its [`second_opinion`].
+async fn ask_a_peer(node: &Arc<Shared>, trials: Vec<Trial>) -> Option<(Arc<Peer>, bool)> {
+    let last = node.health.state.lock().peer.clone();
+    let peer = last.filter(|peer| !peer.over.is_cancelled()).or_else(|| {
+        let mut peers = node.roster.open_terms();
+        peers.retain(|peer| peer.member.address != node.config.address && peer.is_reachable());
+        any_of(node, peers)
+    })?;
+    let bytes = trials.iter().map(|trial| trial.bytes).sum();
+    let (route, message) = (peer.route(), Message::SecondOpinion(trials));
+    let opinion = ask(node, &peer.member, route.relay.as_deref(), &message);
+    // The peer keeps its own time, so this process may be paused again before it hears.
+    let limit = allowed_for(bytes) + 3 * ALLOWED;
+    let does_better = node.tasks.within(limit, opinion).await?.ok()?;
+    Some((peer, does_better))
+}
+
+fn record(node: &Arc<Shared>, round: Round, trial: Option<Trial>, peer: Option<Arc<Peer>>) {
+    let mut state = node.health.state.lock();
+    let was_unwell = state.health.is_unwell();
+    state.health.handle_round(round, node.tasks.now());
+    // While any evidence stands, only its own trial can clear it.
+    if trial.is_some() || state.health.is_clear() {
+        state.trial = trial;
+    }
+    state.peer = peer.clone();
+    let (is_unwell, trial) = (state.health.is_unwell(), state.trial.clone());
+    drop(state);
+    node.health.changed.notify_waiters();
+    node.metrics.unwell.set(is_unwell.into());
+    if was_unwell && !is_unwell {
+        tracing::info!("this node does as well as its peers again");
+    }
+    if let Some(peer) = peer.filter(|_| is_unwell)
+        && let Some(term) = node.term().filter(|term| !term.tasks.has_ended())
+    {
+        let fault = match trial {
+            Some(trial) => format!("only the peer gets through to the bucket with {trial:?}"),
+            None => "this process keeps being paused, or its background threads are stuck".into(),
+        };
+        tracing::warn!(
+            fault,
+            peer = peer.member.name,
+            "giving up this node's databases until it is well"
+        );
+        term.tasks.end();
+        node.tasks.spawn(Lane::Log, ask_to_seal(node.clone(), peer, term.id));
+    }
+}
+
+/// Should the message be lost, the term's watchers will find it gone.
+async fn ask_to_seal(node: Arc<Shared>, peer: Arc<Peer>, term: TermId) {
+    let (route, message) = (peer.route(), Message::TakeOver(term));
+    let asked = ask::<()>(&node, &peer.member, route.relay.as_deref(), &message);
+    node.tasks.within(node.config.patience, asked).await;
+}
+
+/// Whether this node would do better than a peer that has failed `trials`, or has been paused.
+pub(crate) async fn second_opinion(node: &Arc<Shared>, trials: Vec<Trial>) -> bool {
+    let is_clear = node.health.state.lock().health.is_clear();
+    if !is_clear || !node.is_serving() || background_lag(node) >= ALLOWED {
+        return false;
+    }
+    for trial in &trials {
+        if !node.store.passes(trial).await {
+            return false;
+        }
+    }
+    true
+}
+
+/// For a term whose holder has given it up.
+pub(crate) fn take_over(node: &Arc<Shared>, term: TermId) {
+    let sealer = node.clone();
+    node.tasks.spawn(Lane::Log, async move {
+        seal(&sealer, term, Reason::Unwell, Leads::default()).await;
+    });
+}

@@ -1,0 +1,154 @@
+//! The requests that are overdue, and harmless ones like them, by which a node compares itself
+//! with a peer. [`roost_protocol::health`] says why.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roost_format::EntityName;
+use roost_protocol::budget::Priority;
+use roost_protocol::health::{MAX_TRIAL_BYTES, Wait, allowed_for};
+use serde::{Deserialize, Serialize};
+
+use super::{Purpose, Store};
+use crate::observe::{Trip, Verb};
+use crate::world::{BucketError, Condition, Instant, Lane, Progress, Put};
+
+/// For each verb. When the bucket fails, every request does.
+const LOGGED_EVERY: Duration = Duration::from_secs(10);
+/// The size of a whole object is not known until it has been read.
+pub(super) const UNKNOWN_READ_BYTES: u64 = 16 << 10;
+
+/// A request that changes nothing, and travels as an overdue one does: same verb, prefix and size.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Trial {
+    is_write: bool,
+    key: String,
+    pub bytes: u64,
+}
+
+impl Trial {
+    pub fn of_write(key: &str, wait: Wait) -> Self {
+        Self { is_write: true, key: key.to_owned(), bytes: wait.trial_bytes() }
+    }
+
+    fn of_read(key: &str, wait: Wait) -> Self {
+        let bytes = if wait.bytes == 0 { UNKNOWN_READ_BYTES } else { wait.trial_bytes() };
+        Self { is_write: false, key: key.to_owned(), bytes }
+    }
+
+    /// A write of this size, beside the same key.
+    pub fn with_upload(&self, bytes: u64) -> Self {
+        Self { is_write: true, key: self.key.clone(), bytes }
+    }
+
+    fn is_valid(&self) -> bool {
+        let is_plain = |part: &str| part.parse::<EntityName>().is_ok();
+        self.bytes <= MAX_TRIAL_BYTES && self.key.split('/').all(is_plain)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Overdue(Mutex<Entries>);
+
+#[derive(Default)]
+struct Entries {
+    next_id: u64,
+    /// With no trial for a request that no database is waiting for.
+    requests: BTreeMap<u64, (Verb, Option<Trial>)>,
+    logged: BTreeMap<Verb, Instant>,
+}
+
+/// Lists a request as overdue until it is dropped.
+pub(super) struct Entry<'a>(&'a Overdue, u64);
+
+impl Drop for Entry<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().requests.remove(&self.1);
+    }
+}
+
+impl Overdue {
+    /// Also logs it, unless another of its verb has been logged lately.
+    pub fn enter(
+        &self,
+        (why, verb, key): (Purpose, Verb, &str),
+        wait: Wait,
+        error: Option<&BucketError>,
+        now: Instant,
+    ) -> Entry<'_> {
+        let trial = match verb {
+            _ if why == Purpose::Cleanup => None,
+            Verb::Get => Some(Trial::of_read(key, wait)),
+            Verb::Put => Some(Trial::of_write(key, wait)),
+            Verb::List | Verb::Delete => None,
+        };
+        let entries = &mut *self.0.lock();
+        if entries.logged.get(&verb).is_none_or(|&logged| now - logged >= LOGGED_EVERY) {
+            entries.logged.insert(verb, now);
+            let error = error.map_or("no answer".into(), BucketError::to_string);
+            let (waited_ms, others) =
+                ((now - wait.since).as_millis() as u64, entries.requests.len());
+            tracing::warn!(
+                ?verb,
+                key,
+                error,
+                waited_ms,
+                others,
+                "a request to the bucket is overdue"
+            );
+        }
+        entries.next_id += 1;
+        entries.requests.insert(entries.next_id, (verb, trial));
+        Entry(self, entries.next_id)
+    }
+}
+
+impl Store {
+    /// One for each overdue request that a database may be waiting for.
+    pub fn trials(&self) -> Vec<Trial> {
+        self.overdue.0.lock().requests.values().filter_map(|(_, trial)| trial.clone()).collect()
+    }
+
+    pub fn bytes_in_flight(&self) -> u64 {
+        self.bytes_in_flight.load(Ordering::Relaxed)
+    }
+
+    pub fn is_failing_to_delete(&self) -> bool {
+        self.overdue.0.lock().requests.values().any(|(verb, _)| *verb == Verb::Delete)
+    }
+
+    /// Whether the store itself answers the trial in time. It is made once, on the log's lane,
+    /// which no load on the node can hold up.
+    pub async fn passes(&self, trial: &Trial) -> bool {
+        let Some(version) = self.some_version.get().filter(|_| trial.is_valid()) else {
+            return false;
+        };
+        let request = async {
+            if !trial.is_write {
+                return self
+                    .bucket
+                    .get(Lane::Log, &trial.key, Some(0..trial.bytes))
+                    .await
+                    .map(drop);
+            }
+            // A swap of an object that does not exist: the store takes the bytes, and then refuses.
+            let (key, when) = (format!("{}~trial", trial.key), Condition::Matches(version.clone()));
+            match self.bucket.put(Lane::Log, &key, vec![0; trial.bytes as usize].into(), when).await
+            {
+                Put::Lost | Put::Won(_) => Ok(()),
+                Put::TryAgain(error) | Put::Unknown(error) => Err(error),
+            }
+        };
+        let verb = if trial.is_write { Verb::Put } else { Verb::Get };
+        let (cost, progress) =
+            (self.cost(Trip::For(Purpose::Lease, verb), 1, trial.bytes), Progress::default());
+        cost.pacer.spend(Priority::Now, 1).await;
+        let (began, allowed) = (self.tasks.now(), allowed_for(trial.bytes));
+        let answer =
+            self.tasks.within(allowed, self.attempt(Priority::Now, cost, &progress, request));
+        // After a pause of the process, the answer and the timer are ready together.
+        matches!(answer.await, Some(Ok(()))) && self.tasks.now() - began <= allowed
+    }
+}

@@ -1,0 +1,173 @@
+//! Whether this node should give its databases to a peer: the detection of gray failures.
+//!
+//! A node can answer every ping and still serve nothing, because its own route to the bucket is
+//! slow, drops large writes or refuses some keys, or because its process hardly runs. No list of
+//! such faults is complete, so the node asks two questions that cover them all:
+//!
+//! 1. *Is work overdue?* That is a [`Wait`] for the bucket which has made no progress.
+//! 2. *Would a peer do better?* The node makes a harmless request like the overdue one, a *trial*.
+//!    If that fails, it asks a peer to make the same. That is one [`Round`].
+//!
+//! Overload and slow SQL pass the node's own trial, and a fault of the whole bucket fails the
+//! peer's too, so neither counts against the node. One round may be luck, so [`Health`] adds them up
+//! in a cumulative sum (Page's CUSUM test). If each request of either node fails independently, with
+//! any one probability, the sum reaches its limit from zero about three times in a million.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+/// A small request that takes longer is overdue, and a trial that does has failed. It is more than
+/// twice what a cloud bucket takes at its slowest, stalls aside, and less than a read lease.
+pub const ALLOWED: Duration = Duration::from_millis(1500);
+/// A larger one also has the time that it needs at this speed.
+const SLOWEST_BYTES_PER_S: f64 = 500e3;
+/// A trial of a request that is merely slow has several packets, and adds nothing to a full link.
+const SMALL_TRIAL_BYTES: u64 = 16 << 10;
+/// A request that was refused may have been for its size, so its trial is as large, up to this.
+pub const MAX_TRIAL_BYTES: u64 = 4 << 20;
+
+/// A link that is merely full fails a trial too, so a peer does better only if it can also move
+/// what this node has in flight, up to this much.
+pub const MAX_BACKLOG_BYTES: u64 = 1 << 20;
+/// Background threads run at a low priority, in long steps. After this they are taken to be stuck.
+pub const BACKGROUND_STUCK: Duration = Duration::from_secs(8);
+
+/// The time between rounds while the answer is in doubt.
+pub const ROUND: Duration = Duration::from_millis(250);
+/// The same when the sum is at either of its ends, which it may be for hours.
+const SETTLED_ROUND: Duration = Duration::from_secs(1);
+const LIMIT: u32 = 10;
+/// A pause counts as the rounds that it has cost, but one alone never reaches the limit.
+const PAUSE_WEIGHT: u32 = 6;
+/// A peer's failure excuses the node for this long.
+const EXCUSED_FOR: Duration = Duration::from_secs(6);
+
+/// A request to the bucket that has made no progress for a while.
+#[derive(Clone, Copy, Debug)]
+pub struct Wait {
+    pub since: Instant,
+    pub bytes: u64,
+    /// Some attempt at it has ended in an error.
+    pub has_failed: bool,
+}
+
+impl Wait {
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        now - self.since >= allowed_for(if self.has_failed { 0 } else { self.bytes })
+    }
+
+    pub fn trial_bytes(&self) -> u64 {
+        self.bytes.min(if self.has_failed { MAX_TRIAL_BYTES } else { SMALL_TRIAL_BYTES })
+    }
+}
+
+pub fn allowed_for(bytes: u64) -> Duration {
+    ALLOWED + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_S)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Round {
+    /// This node's trial passed, or it had nothing overdue and was running.
+    Passed,
+    /// It failed, and so did the peer's.
+    BothFailed,
+    /// It failed, and no peer answered.
+    NoPeer,
+    OnlyPeerPassed,
+    /// The process did not run for longer than is [`ALLOWED`], or its background threads are stuck,
+    /// and a peer says that it is well.
+    Paused,
+}
+
+#[derive(Debug, Default)]
+pub struct Health {
+    /// The evidence against this node, from zero to the limit.
+    sum: u32,
+    is_unwell: bool,
+    both_failed_at: Option<Instant>,
+}
+
+impl Health {
+    pub fn handle_round(&mut self, round: Round, now: Instant) {
+        self.sum = match round {
+            Round::Passed => self.sum.saturating_sub(2),
+            Round::BothFailed | Round::NoPeer => self.sum.saturating_sub(1),
+            Round::OnlyPeerPassed => LIMIT.min(self.sum + 1),
+            Round::Paused => LIMIT.min(self.sum + PAUSE_WEIGHT),
+        };
+        self.is_unwell = self.sum == LIMIT || self.is_unwell && self.sum > 0;
+        if round == Round::BothFailed {
+            self.both_failed_at = Some(now);
+        }
+    }
+
+    /// From when the sum reaches its limit until it is back at zero. The node holds no databases then.
+    pub fn is_unwell(&self) -> bool {
+        self.is_unwell
+    }
+
+    /// Nothing speaks against this node, so it may join the fleet, and stand as a peer that does better.
+    pub fn is_clear(&self) -> bool {
+        self.sum == 0
+    }
+
+    /// Whether what ails this node has just been shown to ail a peer too, so that a seal would not help.
+    pub fn is_excused(&self, now: Instant) -> bool {
+        self.is_clear() && self.both_failed_at.is_some_and(|at| now - at < EXCUSED_FOR)
+    }
+
+    /// The time from a round with a trial of this size to the next.
+    pub fn gap(&self, trial_bytes: u64) -> Duration {
+        let gap = if (1..LIMIT).contains(&self.sum) { ROUND } else { SETTLED_ROUND };
+        gap.max(SETTLED_ROUND.mul_f64(trial_bytes as f64 / MAX_TRIAL_BYTES as f64))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    /// The first of `rounds` after which the node is unwell, if so many in a hundred requests fail.
+    fn convicted_at(own_failures: u64, peer_failures: u64, rounds: u64) -> Option<u64> {
+        let fails = |draw: u64, percent| xxh3_64(&draw.to_le_bytes()) % 100 < percent;
+        let mut health = Health::default();
+        (1..=rounds).find(|&n| {
+            let round = match (fails(2 * n, own_failures), fails(2 * n + 1, peer_failures)) {
+                (false, _) => Round::Passed,
+                (true, true) => Round::BothFailed,
+                (true, false) => Round::OnlyPeerPassed,
+            };
+            health.handle_round(round, Instant::default());
+            health.is_unwell()
+        })
+    }
+
+    #[test]
+    fn a_node_whose_requests_mostly_fail_where_a_peers_pass_is_soon_unwell() {
+        assert_eq!(convicted_at(100, 0, 100), Some(u64::from(LIMIT)));
+        assert!(convicted_at(85, 2, 40).is_some());
+    }
+
+    #[test]
+    fn failures_that_peers_share_convict_nobody_in_hours() {
+        for percent in [10, 30, 50, 70, 90, 100] {
+            assert_eq!(convicted_at(percent, percent, 20_000), None, "{percent}%");
+        }
+    }
+
+    #[test]
+    fn one_pause_is_forgiven_and_two_in_a_row_are_not() {
+        let after = |rounds: &[Round]| {
+            let mut health = Health::default();
+            rounds.iter().for_each(|&round| health.handle_round(round, Instant::default()));
+            health
+        };
+        use Round::{Passed, Paused};
+        assert!(!after(&[Paused, Passed, Passed, Paused]).is_unwell());
+        assert!(after(&[Paused, Paused, Passed, Passed, Passed, Passed]).is_unwell());
+        assert!(after(&[Paused, Paused, Passed, Passed, Passed, Passed, Passed]).is_clear());
+    }
+}

@@ -1,0 +1,117 @@
+//! Gray failures: a node that answers its peers and cannot serve gives its databases up, stays away
+//! for as long as the fault lasts, and comes back. A fault that all nodes share moves nothing.
+
+use std::time::Duration;
+
+use futures::future::join;
+use roost_node::Config;
+use roost_node::world::Lane;
+use roost_sim::check::Moment;
+use roost_sim::clients::{Effect, Manner};
+use roost_sim::world::{BucketFault, InForce, Machine, Refuser, Requests};
+
+use crate::stage::{Stage, config, name, play, seconds, sleepy};
+
+const DATABASES: usize = 12;
+const SICK: Machine = Machine(0);
+const LASTS: Duration = Duration::from_secs(90);
+
+fn faults() -> [BucketFault; 7] {
+    use BucketFault::{Errors, Hang, SlowRoute};
+    [
+        SlowRoute { by: seconds(5), over: seconds(10) },
+        Errors(Requests::Reads, Refuser::Proxy(404)),
+        Errors(Requests::Writes, Refuser::ProxyAfterwards(502)),
+        Errors(Requests::LargeWrites, Refuser::Proxy(503)),
+        Errors(Requests::Under("entities/"), Refuser::Policy),
+        Hang(Requests::LargeWrites),
+        Hang(Requests::Reads),
+    ]
+}
+
+/// Writes to databases that have time to fall asleep in between, and returns the longest wait.
+async fn write_for(stage: &Stage, time: Duration) -> Duration {
+    let healthy = Manner { via: Some(Machine(1)), ..Manner::DOGGED };
+    let (end, mut longest) = (stage.sim.now() + time, Duration::ZERO);
+    while stage.sim.now() < end {
+        longest = longest.max(stage.write_all(DATABASES, healthy).await);
+        stage.sim.sleep(seconds(4)).await;
+    }
+    longest
+}
+
+async fn expect_one_handover(stage: &Stage, inflict: impl FnOnce() -> InForce) {
+    stage.write_all(DATABASES, Manner::DOGGED).await;
+    let fault = inflict();
+    let longest = write_for(stage, LASTS).await;
+    assert!(longest < seconds(15), "{longest:?}");
+    assert_eq!(stage.times(Moment::SealBegun), 1);
+    assert!(!stage.node(SICK).unwrap().is_ready());
+    drop(fault);
+    assert!(stage.sim.eventually(seconds(20), || stage.has_settled()).await);
+    stage.read_back(DATABASES).await;
+}
+
+#[test]
+fn a_node_whose_own_route_fails_hands_over_once_and_returns_when_it_works() {
+    for fault in faults() {
+        play(3, sleepy(), move |stage| async move {
+            expect_one_handover(&stage, || stage.bucket.inject(Some(SICK), fault)).await;
+            assert!(stage.sim.times_reached("node: a request to the bucket is overdue") > 0);
+        });
+    }
+}
+
+#[test]
+fn a_node_that_hardly_runs_hands_over_once() {
+    play(3, sleepy(), async |stage| {
+        let stutter = || stage.host(SICK).unwrap().stutter(seconds(2), Duration::from_millis(30));
+        expect_one_handover(&stage, stutter).await;
+    });
+}
+
+#[test]
+fn a_node_whose_background_threads_are_stuck_hands_over_once() {
+    play(3, sleepy(), async |stage| {
+        let freeze = || stage.host(SICK).unwrap().freeze(Some(Lane::Background));
+        expect_one_handover(&stage, freeze).await;
+    });
+}
+
+#[test]
+fn the_same_faults_on_every_route_move_nothing() {
+    for fault in faults() {
+        play(3, sleepy(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let trouble = async {
+                let _trouble = stage.bucket.inject(None, fault);
+                stage.sim.sleep(seconds(40)).await;
+            };
+            join(trouble, write_for(&stage, seconds(60))).await;
+            assert_eq!(stage.times(Moment::SealBegun), 0, "{fault:?}");
+        });
+    }
+}
+
+#[test]
+fn denied_deletes_stop_nothing_and_the_garbage_goes_once_they_are_allowed() {
+    let cramped = Config { cache_bytes: 2 << 20, max_untidy: 8, ..config() };
+    play(1, cramped, async |stage| {
+        let denied = BucketFault::Errors(Requests::Deletes, Refuser::Policy);
+        let denied = stage.bucket.inject(None, denied);
+        for _round in 0..6 {
+            for database in 0..DATABASES {
+                let (name, blob) = (name(database), Effect::Blob { bytes: 100_000 });
+                let written = stage.clients.write(&name, blob, Manner::once_via(SICK)).await;
+                assert!(written.is_some());
+                stage.sim.sleep(seconds(2)).await;
+            }
+        }
+        drop(denied);
+        let named = |database| stage.audit.record(&name(database)).unwrap().layers.len();
+        let is_tidy =
+            || stage.bucket.keys("layers/").len() == (0..DATABASES).map(named).sum::<usize>();
+        assert!(!is_tidy());
+        stage.until(is_tidy).await;
+    });
+}
