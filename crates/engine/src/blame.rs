@@ -118,6 +118,8 @@ pub struct Trail {
     /// The stream's latest request that did more than begin or end a transaction.
     latest_work: Option<SqlPrint>,
     has_served_others: bool,
+    /// An isolated sender has had it, so it goes to no other stream.
+    is_private: bool,
     senders: SenderSet,
 }
 
@@ -135,7 +137,8 @@ impl Trail {
         (self.request.history, self.latest_work) = (self.schema, None);
     }
 
-    pub fn begin_request(&mut self, suspect: &Suspect<'_>) {
+    pub fn begin_request(&mut self, suspect: &Suspect<'_>, may_share: bool) {
+        self.is_private |= !may_share;
         let history = self.hasher.chain(self.request.history, &suspect.print.0.to_le_bytes());
         self.request = SqlPrint { text: suspect.print, history };
         self.user = Some(suspect.evidence_of(Activity::Request(self.request)));
@@ -163,17 +166,21 @@ impl Trail {
     }
 
     pub fn blame_request(&self) {
-        vfs::note_activity(self.aftermath());
+        vfs::note_activity(Activity::Request(self.culprit()));
     }
 
-    fn aftermath(&self) -> Activity {
-        Activity::Request(self.latest_work.unwrap_or(self.request))
+    fn culprit(&self) -> SqlPrint {
+        self.latest_work.unwrap_or(self.request)
+    }
+
+    pub fn is_shareable(&self) -> bool {
+        !self.is_private
     }
 
     /// Who would answer for a crash as the connection is closed. `None` if it served no request.
     pub fn take_evidence(&mut self) -> Option<Evidence> {
-        let activity =
-            if self.has_served_others { Activity::Closing(self.senders) } else { self.aftermath() };
+        let request = (self.is_private || !self.has_served_others).then(|| self.culprit());
+        let activity = Activity::Closing(self.senders, request);
         self.user.take().map(|user| Evidence { activity, ..user })
     }
 }

@@ -58,15 +58,15 @@ pub struct Evidence {
 pub enum Activity {
     /// Compiling, running or resetting one statement.
     Statement(SqlPrint),
-    /// What follows from all the statements of a request: a commit, a rollback, or the close of a
-    /// connection that no other stream has used.
+    /// What follows from all the statements of a request: a commit or a rollback.
     Request(SqlPrint),
     /// Checking a file, whose hash this is.
     Import(Fingerprint),
     /// Opening a connection and reading the schema, before any of the sender's SQL.
     Opening,
-    /// Closing a connection that has served several streams, of these senders.
-    Closing(SenderSet),
+    /// Closing a connection that has served these senders. If it has served only one stream, this
+    /// has the request that answers for it.
+    Closing(SenderSet, Option<SqlPrint>),
 }
 
 /// Recognises SQL when it comes again, whatever its arguments, its key, its baton or its database.
@@ -117,8 +117,8 @@ impl SenderSet {
         Self(std::array::from_fn(|word| self.0[word] | other.0[word]))
     }
 
-    pub fn contains(self, sender: Sender) -> bool {
-        self.union(Self::of(sender)) == self
+    pub fn overlaps(self, other: Self) -> bool {
+        self.0.iter().zip(other.0).any(|(ours, theirs)| ours & theirs != 0)
     }
 }
 
@@ -145,7 +145,7 @@ impl Activity {
             Self::Request(_) => "request",
             Self::Import(_) => "import",
             Self::Opening => "opening",
-            Self::Closing(_) => "closing",
+            Self::Closing(..) => "closing",
         }
     }
 }

@@ -10,9 +10,12 @@
 //! | the same history, for a second sender | that history, for everyone (for readers, if both were) |
 //! | opening a database | all SQL on that database |
 //! | a third statement or database of one sender | all of the sender's SQL and imports |
-//! | closing a connection that several streams had used | nothing, but their senders are isolated |
+//! | closing a connection | its one stream's request, as for a statement; nothing if it had several |
 //!
-//! An isolated sender gets a new connection for each stream, so its next crash has one suspect.
+//! A crash in closing also isolates the senders that had used the connection. Each of their streams
+//! then gets a new one, so their next crash has one suspect. The connections that they have used
+//! already may be waiting to crash other nodes, and are never closed.
+//!
 //! A statement therefore ends one node, or two if it crashes only a later close. A sender ends two
 //! with statements, and at most four in any way: one close, and three statements or databases.
 
@@ -22,6 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roost_format::{
     Activity, Crash, CrashId, CrashState, EntityName, Evidence, Fingerprint, Sender, SenderSet,
+    SqlPrint,
 };
 
 /// Beyond this the oldest are forgotten, lifted ones first.
@@ -85,9 +89,11 @@ fn held_database(crash: &Crash) -> Option<&EntityName> {
 /// The text that its sender may not repeat, and the history that others may share.
 fn fingerprints(activity: Activity) -> Option<(Fingerprint, Fingerprint)> {
     match activity {
-        Activity::Statement(sql) | Activity::Request(sql) => Some((sql.text, sql.history)),
+        Activity::Statement(sql) | Activity::Request(sql) | Activity::Closing(_, Some(sql)) => {
+            Some((sql.text, sql.history))
+        }
         Activity::Import(file) => Some((file, file)),
-        Activity::Opening | Activity::Closing(_) => None,
+        Activity::Opening | Activity::Closing(_, None) => None,
     }
 }
 
@@ -168,9 +174,8 @@ impl Holds {
         let mut histories = BTreeMap::new();
         for crash in crashes.unlifted().rev() {
             let &Evidence { sender, read_only, ref database, activity } = &crash.evidence;
-            if let Activity::Closing(senders) = activity {
+            if let Activity::Closing(senders, _) = activity {
                 holds.isolated = holds.isolated.union(senders);
-                continue;
             }
             let (texts, databases) = culprits.entry(sender).or_default();
             if let Some((text, history)) = fingerprints(activity) {
@@ -187,7 +192,7 @@ impl Holds {
                         }
                     }
                 }
-            } else {
+            } else if activity == Activity::Opening {
                 // A name that has been given new contents is another database.
                 databases.insert((database, held_database(crash).is_none().then_some(crash.id)));
                 holds.databases.extend(held_database(crash).map(|name| (name.clone(), crash.id)));
@@ -227,7 +232,19 @@ impl Holds {
 
     /// Whether each of the sender's streams must have a connection that no other has used or will.
     pub fn isolates(&self, sender: Sender) -> bool {
-        self.isolated.contains(sender)
+        self.isolated.overlaps(SenderSet::of(sender))
+    }
+
+    /// Whether a connection should be abandoned, because closing it may well crash the node. Its
+    /// memory is lost until the process ends. That is bounded, as no more such connections arise: an
+    /// isolated sender shares none, and what is held does not run.
+    pub fn forbids_closing(&self, closing: &Evidence, was_shareable: bool) -> bool {
+        let Activity::Closing(senders, request) = closing.activity else { return false };
+        let is_held = |sql: SqlPrint| {
+            self.senders.contains_key(&closing.sender)
+                || self.statements.contains_key(&(closing.sender, sql.text))
+        };
+        self.isolated.overlaps(senders) && (was_shareable || request.is_some_and(is_held))
     }
 
     pub fn count(&self, scope: Scope) -> usize {
@@ -247,7 +264,8 @@ impl Holds {
             Scope::Statement => prints.is_some(),
             Scope::Everyone => prints.is_some_and(|(_, it)| self.histories.contains_key(&it)),
             Scope::Sender => {
-                !matches!(activity, Activity::Closing(_)) && self.senders.contains_key(&sender)
+                !matches!(activity, Activity::Closing(_, None))
+                    && self.senders.contains_key(&sender)
             }
             Scope::Database => held_database(crash).is_some(),
         };

@@ -121,7 +121,7 @@ pub fn run(
             }
             None => sql::connect(&ticket.shared, &request.baton.settings, may_share)?,
         };
-        connection.context().trail.begin_request(&suspect);
+        connection.context().trail.begin_request(&suspect, may_share);
         holds.iter().try_for_each(|holds| connection.context().trail.check(&suspect, holds))?;
         connection.context().view.caller_is_read_only = request.caller.read_only;
         if let Some(turn) = turn.take() {
@@ -134,7 +134,7 @@ pub fn run(
         let trace = runner.run(&request.requests, &mut baton.stored_sql, &mut reply);
         connection.context().trail.blame_request();
         if !trace.overtaken {
-            return finish(ticket, request.caller, may_share, connection, trace, baton, reply);
+            return finish(ticket, request.caller, connection, trace, baton, reply);
         }
         // Nothing can overtake a run that has the turn from its start.
         turn = connection.context().view.seize_turn();
@@ -144,7 +144,6 @@ pub fn run(
 fn finish(
     ticket: Ticket,
     caller: Caller,
-    may_share: bool,
     connection: Connection,
     trace: Trace,
     mut baton: Baton,
@@ -168,11 +167,7 @@ fn finish(
 
     baton.sequence = baton.sequence.wrapping_add(1);
     baton.settings = settings;
-    let destination = match destination(&ticket, &connection, trace.status, baton.sequence, &reply)?
-    {
-        Destination::Pool if !may_share => Destination::Nowhere,
-        destination => destination,
-    };
+    let destination = destination(&ticket, &connection, trace.status, baton.sequence, &reply)?;
     let shared = &ticket.shared;
     baton.hold = match destination {
         Destination::Stream { id, .. } => {
@@ -219,7 +214,10 @@ fn destination(
             connection.context().kept_memory = Some(kept);
         }
         ticket.reserve_stream(sequence, connection.context().view.caller_is_read_only)
-    } else if connection.context().sandbox.is_tainted() || connection.has_cached_pages() {
+    } else if connection.context().sandbox.is_tainted()
+        || !connection.context().trail.is_shareable()
+        || connection.has_cached_pages()
+    {
         Ok(Destination::Nowhere)
     } else {
         Ok(Destination::Pool)

@@ -2,8 +2,8 @@
 
 use std::cell::{RefCell, RefMut};
 use std::ffi::{CStr, c_int};
-use std::ptr;
 use std::rc::Rc;
+use std::{mem, ptr};
 
 use roost_format::PAGE_BYTES;
 use rusqlite::ffi::{self, SQLITE_OK};
@@ -179,8 +179,14 @@ pub(super) unsafe fn change_counts(db: *mut ffi::sqlite3) -> ChangeCounts {
 impl Drop for Connection {
     /// SQL may have damaged the memory that is about to be freed, and this may be another's thread.
     fn drop(&mut self) {
-        let evidence = self.context().trail.take_evidence();
-        self.closing = evidence.map(|evidence| Box::new(crash::note(Some(evidence))));
+        let mut context = self.context.borrow_mut();
+        let Some(evidence) = context.trail.take_evidence() else { return };
+        let holds = context.view.shared().engine.holds.lock().clone();
+        if holds.is_some_and(|holds| holds.forbids_closing(&evidence, context.trail.is_shareable()))
+        {
+            return mem::forget(mem::replace(&mut self.arena, Arena::new()));
+        }
+        self.closing = Some(Box::new(crash::note(Some(evidence))));
         #[cfg(feature = "deliberate-crashes")]
         super::deliberate::crash_if_asked_to_on_close(self);
     }

@@ -47,7 +47,7 @@ pub fn crash_if_table_exists(connection: &Connection, table: &CStr) {
 pub(super) fn crash_if_asked_to_on_close(connection: &Connection) {
     let (db, name) = (connection.db, CRASH_ON_CLOSE.as_ptr());
     // SAFETY: the connection's memory is still there.
-    if !db.is_null() && unsafe { !ffi::sqlite3_get_clientdata(db, name).is_null() } {
+    if unsafe { !ffi::sqlite3_get_clientdata(db, name).is_null() } {
         fault();
     }
 }

@@ -1,5 +1,3 @@
-use roost_format::SqlPrint;
-
 use super::*;
 
 fn writer(token: u8, database: &str, activity: Activity) -> Evidence {
@@ -59,7 +57,7 @@ fn a_history_that_crashes_for_two_senders_is_held_for_all() {
 #[test]
 fn readers_get_nothing_held_against_a_writer() {
     let crashes = after((1..9).flat_map(|token| {
-        let closing = Activity::Closing(SenderSet::of(Sender::Token([0; 8])));
+        let closing = Activity::Closing(SenderSet::of(Sender::Token([0; 8])), None);
         [statement(1, 10), statement(2, 20), closing].map(|what| reader(token, "a", what))
     }));
     assert_eq!(refusal(&crashes, reader(9, "a", statement(1, 10))), Some(Scope::Everyone));
@@ -91,7 +89,7 @@ fn whatever_one_sender_tries_it_ends_at_most_four_nodes() {
                 2 => writer(1, &new_name, Activity::Opening),
                 3 => writer(1, "again", Activity::Opening),
                 _ if holds.isolates(sender) => writer(1, &new_name, statement(step, step)),
-                _ => writer(1, &new_name, Activity::Closing(SenderSet::of(sender))),
+                _ => writer(1, &new_name, Activity::Closing(SenderSet::of(sender), None)),
             };
             plan /= 5;
             if holds.check(&attempt).is_ok() {

@@ -119,8 +119,23 @@ async fn a_crash_in_closing_a_shared_connection_holds_nobody_until_it_has_one_su
     assert_held(&fleet.insist(|node| Db::new(node, "a").post(body.clone())).await, "last sent");
     let crashes = fleet.expect_crashes(2).await;
     let found: Vec<_> = crashes.iter().map(|it| json!([it["during"], it["holds"]])).collect();
-    assert_eq!(found, [json!(["request", ["statement"]]), json!(["closing", []])]);
+    assert_eq!(found, [json!(["closing", ["statement"]]), json!(["closing", []])]);
     assert_eq!(fleet.insist_on("", "a", &["SELECT 1"]).await.column(), ["1"]);
+}
+
+#[tokio::test]
+async fn connections_that_wait_on_every_node_to_crash_it_when_closed_end_only_one() {
+    let mut fleet = Fleet::start(3).await;
+    let names: Vec<_> = (0..12).map(|number| format!("db{number}")).collect();
+    for name in &names {
+        fleet.db(0, name).create_notes().await;
+        fleet.db(0, name).call(&["SELECT roost_crash('close')"]).executed().await;
+    }
+    for name in &names {
+        let delete = |node| Call::new(Method::DELETE, node, &format!("/db/{name}")).key("k");
+        assert_eq!(fleet.insist(delete).await.status, 200);
+    }
+    fleet.expect_crashes(1).await;
 }
 
 #[tokio::test]
