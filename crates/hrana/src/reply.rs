@@ -108,7 +108,7 @@ impl Reply {
                 out.push(b'}');
             }
             out.extend(b"],");
-            write_columns(out, description.columns.iter().copied());
+            write_columns(out, description.columns.iter().copied(), max_bytes)?;
             out.extend(br#","is_explain":"#);
             write_json(out, &description.is_explain);
             out.extend(br#","is_readonly":"#);
@@ -264,18 +264,23 @@ pub struct Rows<'a> {
 }
 
 impl Rows<'_> {
-    pub fn columns<'c>(&mut self, columns: impl Iterator<Item = Column<'c>>) {
+    /// Fails only if they alone are too large for a reply.
+    pub fn columns<'c>(
+        &mut self,
+        columns: impl Iterator<Item = Column<'c>>,
+    ) -> Result<(), TooLarge> {
         if let Some(step) = self.cursor_step {
             self.out.extend(br#"{"type":"step_begin","step":"#);
             write_integer(self.out, step);
             self.out.push(b',');
-            write_columns(self.out, columns);
+            write_columns(self.out, columns, self.max_bytes)?;
             self.out.extend(b"}\n");
         } else {
             self.out.push(b'{');
-            write_columns(self.out, columns);
+            write_columns(self.out, columns, self.max_bytes)?;
             self.out.extend(br#","rows":["#);
         }
+        Ok(())
     }
 
     pub fn row<'v>(&mut self, values: impl Iterator<Item = ValueRef<'v>>) -> Result<(), TooLarge> {
@@ -337,7 +342,13 @@ fn separate(out: &mut Vec<u8>) {
     }
 }
 
-fn write_columns<'c>(out: &mut Vec<u8>, columns: impl Iterator<Item = Column<'c>>) {
+/// A short statement can repeat a long name thousands of times.
+fn write_columns<'c>(
+    out: &mut Vec<u8>,
+    columns: impl Iterator<Item = Column<'c>>,
+    max_bytes: usize,
+) -> Result<(), TooLarge> {
+    let start = out.len();
     out.extend(br#""cols":["#);
     for column in columns {
         separate(out);
@@ -346,8 +357,10 @@ fn write_columns<'c>(out: &mut Vec<u8>, columns: impl Iterator<Item = Column<'c>
         out.extend(br#","decltype":"#);
         write_optional_text(out, column.declared_type);
         out.push(b'}');
+        check_size(&out[start..], max_bytes)?;
     }
     out.push(b']');
+    Ok(())
 }
 
 fn write_optional_text(out: &mut Vec<u8>, text: Option<&[u8]>) {

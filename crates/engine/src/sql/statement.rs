@@ -8,6 +8,7 @@ use super::errors::may_leave_a_trace;
 use super::kind::begins_read_only;
 use super::sandbox::{Asked, StandIn};
 use super::{Kind, PARSE_ERROR, settings};
+use crate::BadRequest;
 use crate::vfs::{self, Connection, SqliteError, Statement, codes};
 
 pub const NO_STATEMENT: &str = "SQL_NO_STATEMENT";
@@ -173,7 +174,12 @@ pub fn run(
 
     let mut at_row = first?;
     if let Some((rows, want_rows)) = out {
-        rows.columns(statement.columns());
+        if let Err(too_large) = rows.columns(statement.columns()) {
+            // The statement may have committed already, which only the request's failure undoes.
+            let Error { code, message } = too_large.into();
+            connection.context().view.fail(BadRequest { code, message }.into());
+            return Err(Failure::TooLarge(too_large));
+        }
         while at_row && want_rows {
             let bytes_before = rows.bytes();
             let added = rows.row(statement.row()).map_err(Failure::TooLarge);

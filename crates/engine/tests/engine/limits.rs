@@ -153,6 +153,17 @@ async fn subqueries_that_merge_into_one_deep_expression_never_overflow_the_stack
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_names_of_a_results_columns_are_bounded_like_its_rows() {
+    let mut client =
+        Entity::with_limits(Limits { reply_bytes: 64 << 10, ..Limits::default() }).client();
+    client.all_ok(&[&format!("CREATE TABLE t([{}])", "\x01".repeat(1000))]).await;
+    let wide = format!("INSERT INTO t VALUES (1) RETURNING *{}", ", *".repeat(99));
+    let refused = client.attempt(&[&wide], 99).await.unwrap_err();
+    assert!(refused.to_string().contains("the reply would be over"), "{refused}");
+    assert_eq!(client.sql("SELECT count(*) FROM t").await, "0");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_chain_of_cascades_never_overflows_the_stack() {
     let mut client = Entity::new().client();
     let link =
