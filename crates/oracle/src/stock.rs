@@ -72,7 +72,8 @@ impl Stock {
         let rows = statement.query_map([], |row| {
             let cells = (0..).map_while(|index| match row.get_ref(index).ok()? {
                 ValueRef::Integer(integer) => Some(integer.to_string()),
-                text => Some(text.as_str().expect("a script asks for no other type").to_owned()),
+                ValueRef::Text(text) => Some(String::from_utf8_lossy(text).into_owned()),
+                other => Some(format!("{other:?}")),
             });
             Ok(Vec::from_iter(cells).join(","))
         });

@@ -154,6 +154,13 @@ impl Entity {
         Self::open(self.engine.clone(), name.parse().unwrap(), Epoch(1), TxId(0), Arc::default())
     }
 
+    /// The same, with the pages of a SQLite file, which nothing checks.
+    pub fn neighbour_from(&self, name: &str, file: &[u8]) -> Arc<Self> {
+        let pages = (1..).map(PageNo).zip(file.as_chunks().0.iter().map(Page::new)).collect();
+        let base = Arc::new(Base { pages, ..Base::default() });
+        Self::open(self.engine.clone(), name.parse().unwrap(), Epoch(1), TxId(0), base)
+    }
+
     fn open(
         engine: Engine,
         name: EntityName,
@@ -269,7 +276,11 @@ impl Client {
 
     /// Publishes, takes the new baton, and returns the results.
     pub fn accept(&mut self, executed: Executed) -> Vec<Value> {
-        let reply: Value = serde_json::from_slice(&self.entity.publish(executed)).unwrap();
+        let reply = String::from_utf8(self.entity.publish(executed).into()).unwrap();
+        // That is how infinity is written, and serde_json refuses it.
+        let reply: Value =
+            serde_json::from_str(&reply.replace(":1e999", ":1e99").replace(":-1e999", ":-1e99"))
+                .unwrap();
         self.baton = reply["baton"].clone();
         reply["results"].as_array().unwrap().clone()
     }

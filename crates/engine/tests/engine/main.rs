@@ -5,6 +5,7 @@
 mod batons;
 mod differential;
 mod harness;
+mod hostile;
 mod import;
 mod limits;
 mod pages;
