@@ -37,6 +37,8 @@ async fn sql_cannot_learn_an_address_in_the_process() {
     let request = json!({"type": "execute", "stmt": statement});
     let results = Entity::new().client().send(&[request]).await;
     assert_eq!(results[0]["type"], "error", "{}", results[0]);
+    let program = Entity::new().client().sql("EXPLAIN SELECT * FROM json_each('[]')").await;
+    assert!(program.contains(",vtab,"), "{program}");
 }
 
 #[tokio::test(start_paused = true)]
