@@ -71,9 +71,9 @@ impl State {
         let share = (config.debt_limit_bytes() / 2).min(MAX_DEBT_BYTES);
         // A share that one transaction can overrun would protect nobody.
         let max_debt = share.max(config.limits.transaction_bytes as u64);
-        if self.standing.debt > max_debt
-            || self.receipts.memory_bytes() as u64 > config.receipt_limit_bytes() / 2
-        {
+        // All of them may go into one layer, which counts their bytes in 32 bits.
+        let max_receipts = (config.receipt_limit_bytes() / 2).min(1 << 30);
+        if self.standing.debt > max_debt || self.receipts.memory_bytes() as u64 > max_receipts {
             return Err(Failure::overloaded("This database has too many recent commits in memory"));
         }
         Ok(())
