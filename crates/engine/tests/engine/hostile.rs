@@ -37,7 +37,7 @@ impl Case {
             value_bytes: 1 << 20,
             reply_bytes: 2 << 20,
             // In ticks of SQLite's, since the clock stands still.
-            statement_time: Duration::from_micros(800),
+            statement_time: Duration::from_micros([200, 800, 3000][(seed / 3 % 3) as usize]),
             ..Limits::default()
         });
         let mut sql = Hostile::new(seed);
