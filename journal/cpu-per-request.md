@@ -52,7 +52,7 @@ at that hour, so trust the table more. Neither workload was run in full for this
 - **Connections shared by schema.** Entities whose header and `sqlite_schema` agree byte for byte use one pool, so
   a request finds a warm connection with its statements compiled. `engine/src/sql/schema.rs` says why that is safe.
   It saves 11 to 14% of a node's memory, but less CPU than I expected (I guessed 10%): the pages are still cold.
-  Four of its tests fail if a pooled connection keeps its cached pages.
+  Four of its tests fail if a pooled connection keeps its cached pages. It was not safe, and was [taken out again](connections.md).
 - **The simple scheduler** for a lane of one thread.
 - **Small things.** SQLite compiled `LIMIT ?` again at every run (1.3% of the profile), because binding the same
   value counts as a change. A peer message was copied as its buffer grew (1%). An entity's first request gives up its

@@ -53,7 +53,7 @@ impl Engine {
         let turns = 1 + (header.database_bytes() / BYTES_PER_STATEMENT_TIME) as u32;
         let limits = &self.0.limits;
         let limits = Limits { statement_time: limits.statement_time * turns, ..limits.clone() };
-        // An engine of its own, so that nothing of the file can reach a pooled connection.
+        // An engine of its own, for those limits.
         let engine = Engine::new(self.0.env.clone(), [0; 32], limits);
 
         let common = engine.0.clone();
