@@ -87,11 +87,16 @@ fn a_copys_node_at_a_dead_nodes_address_is_not_taken_for_it() {
     play(3, config(), async |stage| {
         stage.write_all(ENTITIES, Manner::DOGGED).await;
         let (copy, dead) = (stage.on_a_copy(), Machine(2));
+        // The swap is hidden, so that the original's calls, pings and news all reach the stranger.
+        let hidden = stage.network.split(&stage.all_but(dead), &[dead], Cut::Unroutable);
         stage.crash(dead);
-        // Before the original has noticed, so that its calls, pings and news all arrive here.
         copy.start(dead);
+        stage.until(|| copy.node(dead).is_some()).await;
+        drop(hidden);
         let longest = stage.keep_writing(ENTITIES, seconds(30), Manner::once_via(Machine(0))).await;
         assert!(longest < seconds(10), "{longest:?}");
+        let on_its_word = |machine| stage.metric(machine, r#"roost_seals_total{reason="gone"}"#);
+        assert_eq!(stage.running().into_iter().map(on_its_word).sum::<f64>(), 0.0);
         assert!(terms(&stage).is_disjoint(&terms(&copy)));
         drill(&stage, &copy, &[dead]).await;
     });
