@@ -112,10 +112,11 @@ fn a_relay_carries_nothing_for_a_copys_node() {
     });
 }
 
-/// Its log does not land, so it seals nobody, and goes on taking the original for its fleet.
+/// It is outnumbered and its log does not land, so it seals nobody, and goes on taking the original
+/// for its fleet.
 #[test]
-fn a_copys_node_that_keeps_calling_costs_the_original_two_reads_a_minute() {
-    play(1, config(), async |stage| {
+fn a_copys_node_that_keeps_calling_costs_each_node_two_reads_a_minute() {
+    play(3, config(), async |stage| {
         stage.write_all(ENTITIES, Manner::DOGGED).await;
         let copy = stage.on_a_copy();
         let _stall = copy.bucket.inject(None, BucketFault::StallUnder("log/"));
@@ -131,6 +132,6 @@ fn a_copys_node_that_keeps_calling_costs_the_original_two_reads_a_minute() {
         let ours = stage.bucket.keys("terms/");
         reads.retain(|read| read.verb == Verb::Get && read.key.starts_with("terms/"));
         reads.retain(|read| !ours.contains(&read.key));
-        assert_eq!(reads.len(), 2);
+        assert_eq!(reads.len(), 2 * stage.running().len());
     });
 }
