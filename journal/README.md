@@ -18,11 +18,13 @@ When you add a file, add its line here.
 - [garbage](garbage.md): Noticing a missing record, and collecting what a dead node left.
 - [absence](absence.md): What "not found" proves, and noticing a record that is older than its log.
 - [scans](scans.md): Reading ahead, for scans of more than the caches hold.
+- [bad-disk](bad-disk.md): Going on without a cache disk that hangs, and past a log that blocks.
 - [whole-databases](whole-databases.md): Delete, export, import and fork are each atomic.
 
 ## Failover
 
 - [suspicion](suspicion.md): The failure detector: what evidence justifies a takeover.
+- [cannot-dial](cannot-dial.md): How a node knows that it, and not its peers, is the one that cannot connect.
 - [quick-seals](quick-seals.md): Fewer round trips to fence a dead node's log.
 - [claims-replay-the-log](claims-replay-the-log.md): A claim replays the old log at once, and inherits nothing.
 - [failover](failover.md): From the seal to the first reply, and restarts of the whole fleet.
@@ -46,6 +48,7 @@ When you add a file, add its line here.
 
 - [security](security.md): Tokens, and encryption between nodes.
 - [security-audit](security-audit.md): What an attacker with one token could do, and the fixes.
+- [copied-bucket](copied-bucket.md): Nodes on a copy of the bucket have the secret, and must still be strangers.
 - [observing](observing.md): Showing the whole fleet through any one node.
 - [reading-without-a-node](reading-without-a-node.md): `verify` and `export` read the bucket with no fleet running.
 - [doctor](doctor.md): Finding a bucket that will lose data later: its settings, rare races, and unsynced disks.
