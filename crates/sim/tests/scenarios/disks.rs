@@ -1,6 +1,7 @@
 //! The disk is a cache, so a node goes on without one that is bad, and uses it again when it is not.
 
 use bytes::Bytes;
+use futures::future::join;
 use futures::stream;
 use roost_node::{Config, Failure, Node};
 use roost_sim::Unanswered;
@@ -31,6 +32,11 @@ async fn layer_reads_of_a_scan(stage: &Stage) -> usize {
     requests.iter().filter(|it| it.verb == Verb::Get && it.key.starts_with("layers/")).count()
 }
 
+/// A slow disk is quick half of the time, so it is left and taken back by turns.
+async fn is_soon(stage: &Stage, bypassed: &str) -> bool {
+    stage.sim.eventually(seconds(10), || stage.metric(NODE, bypassed) == 1.0).await
+}
+
 #[test]
 fn a_scan_goes_round_a_bad_disk_and_uses_it_again_when_it_has_recovered() {
     for fault in [DiskFault::Hung, DiskFault::Slow, DiskFault::Unreadable, DiskFault::Corrupt] {
@@ -40,8 +46,8 @@ fn a_scan_goes_round_a_bad_disk_and_uses_it_again_when_it_has_recovered() {
 
             let bad = stage.disk(NODE).inject(fault);
             let scan = stage.sim.within(seconds(6), stage.read_back(1));
-            assert!(scan.await.is_some(), "{fault:?}");
-            assert_eq!(stage.metric(NODE, READS_BYPASSED), 1.0, "{fault:?}");
+            let ended = join(scan, is_soon(&stage, READS_BYPASSED)).await;
+            assert_eq!(ended, (Some(()), true), "{fault:?}");
 
             drop(bad);
             stage.sim.sleep(seconds(5)).await;
@@ -57,9 +63,10 @@ fn checkpoints_go_on_when_the_disk_takes_no_writes() {
     for fault in [DiskFault::Hung, DiskFault::Slow, DiskFault::Full] {
         play(1, little_memory(), move |stage| async move {
             let bad = stage.disk(NODE).inject(fault);
-            assert!(stage.sim.within(seconds(30), fill(&stage)).await.is_some(), "{fault:?}");
+            let filled = stage.sim.within(seconds(30), fill(&stage));
+            let ended = join(filled, is_soon(&stage, WRITES_BYPASSED)).await;
+            assert_eq!(ended, (Some(()), true), "{fault:?}");
             assert!(stage.metric(NODE, "roost_uncheckpointed_bytes") < 1e6, "{fault:?}");
-            assert_eq!(stage.metric(NODE, WRITES_BYPASSED), 1.0, "{fault:?}");
             stage.clients.read(&name(0), true, Manner::once_via(NODE)).await.unwrap();
 
             drop(bad);
