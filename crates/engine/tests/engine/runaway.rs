@@ -138,6 +138,14 @@ async fn the_compiler_is_stopped() {
         &format!("CREATE TABLE wide({})", list(2000, ",", |n| format!("c{n}"))),
         "CREATE TABLE narrow(x)",
         &format!(
+            "CREATE INDEX some ON narrow(x) WHERE {}",
+            list(14, " OR ", |n| format!("x = {n}"))
+        ),
+        &format!(
+            "CREATE TRIGGER t AFTER UPDATE OF {} ON wide BEGIN SELECT 1; END",
+            list(4000, ",", |_| "c1999".into())
+        ),
+        &format!(
             "CREATE VIEW uses AS SELECT 1 IN ({}) FROM narrow",
             list(5000, ",", |_| "x".into())
         ),
@@ -147,6 +155,9 @@ async fn the_compiler_is_stopped() {
         format!("SELECT {} FROM {}, narrow", sums(0), list(20, ",", |_| "wide".into())),
         format!("SELECT {} FROM narrow ORDER BY {}", sums(0), sums(1000)),
         format!("SELECT {} FROM narrow", list(1500, ",", |n| format!("sum(x + {n})"))),
+        // Whether this implies the index's condition takes time that doubles with each level.
+        format!("SELECT 1 FROM narrow WHERE {}x{}", "iif(".repeat(14), ", 1)".repeat(14)),
+        format!("UPDATE wide SET {}", list(1999, ",", |n| format!("c{n} = NULL"))),
         "ALTER TABLE narrow RENAME x TO y".to_owned(),
     ];
     assert_all_stopped(&prepare, &attacks, "SQLITE_NOMEM").await;
