@@ -25,10 +25,9 @@ SQLite's authorizer would be more exact about functions than a search for words,
 A database has two such threads, at a tenth of the usual priority. While two slow requests are under way all its requests queue for them, which ends the flood.
 Memory is drawn in pieces from the database's allowance and the node's. `crates/roost/tests/fleet/hostile_sql.rs` has the attacks.
 
-## What is left
+## What was left
 
-A step still cannot be stopped. A stuck one keeps a thread, and the writer's turn if it has it, until it ends or the node restarts.
-Someone with 128 databases on one node can so take all 256 threads, and then other databases' large or slow requests wait. Small ones do not.
+A step still could not be stopped, and the search for words could be fooled. [fuel.md](fuel.md) replaces both that search and that limit.
 
 ## sqlite-vec
 
