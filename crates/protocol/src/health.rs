@@ -40,8 +40,9 @@ const SETTLED_ROUND: Duration = Duration::from_secs(1);
 const LIMIT: u32 = 10;
 /// A pause counts as the rounds that it has cost, but one alone never reaches the limit.
 const PAUSE_WEIGHT: u32 = 6;
-/// A peer's failure excuses the node for this long.
-const EXCUSED_FOR: Duration = Duration::from_secs(6);
+/// A peer's failure excuses the node for this long. When a shared fault ends, a request that it
+/// swallowed may take ten seconds to be sent again.
+const EXCUSED_FOR: Duration = Duration::from_secs(13);
 
 /// A request to the bucket that has made no progress for a while.
 #[derive(Clone, Copy, Debug)]
