@@ -22,6 +22,7 @@ use serde::Serialize;
 
 use crate::fleet::envelope::ask_on;
 use crate::fleet::messages::Message;
+use crate::fleet::roster::Peer;
 use crate::node::{Node, Shared};
 use crate::request::{Damaged, Failure};
 use crate::store::{Purpose, Store, Written};
@@ -154,11 +155,13 @@ pub(crate) async fn release_database(node: &Arc<Shared>, name: &EntityName) {
 }
 
 pub(crate) async fn follow(node: Arc<Shared>) {
-    let mut open = node.roster.open_terms();
+    let mut open: Vec<Arc<Peer>> = Vec::new();
     loop {
-        let has_one_ended = || open.iter().any(|peer| peer.over.is_cancelled()).then_some(());
+        let has_one_ended = || {
+            let before = std::mem::replace(&mut open, node.roster.open_terms());
+            before.iter().any(|peer| peer.over.is_cancelled()).then_some(())
+        };
         node.tasks.within(READ_EVERY, until(&node.roster.changed, has_one_ended)).await;
-        open = node.roster.open_terms();
         reconcile(&node, &node.store).await;
     }
 }

@@ -116,6 +116,10 @@ async fn a_crash_in_closing_a_shared_connection_holds_nobody_until_it_has_one_su
     let execute = |sql| json!({"type": "execute", "stmt": {"sql": sql}});
     let [poison, temp] = ["SELECT roost_crash('close')", "CREATE TEMP TABLE t (x)"].map(execute);
     let body = json!({"requests": [poison, temp, {"type": "close"}]}).to_string();
+    // The close comes after the commit, which may be durable by then and so get its reply.
+    for _ in 0..2 {
+        fleet.insist(|node| Db::new(node, "a").post(body.clone())).await;
+    }
     assert_held(&fleet.insist(|node| Db::new(node, "a").post(body.clone())).await, "last sent");
     let crashes = fleet.expect_crashes(2).await;
     let found: Vec<_> = crashes.iter().map(|it| json!([it["during"], it["holds"]])).collect();

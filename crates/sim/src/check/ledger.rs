@@ -22,6 +22,7 @@ pub enum Change<'a> {
     Layer(&'a str),
     Overflow(&'a str),
     Member(TermId),
+    /// The fleet's record or its crashes, on which no data depends.
     Fleet,
     Deletion(&'a str),
 }
@@ -51,7 +52,7 @@ impl<'a> Change<'a> {
             Some("layers") => Self::Layer(key),
             Some("overflow") => Self::Overflow(key),
             Some("members") => Self::Member(term()?),
-            Some(keys::FLEET) => Self::Fleet,
+            Some(keys::FLEET | keys::QUARANTINE) => Self::Fleet,
             _ => return Err(Damage::Misplaced),
         })
     }

@@ -15,6 +15,7 @@ mod heirs;
 mod large;
 mod newer;
 mod partitions;
+mod quarantine;
 mod ring;
 mod scans;
 mod stage;

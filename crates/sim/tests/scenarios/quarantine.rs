@@ -1,0 +1,54 @@
+//! How the report of a crash spreads when the usual way, from its node to every peer, has failed.
+
+use futures::FutureExt;
+use roost_format::{Activity, Crash, CrashId, CrashRecord, CrashState, Stored, keys};
+use roost_node::{Caller, Node};
+use roost_sim::world::Machine;
+
+use crate::stage::{Stage, config, name, pipeline, play, seconds};
+
+const SELECT: &str = r#"{"requests": [{"type": "execute", "stmt": {"sql": "SELECT 1"}}]}"#;
+
+fn opening_crashed(database: usize) -> CrashRecord {
+    let evidence = Caller::ANY_WRITER.evidence(name(database), Activity::Opening);
+    let (id, state) = (CrashId(database as u64), CrashState::Standing);
+    CrashRecord { crashes: vec![Crash { id, node: "gone".into(), at_ms: 0, evidence, state }] }
+}
+
+impl Stage {
+    async fn report(&self, via: Machine, report: CrashRecord) {
+        let resend = async |node: Node| node.resend_crash(report).map(Ok).await;
+        assert!(self.call(via, resend).await.is_ok());
+    }
+
+    async fn is_held(&self, via: Machine, database: usize) -> bool {
+        let answer = self.request(via, pipeline(database, SELECT)).await;
+        format!("{answer:?}").contains("QUARANTINED")
+    }
+}
+
+#[test]
+fn a_report_that_only_the_bucket_has_is_read_before_the_successor_runs_anything() {
+    play(3, config(), async |stage| {
+        assert!(!stage.is_held(Machine(0), 0).await);
+        let owner = stage.owner(0);
+        stage.report(owner, opening_crashed(1)).await;
+        stage.bucket.tamper(keys::QUARANTINE, |_| Some(opening_crashed(0).encode().into()));
+        stage.crash(owner);
+        assert!(stage.is_held(stage.all_but(owner)[0], 0).await);
+    });
+}
+
+#[test]
+fn the_loss_of_the_buckets_object_lifts_nothing_and_is_made_good() {
+    play(2, config(), async |stage| {
+        stage.report(Machine(0), opening_crashed(0)).await;
+        let stored = stage.bucket.bytes(keys::QUARANTINE);
+        for replacement in [None, Some(b"damaged".to_vec())] {
+            stage.bucket.tamper(keys::QUARANTINE, |_| replacement);
+            stage.sim.sleep(seconds(10)).await;
+            assert!(stage.is_held(Machine(1), 0).await);
+            assert_eq!(stage.bucket.bytes(keys::QUARANTINE), stored);
+        }
+    });
+}
