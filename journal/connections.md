@@ -28,8 +28,9 @@ Not sharing costs 3.6% of a node's CPU and about 40 MB, and was chosen. With sha
 for this and every later SQLite. Without, a gap in the rule stays inside one database. It also deletes the digest of schemas, its exceptions for virtual tables
 and ANALYZE, and the registry of pools. Each open database now costs 41 KiB more for a small schema, and more for a large one.
 
-**Not known:** what this costs `dense`, with 7,500 active databases a node. At 80 KB each, as above, it would be 600 MB more, which is about its mark. One attempt to measure it, at a quarter of its size on a machine with a load of 90,
-overloaded both variants and showed nothing.
+It costs more on a crowded node. `dense` at an eighth of its size (3 nodes, 2,500 active databases each, 40 + 40 s) ran side by side with `9353c57`, twice: 302 and 252 µs a request
+against 275 and 235, and 1,240 and 1,352 MB against 1,070 and 1,186. At full size that would be about 500 MB more, which is all the room under its mark. These are rough figures. The machine's
+load was near 100, both variants fell far behind, and in the second run both left requests unanswered, as they did in an attempt at a quarter of the size.
 
 Two wrong guesses on the way:
 
