@@ -56,6 +56,9 @@ const MAX_HEDGES: u32 = 48;
 const HEDGE_BYTES: u64 = 256 << 10;
 /// A download that gains fewer bytes than this while we wait is taken to have stalled.
 const PROGRESS_BYTES: u64 = 16 << 10;
+/// One that has begun is judged over no less than this. Stalls mostly come before the first byte, and
+/// among the many reads of a seal on a narrow link, each gains little in a round trip.
+const PROGRESS_WINDOW: Duration = Duration::from_secs(1);
 /// While claims fill the bucket's limit a copy takes another's turn, so only a stall gets one.
 const PATIENCE_WHEN_THROTTLED: u32 = 3;
 /// Commits then give up a tenth of a second each, so that entities that are down come back seconds sooner.
@@ -370,8 +373,10 @@ impl Store {
         let mut work = std::pin::pin!(work);
         loop {
             let before = progress.bytes();
-            let done = self.tasks.within(limit, &mut work).await;
-            if done.is_some() || progress.bytes() - before < PROGRESS_BYTES {
+            let (window, enough) =
+                if before == 0 { (limit, 1) } else { (limit.max(PROGRESS_WINDOW), PROGRESS_BYTES) };
+            let done = self.tasks.within(window, &mut work).await;
+            if done.is_some() || progress.bytes() - before < enough {
                 return done;
             }
         }

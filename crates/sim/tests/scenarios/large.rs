@@ -101,3 +101,21 @@ fn overflow_objects_leave_the_bucket_with_the_checkpoint_or_the_sweep() {
         stage.read_back(1).await;
     });
 }
+
+#[test]
+fn a_seal_whose_reads_crowd_a_narrow_link_does_not_hedge_them() {
+    play(2, config(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let stall = stage.bucket.inject(None, BucketFault::StallUnder("packs/"));
+        for _ in 0..100 {
+            stage.write(0, commit_of(100 << 10)).await;
+        }
+        stage.crash(stage.owner(0));
+        drop(stall);
+        stage.bucket.set_climate(Climate { link_bytes_per_s: 4e6, ..Climate::steady(ROUND_TRIP) });
+        let abandoned = || stage.sim.times_reached("bucket: a transfer was abandoned");
+        let before = abandoned();
+        stage.until(|| stage.times(Moment::SealFinished) > 0).await;
+        assert!(abandoned() - before < 10, "{} copies were needless", abandoned() - before);
+    });
+}
