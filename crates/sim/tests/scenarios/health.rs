@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use futures::future::join;
+use roost_format::Ring;
 use roost_node::Config;
 use roost_node::world::Lane;
 use roost_sim::check::Moment;
@@ -89,6 +90,23 @@ fn the_same_faults_on_every_route_move_nothing() {
             };
             join(trouble, write_for(&stage, seconds(60))).await;
             assert_eq!(stage.times(Moment::SealBegun), 0, "{fault:?}");
+        });
+    }
+}
+
+#[test]
+fn a_node_is_not_sealed_for_requests_that_a_shared_fault_swallowed_before_it_ended() {
+    // The ring soon fills, so that a node's log is silent until its lease has been renewed.
+    let config = Config { ring: Ring::of(40), ..config() };
+    for lasts in [50, 55] {
+        play(3, config.clone(), move |stage| async move {
+            let hole = BucketFault::Hang(Requests::Under("terms/"));
+            let in_force = stage.bucket.inject(None, hole);
+            let writes = stage.keep_writing(1, seconds(lasts), Manner::DOGGED);
+            stage.sim.within(seconds(lasts), writes).await;
+            drop(in_force);
+            stage.sim.sleep(seconds(30)).await;
+            assert_eq!(stage.times(Moment::SealBegun), 0, "{lasts}");
         });
     }
 }
