@@ -69,6 +69,12 @@ breaks! {
     APointerGoesFirst,
     /// The owner takes a seal for a segment of an earlier round.
     ASealGivesWay,
+    /// A peer says that it would do better without having tried the bucket.
+    ASecondOpinionTriesNothing,
+    /// A node keeps its databases although a peer would do better.
+    ASickNodeHoldsOn,
+    /// A sweeper reports the packs that another has deleted as damage.
+    ASweptPackIsDamage,
     /// A reply does not wait for its commit to be durable.
     AcknowledgeBeforeThePut,
     /// An export or a fork leaves out what is only in the log.
@@ -123,6 +129,8 @@ breaks! {
     TaintIsIgnored,
     /// Pages are not checked against their layer's index.
     TheDiskIsTrusted,
+    /// The cache waits for its disk without a time limit.
+    TheDiskIsWaitedFor,
     /// An import takes whatever its disk gives back.
     TheSpoolIsTrusted,
     /// A busy log's segment may state a trust that runs out before that of an earlier one.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_breaks::broken;
 use roost_format::{Cell, Reason, TermId, keys};
 use roost_protocol::health::{
     ALLOWED, BACKGROUND_STUCK, Health, MAX_BACKLOG_BYTES, ROUND, Round, allowed_for,
@@ -192,7 +193,7 @@ pub(crate) async fn second_opinion(node: &Arc<Shared>, trials: Vec<Trial>) -> bo
         return false;
     }
     for trial in &trials {
-        if !node.store.passes(trial).await {
+        if !broken!(ASecondOpinionTriesNothing) && !node.store.passes(trial).await {
             return false;
         }
     }

@@ -13,6 +13,7 @@
 //! in a cumulative sum (Page's CUSUM test). If each request of either node fails independently, with
 //! any one probability, the sum reaches its limit from zero about three times in a million.
 
+use roost_breaks::broken;
 use std::time::Duration;
 
 use crate::Instant;
@@ -105,7 +106,7 @@ impl Health {
 
     /// From when the sum reaches its limit until it is back at zero. The node holds no databases then.
     pub fn is_unwell(&self) -> bool {
-        self.is_unwell
+        self.is_unwell && !broken!(ASickNodeHoldsOn)
     }
 
     /// Nothing speaks against this node, so it may join the fleet, and stand as a peer that does better.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::process::Command;
 
-use roost_sim::{Logs, Report, Run, campaign, run_seed, run_sql_seed};
+use roost_sim::{Logs, Report, Run, campaign, run_lasting_seed, run_seed, run_sql_seed};
 
 /// Each has failed before; `journal/bugs.md` says how.
 const SEEDS_THAT_HAVE_FAILED: &[u64] = &[
@@ -18,6 +18,11 @@ const RARE_PATHS: &[&str] = &[
     "bucket: a read of log found nothing",
     "bucket: a read of overflow found something",
     "bucket: a read of packs found nothing",
+    "bucket: a listing was short",
+    "bucket: a transfer was abandoned",
+    "bucket: refused by CredentialService(404)",
+    "bucket: refused by Proxy(200)",
+    "bucket: refused by Proxy(404)",
     "bucket: a write to entities lost to another",
     "bucket: a write to entities lost to its own copy",
     "bucket: a write to log lost to another",
@@ -30,6 +35,7 @@ const RARE_PATHS: &[&str] = &[
     "client: told to retry",
     "disk: Corrupt",
     "disk: Full",
+    "disk: Hung",
     "disk: Stale",
     "disk: written over from its start",
     "fault: struck at Inherited",
@@ -37,6 +43,9 @@ const RARE_PATHS: &[&str] = &[
     "fault: struck at Replaced",
     "fault: struck at SealPlaced",
     "fault: struck at Swept",
+    "hostile: SQLITE_INTERRUPT",
+    "hostile: SQLITE_NOMEM",
+    "hostile: the bystander was answered",
     "node: most of the fleet cannot reach this node, so it takes no entities",
     "node: sealing: it cannot write to the bucket",
     "node: sealing: it does not answer, and its log is silent",
@@ -88,6 +97,19 @@ fn a_few_hundred_seeds_keep_every_promise_and_reach_every_rare_path() {
         }
     }
     assert!(missed.is_empty(), "{missed:#?}");
+}
+
+#[test]
+fn service_goes_on_while_a_trouble_lasts_and_only_a_node_at_fault_is_sealed() {
+    let reports = run_all(run_lasting_seed, 0..60);
+    for Report { seed, violation, .. } in &reports {
+        assert_eq!(*violation, None, "`roost-sim replay --lasting {seed}`");
+    }
+    let gives_up = "node: giving up this node's databases until it is well";
+    for path in [gives_up, "hostile: the bystander was answered", "large: a database was read back"]
+    {
+        assert!(reports.iter().any(|report| report.reached.contains_key(path)), "{path}");
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::io;
 use std::pin::pin;
 
 use parking_lot::Mutex;
+use roost_breaks::broken;
 use roost_protocol::breaker::{Breaker, Outcome, QUICK};
 
 use crate::tasks::Tasks;
@@ -34,6 +35,9 @@ impl Guard {
     /// It is late only if it is still unfinished when its timer is noticed. A clock would also
     /// count the time that this task waits for a busy thread, and blame the disk for it.
     pub async fn run<T>(&self, operation: impl Future<Output = io::Result<T>>) -> Option<T> {
+        if broken!(TheDiskIsWaitedFor) {
+            return operation.await.ok();
+        }
         let limit = self.breaker.lock().admit(self.tasks.now())?;
         let (mut operation, mut success) = (pin!(operation), Outcome::Quick);
         let mut result = self.tasks.within(QUICK, &mut operation).await;

@@ -126,6 +126,7 @@ async fn try_to_sweep(node: &Arc<Shared>, dead: TermId) -> Result<bool, Damaged>
     for pack in &record.packs {
         match node.estates.index(&node.store, Purpose::Cleanup, pack).await {
             Ok(index) => index.runs().for_each(|run| newest.note(&run.name, run.epoch, run.last)),
+            Err(damaged) if broken!(ASweptPackIsDamage) => return Err(damaged),
             // Another sweeper has finished since the record was read.
             Err(damaged) if is_dropped(node, &record, &damaged).await => return Ok(false),
             Err(damaged) => return Err(damaged),
