@@ -10,6 +10,7 @@ When you add a file, add its line here.
 - [carried-log](carried-log.md): One log for each node, with each commit hedged across several writes.
 - [changed-ranges](changed-ranges.md): A commit logs the bytes that changed, not whole pages.
 - [ring-of-slots](ring-of-slots.md): Log objects are overwritten in a ring, which saves deleting them.
+- [large-commits](large-commits.md): Large commits go beside the log, so that a seal moves little.
 - [slowest-commits](slowest-commits.md): What the slowest thousandth of commits wait for.
 
 ## Storage
@@ -24,6 +25,7 @@ When you add a file, add its line here.
 ## Failover
 
 - [suspicion](suspicion.md): The failure detector: what evidence justifies a takeover.
+- [health-is-progress](health-is-progress.md): A node that cannot serve finds out whether a peer could, and hands over.
 - [cannot-dial](cannot-dial.md): How a node knows that it, and not its peers, is the one that cannot connect.
 - [quick-seals](quick-seals.md): Fewer round trips to fence a dead node's log.
 - [claims-replay-the-log](claims-replay-the-log.md): A claim replays the old log at once, and inherits nothing.

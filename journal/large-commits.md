@@ -1,0 +1,55 @@
+# Large commits go beside the log
+
+**Problem.** One commit of 60 MB at the end of a dead node's log held its seal, and so all of its databases, for 53 s on a bucket of 10 MB/s, and for over
+four minutes at 7. With four databases of 48 MB being rewritten, the sealer's last pack passed the bucket's size limit, and no node could ever end that seal.
+
+There were three causes.
+
+1. A seal reads the log's whole tail and writes it again, and nothing bounded the tail.
+2. A read of unknown size was taken to be small. It was hedged after 0.3 s, its three copies shared the link, and each had a fixed 20 s.
+3. The owner wrote a large commit three times: to a segment, to a pack, and to a layer. The floor waited for the pack, so the tail grew when it was already largest.
+
+## Where do a large commit's bytes go?
+
+| option | a seal moves | what it costs |
+|---|---|---|
+| As before, with better timeouts and a pack cut into pieces | all of the tail, twice | Small databases still wait 12 s for one 60 MB commit at 10 MB/s. |
+| The sealer reads only each segment's index, and names large segments in the term's record | indexes | The owner still packs large commits, so cause 3 stays. Heirs, the sweep and `verify` must all read segments as they do packs. |
+| **Overflow objects, and a pointer in the log** (WiscKey's separation of values, SQLite's overflow pages) | pointers | One more round trip, and a write and a delete for each 4 MB. |
+
+We built only the last; the figures of the others are arithmetic. It also removed a mechanism, the log's bulk segments.
+
+The pointer could be sent beside its objects, which would save the round trip. But then an heir that found an object missing would have to decide that the commit
+was never acknowledged, which is acting on absence, and an object that landed after the seal would change what the log holds. We did not do that.
+
+Several commits could share one object, as they share a segment, to save writes. But the object would then live until the last of its databases was checkpointed, and keep
+a deleted database's bytes past its 15 minutes.
+
+## Bounding the rest of the tail
+
+Commits just under the threshold still fill the tail. In the simulator 32 writers sent commits of about 200 KB to one node for 12 s, over a link of 10 MB/s, and the node was killed.
+(In the first two rows a mistake in the scenario made some of them 300 KB.) This is how long a quiet database of that node then waited:
+
+| | wait |
+|---|---|
+| a fixed limit of 64 MB on the tail | 22.1 s |
+| and fewer hedged copies on a narrow link | 20.8 s |
+| **a limit of 4 s of measured transfer, within 16 to 64 MB** | 3.5 to 4.3 s, three seeds |
+
+**Wrong guess:** that hedged copies were what filled the tail. The trace showed that a pack of 23 MB was one stream among thirty, and had not
+landed after 7 s, so the floor never moved. A limit in bytes is the wrong unit. What a seal costs is time, and once commits wait for the pack, the pack has the link.
+
+The risk is that one stalled pack lowers the measured speed, and with it the limit, on a good link. A node at the main job's load has about 6 MB in its tail, well under the least limit.
+A node with five times that load has about 26 MB, and could wait for one early pack. We have not measured that.
+
+## Timeouts
+
+A download now reports its progress, and is neither hedged nor given up while it moves. The HTTP client that `object_store` gives us cannot report an upload's,
+short of building it ourselves and losing its options for proxies and certificates. So an upload is allowed twice the time that recent transfers would need, and only one
+large transfer at a time has a second copy. In the simulator, the failover of a database with a commit of 22 MB, on a link of 2 MB/s, took 30.4 s with a fixed
+expectation of 4 MB/s and 25.0 s with the measured one. Moving the bytes twice takes 22.
+
+## Left open
+
+- The large database's own claim still reads its commits and writes them into one record. Its debt is now capped at 256 MB on any size of node.
+- A layer's size is bounded only by its database's.
