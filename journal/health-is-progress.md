@@ -49,6 +49,9 @@ Three things we had wrong:
 
 The other two of the three were [large tails](large-commits.md).
 
+Random faults on real processes showed one more. A node that started or thawed while its large writes were failing joined at once, and cost its new databases 5 to 6 s before it left
+again (2 runs of 5). Now every join begins with trials. They replaced an older check, a single small write.
+
 We hoped to delete the older rule, "it answers, but its log is silent". It has to stay: it is twice as quick for a node that is cut off outright, and it is the only one that works when the log's own threads are stuck.
 
 ## Denied deletes

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{Cell, Reason, TermId, keys};
@@ -37,18 +38,30 @@ struct State {
     /// that a request which fails for everyone, or a peer that is ill too, hides nothing.
     trial: Option<Trial>,
     peer: Option<Arc<Peer>>,
+    /// The trial over which this node last gave up a term.
+    gave_up_over: Option<Trial>,
     /// When a task was given to the background threads that they have not run yet.
     background_asked: Option<Instant>,
 }
 
 impl Monitor {
-    /// A node that joined with its fault would take databases, and lose them again.
-    pub async fn until_clear(&self) {
-        until(&self.changed, || self.state.lock().health.is_clear().then_some(())).await;
-    }
-
     pub fn is_excused(&self, now: Instant) -> bool {
         self.state.lock().health.is_excused(now)
+    }
+}
+
+/// Returns once this node does as well as its peers, at the requests that every commit needs and at
+/// whatever it last failed at. One that joined with a fault would take databases, and lose them again.
+pub(crate) async fn until_fit_to_join(node: &Arc<Shared>, term: TermId) {
+    let Monitor { state, changed } = &node.health;
+    loop {
+        until(changed, || state.lock().health.is_clear().then_some(())).await;
+        let mut trials = Trial::of_every_commit(term);
+        trials.extend(state.lock().gave_up_over.clone());
+        join_all(trials.into_iter().map(|trial| judge_if_failed(node, trial))).await;
+        if state.lock().health.is_clear() {
+            return;
+        }
     }
 }
 
@@ -109,17 +122,25 @@ fn any_of<T>(node: &Shared, mut items: Vec<T>) -> Option<T> {
 }
 
 async fn play_round(node: Arc<Shared>, trial: Trial) {
+    if !judge_if_failed(&node, trial).await {
+        record(&node, Round::Passed, None, None);
+    }
+}
+
+/// Makes the trial. If it fails, asks a peer, records the round, and returns true.
+async fn judge_if_failed(node: &Arc<Shared>, trial: Trial) -> bool {
     if node.store.passes(&trial).await {
-        return record(&node, Round::Passed, None, None);
+        return false;
     }
     let backlog = node.store.bytes_in_flight().min(MAX_BACKLOG_BYTES);
     let mut trials = vec![trial.clone()];
     trials.extend((backlog > trial.bytes).then(|| trial.with_upload(backlog)));
-    match ask_a_peer(&node, trials).await {
-        Some((peer, true)) => record(&node, Round::OnlyPeerPassed, Some(trial), Some(peer)),
-        Some((_, false)) => record(&node, Round::BothFailed, None, None),
-        None => record(&node, Round::NoPeer, None, None),
+    match ask_a_peer(node, trials).await {
+        Some((peer, true)) => record(node, Round::OnlyPeerPassed, Some(trial), Some(peer)),
+        Some((_, false)) => record(node, Round::BothFailed, None, None),
+        None => record(node, Round::NoPeer, None, None),
     }
+    true
 }
 
 async fn report_pause(node: Arc<Shared>) {
@@ -165,6 +186,7 @@ fn record(node: &Arc<Shared>, round: Round, trial: Option<Trial>, peer: Option<A
     if let Some(peer) = peer.filter(|_| is_unwell)
         && let Some(term) = node.term().filter(|term| !term.tasks.has_ended())
     {
+        node.health.state.lock().gave_up_over = trial.clone();
         let fault = match trial {
             Some(trial) => format!("only the peer gets through to the bucket with {trial:?}"),
             None => "this process keeps being paused, or its background threads are stuck".into(),

@@ -10,8 +10,8 @@ use futures::future::join;
 use parking_lot::Mutex;
 use roost_engine::{Engine, continues_a_stream};
 use roost_format::{
-    Cell, Damage, EntityName, FleetRecord, Reason, RequestKey, Slot, Stored, TermId, TermRecord,
-    bundle, keys,
+    Damage, EntityName, FleetRecord, Member, Reason, RequestKey, Slot, Stored, TermId, TermRecord,
+    keys,
 };
 
 use crate::admission::{Admission, Refusals};
@@ -305,7 +305,7 @@ impl Shared {
         membership::refresh(&self).await;
         takeover::seal_predecessors(&self);
         let mut next = Reserved::new(&self).await;
-        membership::wait_until_reachable(&self, next.member(), true).await;
+        self.until_fit(next.member(), true).await;
         while !self.is_draining() {
             let term = Term::begin(&self, next).await;
             let id = term.id;
@@ -328,15 +328,15 @@ impl Shared {
             let (reason, by) = note.map(|note| (note.reason, note.by)).unzip();
             let (code, reason) = (reason.map(Reason::label), reason.map(tracing::field::display));
             tracing::warn!(term = %id, reason, code, by, "this term was sealed; starting afresh");
-            // A node that cannot write a log would be sealed again as soon as it had joined. One
-            // more seal in a log that is over shows that it can, and changes nothing.
-            let first_cell = keys::cell(id, Cell(0));
-            self.store.write(Purpose::Lease, &first_cell, bundle::seal(), Condition::Absent).await;
             self.tasks.spawn(Lane::Background, takeover::sweep_own(self.clone(), id));
-            self.health.until_clear().await;
             (_, next) = join(membership::refresh(&self), Reserved::new(&self)).await;
-            membership::wait_until_reachable(&self, next.member(), false).await;
+            self.until_fit(next.member(), false).await;
         }
+    }
+
+    async fn until_fit(self: &Arc<Self>, us: &Member, just_started: bool) {
+        let reachable = membership::wait_until_reachable(self, us, just_started);
+        join(reachable, health::until_fit_to_join(self, us.term)).await;
     }
 
     /// Runs a call that was meant for the term `to`. Our own clients hang up by dropping it.

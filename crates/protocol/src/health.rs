@@ -24,7 +24,7 @@ pub const ALLOWED: Duration = Duration::from_millis(1500);
 /// A larger one also has the time that it needs at this speed.
 const SLOWEST_BYTES_PER_S: f64 = 500e3;
 /// A trial of a request that is merely slow has several packets, and adds nothing to a full link.
-const SMALL_TRIAL_BYTES: u64 = 16 << 10;
+pub const SMALL_TRIAL_BYTES: u64 = 16 << 10;
 /// A request that was refused may have been for its size, so its trial is as large, up to this.
 pub const MAX_TRIAL_BYTES: u64 = 4 << 20;
 

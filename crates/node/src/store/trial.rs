@@ -6,9 +6,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_format::EntityName;
+use roost_format::{Cell, EntityName, TermId, keys};
 use roost_protocol::budget::Priority;
-use roost_protocol::health::{MAX_TRIAL_BYTES, Wait, allowed_for};
+use roost_protocol::health::{MAX_TRIAL_BYTES, SMALL_TRIAL_BYTES, Wait, allowed_for};
 use serde::{Deserialize, Serialize};
 
 use super::{Purpose, Store};
@@ -31,6 +31,13 @@ pub(crate) struct Trial {
 impl Trial {
     pub fn of_write(key: &str, wait: Wait) -> Self {
         Self { is_write: true, key: key.to_owned(), bytes: wait.trial_bytes() }
+    }
+
+    /// Like a wake's read, its claim, and a segment of `term`'s log.
+    pub fn of_every_commit(term: TermId) -> Vec<Self> {
+        let record = keys::entity(&"trial".parse().expect("a valid name"));
+        let requests = [(false, record.clone()), (true, record), (true, keys::cell(term, Cell(0)))];
+        requests.map(|(is_write, key)| Self { is_write, key, bytes: SMALL_TRIAL_BYTES }).into()
     }
 
     fn of_read(key: &str, wait: Wait) -> Self {

@@ -64,6 +64,20 @@ fn a_node_whose_own_route_fails_hands_over_once_and_returns_when_it_works() {
 }
 
 #[test]
+fn a_node_that_starts_with_a_fault_takes_no_databases() {
+    play(3, sleepy(), async |stage| {
+        stage.drain(SICK).await;
+        stage.crash(SICK);
+        let fault = BucketFault::Errors(Requests::LargeWrites, Refuser::Proxy(500));
+        let fault = stage.bucket.inject(Some(SICK), fault);
+        stage.start(SICK);
+        assert!(write_for(&stage, seconds(30)).await < seconds(1));
+        drop(fault);
+        assert!(stage.sim.eventually(seconds(5), || stage.has_settled()).await);
+    });
+}
+
+#[test]
 fn a_node_that_hardly_runs_hands_over_once() {
     play(3, sleepy(), async |stage| {
         let stutter = || stage.host(SICK).unwrap().stutter(seconds(2), Duration::from_millis(30));
