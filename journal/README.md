@@ -69,4 +69,5 @@ When you add a file, add its line here.
 - [gray-failures-in-the-lab](gray-failures-in-the-lab.md): Nodes that live and do not serve, and how the check knows who owned what.
 - [real-machines](real-machines.md): The lab on 80 machines.
 - [audit](audit.md): An independent check of the promises.
+- [gray-audit](gray-audit.md): The same under faults that are partial or that last, and what it found.
 - [bugs](bugs.md): Each bug that a test found, and why earlier tests missed it.

@@ -14,7 +14,7 @@ DRAIN_S = 25
 # A node holds a request for 20 s. The rest is for the way there and back on a busy machine.
 HOLD_S = 22
 STATEMENT_S = 10
-FLEET_WIDE = ("stall", "kill_all")
+FLEET_WIDE = ("stall", "kill_all", "whole_bucket")
 
 
 def acknowledged_writes_stay(h):

@@ -63,15 +63,16 @@ class Node:
         self.disk = fleet.data / self.name
         self.process = self.proxy = None
         self.cut_from, self.links = set(), set()
+        self.bucket, self.environment = "audit", credentials(self.name)
 
     async def start(self):
         fleet = self.fleet
-        command = [fleet.binaries / "roost", "serve", "--bucket=s3://audit", *NODE_FLAGS]
+        command = [fleet.binaries / "roost", "serve", f"--bucket=s3://{self.bucket}", *fleet.node_flags]
         command += [f"--endpoint={fleet.endpoint}", f"--name={self.name}"]
         command += [f"--listen={self.host}:{self.port}", f"--peer-listen={self.host}:{self.peer_port}"]
         command += [f"--advertise={self.host}:{self.proxy_port}", f"--data={self.disk}"]
         command += [f"--keys={fleet.data / 'ours.pub'}"]
-        self.process = spawn(command, fleet.logs / f"{self.name}.log", env=credentials(self.name))
+        self.process = spawn(command, fleet.logs / f"{self.name}.log", env=self.environment)
         await self.admit_peers()
 
     async def admit_peers(self):
@@ -138,14 +139,15 @@ class Node:
 
 
 class Fleet:
-    def __init__(self, binaries, data, logs):
+    def __init__(self, binaries, data, logs, size=NODES, node=Node, node_flags=NODE_FLAGS, bucket_flags=BUCKET_FLAGS):
         self.binaries, self.data, self.logs = binaries, data, logs
+        self.node_flags, self.bucket_flags = node_flags, bucket_flags
         # Addresses of its own, so that a port is still free when its node comes back.
         self.subnet = f"127.{100 + os.getpid() // 250 % 100}.{os.getpid() % 250}"
         for key in ("ours", "theirs"):
             self.roost("token", "keygen", f"--key={key}.key", f"--keys={key}.pub")
         self.admin = self.token("--admin")
-        self.nodes = [Node(self, index) for index in range(NODES)]
+        self.nodes = [node(self, index) for index in range(size)]
         self.by_host = {node.host: node for node in self.nodes}
         (self.bucket_port,) = free_ports(f"{self.subnet}.1", 1)
         self.endpoint = f"http://{self.subnet}.1:{self.bucket_port}"
@@ -168,7 +170,7 @@ class Fleet:
 
     async def start(self):
         command = [self.binaries / "roost-lab", "bucket", f"--listen={self.subnet}.1:{self.bucket_port}"]
-        command += [f"--data={self.data / 'bucket'}", *BUCKET_FLAGS]
+        command += [f"--data={self.data / 'bucket'}", *self.bucket_flags]
         self.bucket = spawn(command, self.logs / "bucket.log")
 
         async def bucket_answers():
@@ -208,3 +210,14 @@ class Fleet:
         for process in self.processes():
             process.kill()
             process.wait()
+
+
+async def watch_machine(fleet, log):
+    """Evidence for telling a starved run from a slow fleet. No check looks at it."""
+    waits = {}
+    while True:
+        due = log.now() + 1
+        await asyncio.sleep(1)
+        late, before, waits = log.now() - due, waits, fleet.cpu_waits()
+        waited = max((waits[thread] - before.get(thread, 0) for thread in waits), default=0)
+        log.add("machine", at=log.now(), load=os.getloadavg()[0], audit_late=late, waited=waited)

@@ -29,7 +29,7 @@ import order_checks
 import record
 from clients import BULKY, BUSY, QUIET, SLEEPY, Clients
 from crowds import Crowds
-from fleet import Fleet
+from fleet import Fleet, watch_machine
 from handovers import Handovers
 from history import History
 from intruders import Intruders
@@ -42,17 +42,6 @@ ROOT = Path(__file__).resolve().parents[2]
 EXAMPLES = 3
 CHECKS = checks.CHECKS + feature_checks.CHECKS + order_checks.CHECKS + crowd_checks.CHECKS
 assert {check for _, check in doctored.FORGERIES} == set(CHECKS), "a check has no forgery"
-
-
-async def watch_machine(fleet, log):
-    """Evidence for telling a starved run from a slow fleet. No check looks at it."""
-    waits = {}
-    while True:
-        due = log.now() + 1
-        await asyncio.sleep(1)
-        late, before, waits = log.now() - due, waits, fleet.cpu_waits()
-        waited = max((waits[thread] - before.get(thread, 0) for thread in waits), default=0)
-        log.add("machine", at=log.now(), load=os.getloadavg()[0], audit_late=late, waited=waited)
 
 
 def scenes_with_their_own_clients(crowds, handovers, is_short):
