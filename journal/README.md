@@ -51,6 +51,7 @@ When you add a file, add its line here.
 ## Security and operations
 
 - [security](security.md): Tokens, and encryption between nodes.
+- [hostile-audit](hostile-audit.md): An independent check of containment, with a hostile tenant beside checked bystanders.
 - [security-audit](security-audit.md): What an attacker with one token could do, and the fixes.
 - [copied-bucket](copied-bucket.md): Nodes on a copy of the bucket have the secret, and must still be strangers.
 - [observing](observing.md): Showing the whole fleet through any one node.
