@@ -28,6 +28,9 @@ use crate::{Fleet, Logs, Report, Sim};
 
 /// Time for a seal that was decided on during the trouble to begin.
 const AFTERMATH: Duration = Duration::from_secs(30);
+/// Counted from the healing. Large databases take as long as their bytes do.
+const LARGE_BACK_WITHIN: Duration = Duration::from_secs(200);
+const LARGE_ARE_BACK: &str = "large: every database was read back";
 
 #[derive(Clone, Debug)]
 enum Trouble {
@@ -71,6 +74,13 @@ pub fn run_lasting_seed(seed: u64, logs: Logs) -> Report {
         drop(in_force);
 
         all_are_served(&sim, &clients, &plan.load.entities).await;
+        if let Trouble::LargeTail(_) = trouble {
+            let are_back =
+                sim.eventually(LARGE_BACK_WITHIN, || sim.times_reached(LARGE_ARE_BACK) > 0).await;
+            let refused = sim.times_reached("bucket: an object was too large");
+            let evidence = || format!("{trouble:?}, with {refused} writes refused for their size");
+            sim.uphold("large databases come back too", require(are_back, evidence));
+        }
         if trouble.victim().is_none() {
             sim.sleep(AFTERMATH).await;
             let seals = sim.times_reached("step: SealBegun");
@@ -121,7 +131,12 @@ impl Trouble {
             Self::OneNode(victim, fault) => fault.inflict(fleet, victim),
             Self::WholeBucket(fault) => vec![fleet.bucket.inject(None, fault)],
             Self::LargeTail(large) => {
-                fleet.sim.spawn(load, None, large.run(fleet.clone(), clients.clone()).boxed());
+                // It outlasts the other clients, until it has read its databases back.
+                fleet.sim.spawn(
+                    Process::WORLD,
+                    None,
+                    large.run(fleet.clone(), clients.clone()).boxed(),
+                );
                 Vec::new()
             }
             Self::Tenant(ref hostile) => {
@@ -202,8 +217,8 @@ impl LargeTail {
         fleet.crash(self.victim);
         for name in &large {
             clients.read_back(name).await;
-            fleet.sim.reach("large: a database was read back");
         }
+        fleet.sim.reach(LARGE_ARE_BACK);
     }
 }
 

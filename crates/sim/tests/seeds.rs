@@ -106,7 +106,8 @@ fn service_goes_on_while_a_trouble_lasts_and_only_a_node_at_fault_is_sealed() {
         assert_eq!(*violation, None, "`roost-sim replay --lasting {seed}`");
     }
     let gives_up = "node: giving up this node's databases until it is well";
-    for path in [gives_up, "hostile: the bystander was answered", "large: a database was read back"]
+    for path in
+        [gives_up, "hostile: the bystander was answered", "large: every database was read back"]
     {
         assert!(reports.iter().any(|report| report.reached.contains_key(path)), "{path}");
     }
