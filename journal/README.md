@@ -61,6 +61,7 @@ When you add a file, add its line here.
 ## Testing
 
 - [simulator](simulator.md): The real node under deterministic simulation.
+- [lasting-faults](lasting-faults.md): Shared bandwidth, proxies, hostile SQL and gray failures in the simulator.
 - [model](model.md): Exhaustive models of the protocol.
 - [fuzzing](fuzzing.md): Structured fuzzing on the stable compiler.
 - [test-bucket](test-bucket.md): A store that is atomic and fast, and misbehaves on request.

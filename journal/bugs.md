@@ -318,3 +318,29 @@ in `crates/sim/tests/scenarios`.
 - **Cause.** The node was itself sealed when the news went round, and no request led it to that term. It read one open term's record every 5 s, drawn at random, and took 105 s to draw that one. It was also the one to sweep it.
 - **Missed** because any call to such a term, or a turn as its watcher, ends the mistake at once.
 - **Fix.** The records are read in turn, so the wait is at most 5 s for each node in the fleet. Scenario: in `sweeps.rs`.
+
+## A black hole of two seconds kept a database down for twenty
+
+- **Found** by three seeds, as soon as the simulator had [requests that are never answered](lasting-faults.md).
+- **Cause.** All three hedged copies of a request were lost, and none was given up for 20 s, which is all that P5 allows.
+- **Missed** because a stalled request used to be answered when its stall ended.
+- **Fix.** A request that makes no progress is given up after 10 s. Scenario: in `partitions.rs`.
+
+## A node was sealed just after a fault of the whole bucket had ended
+
+- **Found** by lasting seed 1,434.
+- **Cause.** A node whose peer fails too was excused for 6 s, but the renewal of its lease, which the fault had swallowed, was sent again only after 10.
+- **Fix.** The excuse outlasts that. Scenario: in `health.rs`.
+
+## A seal on a narrow link read its segments three times
+
+- **Found** by lasting seed 486: about 26 MB of segments, and 4 MB/s. Small databases waited for over 20 s.
+- **Cause.** Each of 128 reads got 31 KB/s, and so gained too little in one round trip to count as moving. 157 of 211 cells were read three times.
+- **Missed** because the scenarios of narrow links had few, large transfers.
+- **Fix.** A download that has begun is judged over a second. That seed's seal then took 14.7 s. Scenario: in `large.rs`.
+
+## A replaced owner reported a layer that its heir had merged away
+
+- **Found** by seed 3,000, once a report of damage failed a run. No data was at stake.
+- **Cause.** A checkpoint that could not read a layer to merge said so at once, although its term had been sealed.
+- **Fix.** It first waits for a log write of its own to land, as a request does. Scenario: in `damage.rs`.

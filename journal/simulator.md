@@ -106,7 +106,7 @@ The crate's tests took 66 s on 8 of those cores, and 186 s of CPU, in the `dev` 
 ## What it cannot see
 
 - Two threads inside one poll: tasks change only at awaits, and code takes no time to run.
-- `crates/host` and `crates/api`, which it replaces.
+- `crates/host` and `crates/api`, which it replaces. Since [lasting faults](lasting-faults.md) were added, it does run the host's reading of the bucket's replies.
 - Damage that leaves no trace. An entity's record that is removed with its birth mark looks like an entity that was never used, and a removed segment
   looks like one that never landed, unless a later one names it or carried its commits.
 
