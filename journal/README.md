@@ -37,6 +37,7 @@ When you add a file, add its line here.
 - [hostile-sql](hostile-sql.md): Keeping one database's SQL from hurting its neighbours.
 - [fuel](fuel.md): SQLite is patched to count its work, so that any statement can be paused and stopped.
 - [quarantine](quarantine.md): SQL that crashes a node is refused on evidence from the thread that crashed.
+- [laps](laps.md): The preprocessor makes SQLite's loops count themselves, and one that does not stop is jumped out of.
 - [websocket](websocket.md): A WebSocket is a client of the HTTP path, not a tunnel to the owner.
 - [checkpointer](checkpointer.md): What a LangGraph save sends.
 - [session-compaction](session-compaction.md): An agent's history is replaced by its summary in one transaction.

@@ -42,7 +42,7 @@ The engine's `runaway.rs` keeps an attack of each main kind, and five of its tes
 
 **We guessed that functions were the problem. The compiler had as many slow loops.** The worst needs under a kilobyte of SQL and allocates nothing: deciding whether 40 nested
 calls of `iif` imply a partial index's 40 alternatives takes exponential time. No attack had found it. We saw it when reading a function that a milder attack had
-led to, and then listed SQLite's other recursive functions and tried 29 more kinds of nesting, which found nothing. So the list of loops may well be incomplete.
+led to, and then listed SQLite's other recursive functions and tried 29 more kinds of nesting, which found nothing. So the list of loops may well be incomplete. [It was.](laps.md)
 
 ## That stopping is safe
 

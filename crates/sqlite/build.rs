@@ -3,8 +3,12 @@
 use std::path::PathBuf;
 use std::{env, fs};
 
-const PATCHES: [&str; 3] =
-    ["patches/fuel.patch", "patches/module-in-use.patch", "patches/no-addresses.patch"];
+const PATCHES: [&str; 4] = [
+    "patches/fuel.patch",
+    "patches/module-in-use.patch",
+    "patches/no-addresses.patch",
+    "patches/laps.patch",
+];
 
 /// Those that `libsqlite3-sys` gives its own copy. Ours follow, from `.cargo/config.toml`.
 const BUNDLED_FLAGS: &str = "-DSQLITE_CORE -DSQLITE_DEFAULT_FOREIGN_KEYS=1 \

@@ -30,6 +30,8 @@ pub struct Limits {
 
     /// One statement, less its waits for pages and for the writer's turn.
     pub statement_time: Duration,
+    /// After that, for it to fail by itself and free its memory. Then its whole request is abandoned.
+    pub time_to_stop: Duration,
     pub turn_wait: Duration,
     pub transaction_time: Duration,
     /// Between the requests of a transaction.
@@ -84,6 +86,7 @@ impl Default for Limits {
             stored_sql_bytes: 256 * KIB,
 
             statement_time: Duration::from_secs(10),
+            time_to_stop: Duration::from_secs(1),
             turn_wait: Duration::from_secs(10),
             transaction_time: Duration::from_secs(300),
             transaction_idle: Duration::from_secs(30),

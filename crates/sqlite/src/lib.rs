@@ -6,15 +6,44 @@
 //! and then has no use for the archive of `libsqlite3-sys`. Were it to take both, the link would fail.
 //!
 //! To change a patch, edit a copy of the `sqlite3.c` in this crate's build directory and run `diff -u`.
-//! A new version of SQLite that a patch does not fit fails the build. One that it fits may still have
-//! a new long loop, so read its release notes, and add to the engine's tests in `runaway.rs`.
+//! A new version of SQLite that a patch does not fit fails the build. Its new loops are counted with no
+//! work of ours, but check that what `laps.patch` says of locks is still true.
 
 use std::ffi::{c_char, c_int};
 
-use libsqlite3_sys::sqlite3;
+use libsqlite3_sys::{sqlite3, sqlite3_stmt};
+
+/// The answer by which a progress handler abandons a guarded call. It is heeded only in a counted loop,
+/// and elsewhere asks for a stop like any other but zero.
+pub const SQLITE_PROGRESS_ABANDON: c_int = 2;
+/// What an abandoned call returns. Its connection may never be used again, nor closed.
+pub const SQLITE_ABANDONED: c_int = -1;
+
+/// Where a guarded call was entered.
+#[repr(C)]
+pub struct Guard {
+    _opaque: [u8; 0],
+}
 
 #[allow(unsafe_code)]
 unsafe extern "C" {
     /// Whether the connection has a virtual table of the named module connected.
     pub fn sqlite3_module_in_use(db: *mut sqlite3, name: *const c_char) -> c_int;
+
+    /// A loop does not know its connection, so it asks `current` for the guard of the call that it is
+    /// in, or null. Call this before any SQL runs.
+    pub fn sqlite3_find_guards_with(current: extern "C" fn() -> *mut Guard);
+
+    /// `sqlite3_step`, which first writes its guard to `guard`. That is valid until it returns.
+    pub fn sqlite3_guarded_step(guard: *mut *mut Guard, statement: *mut sqlite3_stmt) -> c_int;
+
+    /// The same for `sqlite3_prepare_v3`, with no flags.
+    pub fn sqlite3_guarded_prepare(
+        guard: *mut *mut Guard,
+        db: *mut sqlite3,
+        sql: *const c_char,
+        len: c_int,
+        statement: *mut *mut sqlite3_stmt,
+        tail: *mut *const c_char,
+    ) -> c_int;
 }

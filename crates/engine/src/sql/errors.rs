@@ -39,8 +39,12 @@ pub fn explain(connection: &Connection, failure: Failure) -> Error {
     }
 }
 
-fn explain_sqlite(connection: &Connection, error: SqliteError) -> Error {
+fn explain_sqlite(connection: &Connection, mut error: SqliteError) -> Error {
     let mut context = connection.context();
+    // The compiler is stopped by a failed allocation.
+    if error.code() == codes::SQLITE_NOMEM && context.pace.is_overdue(&context.view) {
+        error.extended_code = codes::SQLITE_INTERRUPT;
+    }
     let denial = context.sandbox.denial.take();
     let limits = &context.view.shared().engine.limits;
     let message = match error.extended_code {
@@ -55,9 +59,7 @@ fn explain_sqlite(connection: &Connection, error: SqliteError) -> Error {
         codes::SQLITE_READONLY if context.view.caller_is_read_only => {
             "this token is read-only".to_owned()
         }
-        codes::SQLITE_INTERRUPT => {
-            format!("the statement was stopped after running for {:?}", limits.statement_time)
-        }
+        codes::SQLITE_INTERRUPT => out_of_time(limits),
         codes::SQLITE_FULL => format!(
             "a database may hold {} bytes, and one request or transaction may change {}",
             limits.database_bytes, limits.transaction_bytes
@@ -77,6 +79,10 @@ fn explain_sqlite(connection: &Connection, error: SqliteError) -> Error {
 
 fn asks_for_vectors(message: &str) -> bool {
     message == "no such module: vec0" || message.starts_with("no such function: vec_")
+}
+
+pub fn out_of_time(limits: &Limits) -> String {
+    format!("the statement was stopped after running for {:?}", limits.statement_time)
 }
 
 pub fn out_of_memory(limits: &Limits) -> String {

@@ -23,7 +23,7 @@ pub use statement::{
 use crate::allowance::Grant;
 use crate::blame::Trail;
 use crate::pages::{SchemaCookie, View};
-use crate::vfs;
+use crate::{BadRequest, vfs};
 
 /// Our side of a connection: all that SQLite's callbacks need.
 pub struct Context {
@@ -70,6 +70,12 @@ impl Context {
     /// Returns whether the statement may go on.
     pub fn tick(&mut self) -> bool {
         self.pace.tick(&mut self.view)
+    }
+
+    /// Fails the whole request, unless it has failed for another reason.
+    pub fn fail_as_overdue(&mut self) {
+        let message = errors::out_of_time(&self.view.shared().engine.limits);
+        self.view.fail(BadRequest { code: "SQLITE_INTERRUPT", message }.into());
     }
 
     /// Puts the request's growth down to this connection.

@@ -2,8 +2,9 @@
 //!
 //! SQLite is [patched](roost_sqlite) to call back after a fixed amount of work, wherever that is done:
 //! in its virtual machine, inside a function such as `LIKE`, in a full-text search or in the compiler.
-//! What it does not count takes time in proportion to the size of a value. So the time between two
-//! ticks is short while values are small, and a request that has a large one goes aside at once.
+//! That does not depend on knowing which loops are slow, since all of those parts' loops count their laps.
+//! What is not counted, such as a copy, takes time in proportion to the size of a value. So the time
+//! between two ticks is short while values are small, and a request that has a large one goes aside at once.
 
 use std::ffi::c_int;
 use std::time::Duration;
@@ -63,8 +64,19 @@ impl Pace {
             self.slice_spent = Duration::ZERO;
             share_thread(view);
         }
-        view.failure().is_none()
-            && self.statement_spent < view.shared().engine.limits.statement_time
+        view.failure().is_none() && !self.is_overdue(view)
+    }
+
+    pub fn is_overdue(&self, view: &View) -> bool {
+        self.statement_spent >= view.shared().engine.limits.statement_time
+    }
+
+    /// Whether a statement that must stop should be abandoned wherever it is. That fails its whole
+    /// request, so unless that has failed anyway it first has a while to stop by itself.
+    pub fn is_out_of_patience(&self, view: &View) -> bool {
+        let limits = &view.shared().engine.limits;
+        view.failure().is_some()
+            || self.statement_spent >= limits.statement_time + limits.time_to_stop
     }
 }
 

@@ -1,6 +1,6 @@
 //! A connection to SQLite on our VFS.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::ffi::{CStr, c_int};
 use std::rc::Rc;
 use std::{mem, ptr};
@@ -36,6 +36,8 @@ pub struct Connection {
     pub(super) db: *mut ffi::sqlite3,
     pub(super) statements: RefCell<StatementCache>,
     pub(super) arena: Arena,
+    /// A call was [cut off](super::guard) in its midst.
+    pub(super) is_abandoned: Cell<bool>,
     /// SQLite keeps pointers to it, which would not survive the move of a `Box`.
     context: Rc<RefCell<Context>>,
     /// Set as it is dropped. Being last, it lasts until all the rest has been freed.
@@ -75,7 +77,8 @@ impl Connection {
         // SAFETY: the names are strings. Whatever the result, `db` can be asked for its message.
         let opened = unsafe { ffi::sqlite3_open_v2(file.as_ptr(), &mut db, flags, vfs.as_ptr()) };
         drop(entered);
-        let connection = Self { db, statements: RefCell::default(), arena, context, closing: None };
+        let (statements, is_abandoned) = (RefCell::default(), Cell::new(false));
+        let connection = Self { db, statements, arena, is_abandoned, context, closing: None };
         connection.check(opened)?;
         let entered = connection.arena.enter();
 
@@ -158,6 +161,9 @@ impl Connection {
     pub(super) fn check(&self, result: c_int) -> Result<(), SqliteError> {
         if result == SQLITE_OK {
             return Ok(());
+        }
+        if self.is_abandoned.get() {
+            return Err(SqliteError { extended_code: result, message: String::new() });
         }
         let _entered = self.arena.enter();
         // SAFETY: there is always a message, even for a connection that failed to open, and it

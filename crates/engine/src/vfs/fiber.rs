@@ -18,6 +18,7 @@ use std::{io, mem};
 
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult, Yielder};
+use roost_sqlite::Guard;
 use tokio::sync::oneshot;
 
 use super::heap::Heap;
@@ -35,6 +36,8 @@ pub(super) struct Fiber<'a> {
     pub heap: Heap,
     /// SQLite gets no memory while its stack reaches below this address.
     pub stack_mark: usize,
+    /// Of the [call into SQLite](super::guard) that it is in, or null.
+    pub guard: Cell<*mut Guard>,
     /// When it was first asked since the fiber last paused.
     running_since: Cell<Option<Duration>>,
     yielder: &'a Yielder<Resume, Pause>,
@@ -190,6 +193,7 @@ impl<T: Send + 'static> Suspended<T> {
                 heap: Heap::new(allowance, engine.limits.memory_bytes),
                 engine,
                 stack_mark,
+                guard: Cell::new(ptr::null_mut()),
                 running_since: Cell::new(None),
                 yielder,
                 stays_aside: Cell::new(false),

@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::{mem, ptr};
 
+use roost_sqlite::SQLITE_PROGRESS_ABANDON;
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
 use crate::sql::{Action, Context, Kind, Leaves, Pace, Verdict};
@@ -145,7 +146,15 @@ unsafe extern "C" fn retry_write(data: *mut c_void, earlier_tries: c_int) -> c_i
 /// instruction, and so report a failure for what has been committed. Ours does not.
 unsafe extern "C" fn progress(data: *mut c_void) -> c_int {
     // SAFETY: SQLite passes back the data that it was given.
-    c_int::from(!unsafe { with_context(data, Context::tick) })
+    unsafe { with_context(data, judge_progress) }
+}
+
+fn judge_progress(context: &mut Context) -> c_int {
+    match context.tick() {
+        true => 0,
+        false if context.pace.is_out_of_patience(&context.view) => SQLITE_PROGRESS_ABANDON,
+        false => 1,
+    }
 }
 
 /// # Safety

@@ -9,6 +9,7 @@ mod crash;
 pub mod deliberate;
 mod fiber;
 mod file;
+mod guard;
 mod heap;
 mod hooks;
 mod recycler;
@@ -34,6 +35,7 @@ pub fn initialize() {
         let version = rusqlite::version_number();
         assert!(version >= OLDEST_SQLITE, "SQLite {version} is too old");
         heap::install();
+        guard::install();
         file::register();
     });
 }

@@ -48,6 +48,9 @@ impl Connection {
     }
 
     fn finalize(&self, compiled: Compiled) {
+        if self.is_abandoned.get() {
+            return;
+        }
         let _entered = self.arena.enter();
         // SAFETY: we own the statement, which is one of this connection's.
         unsafe { ffi::sqlite3_finalize(compiled.raw.as_ptr()) };
@@ -60,11 +63,11 @@ impl Connection {
     ) -> Result<(Option<Statement<'_>>, &'s str), SqliteError> {
         let (start, len) = (sql.as_ptr().cast(), c_int::try_from(sql.len()).unwrap_or(c_int::MAX));
         let (mut raw, mut tail) = (ptr::null_mut(), start);
+        // SAFETY: the text has at least `len` bytes, and the guard and both answers have a place.
+        self.check(self.guarded(|guard| unsafe {
+            roost_sqlite::sqlite3_guarded_prepare(guard, self.db, start, len, &mut raw, &mut tail)
+        }))?;
         let _entered = self.arena.enter();
-        // SAFETY: the text has at least `len` bytes, and both answers have a place.
-        self.check(unsafe {
-            ffi::sqlite3_prepare_v3(self.db, start, len, 0, &mut raw, &mut tail)
-        })?;
         let rest = sql.get(tail.addr() - start.addr()..).unwrap_or("");
         let statement = NonNull::new(raw).map(|raw| {
             // SAFETY: the statement is live.
@@ -145,9 +148,9 @@ impl Statement<'_> {
 
     /// Returns whether there is a row.
     pub fn step(&mut self) -> Result<bool, SqliteError> {
-        let _entered = self.connection.arena.enter();
-        // SAFETY: the statement is live.
-        match unsafe { ffi::sqlite3_step(self.raw()) } {
+        // SAFETY: the statement is live, and the guard has a place.
+        let step = |guard| unsafe { roost_sqlite::sqlite3_guarded_step(guard, self.raw()) };
+        match self.connection.guarded(step) {
             ffi::SQLITE_ROW => Ok(true),
             ffi::SQLITE_DONE => Ok(false),
             failure => self.connection.check(failure).map(|()| false),
@@ -212,6 +215,9 @@ impl Statement<'_> {
 impl Drop for Statement<'_> {
     fn drop(&mut self) {
         let Some(compiled) = self.compiled.take() else { return };
+        if self.connection.is_abandoned.get() {
+            return;
+        }
         let Some(sql) = self.cache_as.take() else { return self.connection.finalize(compiled) };
         let _entered = self.connection.arena.enter();
         // SAFETY: the statement is live, and SQLite checks the index.

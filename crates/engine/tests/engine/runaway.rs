@@ -7,10 +7,10 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::poll;
-use roost_engine::Limits;
+use roost_engine::{ExecuteError, Limits};
 use roost_oracle::loops::{self, QUERIES, SETUP, STOCK_DIGEST};
 
-use crate::harness::{Client, Entity, runs_aside};
+use crate::harness::{Client, Entity, outcome, runs_aside};
 
 /// 250 calls of the progress handler.
 const SHORT: Duration = Duration::from_micros(500);
@@ -31,11 +31,14 @@ async fn hurried(prepare: &[&str], statement_time: Duration) -> Client {
     prepared.fail_over_to(Limits { statement_time, ..Limits::default() }).client()
 }
 
-async fn assert_all_stopped(prepare: &[&str], attacks: &[String], code: &str) {
-    let mut client = hurried(prepare, SHORT).await;
+async fn assert_all_stopped(prepare: &[&str], attacks: &[String]) {
+    assert_stops_all(hurried(prepare, SHORT).await, attacks).await;
+}
+
+async fn assert_stops_all(mut client: Client, attacks: &[String]) {
     for attack in attacks {
         let outcomes = client.all(&[attack, "SELECT 1"]).await;
-        assert!(outcomes == [code, "1"], "{attack:.150} gave {:.50}", outcomes[0]);
+        assert!(outcomes == ["SQLITE_INTERRUPT", "1"], "{attack:.150} gave {:.50}", outcomes[0]);
     }
 }
 
@@ -74,7 +77,7 @@ async fn a_slow_function_is_stopped_wherever_the_schema_hides_it() {
         let mut attacks = Vec::from(["checked", "generated", "indexed_", "watched"].map(insert));
         attacks.push("SELECT * FROM hidden".to_owned());
         attacks.push(format!("CREATE INDEX late ON source({call})"));
-        assert_all_stopped(&prepare, &attacks, "SQLITE_INTERRUPT").await;
+        assert_all_stopped(&prepare, &attacks).await;
     }
 }
 
@@ -107,7 +110,7 @@ async fn json_sorts_and_programs_with_no_loop_are_stopped() {
         format!("SELECT {lengths} FROM t"),
         "SELECT length(x) FROM long ORDER BY x".to_owned(),
     ];
-    assert_all_stopped(&prepare, &attacks, "SQLITE_INTERRUPT").await;
+    assert_all_stopped(&prepare, &attacks).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -129,7 +132,7 @@ async fn full_text_searches_are_stopped() {
         format!("SELECT matchinfo(old, 's') FROM old WHERE old MATCH '{any}'"),
         format!("SELECT matchinfo(old, {}) FROM old WHERE old MATCH 'a'", repeated("y", 9000)),
     ];
-    assert_all_stopped(&prepare, &attacks, "SQLITE_INTERRUPT").await;
+    assert_all_stopped(&prepare, &attacks).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -160,7 +163,8 @@ async fn the_compiler_is_stopped() {
         format!("UPDATE wide SET {}", list(1999, ",", |n| format!("c{n} = NULL"))),
         "ALTER TABLE narrow RENAME x TO y".to_owned(),
     ];
-    assert_all_stopped(&prepare, &attacks, "SQLITE_NOMEM").await;
+    // Time enough to parse this schema.
+    assert_stops_all(hurried(&prepare, 8 * SHORT).await, &attacks).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -206,7 +210,7 @@ async fn a_query_that_is_cut_short_anywhere_never_gives_a_wrong_answer() {
                 else {
                     continue;
                 };
-                match crate::harness::outcome(&client.accept(executed)[1]).as_str() {
+                match outcome(&client.accept(executed)[1]).as_str() {
                     "SQLITE_INTERRUPT" | "SQLITE_NOMEM" => stopped += 1,
                     outcome if outcome == expected => finished += 1,
                     outcome => panic!("{query} gave {outcome:.200}"),
@@ -215,4 +219,109 @@ async fn a_query_that_is_cut_short_anywhere_never_gives_a_wrong_answer() {
         }
     }
     assert!(stopped > 500 && finished > 500, "{stopped} were stopped and {finished} finished");
+}
+
+/// Each word is added to each of the indexes, in a loop that burns no fuel and soon allocates nothing.
+fn many_prefixes() -> [String; 2] {
+    let prefixes = list(20_000, ",", |_| "9".to_owned());
+    [
+        format!("CREATE VIRTUAL TABLE f USING fts4(body, prefix='{prefixes}')"),
+        format!("INSERT INTO f VALUES ({})", repeated("a ", 20_000)),
+    ]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loop_that_burns_no_fuel_leaves_the_shared_thread_even_on_a_warm_connection() {
+    let [create, insert] = many_prefixes();
+    let mut client = hurried(&[&create], Duration::from_millis(20)).await;
+    client.all_ok(&["SELECT * FROM f"]).await;
+    let before = runs_aside();
+    let statements = [insert.as_str()];
+    let mut slow = pin!(client.attempt(&statements, client.entity.new_key()));
+    let mut pauses = 0;
+    while runs_aside() == before {
+        assert!(poll!(&mut slow).is_pending());
+        pauses += 1;
+    }
+    assert!(pauses > 3, "it shared its thread {pauses} times");
+}
+
+/// `attack` fails its whole request, which leaves nothing behind.
+async fn assert_abandoned(prepare: &[&str], attack: &str) {
+    let prepared = Entity::new();
+    prepared.client().all_ok(&[&["CREATE TABLE t(x)"], prepare].concat()).await;
+    let limits = Limits { statement_time: 20 * SHORT, time_to_stop: SHORT, ..Limits::default() };
+    let mut client = prepared.fail_over_to(limits).client();
+    for opening in ["SELECT 1", "BEGIN"] {
+        let statements = [opening, "INSERT INTO t VALUES (1)", attack, "SELECT 1"];
+        match client.attempt(&statements, client.entity.new_key()).await {
+            Err(ExecuteError::BadRequest(error)) => assert_eq!(error.code, "SQLITE_INTERRUPT"),
+            other => panic!("{attack:.100} gave {other:?}"),
+        }
+        assert_eq!(client.sql("SELECT count(*) FROM t").await, "0");
+    }
+    client.all_ok(&["INSERT INTO t VALUES (1)"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loop_that_does_not_stop_is_abandoned_with_its_request() {
+    let [create, insert] = many_prefixes();
+    assert_abandoned(&[&create], &insert).await;
+
+    // FTS5 hashes a word from its end, as `h = (h << 3) ^ h ^ byte`, so these pairs hash alike.
+    let word = |n: usize| list(12, "", |bit| ["ia", "rb"][n >> bit & 1].to_owned());
+    let (colliding, first) = (list(4096, " ", word), word(0) + " ");
+    let insert = format!("INSERT INTO f VALUES ('{colliding} ' || {})", repeated(&first, 20_000));
+    assert_abandoned(&["CREATE VIRTUAL TABLE f USING fts5(body, detail=none)"], &insert).await;
+}
+
+/// The pager looks at each open savepoint for each page that is written.
+#[tokio::test(start_paused = true)]
+async fn a_write_under_many_savepoints_is_stopped() {
+    let mut client = hurried(&["CREATE TABLE t(x)"], SHORT).await;
+    client.all_ok(&["SAVEPOINT s"; 5000]).await;
+    let insert = "INSERT INTO t VALUES (zeroblob(1000000)), (1)";
+    assert_eq!(client.sql(insert).await, "SQLITE_INTERRUPT");
+}
+
+/// The limit moves the moment of the jump through the statement.
+#[tokio::test(start_paused = true)]
+async fn a_write_that_is_stopped_or_abandoned_anywhere_is_applied_whole_or_not_at_all() {
+    let mut at_leisure = Entity::new().client();
+    let tables = [
+        "CREATE VIRTUAL TABLE new USING fts5(body, prefix='1 2 3')",
+        "CREATE VIRTUAL TABLE old USING fts4(body, prefix='1,2,3')",
+        "CREATE VIEW both_(body) AS SELECT 1",
+        "CREATE TRIGGER split INSTEAD OF INSERT ON both_ BEGIN \
+            INSERT INTO old VALUES (new.body); INSERT INTO new VALUES (new.body); END",
+    ];
+    at_leisure.all_ok(&tables).await;
+    let insert = format!("INSERT INTO both_ VALUES ('{}')", list(1000, " ", |n| format!("w{n}")));
+    let (mut applied, mut stopped, mut abandoned) = (0, 0, 0);
+    let mut entity = at_leisure.entity;
+    for ticks in (4..).step_by(3) {
+        let statement_time = Duration::from_micros(2 * ticks);
+        let time_to_stop = Duration::from_micros(ticks % 2 * 1000);
+        entity = entity.fail_over_to(Limits { statement_time, time_to_stop, ..Limits::default() });
+        let mut client = entity.client();
+        match client.attempt(&[&insert], entity.new_key()).await {
+            Ok(executed) => match outcome(&client.accept(executed)[0]).as_str() {
+                "SQLITE_INTERRUPT" => stopped += 1,
+                _ => applied += 1,
+            },
+            Err(_) => abandoned += 1,
+        }
+        entity = entity.fail_over_to(Limits::default());
+        let checks = [
+            "SELECT count(*) FROM new('w999')",
+            "SELECT count(*) FROM old WHERE old MATCH 'w999'",
+            "PRAGMA integrity_check",
+        ];
+        let count = applied.to_string();
+        assert_eq!(entity.client().all(&checks).await, [&count, &count, "ok"]);
+        if applied == 3 {
+            break;
+        }
+    }
+    assert!(stopped > 3 && abandoned > 3, "{stopped} were stopped and {abandoned} abandoned");
 }
