@@ -24,9 +24,25 @@ An honest history of 3.9 million requests is checked in 61 ms on 32 cores (`exam
 ## Owners
 
 P3's rule on cuts and P5 need to know whose owner a fault hit. Polling `GET /db/NAME` for 60,000 entities would be a load
-of its own, and would take the fleet's word for it. The check uses placement and the epochs in replies instead, as
-`docs/lab.md` describes, and applies the rule on cuts only where the owner is certain. The rule that epochs never go back
-needs no owner and applies everywhere. A node that sheds entities reports how many, and the check then places them as the fleet does.
+of its own, and would miss an epoch that came and went between two looks.
+
+At first the check inferred each epoch's owner: the database's home, by the fleet's placement, around the time of the claim. It applied the
+rule on cuts only where that gave one answer, so it went blind, without failing, wherever a claim was near a change in the fleet. It could also be
+sure and wrong, because a node forwards by its own list of members, however old. A run of 100 random faults (seed 13) reported a `FencedWrite` for a write
+acknowledged in 127 ms, in an epoch that was "certainly" owned by a node whose writes all failed. The write came through a node that could not read the bucket,
+which probably had the former home claim the database. That history names no owners, so this stays a diagnosis, and a check that leaves such doubt is not good enough.
+
+Now every request returns `roost_owner()` beside `roost_epoch()`. The other options, neither of them built:
+
+- **A header on the reply** would name the node that replays a repeated request, not the one that ran it, unless it were stored with every reply. Every client would pay for it.
+- **A column in the ledger** would also name the owner of an epoch that no reply showed, but would change the size of what the workloads write.
+
+A value in the reply's rows is stored and replayed with them, and costs nothing to a request that does not ask for it. It takes the node's word for
+its own name only, and `TwoOwners` fails if two nodes ever answer for one epoch. Placement remains for the node that has not claimed yet: the heir, and the home of a
+database that is waking. `check/tests/moves.rs` breaks each rule on an owner that is not the database's home.
+
+The old lab and the new ran `smoke` side by side against one build of the node, with three seeds, on a busy machine. They agreed on `moved_databases`
+each time (147, 141 and 142). A node's CPU for a request was 778 to 800 µs without the function and 764 to 789 with it, so its cost is lost in the noise.
 
 A write with an old epoch can rightly be *acknowledged* late, by an heir that replays its reply. So the rule on cuts
 asks when a write was first *sent*.

@@ -71,7 +71,7 @@ struct Bench {
 
 impl Bench {
     fn seeded() -> Self {
-        let engine = Engine::new(Arc::new(Host(Instant::now())), [0; 32], Limits::default());
+        let engine = Engine::new(Arc::new(Host(Instant::now())), "n0", [0; 32], Limits::default());
         let (name, rng) = ("bench".parse().unwrap(), StdRng::seed_from_u64(0));
         let mut bench = Self { engine, name, rng, base: Arc::default() };
         let db = bench.open();

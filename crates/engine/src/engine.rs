@@ -21,6 +21,8 @@ pub struct Engine(pub(crate) Arc<Common>);
 
 pub(crate) struct Common {
     pub env: Arc<dyn Environment>,
+    /// The name of the node, which owns every database that is open here.
+    pub node: String,
     pub baton_key: BatonKey,
     pub hasher: Hasher,
     /// `None` while nothing is in quarantine.
@@ -34,11 +36,12 @@ pub(crate) struct Common {
 
 impl Engine {
     /// Every node of a fleet has the same `baton_key`, so that a baton works through any of them.
-    pub fn new(env: Arc<dyn Environment>, baton_key: [u8; 32], limits: Limits) -> Self {
+    pub fn new(env: Arc<dyn Environment>, node: &str, baton_key: [u8; 32], limits: Limits) -> Self {
         assert!(limits.fit_the_format(), "{limits:?}");
         vfs::initialize();
         Self(Arc::new(Common {
             env,
+            node: node.into(),
             baton_key: BatonKey::new(baton_key),
             hasher: Hasher::new(&baton_key),
             holds: Mutex::default(),

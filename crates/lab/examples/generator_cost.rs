@@ -173,7 +173,8 @@ impl Replies {
                 vec![json!({"name": "column", "decltype": "INTEGER"}); rows.len().min(1) * 4];
             json!({"cols": cols, "rows": rows, "affected_row_count": 0, "last_insert_rowid": null})
         };
-        let (none, head) = (result(vec![]), result(vec![json!([one, one, one, one])]));
+        let owner = value(&sql::Value::Text("n0".into()));
+        let (none, head) = (result(vec![]), result(vec![json!([one, one, one, owner, one])]));
         let events = |count| result((0..count).map(event).collect());
 
         let ok = |kind, result: &Value| json!({"type": "ok", "response": {"type": kind, "result": result}});

@@ -82,7 +82,12 @@ impl Node {
         world.network.set_key(&blake3::derive_key("roost peer", &fleet.secret));
         let baton_key = blake3::derive_key("roost baton", &fleet.secret);
         let node = Arc::new(Shared {
-            engine: Engine::new(Arc::new(tasks.clone()), baton_key, config.limits.clone()),
+            engine: Engine::new(
+                Arc::new(tasks.clone()),
+                &config.name,
+                baton_key,
+                config.limits.clone(),
+            ),
             caches: Caches::new(&config, world.disk.clone(), &tasks),
             disk: world.disk,
             lines: Lines::new(config.requests_per_round),

@@ -54,7 +54,7 @@ impl Engine {
         let limits = &self.0.limits;
         let limits = Limits { statement_time: limits.statement_time * turns, ..limits.clone() };
         // An engine of its own, for those limits.
-        let engine = Engine::new(self.0.env.clone(), [0; 32], limits);
+        let engine = Engine::new(self.0.env.clone(), &self.0.node, [0; 32], limits);
 
         let common = engine.0.clone();
         let allowance = self.0.allowances.of_nobody(&self.0.limits);

@@ -21,10 +21,11 @@ type Extension = unsafe extern "C" fn(
     *const ffi::sqlite3_api_routines,
 ) -> c_int;
 
-/// All but the first replace built-in functions, which would draw on the process's randomness or
+/// All but the first two replace built-in functions, which would draw on the process's randomness or
 /// count what other streams did on a pooled connection.
-const FUNCTIONS: [(&CStr, c_int, Function); 5] = [
+const FUNCTIONS: [(&CStr, c_int, Function); 6] = [
     (c"roost_epoch", 0, roost_epoch),
+    (c"roost_owner", 0, roost_owner),
     (c"random", 0, random),
     (c"randomblob", 1, random_blob),
     (c"changes", 0, changes),
@@ -167,6 +168,17 @@ unsafe fn answer(call: *mut sqlite3_context, compute: impl FnOnce(&mut Context) 
 unsafe extern "C" fn roost_epoch(call: *mut sqlite3_context, _: c_int, _: *mut *mut sqlite3_value) {
     // SAFETY: SQLite passes the call in progress.
     unsafe { answer(call, |context| context.view.shared().epoch.0 as i64) }
+}
+
+unsafe extern "C" fn roost_owner(call: *mut sqlite3_context, _: c_int, _: *mut *mut sqlite3_value) {
+    // SAFETY: SQLite passes the call in progress, whose data is the context, and copies the result.
+    unsafe {
+        with_context(ffi::sqlite3_user_data(call), |context| {
+            let name = &context.view.shared().engine.node;
+            let (text, len) = (name.as_ptr().cast(), name.len() as c_int);
+            ffi::sqlite3_result_text(call, text, len, ffi::SQLITE_TRANSIENT());
+        });
+    }
 }
 
 unsafe extern "C" fn random(call: *mut sqlite3_context, _: c_int, _: *mut *mut sqlite3_value) {

@@ -2,18 +2,37 @@
 
 use std::time::Duration;
 
-use super::owners::{Ownership, Victim};
+use super::owners::Tenure;
 use super::subject::Subject;
 use super::violation::{Findings, Rule};
 use crate::history::Time;
-use crate::timeline::Hit;
+use crate::timeline::{Hit, Timeline};
 
-pub fn check(subject: &Subject, ownership: &Ownership, lease_s: f64, findings: &mut Findings) {
+pub fn check(
+    subject: &Subject,
+    tenures: &[Tenure],
+    timeline: &Timeline,
+    lease_s: f64,
+    findings: &mut Findings,
+) {
     check_epochs_rise(subject, findings);
+    check_one_owner(subject, tenures, findings);
     let lease = Duration::from_secs_f64(lease_s);
-    for blow in ownership.blows.iter().filter(|blow| blow.hit.isolates()) {
-        if let Victim::CertainOwner(epoch) = blow.victim {
-            check_isolation(subject, ownership, blow.hit, epoch, lease, findings);
+    for tenure in tenures {
+        for hit in timeline.hits_on(tenure.owner).filter(|hit| hit.isolates()) {
+            check_isolation(subject, tenures, hit, tenure, lease, findings);
+        }
+    }
+}
+
+fn check_one_owner(subject: &Subject, tenures: &[Tenure], findings: &mut Findings) {
+    for (number, _, epoch, owner) in subject.sightings() {
+        let tenure = &tenures[tenures.partition_point(|tenure| tenure.epoch < epoch)];
+        if owner != tenure.owner {
+            findings.add(Rule::TwoOwners, || {
+                let (request, first) = (subject.describe(number), tenure.owner);
+                format!("{request}, but another reply gave that epoch to node {first}")
+            });
         }
     }
 }
@@ -44,27 +63,30 @@ fn check_epochs_rise(subject: &Subject, findings: &mut Findings) {
 
 fn check_isolation(
     subject: &Subject,
-    ownership: &Ownership,
+    tenures: &[Tenure],
     hit: &Hit,
-    old_epoch: u32,
+    old: &Tenure,
     lease: Duration,
     findings: &mut Findings,
 ) {
     let (cut, healed) = (Time::from(hit.in_force), hit.ended.map_or(Time::NEVER, Time::from));
-    let mut heirs = ownership.tenures.iter().filter(|tenure| tenure.epoch > old_epoch);
+    let mut heirs = tenures.iter().filter(|tenure| tenure.epoch > old.epoch);
     let replaced = heirs.any(|tenure| tenure.first_seen < healed);
+    // If the epoch had begun before the fault, then all earlier ones were over, whoever owned them.
+    let lowest = if old.first_seen <= hit.began.into() { 0 } else { old.epoch };
 
-    for &entry in subject.ledger.iter().filter(|entry| entry.epoch <= old_epoch) {
+    for &entry in subject.ledger.iter().filter(|entry| (lowest..=old.epoch).contains(&entry.epoch))
+    {
         let Some(write) = subject.write(entry) else { continue };
         // An owner that was never replaced may finish a write once it is back, but not before.
         let acknowledged_in_the_dark =
             write.seen().is_some() && (cut + lease..healed).contains(&write.done);
         if subject.earliest(entry.request) > cut && (replaced || acknowledged_in_the_dark) {
             findings.add(Rule::FencedWrite, || {
-                let (write, Hit { kind, nodes, .. }) = (subject.describe(entry.request), hit);
+                let (write, kind) = (subject.describe(entry.request), hit.kind);
                 format!(
-                    "{write} bears epoch {}, whose owner was among {nodes:?}, under {kind} {cut}..{healed}",
-                    entry.epoch
+                    "{write} bears epoch {}, and node {}, the owner of epoch {}, was under {kind} {cut}..{healed}",
+                    entry.epoch, old.owner, old.epoch
                 )
             });
         }

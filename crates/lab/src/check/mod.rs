@@ -77,7 +77,7 @@ fn check_entity(
     let mut findings = Findings::new(entity.name.clone());
     ledger::check(&subject, Recipe::new(workload, entity.id), &mut findings);
     order::check(&subject, &mut findings);
-    fencing::check(&subject, &ownership, workload.fleet.lease_s, &mut findings);
+    fencing::check(&subject, &ownership.tenures, timeline, workload.fleet.lease_s, &mut findings);
     recovery::check(&subject, &ownership, timeline, &mut findings);
     (findings, ownership.is_moved())
 }

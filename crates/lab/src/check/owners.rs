@@ -1,9 +1,8 @@
-//! Who owned an entity when a fault struck.
+//! Who owned a database when a fault struck.
 //!
-//! Replies name no node, but they show the epoch, and an epoch has one owner: the entity's home
-//! when it was claimed. The claim came between the last sight of the epoch before and the first
-//! sight of this one. Usually the entity had one home all that time, and the owner is *certain*.
-//! Otherwise it is one of a few, and a fault counts as a hit only if the epoch then changed.
+//! Owners are observed: every reply shows the epoch and names its owner. No reply can name a node
+//! that has yet to claim the database, so that one, and no other, is inferred. It is the database's
+//! home: the node that is waking it, or is next in line to own it.
 //!
 //! A home is what the fleet's own placement says, given who was up and how much each was shedding.
 //! Both are observed, since a node may give up its term by itself, and return when it sees fit.
@@ -44,10 +43,9 @@ struct Era {
 #[derive(Clone, Copy)]
 pub struct Tenure {
     pub epoch: u32,
+    pub owner: usize,
     /// The first reply that bore it.
     pub first_seen: Time,
-    /// It was still current at some moment after this.
-    last_asked: Time,
 }
 
 /// A fault that touched the entity.
@@ -58,9 +56,8 @@ pub struct Blow<'a> {
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Victim {
-    /// The owner of this epoch.
-    CertainOwner(u32),
-    LikelyOwner,
+    /// The node that owned it, or was waking it.
+    Owner,
     /// The node that was next in line to own it.
     Heir,
 }
@@ -74,7 +71,7 @@ pub struct Ownership<'a> {
 
 impl Ownership<'_> {
     pub fn is_moved(&self) -> bool {
-        self.blows.iter().any(|blow| blow.victim != Victim::Heir)
+        self.blows.iter().any(|blow| blow.victim == Victim::Owner)
     }
 }
 
@@ -107,36 +104,32 @@ impl Homes {
         timeline: &Timeline,
         hit: &Hit,
     ) -> Option<Victim> {
-        let homes = |from, to| self.between(&subject.history.name, timeline, from, to);
         let began = Time::from(hit.began);
-        let first_due = subject.history.requests.first()?.due;
         let is_struck = |node: &usize| hit.nodes.contains(node);
-        let was_home_at = |at: Time| homes(at.saturating_sub(SETTLING), at).iter().any(is_struck);
-        if first_due > began + FAILOVER_LIMIT {
-            // By then a failover is over, but a degraded node may still be taking in sleepers.
-            let woke_there = first_due <= degraded_until(hit) && was_home_at(first_due);
-            return woke_there.then_some(Victim::LikelyOwner);
+        let was_home_at = |at| self.at(&subject.history.name, timeline, at).iter().any(is_struck);
+        if let Some(latest) = tenures.iter().rfind(|tenure| tenure.first_seen <= began) {
+            if is_struck(&latest.owner) {
+                return Some(Victim::Owner);
+            }
+            return was_home_at(began).then_some(Victim::Heir);
         }
-        let was_home = was_home_at(began);
 
-        let Some(index) = tenures.iter().rposition(|tenure| tenure.first_seen <= began) else {
-            // It was waking, or about to, so its home was its owner or about to be.
-            return was_home.then_some(Victim::LikelyOwner);
+        // It was asleep or waking, and its home may have been struck before it could reply.
+        let first_due = subject.history.requests.first()?.due;
+        let home_was_struck = if first_due <= began + FAILOVER_LIMIT {
+            was_home_at(began)
+        } else {
+            // By then a failover is over, but a degraded node may still be taking in sleepers.
+            first_due <= degraded_until(hit) && was_home_at(first_due)
         };
-        let tenure = tenures[index];
-        let unclaimed_at = index.checked_sub(1).map_or(first_due, |old| tenures[old].last_asked);
-        let owners = homes(unclaimed_at.saturating_sub(SETTLING), tenure.first_seen);
-        let ended_soon = index + 1 < tenures.len() && tenure.last_asked < began + FAILOVER_LIMIT;
-        match owners.iter().filter(|node| is_struck(node)).count() {
-            0 => was_home.then_some(Victim::Heir),
-            struck if struck == owners.len() => Some(Victim::CertainOwner(tenure.epoch)),
-            _ if ended_soon => Some(Victim::LikelyOwner),
-            _ => was_home.then_some(Victim::Heir),
-        }
+        let ended = hit.ended.map_or(Time::NEVER, Time::from);
+        let woke_there = |first: &Tenure| is_struck(&first.owner) && first.first_seen < ended;
+        (home_was_struck || tenures.first().is_some_and(woke_there)).then_some(Victim::Owner)
     }
 
-    /// Every node that may have been the entity's home at some moment from `from` until just before `to`.
-    fn between(&self, name: &EntityName, timeline: &Timeline, from: Time, to: Time) -> Vec<usize> {
+    /// Every node that some peer may have taken for the database's home just before `to`.
+    pub fn at(&self, name: &EntityName, timeline: &Timeline, to: Time) -> BTreeSet<usize> {
+        let from = to.saturating_sub(SETTLING);
         let last = self.eras[1..].partition_point(|era| era.from < to);
         let first = self.eras[1..].partition_point(|era| era.from <= from).min(last);
         let shed = |node| timeline.shed_between(node, from.into(), to.into());
@@ -199,12 +192,10 @@ fn seen_absences(node: usize, timeline: &Timeline) -> impl Iterator<Item = Range
 
 fn tenures(subject: &Subject) -> Vec<Tenure> {
     let mut by_epoch = BTreeMap::new();
-    for (number, request, seen) in subject.answered() {
-        let (first_seen, last_asked) = (request.done, subject.earliest(number));
-        let new = Tenure { epoch: seen.epoch, first_seen, last_asked };
-        let tenure = by_epoch.entry(seen.epoch).or_insert(new);
-        tenure.first_seen = tenure.first_seen.min(first_seen);
-        tenure.last_asked = tenure.last_asked.max(last_asked);
+    for (_, request, epoch, owner) in subject.sightings() {
+        let new = Tenure { epoch, owner, first_seen: request.done };
+        let tenure = by_epoch.entry(epoch).or_insert(new);
+        tenure.first_seen = tenure.first_seen.min(request.done);
     }
     by_epoch.into_values().collect()
 }

@@ -61,6 +61,14 @@ impl<'a> Subject<'a> {
         self.requests().filter_map(|(number, request)| Some((number, request, request.seen()?)))
     }
 
+    /// Each answered request, with the epoch and the owner that its reply showed.
+    pub fn sightings(&self) -> impl Iterator<Item = (RequestNo, &'a Request, u32, usize)> {
+        self.requests().filter_map(|(number, request)| {
+            let Outcome::Answered { seen, owner, .. } = request.outcome else { return None };
+            Some((number, request, seen.epoch, owner.into()))
+        })
+    }
+
     /// The write that a ledger's entry names, if there was one.
     pub fn write(&self, entry: LedgerEntry) -> Option<&'a Request> {
         self.history.requests.get(entry.request as usize).filter(|request| request.op.is_write())
@@ -83,9 +91,10 @@ impl<'a> Subject<'a> {
             let _ = write!(text, "; {more} more attempts");
         }
         let _ = match outcome {
-            Outcome::Answered { node, sent, seen: Seen { counter, epoch, .. } } => {
-                write!(text, "; node {node} {sent}..{done} saw counter {counter}, epoch {epoch}]")
-            }
+            Outcome::Answered { node, sent, seen: Seen { counter, epoch, .. }, owner } => write!(
+                text,
+                "; node {node} {sent}..{done} saw counter {counter}, epoch {epoch} of node {owner}]"
+            ),
             other => write!(text, "; {other:?} at {done}]"),
         };
         text

@@ -1,6 +1,7 @@
 //! An honest history passes, and each rule has a doctored one that must fail it.
 
 mod degraded;
+mod moves;
 mod shedding;
 mod story;
 

@@ -31,6 +31,8 @@ pub enum Rule {
     RefusedWrite,
     /// An epoch turned up after a higher one.
     EpochWentBack,
+    /// Two replies named different owners for one epoch.
+    TwoOwners,
     /// A write that was sent after its owner was cut off or frozen bears that owner's epoch.
     FencedWrite,
     /// The final rows are not what the ledger's writes, each whole, would make.
@@ -46,7 +48,7 @@ impl Rule {
             LostWrite | Unreadable | Corrupt => "P1",
             InvalidReply | Stale | VanishedState | WrongRows | NotIsolated | AppliedTwice
             | UnsentWrite => "P2",
-            EpochWentBack | FencedWrite => "P3",
+            EpochWentBack | TwoOwners | FencedWrite => "P3",
             RefusedWrite | Torn => "P4",
             SlowFailover => "P5",
         }

@@ -76,6 +76,7 @@ mod tests {
                 if seeded { open_seeded(&recipe) } else { Connection::open_in_memory() }.unwrap();
             let flags = FunctionFlags::empty();
             connection.create_scalar_function("roost_epoch", 0, flags, |_| Ok(7)).unwrap();
+            connection.create_scalar_function("roost_owner", 0, flags, |_| Ok("n3")).unwrap();
 
             let mut model = Model::new(recipe);
             let mut counter = 0;
@@ -85,6 +86,7 @@ mod tests {
                 let statements = sql::statements(&recipe, op, request);
                 let results: Vec<Rows> = statements.iter().map(|s| run(&connection, s)).collect();
                 let seen = wire::seen(op, &results).unwrap();
+                assert_eq!(wire::owner(op, &results), Some("n3"));
                 if op.is_write() {
                     model.write(op, request);
                     counter += 1;

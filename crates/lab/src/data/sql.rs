@@ -29,7 +29,7 @@ const OPEN_ACCOUNT: &str = "INSERT INTO accounts VALUES (?, ?)";
 
 const ADVANCE: &str = "INSERT INTO ledger (request, chain, epoch) VALUES (?1, \
     ((SELECT chain FROM ledger ORDER BY counter DESC LIMIT 1) * 1000000007 + ?1 + 1) % 4294967291, \
-    roost_epoch()) RETURNING counter, chain, epoch";
+    roost_epoch()) RETURNING counter, chain, epoch, roost_owner()";
 
 const APPEND: &str = "INSERT INTO events (stamp, checksum, body, topic) VALUES (?, ?, ?, ?)";
 
@@ -44,7 +44,7 @@ const TRIM: &str = "DELETE FROM events WHERE id < \
     min((SELECT min(id) FROM events) + ?, (SELECT max(id) FROM events))";
 
 /// Weighing each balance by its account shows a missing transfer as well as half of one.
-const HEAD: &str = "SELECT counter, chain, roost_epoch(), \
+const HEAD: &str = "SELECT counter, chain, roost_epoch(), roost_owner(), \
     (SELECT sum(balance * id) FROM accounts) FROM ledger ORDER BY counter DESC LIMIT 1";
 
 const NEWEST: &str = "SELECT id, stamp, checksum, body FROM events ORDER BY id DESC LIMIT ?";

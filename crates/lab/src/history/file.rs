@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::History;
 
-const HEADER: &[u8; 16] = b"roost history 1\n";
+const HEADER: &[u8; 16] = b"roost history 2\n";
 
 impl History {
     pub fn save(&self, path: &Path) -> Result<()> {

@@ -59,8 +59,9 @@ pub enum Role {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
-    /// By the attempt that was sent to `node` at `sent`.
-    Answered { node: NodeNo, sent: Time, seen: Seen },
+    /// By the attempt that was sent to `node` at `sent`. `owner` is `roost_owner()` as the request
+    /// ran, so it owned the epoch that was seen, even if another node has replayed the reply.
+    Answered { node: NodeNo, sent: Time, seen: Seen, owner: NodeNo },
     /// No attempt succeeded in time. Those that were made say whether it may have committed.
     Unanswered,
     /// The reply was one that a correct fleet never gives. The entity has a [`Complaint`] about it.

@@ -75,7 +75,7 @@ impl<'a> Call<'a> {
         let link = &self.lane.probe_links[usize::from(node)];
         let attempt = Attempt { node, link, commits: self.op.is_write(), key: None };
         let outcome = match self.attempt(attempt, self.transaction(), self.deadline()).await {
-            Ok(answer) => answer.outcome(self.op),
+            Ok(answer) => self.outcome(&answer),
             Err(Error::Failed(_)) => Err(Stop::GaveUp),
             Err(Error::Invalid(text)) => Err(Stop::Invalid { node, text }),
         };
@@ -84,7 +84,7 @@ impl<'a> Call<'a> {
 
     async fn batch(&mut self) -> Result<Outcome, Stop> {
         let key = self.op.is_write().then(|| self.new_key());
-        self.deliver(key, self.op.is_write(), |call| call.transaction()).await?.outcome(self.op)
+        self.outcome(&self.deliver(key, self.op.is_write(), |call| call.transaction()).await?)
     }
 
     async fn interactive(&mut self) -> Result<Outcome, Stop> {
@@ -105,22 +105,23 @@ impl<'a> Call<'a> {
         };
         let key = self.new_key();
         let opened = self.deliver(Some(key), false, begin).await?;
-        let head = opened.seen(Op::Head, 1)?;
+        let (head, owner) = self.observe(&opened, Op::Head, 1)?;
         // Its key may have fetched the reply of an earlier attempt, so it dates from the first.
-        let read = Outcome::Answered { node: opened.node, sent: began, seen: head };
+        let read = Outcome::Answered { node: opened.node, sent: began, seen: head, owner };
         self.lane.call(self.id, Op::Head, Role::Inner, began).finish(Ok(read));
 
         let (key, baton) = (self.new_key(), opened.baton()?);
         let write =
             |call: &Self| wire::steps(Some(baton), &call.statements(call.op), Stream::KeepOpen);
         let written = self.deliver(Some(key), false, write).await?;
-        let seen = Seen { digest: head.counter, ..written.seen(self.op, 0)? };
+        let (seen, owner) = self.observe(&written, self.op, 0)?;
+        let seen = Seen { digest: head.counter, ..seen };
 
         let (key, baton) = (self.new_key(), written.baton()?);
         let commit =
             |_: &Self| wire::steps(Some(baton), &[Statement::plain("COMMIT")], Stream::Close);
         let Answer { node, sent, .. } = self.deliver(Some(key), true, commit).await?;
-        Ok(Outcome::Answered { node, sent, seen })
+        Ok(Outcome::Answered { node, sent, seen, owner })
     }
 
     /// Sends one pipeline to one node after another. The body is built anew each time, the same to
@@ -178,6 +179,23 @@ impl<'a> Call<'a> {
         sleep_until(self.lane.instant(self.deadline().min(sent + pause))).await;
     }
 
+    fn outcome(&self, answer: &Answer) -> Result<Outcome, Stop> {
+        let (seen, owner) = self.observe(answer, self.op, 0)?;
+        Ok(Outcome::Answered { node: answer.node, sent: answer.sent, seen, owner })
+    }
+
+    /// The state and the owner that a reply shows. The statements of `op` come after `skipped` others.
+    fn observe(&self, answer: &Answer, op: Op, skipped: usize) -> Result<(Seen, NodeNo), Stop> {
+        let invalid = |text| Stop::Invalid { node: answer.node, text };
+        let results = answer.reply.results.get(skipped..).unwrap_or_default();
+        let seen = wire::seen(op, results).map_err(invalid)?;
+        let name = wire::owner(op, results);
+        match name.and_then(|name| self.lane.shared.node_numbers.get(name)) {
+            Some(&owner) => Ok((seen, owner)),
+            None => Err(invalid(format!("the owner {name:?} is no node of this run"))),
+        }
+    }
+
     fn finish(self, outcome: Result<Outcome, Stop>) -> Option<Time> {
         let mut entity = self.lane.entity(self.id);
         let outcome = outcome.unwrap_or_else(|stop| {
@@ -222,16 +240,6 @@ struct Attempt<'a> {
 }
 
 impl Answer {
-    fn outcome(&self, op: Op) -> Result<Outcome, Stop> {
-        Ok(Outcome::Answered { node: self.node, sent: self.sent, seen: self.seen(op, 0)? })
-    }
-
-    /// The statements of `op` come after `skipped` others.
-    fn seen(&self, op: Op, skipped: usize) -> Result<Seen, Stop> {
-        let results = self.reply.results.get(skipped..).unwrap_or_default();
-        wire::seen(op, results).map_err(|text| Stop::Invalid { node: self.node, text })
-    }
-
     fn baton(&self) -> Result<&str, Stop> {
         let missing =
             || Stop::Invalid { node: self.node, text: "no baton in a transaction".into() };

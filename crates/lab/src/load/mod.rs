@@ -19,11 +19,12 @@ use std::str::FromStr;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use rustc_hash::FxHashMap;
 
 pub use progress::Progress;
 
 use crate::data::Names;
-use crate::history::History;
+use crate::history::{History, NodeNo};
 use crate::threads;
 use crate::workload::Workload;
 use balancer::Balancer;
@@ -84,6 +85,7 @@ struct Shared<'a> {
     workload: &'a Workload,
     options: &'a Options,
     names: Names<'a>,
+    node_numbers: FxHashMap<&'a str, NodeNo>,
     balancer: Balancer,
     progress: &'a Progress,
     /// Keeps this run's idempotency keys apart from another's.
@@ -99,6 +101,7 @@ pub fn run(workload: &Workload, options: &Options, progress: &Progress) -> Resul
         workload,
         options,
         names: Names::new(workload, &node_names)?,
+        node_numbers: node_names.into_iter().zip(0..).collect(),
         balancer: Balancer::new(options.nodes.len(), workload.fleet.nodes),
         progress,
         nonce: rand::random(),

@@ -76,7 +76,12 @@ async fn serve(socket: TcpStream, script: Script, log: Log) -> Result<()> {
 
 /// Results that are well formed for the last pipeline.
 fn success(log: &[Received]) -> (u16, Value) {
-    let head = json!({"rows": [vec![json!({"type": "integer", "value": "1"}); 4]]});
+    success_from("b", log)
+}
+
+fn success_from(owner: &str, log: &[Received]) -> (u16, Value) {
+    let one = json!({"type": "integer", "value": "1"});
+    let head = json!({"rows": [[one, one, one, {"type": "text", "value": owner}, one]]});
     let ok = |result: &Value| json!({"type": "ok", "response": {"result": result}});
     if log.last().unwrap().body.contains(r#""batch""#) {
         (200, json!([ok(&json!({"step_results": [head, head, head, null]}))]))
@@ -101,7 +106,7 @@ fn a_write_is_sent_again_to_another_node_with_the_same_key_and_bytes() {
     assert_eq!(entity.failed_attempts.len(), writes);
     for failed in &entity.failed_attempts {
         let outcome = entity.requests[failed.request as usize].outcome;
-        assert!(matches!(outcome, Outcome::Answered { node, .. } if node != failed.node));
+        assert!(matches!(outcome, Outcome::Answered { node, owner: 1, .. } if node != failed.node));
         assert_eq!((failed.failure, failed.commits), (Failure::OutcomeUnknown, true));
     }
 }
@@ -122,6 +127,14 @@ fn a_lost_transaction_starts_over_under_new_keys() {
     assert!(entity.requests.iter().all(|request| request.seen().is_some()));
     let keys: Vec<_> = log.iter().filter_map(|received| received.key.as_ref()).collect();
     assert_eq!(keys.iter().collect::<std::collections::BTreeSet<_>>().len(), keys.len());
+}
+
+#[test]
+fn a_reply_from_an_unknown_owner_is_invalid() {
+    let (history, _) = run_against("append", |log| success_from("stranger", log));
+    let entity = &history.entities[0];
+    assert!(entity.requests.iter().all(|request| request.outcome == Outcome::Invalid));
+    assert!(entity.complaints[0].text.contains("stranger"));
 }
 
 #[test]

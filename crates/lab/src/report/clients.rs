@@ -260,7 +260,7 @@ mod tests {
 
     fn request(op: Op, role: Role, due_s: f64, done_s: f64) -> Request {
         let (due, done) = (Time::from_secs(due_s), Time::from_secs(done_s));
-        let outcome = Outcome::Answered { node: 0, sent: due, seen: Seen::default() };
+        let outcome = Outcome::Answered { node: 0, sent: due, seen: Seen::default(), owner: 0 };
         Request { op, role, due, lag_us: 0, done, outcome }
     }
 

@@ -10,7 +10,7 @@ mod seen;
 pub use link::{Link, Message};
 pub use pipeline::{Stream, steps, transaction};
 pub use reply::{Reply, Rows};
-pub use seen::seen;
+pub use seen::{owner, seen};
 
 use crate::history::Failure;
 

@@ -8,7 +8,7 @@ use crate::history::{Op, Seen};
 /// `results` are those of [`statements`](crate::data::sql::statements). Bodies are verified here,
 /// since they are not kept. The error says what is wrong with the reply.
 pub fn seen(op: Op, results: &[Rows]) -> Result<Seen, String> {
-    let head = if op.is_write() { results.last() } else { results.first() };
+    let head = head(op, results);
     let (mut seen, accounts) = head
         .and_then(|rows| parse_head(rows))
         .ok_or_else(|| format!("the head is malformed: {head:?}"))?;
@@ -36,6 +36,18 @@ pub fn seen(op: Op, results: &[Rows]) -> Result<Seen, String> {
     Ok(seen)
 }
 
+/// The name of the node that ran the statements, as the reply gives it.
+pub fn owner(op: Op, results: &[Rows]) -> Option<&str> {
+    match head(op, results)?.first()?.get(3)? {
+        Text(name) => Some(name),
+        _ => None,
+    }
+}
+
+fn head(op: Op, results: &[Rows]) -> Option<&Rows> {
+    if op.is_write() { results.last() } else { results.first() }
+}
+
 fn parse_head(rows: &[Vec<Value>]) -> Option<(Seen, Option<i64>)> {
     let [row] = rows else { return None };
     let integer = |column: usize| match row.get(column) {
@@ -43,7 +55,7 @@ fn parse_head(rows: &[Vec<Value>]) -> Option<(Seen, Option<i64>)> {
         _ => None,
     };
     let small = |column| u32::try_from(integer(column)?).ok();
-    Some((Seen { counter: small(0)?, chain: small(1)?, epoch: small(2)?, digest: 0 }, integer(3)))
+    Some((Seen { counter: small(0)?, chain: small(1)?, epoch: small(2)?, digest: 0 }, integer(4)))
 }
 
 #[cfg(test)]
@@ -53,7 +65,7 @@ mod tests {
     #[test]
     fn a_damaged_body_makes_the_reply_invalid() {
         let read = |body: &str| {
-            let head = [1, 2, 3, 4].map(Integer).to_vec();
+            let head = vec![Integer(1), Integer(2), Integer(3), Text("n0".into()), Integer(4)];
             let sum = checksum(9, "hello").into();
             let event = vec![Integer(1), Integer(9), Integer(sum), Text(body.into())];
             seen(Op::Recent, &[vec![head], vec![event]])

@@ -30,6 +30,25 @@ async fn a_key_outlives_the_owner_and_its_disk() {
 }
 
 #[tokio::test]
+async fn a_repeated_reply_names_the_owner_that_ran_it() {
+    const SIGN: &[&str] = &["INSERT INTO notes VALUES ('signed') RETURNING roost_owner()"];
+    let described = async |fleet: &Fleet, node| {
+        [fleet.get(node, "/db/a").await.json()["owner"].as_str().unwrap().to_owned()]
+    };
+    let mut fleet = Fleet::start(3).await;
+    fleet.db(0, "a").create_notes().await;
+    let (owner, other) = fleet.owner_and_other("a").await;
+    let (db, first_owner) = (fleet.db(other, "a"), described(&fleet, other).await);
+    assert_eq!(db.call(SIGN).key("k").executed().await.column(), first_owner);
+
+    fleet.kill_and_wipe(owner).await;
+    assert_eq!(db.call(SIGN).key("k").executed().await.column(), first_owner);
+    let successor = db.run(&["SELECT roost_owner()"]).await;
+    assert_eq!(successor, described(&fleet, other).await);
+    assert_ne!(successor, first_owner);
+}
+
+#[tokio::test]
 async fn a_key_belongs_to_one_body_and_one_database() {
     let fleet = Fleet::start(2).await;
     for name in ["a", "b"] {

@@ -77,6 +77,7 @@ fn a_sleeper_that_wakes_late_in_the_fault_is_hit_only_if_its_home_is_still_in_th
         let mut story = watched(away_s);
         story.entity.requests.clear();
         story.roll_back(0);
+        story.owners[0] = if away_s.is_some() { heir() } else { HOME };
         story.fault(FaultKind::BucketErrors, &[HOME], Some(60.0));
         read_that_waits(&mut story, 30.0, 21.0);
         assert_eq!(story.broken() == [Rule::SlowFailover], is_hit);
@@ -98,30 +99,16 @@ fn an_owner_whose_writes_all_fail_must_acknowledge_none() {
     }
 }
 
-/// The home is degraded until 60 s, the database gets a new epoch at `claimed_s`, and 5 s later a
-/// node is cut from the bucket. Which would be caught if that epoch went on taking writes?
-fn held_to_be_owner(away_s: Option<[u64; 2]>, claimed_s: f64) -> Vec<usize> {
-    let is_caught = |&node: &usize| {
+#[test]
+fn the_home_follows_from_who_was_seen_in_the_fleet_and_not_from_the_fault() {
+    let homes = |away_s, at_s| {
         let mut story = watched(away_s);
         story.fault(FaultKind::HungDisk, &[HOME], Some(60.0));
-        story.now = claimed_s;
-        story.answer(Op::Append);
-        story.epoch = 2;
-        story.answer(Op::Append);
-        story.now += 5.0;
-        story.fault(FaultKind::CutBucket, &[node], Some(25.0));
-        story.now += 11.0;
-        story.answer(Op::Append);
-        story.broken() == [Rule::FencedWrite]
+        story.homes_at(at_s)
     };
-    (0..nodes().len()).filter(is_caught).collect()
-}
-
-#[test]
-fn the_owner_follows_from_who_was_seen_in_the_fleet_and_not_from_the_fault() {
-    assert_eq!(held_to_be_owner(None, 30.0), [HOME], "it stayed");
-    assert_eq!(held_to_be_owner(Some([5, 62]), 30.0), [heir()], "it left");
-    assert_eq!(held_to_be_owner(Some([5, 120]), 90.0), [heir()], "it stayed out");
-    assert_eq!(held_to_be_owner(Some([5, 15]), 30.0), [HOME], "it came back early");
-    assert_eq!(held_to_be_owner(Some([31, 62]), 30.0), [0; 0], "it left around the claim");
+    assert_eq!(homes(None, 30.0), [HOME], "it stayed");
+    assert_eq!(homes(Some([5, 62]), 30.0), [heir()], "it left");
+    assert_eq!(homes(Some([5, 120]), 90.0), [heir()], "it stayed out");
+    assert_eq!(homes(Some([5, 15]), 30.0), [HOME], "it came back early");
+    assert_eq!(homes(Some([31, 62]), 30.0), [HOME, heir()], "it left about then");
 }

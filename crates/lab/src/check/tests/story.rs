@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::check::owners::Homes;
 use crate::check::{Rule, Verdict, check};
 use crate::data::{Model, Names, Recipe};
 use crate::history::*;
@@ -16,6 +17,8 @@ pub struct Story {
     pub ledger: Vec<LedgerEntry>,
     pub timeline: Timeline,
     pub epoch: u32,
+    /// Who owns the first epoch, the second and the third.
+    pub owners: [usize; 3],
     pub now: f64,
 }
 
@@ -39,6 +42,7 @@ impl Story {
             ledger: Vec::new(),
             timeline: Timeline::default(),
             epoch: 1,
+            owners: [0, 10, 11],
             now: 0.0,
         };
         story.answer(Op::Append);
@@ -72,8 +76,9 @@ impl Story {
             self.apply(number);
         }
         let (seen, (sent, done)) = (self.state(op, number), self.step());
+        let owner = self.owners[self.epoch as usize - 1] as NodeNo;
         let request = self.request(number);
-        (request.done, request.outcome) = (done, Outcome::Answered { node: 3, sent, seen });
+        (request.done, request.outcome) = (done, Outcome::Answered { node: 3, sent, seen, owner });
         number
     }
 
@@ -142,6 +147,12 @@ impl Story {
 
     pub fn broken(&self) -> Vec<Rule> {
         self.broken_with(ReadBack::Found(self.end()))
+    }
+
+    /// The nodes that the check would suppose to be waking the database, or next in line for it.
+    pub fn homes_at(&self, at_s: f64) -> Vec<usize> {
+        let homes = Homes::new(&nodes(), self.workload.fleet.nodes, &self.timeline);
+        homes.at(&self.entity.name, &self.timeline, Time::from_secs(at_s)).into_iter().collect()
     }
 
     pub fn is_moved(&self) -> bool {
