@@ -64,6 +64,11 @@ impl Limits {
         self.reply_bytes + 8 * MIB
     }
 
+    /// A request may have to parse the whole schema, and must then have memory left to drop some of it.
+    pub(crate) fn schema_bytes(&self) -> usize {
+        self.memory_bytes / 2
+    }
+
     /// Whether every commit within these limits can be read back from the bucket.
     pub(crate) fn fit_the_format(&self) -> bool {
         self.transaction_bytes <= MAX_CHANGED_PAGES * PAGE_BYTES

@@ -193,6 +193,18 @@ fn finish(
     Ok(Executed { reply, saw, write: None })
 }
 
+/// Or a transaction could build, over many requests, a schema that no one request can parse.
+fn check_schema_size(ticket: &Ticket, connection: &Connection) -> Result<(), BadRequest> {
+    let max_bytes = ticket.shared.engine.limits.schema_bytes();
+    let may_have_grown = connection.context().sandbox.is_tainted();
+    let is_heavy = connection.context().weight_bytes > max_bytes;
+    if may_have_grown && is_heavy && connection.schema_bytes() > max_bytes {
+        let message = format!("a schema may take {max_bytes} bytes of memory; drop some of it");
+        return Err(BadRequest { code: "SCHEMA_TOO_LARGE", message });
+    }
+    Ok(())
+}
+
 fn destination(
     ticket: &Ticket,
     connection: &Connection,
@@ -202,6 +214,7 @@ fn destination(
 ) -> Result<Destination, ExecuteError> {
     connection.empty_cache();
     connection.context().weigh();
+    check_schema_size(ticket, connection)?;
     connection.context().kept_memory = None;
     let used_temp = connection.context().sandbox.used_temp();
     if status == Status::Open && (used_temp || !connection.is_autocommit()) {

@@ -137,9 +137,18 @@ impl Connection {
         unsafe { ffi::sqlite3_set_last_insert_rowid(self.db, rowid) }
     }
 
+    /// The memory of its parsed schemas. Counting it takes time in proportion.
+    pub fn schema_bytes(&self) -> usize {
+        self.bytes_used(ffi::SQLITE_DBSTATUS_SCHEMA_USED)
+    }
+
     /// The memory in SQLite's own page caches, which is where TEMP tables are too.
     fn cache_bytes(&self) -> usize {
-        let (op, mut bytes, mut peak) = (ffi::SQLITE_DBSTATUS_CACHE_USED, 0, 0);
+        self.bytes_used(ffi::SQLITE_DBSTATUS_CACHE_USED)
+    }
+
+    fn bytes_used(&self, op: c_int) -> usize {
+        let (mut bytes, mut peak) = (0, 0);
         // SAFETY: the connection is open, and both answers have a place.
         unsafe { ffi::sqlite3_db_status(self.db, op, &mut bytes, &mut peak, 0) };
         bytes as u32 as usize

@@ -38,6 +38,7 @@ impl Case {
             reply_bytes: 2 << 20,
             // In ticks of SQLite's, since the clock stands still.
             statement_time: Duration::from_micros([200, 800, 3000][(seed / 3 % 3) as usize]),
+            time_to_stop: Duration::from_secs(seed % 2),
             ..Limits::default()
         });
         let mut sql = Hostile::new(seed);

@@ -324,3 +324,27 @@ async fn a_long_pipeline_with_no_statement_shares_its_thread() {
     let request = client.request(&Vec::from_iter((0..2000).map(store)));
     assert!(futures::FutureExt::now_or_never(client.entity.db.execute(&request, 99)).is_none());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_cannot_build_a_schema_that_is_too_large_to_open() {
+    let entity = entity_with(Limits { memory_bytes: 8 << 20, ..Limits::default() }).await;
+    let any = Vec::from_iter((0..900).map(|n| format!("x = {n}"))).join(" OR ");
+    for opening in ["BEGIN", "SELECT 1"] {
+        let (mut client, mut refusal) = (entity.client(), None);
+        client.all_ok(&[opening]).await;
+        for index in 0..100 {
+            let create = format!("CREATE INDEX i{index} ON t(x) WHERE {any}");
+            match client.attempt(&[&create], entity.new_key()).await {
+                Ok(executed) => drop(client.accept(executed)),
+                Err(error) => {
+                    refusal = Some(error);
+                    break;
+                }
+            }
+        }
+        assert!(
+            matches!(refusal, Some(ExecuteError::BadRequest(bad)) if bad.code == "SCHEMA_TOO_LARGE")
+        );
+    }
+    entity.fail_over().client().all_ok(&["DROP TABLE t"]).await;
+}
