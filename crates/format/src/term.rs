@@ -44,7 +44,7 @@ pub struct TermRecord {
     pub untidy: Vec<EntityName>,
     /// Once fenced: the slots that hold seals, which are never deleted.
     pub seals: Vec<Slot>,
-    /// Once fenced: what the sealer could not read.
+    /// Once fenced: what the sealer could not read, and nobody has since.
     pub losses: Vec<Loss>,
     /// The database records that need commits which the log has dropped.
     pub superseded: Superseded,
@@ -86,6 +86,11 @@ impl TermRecord {
         keys::cell(self.member.term, self.ring.cell(slot))
     }
 
+    /// A loss that may have been of this database's commits.
+    pub fn loss_of(&self, name: &EntityName) -> Option<&Loss> {
+        self.losses.iter().find(|loss| loss.entity.as_ref().is_none_or(|entity| entity == name))
+    }
+
     /// The record's next version, as yet unchanged.
     #[must_use]
     pub fn revised(&self) -> Self {
@@ -114,6 +119,8 @@ pub struct Loss {
     pub slot: Slot,
     /// `None` if there is no telling whose they were.
     pub entity: Option<EntityName>,
+    /// The store's version of the object, if there is no telling even whether the slot was free.
+    pub version: Option<String>,
 }
 
 impl Stored for TermRecord {

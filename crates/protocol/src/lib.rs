@@ -9,6 +9,7 @@ pub mod health;
 pub mod intake;
 pub mod latency;
 pub mod log;
+pub mod mending;
 pub mod merge;
 pub mod misses;
 pub mod overload;

@@ -105,6 +105,11 @@ impl Tail {
         self.used_to
     }
 
+    /// Whether a later segment says that this slot has made commits durable.
+    pub fn has_witnessed(&self, slot: Slot) -> bool {
+        self.witnessed.contains(&slot)
+    }
+
     pub fn seals(&self) -> Vec<Slot> {
         self.seals.iter().copied().collect()
     }
@@ -133,7 +138,7 @@ impl Tail {
         let lost = self.damaged.iter().filter(|(_, _, run)| !run.as_ref().is_some_and(is_whole));
         let lost = lost.map(|(slot, _, run)| (*slot, run.as_ref().map(|run| run.name.clone())));
         let removed = self.witnessed.intersection(&self.seals).map(|&slot| (slot, None));
-        lost.chain(removed).map(|(slot, entity)| Loss { slot, entity }).collect()
+        lost.chain(removed).map(|(slot, entity)| Loss { slot, entity, version: None }).collect()
     }
 }
 
@@ -192,7 +197,7 @@ mod tests {
         tail.handle_content(Slot(5), &bundle::seal());
         tail.handle_content(Slot(6), &bundle::seal());
         tail.handle_content(Slot(7), &later.encode(TERM));
-        assert_eq!(tail.losses(), [Loss { slot: Slot(6), entity: None }]);
+        assert_eq!(tail.losses(), [Loss { slot: Slot(6), entity: None, version: None }]);
     }
 
     #[test]
@@ -219,6 +224,7 @@ mod tests {
         let loss = |slot, name: Option<&str>| Loss {
             slot: Slot(slot),
             entity: name.map(|name| name.parse().unwrap()),
+            version: None,
         };
         assert_eq!(tail.losses(), [loss(2, Some("b")), loss(3, None)]);
     }

@@ -28,7 +28,7 @@ use crate::node::Shared;
 use crate::request::Damaged;
 use crate::steps::Steps;
 use crate::store::{Purpose, Store, Written};
-use crate::takeover::Unreadable;
+use crate::takeover::{Unreadable, mend};
 use crate::tasks::{Tasks, unless, until};
 use crate::term::Term;
 use crate::world::{Condition, Version};
@@ -266,7 +266,12 @@ async fn inherit(
         std::future::pending::<()>().await;
     };
     let read = async {
-        let fenced = reached(node, dead, TermState::Fenced).await?;
+        let mut fenced = reached(node, dead, TermState::Fenced).await?;
+        if fenced.loss_of(&record.name).is_some() {
+            reached(node, dead, TermState::Sealed).await?;
+            mend(node, dead).await;
+            fenced = reached(node, dead, TermState::Sealed).await?;
+        }
         steps.end("fence");
         if fenced.superseded.includes(record) {
             return Err(Box::pin(why_superseded(&node.store, why, record)).await);

@@ -10,8 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::UnitWeighter;
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
-    Damage, EntityName, EntityRecord, LogRecord, Overflow, PackId, PackRef, TermId, TermRecord,
-    keys,
+    Damage, EntityRecord, LogRecord, Overflow, PackId, PackRef, TermId, TermRecord, keys,
 };
 use roost_protocol::shares::{Share, Shares};
 use tokio::sync::{Notify, Semaphore};
@@ -155,8 +154,7 @@ impl Estates {
         term: &TermRecord,
         entity: &EntityRecord,
     ) -> Result<Vec<LogRecord>, Damaged> {
-        let is_ours = |name: &Option<EntityName>| name.as_ref().is_none_or(|n| *n == entity.name);
-        if let Some(loss) = term.losses.iter().find(|loss| is_ours(&loss.entity)) {
+        if let Some(loss) = term.loss_of(&entity.name) {
             return Err(Damaged::at(&term.key_of(loss.slot))(Damage::Checksum));
         }
         let reads = term.packs.iter().map(|pack| self.records(store, blocks, why, pack, entity));

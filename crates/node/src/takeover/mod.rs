@@ -3,6 +3,7 @@
 
 mod estate;
 mod look;
+mod mend;
 mod seal;
 mod slots;
 mod sweep;
@@ -10,6 +11,7 @@ mod watch;
 
 pub(crate) use estate::{Estates, Unreadable, index_of};
 pub(crate) use look::Look;
+pub(crate) use mend::{Attempts, mend};
 pub(crate) use seal::{Leads, seal, seal_predecessors};
 pub(crate) use slots::{Remembered, is_free};
 pub(crate) use sweep::{Sweeps, sweep_own};

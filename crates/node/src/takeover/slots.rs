@@ -21,7 +21,7 @@ use crate::node::Shared;
 use crate::request::Damaged;
 use crate::store::{Purpose, Written};
 use crate::term::write_pack;
-use crate::world::{Condition, Instant, Object};
+use crate::world::{Condition, Instant, Object, Version};
 
 const READ_AGAIN: Duration = Duration::from_millis(250);
 
@@ -46,26 +46,30 @@ pub(super) async fn fence(
     tail.handle_remembered(remembered.landed, remembered.records);
     let is_sighted = sighting.newest.map(Slot::next) == Some(tail.used_to());
     let newest_seen = if is_sighted { sighting.at } else { node.tasks.now() };
-    let mut found = Found { tail, newest_seen };
+    let mut found = Found { tail, newest_seen, versions: BTreeMap::new() };
     let taker = Taker { node, sealing: &sealing, sighted: sighting.newest, free };
 
     let (read, to_pack) = oneshot::channel();
     // The slots past the sighting seldom hold anything new, so the pack does not wait for them.
     let pack_early = async {
         let records: Vec<_> = to_pack.await.unwrap_or_default();
-        (pack(node, term, &records).await, records.len())
+        (pack_for_heirs(node, term, &records).await, records.len())
     };
     let ((mut last_pack, packed), ()) = join(pack_early, taker.take_all(&mut found, read)).await;
 
-    let Found { tail, newest_seen } = found;
+    let Found { tail, newest_seen, versions } = found;
     if let Some((slot, damage)) = too_new(&tail) {
         return Err(Damaged::at(&sealing.key_of(slot))(damage));
     }
     // The sweep deletes a pack that no record names with the others.
     if tail.records().count() > packed {
-        last_pack = pack(node, term, &tail.records().cloned().collect::<Vec<_>>()).await;
+        last_pack = pack_for_heirs(node, term, &tail.records().cloned().collect::<Vec<_>>()).await;
     }
     let mut record = TermRecord { seals: tail.seals(), losses: tail.losses(), ..sealing };
+    for loss in &mut record.losses {
+        let is_unknown = loss.entity.is_none() && !record.seals.contains(&loss.slot);
+        loss.version = versions.get(&loss.slot).filter(|_| is_unknown).map(|it| it.0.clone());
+    }
     record.packs.splice(..0, last_pack);
     Ok((record, newest_seen + tail.proof_outlasted()))
 }
@@ -75,13 +79,18 @@ fn too_new(tail: &Tail) -> Option<(Slot, Damage)> {
     tail.damage().find(|(_, damage)| matches!(damage, Damage::Newer(_)))
 }
 
-async fn pack(node: &Arc<Shared>, term: TermId, records: &[LogRecord]) -> Vec<PackRef> {
+async fn pack_for_heirs(node: &Arc<Shared>, term: TermId, records: &[LogRecord]) -> Vec<PackRef> {
+    let objects = pack(node, term, records).await;
+    objects.iter().for_each(|&object| foretell(node, object));
+    objects
+}
+
+pub(super) async fn pack(node: &Shared, term: TermId, records: &[LogRecord]) -> Vec<PackRef> {
     // A name that nobody else, and no other attempt of ours, will use.
     let new_id = || PackId { term, writer: TermId(node.tasks.random()), number: 0 };
     loop {
         let contents = records.iter().collect();
         if let Some(objects) = write_pack(node, Purpose::Seal, term, new_id, contents).await {
-            objects.iter().for_each(|&object| foretell(node, object));
             return objects;
         }
     }
@@ -91,6 +100,7 @@ struct Found {
     tail: Tail,
     /// A time by which the newest segment, or a floor just above it, had been seen.
     newest_seen: Instant,
+    versions: BTreeMap<Slot, Version>,
 }
 
 struct Taker<'a> {
@@ -120,7 +130,8 @@ impl Taker<'_> {
             takes.extend(open.into_iter().filter(|&slot| begun.insert(slot)).map(&take));
             let Some((slot, content)) = takes.next().await else { return };
             let used_to = tail.used_to();
-            tail.handle_content(slot, &content);
+            tail.handle_content(slot, &content.bytes);
+            found.versions.insert(slot, content.version);
             if tail.used_to() > used_to {
                 found.newest_seen = self.node.tasks.now();
             }
@@ -128,15 +139,16 @@ impl Taker<'_> {
     }
 
     /// Puts a seal in the slot unless it is full.
-    async fn take(&self, slot: Slot) -> Bytes {
+    async fn take(&self, slot: Slot) -> Object {
         let (store, key) = (&self.node.store, self.sealing.key_of(slot));
+        let seal = |version| Object { bytes: bundle::seal(), version };
         let mut held = match self.free.get(&slot) {
             Some(when) => Held::Nothing(when.clone()),
             None => self.read(slot, &key).await,
         };
         loop {
             let when = match held {
-                Held::Content(content) if self.is_as_stored(&key, &content).await => {
+                Held::Content(content) if self.is_as_stored(&key, &content.bytes).await => {
                     return content;
                 }
                 Held::Content(_) => {
@@ -144,11 +156,11 @@ impl Taker<'_> {
                     held = self.read(slot, &key).await;
                     continue;
                 }
-                Held::Nothing(_) if broken!(NoSeal) => return bundle::seal(),
+                Held::Nothing(_) if broken!(NoSeal) => return seal(Version(String::new())),
                 Held::Nothing(when) => when,
             };
             held = match store.write(Purpose::Seal, &key, bundle::seal(), when).await {
-                Written::Won(_) => Held::Content(bundle::seal()),
+                Written::Won(version) => return seal(version),
                 // The write of an earlier round may land first, and then the slot is still free.
                 Written::Lost(instead) => self.judge(slot, instead),
             };
@@ -179,7 +191,7 @@ impl Taker<'_> {
     fn judge(&self, slot: Slot, found: Option<Object>) -> Held {
         match found {
             Some(full) if !is_free(self.sealing.member.term, slot, Some(&full)) => {
-                Held::Content(full.bytes)
+                Held::Content(full)
             }
             free => Held::Nothing(Condition::of(free)),
         }
@@ -187,7 +199,7 @@ impl Taker<'_> {
 }
 
 enum Held {
-    Content(Bytes),
+    Content(Object),
     /// With the condition on which it can be written.
     Nothing(Condition),
 }

@@ -19,6 +19,7 @@ use roost_protocol::log::WINDOW;
 use roost_protocol::suspicion::sweeper;
 
 use super::estate::is_dropped;
+use super::mend::mend;
 use crate::entity::{self, orphans};
 use crate::node::Shared;
 use crate::request::Damaged;
@@ -118,6 +119,9 @@ async fn sweep(node: &Arc<Shared>, dead: TermId) -> bool {
 }
 
 async fn try_to_sweep(node: &Arc<Shared>, dead: TermId) -> Result<bool, Damaged> {
+    if node.roster.record(dead).is_some_and(|record| !record.losses.is_empty()) {
+        mend(node, dead).await;
+    }
     let Some((record, version)) = node.read_term(dead).await else { return Ok(false) };
     if record.state != TermState::Sealed {
         return Err(Damaged::at(&keys::term(dead))(Damage::Older));

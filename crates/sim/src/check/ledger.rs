@@ -173,8 +173,12 @@ impl Ledger {
             return entity.txid;
         };
         let packs = term.packs.iter().filter_map(|pack| self.packs.get(&keys::pack(pack.id)));
-        let tail = self.segments_from(term.member.term, term.floor).map(|(_, segment)| segment);
-        let tail = tail.take_while(|_| term.state < TermState::Fenced);
+        // Once the term is fenced, only the slots that its sealer could not read are read again.
+        let is_read = |slot: Slot| {
+            term.state < TermState::Fenced || term.losses.iter().any(|loss| loss.slot == slot)
+        };
+        let tail = self.segments_from(term.member.term, term.floor);
+        let tail = tail.filter_map(|(slot, segment)| is_read(slot).then_some(segment));
         let bundles: Vec<_> = packs.chain(tail).collect();
         let runs = bundles.iter().flat_map(|bundle| &bundle.runs);
         let runs = runs.filter(|run| run.epoch == entity.epoch && run.name == *name);

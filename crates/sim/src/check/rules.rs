@@ -157,7 +157,9 @@ fn reuse(ledger: &Ledger, change: &Change<'_>) -> Finding {
 fn complete_seals(ledger: &Ledger, change: &Change<'_>) -> Finding {
     let Change::Term(new) = change else { return Ok(()) };
     let term = new.member.term;
-    if new.state < TermState::Fenced || ledger.is_fenced(term) {
+    // A slot that is lost may be free, and is then sealed before its loss is taken back.
+    let had_losses = ledger.terms.get(&term).is_some_and(|old| !old.losses.is_empty());
+    if new.state < TermState::Fenced || ledger.is_fenced(term) && !had_losses {
         return Ok(());
     }
     let used_to = ledger.segments_from(term, new.floor).last().map_or(new.floor, |(n, _)| n.next());
@@ -165,8 +167,13 @@ fn complete_seals(ledger: &Ledger, change: &Change<'_>) -> Finding {
     (new.floor.0..end).map(Slot).try_for_each(|slot| {
         let has_seal =
             ledger.seals.contains(&(term, new.ring.cell(slot))) && new.seals.contains(&slot);
-        require(has_seal || ledger.segments.contains_key(&(term, slot)), || new.key_of(slot))
+        let has_segment = ledger.segments.contains_key(&(term, slot));
+        require(has_seal || has_segment || stops_every_database(new, slot), || new.key_of(slot))
     })
+}
+
+fn stops_every_database(record: &TermRecord, slot: Slot) -> bool {
+    record.losses.iter().any(|loss| loss.slot == slot && loss.entity.is_none())
 }
 
 fn fixed_content(ledger: &Ledger, change: &Change<'_>) -> Finding {
@@ -184,6 +191,9 @@ fn fixed_content(ledger: &Ledger, change: &Change<'_>) -> Finding {
                 (TermState::Fenced, TermState::Sealed) => {
                     same_floor && same_findings && new.packs == old.packs
                 }
+                (TermState::Sealed, TermState::Sealed) if !old.losses.is_empty() => {
+                    same_floor && new.losses != old.losses && new.packs.ends_with(&old.packs)
+                }
                 (TermState::Sealed, TermState::Sealed) => {
                     same_floor && same_findings && new.packs.is_empty()
                 }
@@ -195,7 +205,8 @@ fn fixed_content(ledger: &Ledger, change: &Change<'_>) -> Finding {
         Change::Segment(term, _, slot, _) if ledger.is_fenced(*term) => {
             let is_old =
                 *slot < ledger.terms[term].floor || ledger.ever_landed.contains(&(*term, *slot));
-            require(is_old, || format!("slot {slot} of {term}"))
+            let is_lost = stops_every_database(&ledger.terms[term], *slot);
+            require(is_old || is_lost, || format!("slot {slot} of {term}"))
         }
         _ => Ok(()),
     }

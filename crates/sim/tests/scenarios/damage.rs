@@ -202,6 +202,26 @@ fn segments_that_were_removed_before_they_were_packed_are_missed() {
 }
 
 #[test]
+fn segments_that_are_restored_after_the_seal_bring_their_database_back() {
+    for harm in [FLIP_FIRST, TRUNCATE, REMOVE] {
+        play(1, config(), move |stage| async move {
+            stage.write(0, ROW).await;
+            let carriers = stage.bucket.keys("log/");
+            let backups: Vec<_> = carriers.iter().map(|key| stage.bucket.bytes(key)).collect();
+            stage.sim.sleep(seconds(1)).await;
+            let harm_all = || carriers.iter().for_each(|key| stage.bucket.tamper(key, harm));
+            replace_the_node(&stage, harm_all).await;
+            expect_only_the_first_to_stop(&stage, "log/").await;
+            for (key, backup) in carriers.iter().zip(backups) {
+                stage.bucket.tamper(key, |_| Some(backup));
+            }
+            stage.sim.sleep(seconds(5)).await;
+            stage.read_back(2).await;
+        });
+    }
+}
+
+#[test]
 fn a_carried_copy_makes_up_for_a_damaged_or_missing_segment() {
     let harm_commit: Harm = |bytes| flip_commit_of(&name(0), bytes);
     for harm in [harm_commit, REMOVE] {

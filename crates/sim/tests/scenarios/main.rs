@@ -10,6 +10,7 @@ mod dialling;
 mod disks;
 mod failover;
 mod garbage;
+mod garbling;
 mod health;
 mod heirs;
 mod large;

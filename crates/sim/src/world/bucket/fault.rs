@@ -41,6 +41,9 @@ pub enum BucketFault {
     /// A proxy passes on half of each object under this prefix, as if that were all. It cannot do so
     /// with a range, whose reply states its own length.
     CutsObjects(&'static str),
+    /// Every read under this prefix comes back with one bit flipped, as through a bad network card on
+    /// a route with no TLS. It is the same bit each time, so reading again shows nothing.
+    Garbles(&'static str),
 }
 
 /// The requests that a fault picks out.

@@ -118,7 +118,8 @@ impl Bucket {
     }
 
     pub fn inject(&self, on: Option<Machine>, fault: BucketFault) -> InForce {
-        if matches!(fault, BucketFault::DeniesKeys(_) | BucketFault::CutsObjects(_)) {
+        use BucketFault::{CutsObjects, DeniesKeys, Garbles};
+        if matches!(fault, DeniesKeys(_) | CutsObjects(_) | Garbles(_)) {
             self.0.sim.expect_damage();
         }
         self.0.faults.add(&self.0.sim, Injected { on, fault, at: self.0.sim.now() })

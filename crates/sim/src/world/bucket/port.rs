@@ -90,6 +90,12 @@ impl Port {
     }
 }
 
+fn with_a_bit_flipped(bytes: &[u8]) -> Bytes {
+    let mut flipped = bytes.to_vec();
+    flipped.get_mut(bytes.len() / 2).into_iter().for_each(|byte| *byte ^= 1);
+    flipped.into()
+}
+
 // A stranger's page is never `Done`. Where it would be, it is believed, as the real host would.
 impl world::Bucket for Port {
     fn download(
@@ -105,6 +111,10 @@ impl world::Bucket for Port {
             let is_cut = range.is_none() && bucket.has_fault(from, cuts);
             let mut found = bucket.get(&wanted, range)?;
             found.bytes.truncate(found.bytes.len() / if is_cut { 2 } else { 1 });
+            let garbles = |it| matches!(it, BucketFault::Garbles(at) if wanted.starts_with(at));
+            if bucket.has_fault(from, garbles) {
+                found.bytes = with_a_bit_flipped(&found.bytes);
+            }
             Ok((found.clone(), found.bytes.len()))
         });
         let judge = |mishap: Mishap| match mishap.verdict(Request::Read) {
