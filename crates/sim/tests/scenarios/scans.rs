@@ -15,10 +15,8 @@ async fn fill(stage: &Stage) {
     for _ in 0..5 {
         stage.write(0, Effect::Blob { bytes: 1500 << 10 }).await;
     }
-    // How long this takes decides how many layers the rows end up in: one row for each round trip.
-    for _ in 0..20 {
-        let row = || stage.write(0, Effect::Row { bytes: 400 << 10 });
-        futures::future::join(row(), row()).await;
+    for _ in 0..40 {
+        stage.write(0, Effect::Row { bytes: 400 << 10 }).await;
     }
     stage.until_asleep(0).await;
 }
