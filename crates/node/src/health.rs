@@ -11,9 +11,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{Cell, Reason, TermId, keys};
-use roost_protocol::health::{
-    ALLOWED, BACKGROUND_STUCK, Health, MAX_BACKLOG_BYTES, ROUND, Round, allowed_for,
-};
+use roost_protocol::health::{ALLOWED, BACKGROUND_STUCK, Health, MAX_BACKLOG_BYTES, ROUND, Round};
 use tokio::sync::Notify;
 
 use crate::fleet::envelope::ask;
@@ -45,6 +43,10 @@ struct State {
 }
 
 impl Monitor {
+    pub fn is_clear(&self) -> bool {
+        self.state.lock().health.is_clear()
+    }
+
     pub fn is_excused(&self, now: Instant) -> bool {
         self.state.lock().health.is_excused(now)
     }
@@ -55,11 +57,11 @@ impl Monitor {
 pub(crate) async fn until_fit_to_join(node: &Arc<Shared>, term: TermId) {
     let Monitor { state, changed } = &node.health;
     loop {
-        until(changed, || state.lock().health.is_clear().then_some(())).await;
+        until(changed, || node.health.is_clear().then_some(())).await;
         let mut trials = Trial::of_every_commit(term);
         trials.extend(state.lock().gave_up_over.clone());
         join_all(trials.into_iter().map(|trial| judge_if_failed(node, trial))).await;
-        if state.lock().health.is_clear() {
+        if node.health.is_clear() {
             return;
         }
     }
@@ -81,8 +83,8 @@ pub(crate) async fn monitor(node: Arc<Shared>) {
             match telling.or_else(|| choose_trial(&node)) {
                 Some(trial) => {
                     // Less half a tick, since a timer may be a little early or late.
-                    next_round =
-                        now + (node.health.state.lock().health.gap(trial.bytes) - ROUND / 2);
+                    next_round = now
+                        + (node.health.state.lock().health.gap(trial.upload_bytes()) - ROUND / 2);
                     node.tasks.spawn(Lane::Log, play_round(node.clone(), trial));
                 }
                 None => record(&node, Round::Passed, None, None),
@@ -108,7 +110,7 @@ fn background_lag(node: &Arc<Shared>) -> Duration {
 
 fn choose_trial(node: &Shared) -> Option<Trial> {
     let of_log = node.term().and_then(|term| {
-        let wait = term.log.oldest_wait().filter(|wait| wait.is_overdue(node.tasks.now()))?;
+        let wait = term.log.oldest_wait().filter(|&wait| node.store.is_overdue(wait))?;
         Some(Trial::of_write(&keys::cell(term.id, Cell(0)), wait))
     });
     let mut trials = node.store.trials();
@@ -129,13 +131,18 @@ async fn play_round(node: Arc<Shared>, trial: Trial) {
 
 /// Makes the trial. If it fails, asks a peer, records the round, and returns true.
 async fn judge_if_failed(node: &Arc<Shared>, trial: Trial) -> bool {
-    if node.store.passes(&trial).await {
+    let allowed = node.store.allowed_for(&trial);
+    if node.store.passes(&trial, allowed).await {
         return false;
+    }
+    if node.outbound.is_blocked() {
+        record(node, Round::OnlyPeerPassed, Some(trial), None);
+        return true;
     }
     let backlog = node.store.bytes_in_flight().min(MAX_BACKLOG_BYTES);
     let mut trials = vec![trial.clone()];
-    trials.extend((backlog > trial.bytes).then(|| trial.with_upload(backlog)));
-    match ask_a_peer(node, trials).await {
+    trials.extend((backlog > trial.upload_bytes()).then(|| trial.with_upload(backlog)));
+    match ask_a_peer(node, trials, allowed).await {
         Some((peer, true)) => record(node, Round::OnlyPeerPassed, Some(trial), Some(peer)),
         Some((_, false)) => record(node, Round::BothFailed, None, None),
         None => record(node, Round::NoPeer, None, None),
@@ -144,25 +151,28 @@ async fn judge_if_failed(node: &Arc<Shared>, trial: Trial) -> bool {
 }
 
 async fn report_pause(node: Arc<Shared>) {
-    match ask_a_peer(&node, Vec::new()).await {
+    match ask_a_peer(&node, Vec::new(), ALLOWED).await {
         Some((peer, true)) => record(&node, Round::Paused, None, Some(peer)),
         _ => node.health.state.lock().peer = None,
     }
 }
 
 /// The peer that was asked, and its [`second_opinion`].
-async fn ask_a_peer(node: &Arc<Shared>, trials: Vec<Trial>) -> Option<(Arc<Peer>, bool)> {
+async fn ask_a_peer(
+    node: &Arc<Shared>,
+    trials: Vec<Trial>,
+    allowed: Duration,
+) -> Option<(Arc<Peer>, bool)> {
     let last = node.health.state.lock().peer.clone();
     let peer = last.filter(|peer| !peer.over.is_cancelled()).or_else(|| {
         let mut peers = node.roster.open_terms();
         peers.retain(|peer| peer.member.address != node.config.address && peer.is_reachable());
         any_of(node, peers)
     })?;
-    let bytes = trials.iter().map(|trial| trial.bytes).sum();
-    let (route, message) = (peer.route(), Message::SecondOpinion(trials));
+    let (route, message) = (peer.route(), Message::SecondOpinion { trials, allowed });
     let opinion = ask(node, &peer.member, route.relay.as_deref(), &message);
     // The peer keeps its own time, so this process may be paused again before it hears.
-    let limit = allowed_for(bytes) + 3 * ALLOWED;
+    let limit = 2 * (allowed + ALLOWED);
     let does_better = node.tasks.within(limit, opinion).await?.ok()?;
     Some((peer, does_better))
 }
@@ -183,7 +193,8 @@ fn record(node: &Arc<Shared>, round: Round, trial: Option<Trial>, peer: Option<A
     if was_unwell && !is_unwell {
         tracing::info!("this node does as well as its peers again");
     }
-    if let Some(peer) = peer.filter(|_| is_unwell)
+    if is_unwell
+        && matches!(round, Round::OnlyPeerPassed | Round::Paused)
         && let Some(term) = node.term().filter(|term| !term.tasks.has_ended())
     {
         node.health.state.lock().gave_up_over = trial.clone();
@@ -193,11 +204,13 @@ fn record(node: &Arc<Shared>, round: Round, trial: Option<Trial>, peer: Option<A
         };
         tracing::warn!(
             fault,
-            peer = peer.member.name,
+            peer = peer.as_ref().map(|peer| &peer.member.name),
             "giving up this node's databases until it is well"
         );
         term.tasks.end();
-        node.tasks.spawn(Lane::Log, ask_to_seal(node.clone(), peer, term.id));
+        if let Some(peer) = peer {
+            node.tasks.spawn(Lane::Log, ask_to_seal(node.clone(), peer, term.id));
+        }
     }
 }
 
@@ -209,13 +222,16 @@ async fn ask_to_seal(node: Arc<Shared>, peer: Arc<Peer>, term: TermId) {
 }
 
 /// Whether this node would do better than a peer that has failed `trials`, or has been paused.
-pub(crate) async fn second_opinion(node: &Arc<Shared>, trials: Vec<Trial>) -> bool {
-    let is_clear = node.health.state.lock().health.is_clear();
-    if !is_clear || !node.is_serving() || background_lag(node) >= ALLOWED {
+pub(crate) async fn second_opinion(
+    node: &Arc<Shared>,
+    trials: Vec<Trial>,
+    allowed: Duration,
+) -> bool {
+    if !node.health.is_clear() || !node.is_serving() || background_lag(node) >= ALLOWED {
         return false;
     }
     for trial in &trials {
-        if !broken!(ASecondOpinionTriesNothing) && !node.store.passes(trial).await {
+        if !broken!(ASecondOpinionTriesNothing) && !node.store.passes(trial, allowed).await {
             return false;
         }
     }

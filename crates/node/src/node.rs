@@ -211,8 +211,12 @@ impl Node {
                 let removed = Box::pin(entity::orphans::remove_as_owner(node, &name, layers));
                 Reply::of(&node.tasks.within(node.config.patience, removed).await.unwrap_or(false))
             }
-            Message::SecondOpinion(trials) => {
-                Reply::of(&Box::pin(health::second_opinion(node, trials)).await)
+            Message::SecondOpinion { trials, allowed } => Reply::of(
+                &Box::pin(health::second_opinion(node, trials, allowed.min(node.config.patience)))
+                    .await,
+            ),
+            Message::StillSealing(term) => {
+                Reply::of(&node.roster.note_sealer(term, node.tasks.now()))
             }
             Message::TakeOver(term) => Reply::of(&health::take_over(node, term)),
             Message::Ping => {

@@ -178,6 +178,9 @@ pub enum Put {
 pub enum BucketError {
     #[error("the bucket asks us to slow down")]
     Throttled,
+    /// The node's own verdict. A [`Bucket`] need not give it.
+    #[error("no answer in time")]
+    TimedOut,
     #[error("{0}")]
     Failed(String),
 }

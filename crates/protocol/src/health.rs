@@ -18,15 +18,11 @@ use std::time::Duration;
 
 use crate::Instant;
 
-/// A small request that takes longer is overdue, and a trial that does has failed. It is more than
-/// twice what a cloud bucket takes at its slowest, stalls aside, and less than a read lease.
+/// A request that takes longer than this and the time of its bytes is overdue, and a trial that does
+/// has failed. It is over twice what a cloud bucket takes, stalls aside, and less than a read lease.
 pub const ALLOWED: Duration = Duration::from_millis(1500);
-/// A larger one also has the time that it needs at this speed.
-const SLOWEST_BYTES_PER_S: f64 = 500e3;
-/// A trial of a request that is merely slow has several packets, and adds nothing to a full link.
-pub const SMALL_TRIAL_BYTES: u64 = 16 << 10;
-/// A request that was refused may have been for its size, so its trial is as large, up to this.
-pub const MAX_TRIAL_BYTES: u64 = 4 << 20;
+/// A request may fail for its size, so its trial is as large, up to this.
+pub const MAX_TRIAL_BYTES: u64 = 2 << 20;
 
 /// A link that is merely full fails a trial too, so a peer does better only if it can also move
 /// what this node has in flight, up to this much.
@@ -55,17 +51,10 @@ pub struct Wait {
 }
 
 impl Wait {
-    pub fn is_overdue(&self, now: Instant) -> bool {
-        now - self.since >= allowed_for(if self.has_failed { 0 } else { self.bytes })
+    /// `transfer` is the time to allow for its bytes.
+    pub fn is_overdue(&self, now: Instant, transfer: Duration) -> bool {
+        now - self.since >= ALLOWED + if self.has_failed { Duration::ZERO } else { transfer }
     }
-
-    pub fn trial_bytes(&self) -> u64 {
-        self.bytes.min(if self.has_failed { MAX_TRIAL_BYTES } else { SMALL_TRIAL_BYTES })
-    }
-}
-
-pub fn allowed_for(bytes: u64) -> Duration {
-    ALLOWED + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_S)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +65,7 @@ pub enum Round {
     BothFailed,
     /// It failed, and no peer answered.
     NoPeer,
+    /// Or no peer could be asked, because this node alone cannot dial.
     OnlyPeerPassed,
     /// The process did not run for longer than is [`ALLOWED`], or its background threads are stuck,
     /// and a peer says that it is well.
@@ -122,7 +112,7 @@ impl Health {
     /// The time from a round with a trial of this size to the next.
     pub fn gap(&self, trial_bytes: u64) -> Duration {
         let gap = if (1..LIMIT).contains(&self.sum) { ROUND } else { SETTLED_ROUND };
-        gap.max(SETTLED_ROUND.mul_f64(trial_bytes as f64 / MAX_TRIAL_BYTES as f64))
+        gap.mul_f64(1.0 + trial_bytes as f64 / MAX_TRIAL_BYTES as f64)
     }
 }
 

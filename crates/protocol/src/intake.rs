@@ -19,7 +19,7 @@ use rustc_hash::FxHashSet;
 
 /// A larger commit would slow every segment that it rode in.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
-/// Not counting hedged copies. A node at Larkspire's peak has about a tenth of this.
+/// The log bounds its hedged copies apart from this. A node at Larkspire's peak has about a tenth of this.
 pub const MAX_TAIL_BYTES: usize = 64 << 20;
 /// Below that, the tail may hold as much as one transfer moves in this many seconds.
 const TAIL_TRANSFER_S: f64 = 4.0;
@@ -27,6 +27,12 @@ const TAIL_TRANSFER_S: f64 = 4.0;
 const MIN_TAIL_BYTES: usize = 2 * MAX_INLINE_BYTES * ROOM_PARTS;
 /// A commit may take one part in this many of the room that is left.
 const ROOM_PARTS: usize = 32;
+
+/// What a seal could move in good time over a link like this node's. A link is taken to be narrow
+/// until a transfer has shown otherwise.
+pub(crate) fn movable_bytes(bytes_per_s: Option<f64>) -> usize {
+    MIN_TAIL_BYTES.max((bytes_per_s.unwrap_or(0.0) * TAIL_TRANSFER_S) as usize)
+}
 
 /// `T` is the caller's tag on a commit, handed back when the commit may enter the log.
 pub struct Intake<T> {
@@ -48,7 +54,7 @@ impl<T> Default for Intake<T> {
     fn default() -> Self {
         Self {
             tail_bytes: 0,
-            limit_bytes: MAX_TAIL_BYTES,
+            limit_bytes: MIN_TAIL_BYTES,
             waiting: VecDeque::new(),
             held_up: FxHashSet::default(),
         }
@@ -81,8 +87,7 @@ impl<T> Intake<T> {
     /// `bytes_per_s` is the speed of recent transfers.
     pub fn handle_packed(&mut self, bytes: usize, bytes_per_s: Option<f64>) -> Vec<(LogRecord, T)> {
         self.tail_bytes -= bytes;
-        let movable = bytes_per_s.map_or(MAX_TAIL_BYTES, |rate| (rate * TAIL_TRANSFER_S) as usize);
-        self.limit_bytes = movable.clamp(MIN_TAIL_BYTES, MAX_TAIL_BYTES);
+        self.limit_bytes = movable_bytes(bytes_per_s).min(MAX_TAIL_BYTES);
         self.release()
     }
 
@@ -142,6 +147,7 @@ mod tests {
     #[test]
     fn a_full_tail_stops_larger_commits_first_and_a_pack_lets_them_in() {
         let (mut intake, larger) = (Intake::default(), record("a", 1, 200_000));
+        intake.handle_packed(0, Some(80e6));
         let entered = std::iter::from_fn(|| intake.offer(larger.clone(), ())).count();
         assert!(intake.is_filling_up() && entered * larger.stored_bytes() <= MAX_TAIL_BYTES);
         assert!(intake.offer(record("a", 2, 100), ()).is_none());

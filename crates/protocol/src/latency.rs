@@ -6,7 +6,7 @@ const QUANTILE: f64 = 0.9;
 const STEP: f64 = 0.08;
 const BOUNDS_S: (f64, f64) = (0.05, 2.5);
 /// A request up to this size is a sample of the round trip alone.
-const SMALL_BYTES: u64 = 120_000;
+pub const SMALL_BYTES: u64 = 120_000;
 /// One from this size on is a sample of the bandwidth that a request gets.
 const LARGE_BYTES: u64 = 1 << 20;
 

@@ -18,6 +18,7 @@ use rustc_hash::FxHashSet;
 
 use crate::Instant;
 use crate::health::Wait;
+use crate::intake::movable_bytes;
 
 /// The owner never uses a slot more than this far past the newest that it knows has landed, so a
 /// sealer knows when it has taken every slot that could still be used.
@@ -93,6 +94,11 @@ pub struct Log<T> {
     /// The first and the latest landing of the current spell of good health.
     health: Option<(Instant, Instant)>,
     bucket_is_slow: bool,
+    /// The bytes of copies in each slot from the floor on that has any, and their sum. A seal has to
+    /// read them all, so the sum has a limit.
+    tail_copies: VecDeque<(Slot, usize)>,
+    tail_copy_bytes: usize,
+    max_tail_copy_bytes: usize,
 }
 
 struct Pending<T> {
@@ -157,6 +163,9 @@ impl<T> Log<T> {
             unanswered_since: None,
             health: None,
             bucket_is_slow: false,
+            tail_copies: VecDeque::new(),
+            tail_copy_bytes: 0,
+            max_tail_copy_bytes: movable_bytes(None),
         }
     }
 
@@ -270,6 +279,14 @@ impl<T> Log<T> {
             "the floor follows what has landed"
         );
         self.floor = (floor, now);
+        while let Some((_, bytes)) = self.tail_copies.pop_front_if(|(slot, _)| *slot < floor) {
+            self.tail_copy_bytes -= bytes;
+        }
+    }
+
+    /// `bytes_per_s` is the speed of recent transfers.
+    pub fn set_bandwidth(&mut self, bytes_per_s: Option<f64>) {
+        self.max_tail_copy_bytes = movable_bytes(bytes_per_s);
     }
 
     /// The slots that may be used before the floor has to move.
@@ -333,6 +350,8 @@ impl<T> Log<T> {
             COPY_BYTES_IN_FLIGHT * if gap <= QUICK_GAP { 2 } else { 1 }
         };
         let copy_room = copy_limit.saturating_sub(recent.map(|f| f.copy_bytes).sum());
+        let copy_room =
+            copy_room.min(self.max_tail_copy_bytes.saturating_sub(self.tail_copy_bytes));
         let (mut chosen, mut bytes, mut copy_bytes) = (Vec::new(), 0, 0);
         for (index, pending) in self.pending.iter().enumerate() {
             let size = pending.record.stored_bytes();
@@ -372,6 +391,8 @@ impl<T> Log<T> {
             // On a narrow bucket, copies that come too soon only slow each other.
             pending.resend_at = now + RESEND + transfer * pending.sends.min(MAX_CARRIES);
         }
+        self.tail_copies.extend((copy_bytes > 0).then_some((slot, copy_bytes)));
+        self.tail_copy_bytes += copy_bytes;
         let sequences = chosen.iter().map(|&index| self.pending[index].sequence).collect();
         let witnessed = self.witnessed.iter().copied().collect();
         let segment = Segment { slot, witnessed, trust_ms: self.state_trust(now), records };

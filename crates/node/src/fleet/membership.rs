@@ -73,6 +73,12 @@ pub(crate) fn foretell(node: &Arc<Shared>, pack: PackRef) {
     tell_all(node, Message::LastPack(pack), None);
 }
 
+/// Keeps others, and this node's own watch, from beginning the same seal again.
+pub(crate) fn say_still_sealing(node: &Arc<Shared>, term: TermId) {
+    node.roster.note_sealer(term, node.tasks.now());
+    tell_all(node, Message::StillSealing(term), None);
+}
+
 /// Those who join in the next seconds are told too, for they may have looked just too soon.
 fn tell_all(node: &Arc<Shared>, message: Message, also: Option<Member>) {
     let sender = node.clone();

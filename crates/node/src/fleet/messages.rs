@@ -1,5 +1,7 @@
 //! What nodes say to each other, inside an [envelope](super::envelope). None of it has to arrive.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use roost_engine::Caller;
 use roost_format::{Crash, EntityName, LayerId, PackRef, RequestKey, Slot, TermId, TermRecord};
@@ -23,8 +25,10 @@ pub(crate) enum Message {
     LastPack(PackRef),
     /// The record of this entity of yours does not name these layers. Answered with whether you hold it.
     Strays { name: EntityName, layers: Vec<LayerId> },
-    /// Answered with whether you are well, and pass all of these.
-    SecondOpinion(Vec<Trial>),
+    /// Answered with whether you are well, and pass each of these in the time allowed.
+    SecondOpinion { trials: Vec<Trial>, allowed: Duration },
+    /// My seal of this term is slow for the bytes that it moves. A second sealer would slow it more.
+    StillSealing(TermId),
     /// I have given up this term of mine. Seal it.
     TakeOver(TermId),
     /// Answered with a [`Pong`].

@@ -12,6 +12,8 @@ use roost_protocol::placement::Placement;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+use crate::world::Instant;
+
 /// Sealed terms that are remembered. A forgotten one costs a read of its record.
 const SEALED_KEPT: usize = 1024;
 
@@ -137,6 +139,8 @@ struct Known {
     open: BTreeMap<TermId, Arc<Peer>>,
     /// The terms for whose seals a claim has waited.
     awaited: BTreeSet<TermId>,
+    /// When the sealer of a term that is being sealed was last known to be at work.
+    sealers: BTreeMap<TermId, Instant>,
     /// Built when it is next needed, because changes come in bursts.
     view: Option<Arc<View>>,
 }
@@ -179,6 +183,17 @@ impl Roster {
         let is_news = known.open.contains_key(&term) || known.awaited.contains(&term);
         drop(known);
         is_news || self.sealing_terms().len() <= FOLLOWED
+    }
+
+    pub fn note_sealer(&self, term: TermId, now: Instant) {
+        let known = &mut *self.known.lock();
+        if known.records.get(&term).is_some_and(|record| record.state.is_being_sealed()) {
+            known.sealers.insert(term, now);
+        }
+    }
+
+    pub fn sealer_last_at_work(&self, term: TermId) -> Option<Instant> {
+        self.known.lock().sealers.get(&term).copied()
     }
 
     pub fn await_seal(&self, term: TermId) {
@@ -225,6 +240,7 @@ impl Roster {
         }
         if record.state == TermState::Sealed {
             known.awaited.remove(&term);
+            known.sealers.remove(&term);
         }
         if known.records.len() > known.open.len() + SEALED_KEPT {
             known.records.retain(|_, record| record.state != TermState::Sealed);

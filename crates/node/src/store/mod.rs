@@ -17,13 +17,13 @@ use roost_breaks::broken;
 use roost_format::{Damage, Stored};
 use roost_protocol::budget::Priority;
 use roost_protocol::health::Wait;
-use roost_protocol::latency::Latency;
+use roost_protocol::latency::{Latency, SMALL_BYTES};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::pacer::Pacer;
 pub(crate) use self::purpose::Purpose;
 pub(crate) use self::trial::Trial;
-use self::trial::{Overdue, UNKNOWN_READ_BYTES};
+use self::trial::{Overdue, USUAL_BYTES};
 use crate::config::Config;
 use crate::observe::{Answer, Metrics, Trip, Verb};
 use crate::request::Damaged;
@@ -47,6 +47,9 @@ const MAX_CLAIM_REQUESTS: usize = 128;
 const MAX_ESTATE_REQUESTS: usize = 32;
 /// A seal of a busy log makes about 150, and a node may be making several.
 const MAX_SEAL_REQUESTS: usize = 128;
+/// A failover's reads that have timed out go again this many at a time. So many may have shared a
+/// narrow link that none got anywhere, and sent together again they would never end.
+const MAX_RETRIED_READS: usize = 8;
 /// On a bucket this slow, a request for a claim counts as two, and a read of a pack as four.
 const SLOW_BUCKET: Duration = Duration::from_millis(450);
 /// When more than this are slow at once, the trouble is not one that more copies would get round.
@@ -105,6 +108,7 @@ pub(crate) struct Store {
     claim_requests: Semaphore,
     estate_requests: Semaphore,
     seal_requests: Semaphore,
+    retried_reads: Semaphore,
     hedges: Semaphore,
     overdue: Overdue,
     bytes_in_flight: AtomicU64,
@@ -138,6 +142,7 @@ impl Store {
             claim_requests: Semaphore::new(MAX_CLAIM_REQUESTS),
             estate_requests: Semaphore::new(MAX_ESTATE_REQUESTS),
             seal_requests: Semaphore::new(MAX_SEAL_REQUESTS),
+            retried_reads: Semaphore::new(MAX_RETRIED_READS),
             hedges: Semaphore::new(MAX_HEDGES as usize),
             overdue: Overdue::default(),
             bytes_in_flight: AtomicU64::new(0),
@@ -174,6 +179,11 @@ impl Store {
     /// What one large transfer has been getting.
     pub fn bytes_per_s(&self) -> Option<f64> {
         self.latency.lock().bytes_per_s()
+    }
+
+    /// Whether its requests are slow for a reason that another node's would be too.
+    pub fn is_busy(&self) -> bool {
+        self.is_throttled() || self.bytes_in_flight() >= HEDGE_BYTES
     }
 
     pub fn is_throttled(&self) -> bool {
@@ -330,7 +340,10 @@ impl Store {
             _ => LONGEST_PAUSE,
         };
         let (mut pause, since) = (FIRST_PAUSE, self.tasks.now());
-        let (mut error, mut _overdue) = (None, None);
+        let (mut error, mut _overdue, mut _turn) = (None, None, None);
+        // What a lease or a seal waits for, and is known to be small, always gets its copies.
+        let is_vital =
+            is_small && (why == Purpose::Lease || why == Purpose::Seal && cost.bytes > 0);
         loop {
             let patience = slow * copies.len() as u32;
             match self.while_moving(&progress, patience, copies.next()).await {
@@ -344,9 +357,17 @@ impl Store {
             }
             let wait = Wait { since, bytes: cost.bytes, has_failed: error.is_some() };
             let now = self.tasks.now();
-            if wait.is_overdue(now) {
+            if self.is_overdue(wait) {
                 _overdue =
                     Some(self.overdue.enter((why, cost.verb(), key), wait, error.as_ref(), now));
+            }
+            if is_read
+                && matches!(why, Purpose::Seal | Purpose::Estate)
+                && error.take_if(|it| matches!(it, BucketError::TimedOut)).is_some()
+            {
+                copies.clear();
+                (hedge, _turn) = (None, None);
+                _turn = self.retried_reads.acquire().await.ok();
             }
             if copies.is_empty() {
                 // At the back of a line that is seconds long, each refusal would add the whole wait again.
@@ -354,7 +375,7 @@ impl Store {
                 copies.push(send());
             } else if copies.len() < if is_small { MAX_COPIES } else { 2 } {
                 hedge = hedge.or_else(|| self.hedges.try_acquire_many(cost.hedges()).ok());
-                if hedge.is_some() || is_small && why.lane() == Lane::Log {
+                if hedge.is_some() || is_vital {
                     // It joins no line, or the first copy's answer could come and not be seen.
                     cost.pacer.spend(Priority::Now, cost.requests).await;
                     copies.push(send());
@@ -421,7 +442,7 @@ impl Store {
         };
         let limit = ATTEMPT_LIMIT + cost.longest_upload();
         let result = self.while_moving(progress, limit, request).await;
-        let result = result.ok_or_else(|| BucketError::Failed("no answer in time".into()))?;
+        let result = result.ok_or(BucketError::TimedOut)?;
         timing.answer = match &result {
             Ok(_) => Answer::Answered,
             Err(BucketError::Throttled) => {
@@ -453,8 +474,10 @@ impl Drop for Timing<'_> {
         store.bytes_in_flight.fetch_sub(cost.likely_bytes(), Ordering::Relaxed);
         store.metrics.count_trip(cost.trip, cost.requests, answer, took);
         let is_refused = matches!(answer, Answer::Throttled | Answer::Failed);
-        if !is_refused {
-            store.latency.lock().handle_sample(cost.bytes.max(progress.bytes()), took);
+        // A transfer that never ended says nothing of the link's speed.
+        let bytes = cost.bytes.max(progress.bytes());
+        if !is_refused && (bytes <= SMALL_BYTES || matches!(answer, Answer::Answered)) {
+            store.latency.lock().handle_sample(bytes, took);
         }
     }
 }
@@ -477,7 +500,7 @@ impl Cost<'_> {
     }
 
     fn likely_bytes(&self) -> u64 {
-        if self.is_read() && self.bytes == 0 { UNKNOWN_READ_BYTES } else { self.bytes }
+        if self.is_read() && self.bytes == 0 { USUAL_BYTES } else { self.bytes }
     }
 
     fn longest_upload(&self) -> Duration {

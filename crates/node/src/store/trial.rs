@@ -8,41 +8,45 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roost_format::{Cell, EntityName, TermId, keys};
 use roost_protocol::budget::Priority;
-use roost_protocol::health::{MAX_TRIAL_BYTES, SMALL_TRIAL_BYTES, Wait, allowed_for};
+use roost_protocol::health::{ALLOWED, MAX_TRIAL_BYTES, Wait};
 use serde::{Deserialize, Serialize};
 
-use super::{Purpose, Store};
+use super::{BYTES_PER_S, Purpose, Store};
 use crate::observe::{Trip, Verb};
 use crate::world::{BucketError, Condition, Instant, Lane, Progress, Put};
 
 /// For each verb. When the bucket fails, every request does.
 const LOGGED_EVERY: Duration = Duration::from_secs(10);
-/// The size of a whole object is not known until it has been read.
-pub(super) const UNKNOWN_READ_BYTES: u64 = 16 << 10;
+/// Of a record, or a segment. The size of a whole object is not known until it has been read.
+pub(super) const USUAL_BYTES: u64 = 16 << 10;
 
 /// A request that changes nothing, and travels as an overdue one does: same verb, prefix and size.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Trial {
     is_write: bool,
     key: String,
-    pub bytes: u64,
+    bytes: u64,
 }
 
 impl Trial {
     pub fn of_write(key: &str, wait: Wait) -> Self {
-        Self { is_write: true, key: key.to_owned(), bytes: wait.trial_bytes() }
+        Self { is_write: true, key: key.to_owned(), bytes: wait.bytes.min(MAX_TRIAL_BYTES) }
     }
 
     /// Like a wake's read, its claim, and a segment of `term`'s log.
     pub fn of_every_commit(term: TermId) -> Vec<Self> {
         let record = keys::entity(&"trial".parse().expect("a valid name"));
         let requests = [(false, record.clone()), (true, record), (true, keys::cell(term, Cell(0)))];
-        requests.map(|(is_write, key)| Self { is_write, key, bytes: SMALL_TRIAL_BYTES }).into()
+        requests.map(|(is_write, key)| Self { is_write, key, bytes: USUAL_BYTES }).into()
     }
 
     fn of_read(key: &str, wait: Wait) -> Self {
-        let bytes = if wait.bytes == 0 { UNKNOWN_READ_BYTES } else { wait.trial_bytes() };
+        let bytes = if wait.bytes == 0 { MAX_TRIAL_BYTES } else { wait.bytes.min(MAX_TRIAL_BYTES) };
         Self { is_write: false, key: key.to_owned(), bytes }
+    }
+
+    pub fn upload_bytes(&self) -> u64 {
+        if self.is_write { self.bytes } else { 0 }
     }
 
     /// A write of this size, beside the same key.
@@ -126,17 +130,30 @@ impl Store {
         self.overdue.0.lock().requests.values().any(|(verb, _)| *verb == Verb::Delete)
     }
 
-    /// Whether the store itself answers the trial in time. It is made once, on the log's lane,
-    /// which no load on the node can hold up.
-    pub async fn passes(&self, trial: &Trial) -> bool {
+    pub fn is_overdue(&self, wait: Wait) -> bool {
+        wait.is_overdue(
+            self.tasks.now(),
+            self.latency.lock().transfer_time(wait.bytes, BYTES_PER_S),
+        )
+    }
+
+    /// How long this node's trial may take, by the speed that its transfers have had lately.
+    pub fn allowed_for(&self, trial: &Trial) -> Duration {
+        ALLOWED + self.latency.lock().transfer_time(trial.bytes, BYTES_PER_S)
+    }
+
+    /// Whether the store itself answers the trial in the time `allowed`. It is made once, on the
+    /// log's lane, which no load on the node can hold up.
+    pub async fn passes(&self, trial: &Trial, allowed: Duration) -> bool {
         let Some(version) = self.some_version.get().filter(|_| trial.is_valid()) else {
             return false;
         };
+        let progress = Progress::default();
         let request = async {
             if !trial.is_write {
                 return self
                     .bucket
-                    .get(Lane::Log, &trial.key, Some(0..trial.bytes))
+                    .download(Lane::Log, &trial.key, Some(0..trial.bytes), progress.clone())
                     .await
                     .map(drop);
             }
@@ -149,10 +166,14 @@ impl Store {
             }
         };
         let verb = if trial.is_write { Verb::Put } else { Verb::Get };
-        let (cost, progress) =
-            (self.cost(Trip::For(Purpose::Lease, verb), 1, trial.bytes), Progress::default());
+        // A read's range may be far larger than its object.
+        let cost = self.cost(
+            Trip::For(Purpose::Lease, verb),
+            1,
+            if trial.is_write { trial.bytes } else { 0 },
+        );
         cost.pacer.spend(Priority::Now, 1).await;
-        let (began, allowed) = (self.tasks.now(), allowed_for(trial.bytes));
+        let began = self.tasks.now();
         let answer =
             self.tasks.within(allowed, self.attempt(Priority::Now, cost, &progress, request));
         // After a pause of the process, the answer and the timer are ready together.

@@ -13,11 +13,13 @@ use roost_protocol::suspicion::Reason;
 
 use super::look::{Look, look};
 use super::slots::{Remembered, fence};
-use crate::fleet::membership::announce;
+use super::watch::SEAL_TIME;
+use crate::fleet::membership::{announce, say_still_sealing};
 use crate::fleet::roster::Peer;
 use crate::node::Shared;
 use crate::steps::Steps;
 use crate::store::{Purpose, Written};
+use crate::tasks::unless;
 use crate::world::{Condition, Lane, Version};
 
 /// With less of the wait left than this, telling heirs early would only delay the last swap.
@@ -51,7 +53,9 @@ pub(crate) async fn seal(node: &Arc<Shared>, term: TermId, reason: Reason, leads
     let mut unproven_from = node.tasks.now() + PROOF_OUTLASTED;
     let is_fenced = record.state == TermState::Fenced;
     if !is_fenced {
-        (record, unproven_from) = match fence(node, record, look, leads.remembered).await {
+        let fenced =
+            unless(report_progress(node, term), fence(node, record, look, leads.remembered));
+        (record, unproven_from) = match fenced.await.expect("reporting never ends") {
             Ok(fenced) => fenced,
             Err(too_new) => {
                 node.report_damage(&too_new, "its term cannot be sealed");
@@ -83,6 +87,17 @@ pub(crate) async fn seal(node: &Arc<Shared>, term: TermId, reason: Reason, leads
         let reason = record.seal_note.map_or(reason, |note| note.reason);
         let (code, took_ms) = (reason.label(), (node.tasks.now() - began).as_millis() as u64);
         tracing::info!(%term, node = record.member.name, %reason, code, took_ms, ms = %steps, "sealed");
+    }
+}
+
+/// A second sealer rescues a seal that is stuck. But if the bucket is narrow or throttling, it takes
+/// half of what the first was getting, and a third and a fourth can keep the seal from ever ending.
+async fn report_progress(node: &Arc<Shared>, term: TermId) {
+    loop {
+        node.tasks.sleep(SEAL_TIME * 2 / 3).await;
+        if node.store.is_busy() && node.health.is_clear() {
+            say_still_sealing(node, term);
+        }
     }
 }
 

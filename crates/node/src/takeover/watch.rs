@@ -29,10 +29,8 @@ const JUDGE_EVERY: Duration = Duration::from_millis(50);
 const READ_EVERY: Duration = Duration::from_secs(1);
 /// With more terms in doubt each is read less often, or a fleet that restarts would do little else.
 const READS_PER_ROUND: usize = 4;
-/// How long a sealer is left alone before the first in rank does its work again.
-const SEAL_TIME: Duration = Duration::from_secs(3);
-/// A second sealer would only take half of what the bucket allows from the first.
-const SEAL_TIME_IF_THROTTLED: Duration = Duration::from_secs(8);
+/// How long a sealer that says nothing is left alone, before the first in rank does its work again.
+pub(super) const SEAL_TIME: Duration = Duration::from_secs(3);
 
 /// Keeps one inquiry going for each term that is watched, suspected, or half sealed.
 pub(crate) async fn watch(term: Arc<Term>) {
@@ -240,12 +238,10 @@ async fn is_outnumbered(term: &Term, subject: TermId) -> bool {
 async fn see_seal_through(term: &Term, subject: TermId) {
     let (node, began) = (&term.node, term.tasks.now());
     let is_sealing = || node.roster.record(subject).is_some_and(|r| r.state.is_being_sealed());
-    let (mut seal_time, mut last_read) = (SEAL_TIME, began);
+    let mut last_read = began;
     while is_sealing() {
-        if node.store.is_throttled() {
-            seal_time = SEAL_TIME_IF_THROTTLED;
-        }
-        if is_our_turn(term, subject, began + seal_time) {
+        let heard = node.roster.sealer_last_at_work(subject).map_or(began, |at| at.max(began));
+        if is_our_turn(term, subject, heard + SEAL_TIME) {
             seal(node, subject, Reason::Unfinished, Leads::default()).await;
             term.tasks.sleep_about(READ_EVERY).await;
         }

@@ -173,6 +173,7 @@ impl Shipper {
         let packed = {
             let mut state = self.state.lock();
             state.log.handle_published(floor, self.tasks.now());
+            state.log.set_bandwidth(bytes_per_s);
             std::mem::take(&mut state.unpublished)
         };
         let bytes = packed.iter().map(|(record, _)| record.stored_bytes()).sum();
