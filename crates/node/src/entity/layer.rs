@@ -95,25 +95,27 @@ impl Layer {
     }
 
     /// The page at `position`, for a request that is waiting. `missed` is told if it takes a fetch.
-    pub async fn page(
+    /// Also returns the page's chunk, unless it came from the disk.
+    pub(super) async fn page(
         self: &Arc<Self>,
         position: usize,
         from_disk: Extent,
         missed: impl FnOnce(),
-    ) -> Result<PackedPage, Damaged> {
+    ) -> Result<(PackedPage, Option<Span>), Damaged> {
         let chunk = position / CHUNK_PAGES;
         let key = BlockKey::Chunk(self.source, chunk);
         let caches = &self.node.caches;
         let bytes = if let Some(bytes) = caches.cached_block(key) {
             bytes
         } else if let Some(page) = self.page_from_disk(position, from_disk).await {
-            return Ok(page);
+            return Ok((page, None));
         } else {
             missed();
             caches.block(key, self.fetch_on_miss(chunk)).await?
         };
-        self.page_in(&Span::of_chunk(chunk, bytes), position)
-            .inspect_err(|_| caches.forget_block(key))
+        let span = Span::of_chunk(chunk, bytes);
+        let page = self.page_in(&span, position).inspect_err(|_| caches.forget_block(key))?;
+        Ok((page, Some(span)))
     }
 
     /// Chunks that a request is about to read.

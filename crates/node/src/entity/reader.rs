@@ -30,6 +30,8 @@ pub(super) struct Reader {
     /// The least recently wanted first. In the node's cache, which favours what has been used
     /// before, they would evict each other unread. Only a reader with a turn has any.
     ahead: VecDeque<Stretch>,
+    /// The chunk of the last miss, by its layer. For the same reason the cache may not have kept it.
+    last_chunk: Option<(usize, Span)>,
 }
 
 struct Stretch {
@@ -41,7 +43,7 @@ struct Stretch {
 
 impl Reader {
     pub fn new(image: Arc<Image>) -> Self {
-        Self { image, scan: Scan::default(), turn: None, ahead: VecDeque::new() }
+        Self { image, scan: Scan::default(), turn: None, ahead: VecDeque::new(), last_chunk: None }
     }
 
     async fn read(&mut self, number: PageNo) -> Result<Page, SourceError> {
@@ -61,7 +63,11 @@ impl Reader {
             Some(packed) => Ok(packed),
             None => {
                 let layer = &self.image.layers[spot.layer];
-                layer.page(spot.position, advice.from_disk, || self.image.handle_miss()).await
+                let read = layer.page(spot.position, advice.from_disk, || self.image.handle_miss());
+                read.await.map(|(page, chunk)| {
+                    self.last_chunk = chunk.map(|chunk| (spot.layer, chunk));
+                    page
+                })
             }
         };
         match packed.and_then(|packed| self.image.unpack(spot, &packed)) {
@@ -96,6 +102,11 @@ impl Reader {
 
     /// Whatever is wrong with it is left for an ordinary read to find.
     async fn page_sent_for(&mut self, spot: Spot) -> Option<PackedPage> {
+        if let Some((_, chunk)) = self.last_chunk.as_ref().filter(|(layer, _)| *layer == spot.layer)
+            && let Ok(page) = self.image.layers[spot.layer].page_in(chunk, spot.position)
+        {
+            return Some(page);
+        }
         let stretch = self.wanted_again(spot.layer, spot.chunk() / STRETCH_CHUNKS)?;
         let span = stretch.span.clone().await.ok()?;
         self.image.layers[spot.layer].page_in(&span, spot.position).ok()
