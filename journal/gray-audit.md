@@ -11,7 +11,7 @@ Roost, asks what happens when only some requests fail, for longer than a failove
 - **Chores beside probes.** A node whose reads all fail goes on taking small writes to databases that it has open, and the first audit's check of P5 sees no gap.
   So the clients also make databases, wake cold ones and write up to 1.1 MB, and each of those must be done in 20 s.
 
-All runs were on one machine of 32 cores with a load average of 25 to 90. In no scene named below did a thread wait more than 0.11 s in a second for a core.
+All runs were on one machine of 32 cores with a load average of 25 to 90. In the failing scenes that ran to their end, no thread waited more than 0.11 s in a second for a core.
 
 ## What it found
 
@@ -25,11 +25,13 @@ On `ca5f488`:
 | `one-static-text-with-200`, `one-reads-cut-and-mended` | Clients got 500 `DAMAGED`, and the operator was told to restore a sound object from a backup. On all nodes at once, they gave up their terms. | Only the seal checked whether the damage was the object's or the reply's. |
 | `a-node-cannot-dial-nor-read` | Wakes on that node failed for as long as the fault lasted. | With no peer to ask, a node could never be found unwell. |
 
+With another seed, each failed again on `da7f16d`. There the fleets that were stuck in a seal were still down when their runs ended, after 186 to 691 s.
+
 No scene but the second lost an acknowledged write, and none gave a wrong answer. Among those that held: any status from 301 to 504 before or after the store was asked,
 pages with 200, replies cut or trickled, writes sent twice, slow routes, narrow routes, a denied prefix, each of those on one node, on all and on an heir;
 six duty cycles of stuttering; slow and hung disks; deletes denied for 200 s; commits of 900 KB to 60 MB on narrow buckets; and a node on a copy of the bucket.
 
-The short form fails on `9353c57`, which took a proxy's 404 for damage.
+The short form fails on `9353c57`, which took a proxy's replies for damage.
 
 ## The auditor's own mistakes
 
@@ -38,3 +40,4 @@ The short form fails on `9353c57`, which took a proxy's 404 for damage.
 - `a_sick_node_says_so` began with waits of 5 s, and failed on a route that was only 1.1 s slower, where a wake takes that long though no request is late. It is 10 s.
 - A chore waited 30 s for its first node, so one that was sent to a node just before it lost its links failed the check. It now tries another after 8 s, as a client would.
 - One scene denied packs to everyone and slowed one node. No seal can end without packs, which is a known gap, so the scene now denies deletes.
+- The long form hung after its last scene, because its workers were told to die with their parent, and that was a thread of the pool's which ended first.

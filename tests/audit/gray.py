@@ -17,6 +17,7 @@ import resource
 import shutil
 import sys
 import tempfile
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import checks
@@ -69,6 +70,8 @@ async def play(scenes, args, data, out):
         # The checks name the databases that were not read in time.
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(clients.read_all_back(), READ_BACK_S)
+        # Nodes that are stuck could keep a narrow bucket too busy for it to end.
+        await asyncio.gather(*(node.stop() for node in fleet.nodes))
         status, output = await fleet.read_bucket("verify", "--quick")
         log.add("verification", status=status, output=output)
         watchers.cancel()
@@ -139,8 +142,8 @@ def main():
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     if not names:
         return audit(("short", args))
-    with multiprocessing.get_context("fork").Pool(args.jobs, die_with_parent, maxtasksperchild=1) as pool:
-        passed = pool.map(audit_or_report, [(name, args) for name in names], chunksize=1)
+    with ProcessPoolExecutor(args.jobs, multiprocessing.get_context("fork"), die_with_parent) as pool:
+        passed = list(pool.map(audit_or_report, [(name, args) for name in names]))
     print(f"{sum(passed)} of {len(passed)} scenes passed")
     return all(passed)
 
