@@ -27,7 +27,9 @@ Every 2,048 laps the progress handler is called, which shares the thread, leaves
 
 To stop one we jump out of it with `longjmp`, a second after its time is up. We had rejected that as a jump out of arbitrary C code. Two things have changed. A connection now
 [ends by freeing its memory](connections.md), so nothing needs it to be in a valid state. And the jump starts only from counted loops, none of which runs under a global lock or above a frame of ours.
-It fails the whole request, so fuel stays: it lets the loops that we know fail only their statement.
+
+The jump costs the connection and all that the request had done on it. At first we failed the whole request with 400, but the audit rightly expected what any other slow statement gets.
+So the request is run again on a new connection, as one that was overtaken is, and that statement fails without being begun. Fuel stays, since it stops the loops that we know with no such cost.
 
 ## Cost
 

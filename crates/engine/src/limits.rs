@@ -30,7 +30,7 @@ pub struct Limits {
 
     /// One statement, less its waits for pages and for the writer's turn.
     pub statement_time: Duration,
-    /// After that, for it to fail by itself and free its memory. Then its whole request is abandoned.
+    /// After that, for it to fail by itself and free its memory. Then it is abandoned with its connection.
     pub time_to_stop: Duration,
     pub turn_wait: Duration,
     pub transaction_time: Duration,

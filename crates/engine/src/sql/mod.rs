@@ -10,7 +10,7 @@ mod settings;
 mod statement;
 
 pub use connect::connect;
-pub use errors::{PARSE_ERROR, explain, may_end_transaction, out_of_memory};
+pub use errors::{PARSE_ERROR, explain, may_end_transaction, out_of_memory, out_of_time};
 pub use kind::Kind;
 pub use pace::Pace;
 pub use sandbox::{Action, Leaves, Verdict};
@@ -23,7 +23,7 @@ pub use statement::{
 use crate::allowance::Grant;
 use crate::blame::Trail;
 use crate::pages::{SchemaCookie, View};
-use crate::{BadRequest, vfs};
+use crate::{ExecuteError, vfs};
 
 /// Our side of a connection: all that SQLite's callbacks need.
 pub struct Context {
@@ -39,6 +39,8 @@ pub struct Context {
     pub weight_bytes: usize,
     /// For what a stream keeps between requests.
     pub kept_memory: Option<Grant>,
+    /// It was given up because a statement would not stop, and for no other reason.
+    pub overran: bool,
     pub flags: Flags,
     pub trail: Trail,
 }
@@ -55,6 +57,7 @@ impl Context {
             has_vectors: false,
             weight_bytes: 0,
             kept_memory: None,
+            overran: false,
             flags: Flags::default(),
         }
     }
@@ -72,10 +75,10 @@ impl Context {
         self.pace.tick(&mut self.view)
     }
 
-    /// Fails the whole request, unless it has failed for another reason.
-    pub fn fail_as_overdue(&mut self) {
-        let message = errors::out_of_time(&self.view.shared().engine.limits);
-        self.view.fail(BadRequest { code: "SQLITE_INTERRUPT", message }.into());
+    /// After a call into SQLite was abandoned. Nothing that this connection has done can be published.
+    pub fn give_up(&mut self) {
+        self.overran = self.view.failure().is_none();
+        self.view.fail(ExecuteError::Busy);
     }
 
     /// Puts the request's growth down to this connection.

@@ -71,8 +71,8 @@ impl Pace {
         self.statement_spent >= view.shared().engine.limits.statement_time
     }
 
-    /// Whether a statement that must stop should be abandoned wherever it is. That fails its whole
-    /// request, so unless that has failed anyway it first has a while to stop by itself.
+    /// Whether a statement that must stop should be abandoned wherever it is. That costs all that its
+    /// connection has done, so unless the request has failed anyway it first has a while to stop by itself.
     pub fn is_out_of_patience(&self, view: &View) -> bool {
         let limits = &view.shared().engine.limits;
         view.failure().is_some()

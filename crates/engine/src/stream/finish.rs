@@ -106,6 +106,7 @@ pub fn run(
     holds.iter().try_for_each(|holds| suspect.check(holds))?;
     let may_share = holds.as_ref().is_none_or(|holds| !holds.isolates(request.caller.sender));
     let mut turn: Option<Turn> = None;
+    let mut overran = Vec::new();
     loop {
         let is_fresh = held.is_none();
         let status = match request.baton.hold {
@@ -130,9 +131,15 @@ pub fn run(
 
         let mut baton = request.baton.clone();
         let mut reply = Reply::new(request.endpoint, ticket.shared.engine.limits.reply_bytes);
-        let runner = Runner::new(&connection, status, is_fresh);
+        let runner = Runner::new(&connection, status, is_fresh, &overran);
         let trace = runner.run(&request.requests, &mut baton.stored_sql, &mut reply);
         connection.context().trail.blame_request();
+        if connection.context().overran && !overran.contains(&trace.place) {
+            // All that the run did is gone with its connection, and nobody has seen any of it. The
+            // next does it again, but for that statement. A transaction from an earlier request is lost.
+            overran.push(trace.place);
+            continue;
+        }
         if !trace.overtaken {
             return finish(ticket, request.caller, connection, trace, baton, reply);
         }

@@ -23,6 +23,14 @@ pub enum Status {
     Closed,
 }
 
+/// Where a statement is in its pipeline.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Place {
+    request: usize,
+    /// In a batch or a sequence.
+    step: usize,
+}
+
 /// What a pipeline did, apart from its commits.
 #[derive(Clone, Copy, Debug)]
 pub struct Trace {
@@ -33,22 +41,37 @@ pub struct Trace {
     pub tried_to_write: bool,
     /// Another writer came between a transaction's read and its write, and the run was cut short.
     pub overtaken: bool,
+    /// How far the run got.
+    pub place: Place,
 }
 
 pub struct Runner<'a> {
     connection: &'a Connection,
     /// The client has seen nothing that this connection did, so the run can be given up and redone.
     is_fresh: bool,
+    /// These would not stop in an earlier run, and now fail without being begun.
+    overran: &'a [Place],
     trace: Trace,
     wrote_in_transaction: bool,
 }
 
 impl<'a> Runner<'a> {
-    pub fn new(connection: &'a Connection, status: Status, is_fresh: bool) -> Self {
+    pub fn new(
+        connection: &'a Connection,
+        status: Status,
+        is_fresh: bool,
+        overran: &'a [Place],
+    ) -> Self {
         // That a transaction is lost is a claim about the database, and so must pass the gate.
         let touched_data = status == Status::LostTransaction;
-        let trace = Trace { status, touched_data, tried_to_write: false, overtaken: false };
-        Self { connection, is_fresh, trace, wrote_in_transaction: false }
+        let trace = Trace {
+            status,
+            touched_data,
+            tried_to_write: false,
+            overtaken: false,
+            place: Place::default(),
+        };
+        Self { connection, is_fresh, overran, trace, wrote_in_transaction: false }
     }
 
     pub fn run(
@@ -57,10 +80,11 @@ impl<'a> Runner<'a> {
         stored: &mut BTreeMap<i32, String>,
         reply: &mut Reply,
     ) -> Trace {
-        for request in requests {
+        for (index, request) in requests.iter().enumerate() {
             if !self.may_go_on(reply.bytes()) {
                 break;
             }
+            self.trace.place = Place { request: index, step: 0 };
             match request {
                 StreamRequest::Batch(batch) => self.batch(batch, stored, reply),
                 _ if self.trace.status == Status::Closed => reply.plain("", Err(stream_closed())),
@@ -113,6 +137,7 @@ impl<'a> Runner<'a> {
                 if !self.may_go_on(reply.bytes()) {
                     break;
                 }
+                self.trace.place.step = succeeded.len();
                 let wanted = (step.condition.as_ref())
                     .is_none_or(|condition| condition.holds(&succeeded, self.is_autocommit()));
                 succeeded.push(if wanted {
@@ -157,6 +182,7 @@ impl<'a> Runner<'a> {
                 Err(error) if error.code == sql::NO_STATEMENT => break,
                 outcome => outcome?,
             };
+            self.trace.place.step += 1;
         }
         Ok(())
     }
@@ -256,14 +282,27 @@ impl<'a> Runner<'a> {
         outcome
     }
 
-    /// Fails if the run has been given up; nobody will read that error.
-    fn begin_statement(&self) -> Result<(), Error> {
+    /// Also fails if the run has been given up; nobody will read that error.
+    fn begin_statement(&mut self) -> Result<(), Error> {
         let mut context = self.connection.context();
         context.begin_statement();
         if self.trace.overtaken || context.view.failure().is_some() {
             return Err(Error::new("SQLITE_ABORT", ""));
         }
-        Ok(())
+        drop(context);
+        if self.overran.contains(&self.trace.place) { Err(self.interrupt()) } else { Ok(()) }
+    }
+
+    /// Has the effects of a write that was stopped for its time.
+    fn interrupt(&mut self) -> Error {
+        if !self.connection.is_autocommit() {
+            self.own("ROLLBACK");
+            self.trace.status = Status::LostTransaction;
+        }
+        let view = &self.connection.context().view;
+        self.trace.touched_data = true;
+        self.trace.tried_to_write |= !view.caller_is_read_only;
+        Error::new("SQLITE_INTERRUPT", sql::out_of_time(&view.shared().engine.limits))
     }
 
     fn check_status(&mut self, kind: Kind, has_compiled: bool) -> Result<(), Error> {

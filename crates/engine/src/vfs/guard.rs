@@ -6,9 +6,8 @@
 //!
 //! The jump passes only frames of C, since it is made after the handler has returned and none of our
 //! other callbacks reaches a counted loop. Those frames own nothing but memory, which belongs to the
-//! connection's [arena](super::arena). The request fails as a whole, so nothing that it wrote is
-//! published and its connection is dropped. Until that happens the connection compiles, runs and
-//! finalizes nothing more.
+//! connection's [arena](super::arena). The connection's view is failed, so nothing that it wrote is
+//! published and it is dropped. Until then it compiles, runs and finalizes nothing more.
 
 use std::ffi::c_int;
 use std::ptr;
@@ -43,7 +42,7 @@ impl Connection {
         }
         self.is_abandoned.set(true);
         self.forget_statements();
-        self.context().fail_as_overdue();
+        self.context().give_up();
         ffi::SQLITE_INTERRUPT
     }
 }

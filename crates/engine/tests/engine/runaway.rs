@@ -7,8 +7,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::poll;
-use roost_engine::{ExecuteError, Limits};
+use roost_engine::Limits;
 use roost_oracle::loops::{self, QUERIES, SETUP, STOCK_DIGEST};
+use serde_json::json;
 
 use crate::harness::{Client, Entity, outcome, runs_aside};
 
@@ -246,25 +247,32 @@ async fn a_loop_that_burns_no_fuel_leaves_the_shared_thread_even_on_a_warm_conne
     assert!(pauses > 3, "it shared its thread {pauses} times");
 }
 
-/// `attack` fails its whole request, which leaves nothing behind.
+/// To the client, `attack` must look like any other statement that has run out of time.
 async fn assert_abandoned(prepare: &[&str], attack: &str) {
     let prepared = Entity::new();
     prepared.client().all_ok(&[&["CREATE TABLE t(x)"], prepare].concat()).await;
     let limits = Limits { statement_time: 20 * SHORT, time_to_stop: SHORT, ..Limits::default() };
     let mut client = prepared.fail_over_to(limits).client();
-    for opening in ["SELECT 1", "BEGIN"] {
-        let statements = [opening, "INSERT INTO t VALUES (1)", attack, "SELECT 1"];
-        match client.attempt(&statements, client.entity.new_key()).await {
-            Err(ExecuteError::BadRequest(error)) => assert_eq!(error.code, "SQLITE_INTERRUPT"),
-            other => panic!("{attack:.100} gave {other:?}"),
-        }
-        assert_eq!(client.sql("SELECT count(*) FROM t").await, "0");
-    }
-    client.all_ok(&["INSERT INTO t VALUES (1)"]).await;
+    let (insert, count) = ("INSERT INTO t VALUES (1)", "SELECT count(*) FROM t");
+    let (stopped, lost) = ("SQLITE_INTERRUPT", "TRANSACTION_LOST");
+    assert_eq!(client.all(&[insert, attack, attack, count]).await, ["", stopped, stopped, "1"]);
+
+    let transaction = ["BEGIN", insert, attack, insert, "COMMIT", count];
+    assert_eq!(client.all(&transaction).await, ["", "", stopped, lost, lost, "1"]);
+    client.all_ok(&["BEGIN", insert]).await;
+    assert_eq!(client.all(&[attack, insert]).await, [stopped, lost]);
+    assert_eq!(client.all(&["ROLLBACK", count]).await, ["", "1"]);
+
+    let script = json!({"type": "sequence", "sql": format!("{insert}; {attack}; {insert}")});
+    let steps = [insert, attack, insert].map(|sql| json!({"stmt": {"sql": sql}}));
+    let results = client.send(&[script, json!({"type": "batch", "batch": {"steps": steps}})]).await;
+    assert_eq!(outcome(&results[0]), stopped);
+    assert_eq!(results[1]["response"]["result"]["step_errors"][1]["code"], stopped);
+    assert_eq!(client.entity.fail_over().client().sql(count).await, "4");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_loop_that_does_not_stop_is_abandoned_with_its_request() {
+async fn a_loop_that_does_not_stop_is_abandoned_and_fails_only_its_statement() {
     let [create, insert] = many_prefixes();
     assert_abandoned(&[&create], &insert).await;
 
@@ -297,19 +305,19 @@ async fn a_write_that_is_stopped_or_abandoned_anywhere_is_applied_whole_or_not_a
     ];
     at_leisure.all_ok(&tables).await;
     let insert = format!("INSERT INTO both_ VALUES ('{}')", list(1000, " ", |n| format!("w{n}")));
-    let (mut applied, mut stopped, mut abandoned) = (0, 0, 0);
+    let (mut applied, mut stopped) = (0, 0);
     let mut entity = at_leisure.entity;
     for ticks in (4..).step_by(3) {
         let statement_time = Duration::from_micros(2 * ticks);
         let time_to_stop = Duration::from_micros(ticks % 2 * 1000);
         entity = entity.fail_over_to(Limits { statement_time, time_to_stop, ..Limits::default() });
         let mut client = entity.client();
-        match client.attempt(&[&insert], entity.new_key()).await {
-            Ok(executed) => match outcome(&client.accept(executed)[0]).as_str() {
+        // The shortest limits leave no time to open the database.
+        if let Ok(executed) = client.attempt(&[&insert], entity.new_key()).await {
+            match outcome(&client.accept(executed)[0]).as_str() {
                 "SQLITE_INTERRUPT" => stopped += 1,
                 _ => applied += 1,
-            },
-            Err(_) => abandoned += 1,
+            }
         }
         entity = entity.fail_over_to(Limits::default());
         let checks = [
@@ -323,5 +331,5 @@ async fn a_write_that_is_stopped_or_abandoned_anywhere_is_applied_whole_or_not_a
             break;
         }
     }
-    assert!(stopped > 3 && abandoned > 3, "{stopped} were stopped and {abandoned} abandoned");
+    assert!(stopped > 10, "{stopped} were stopped");
 }
