@@ -41,6 +41,15 @@ each logged a warning. A request that was forwarded goes on after its client has
 No node ended but by a deliberate crash, and no bystander got a wrong answer or lost a write. That includes 3,000 damaged files, of which 1,308 were
 accepted and then searched and changed; 6,000 connections with no token; and 32,000 requests cut short inside the patched loops.
 
+## After the fixes
+
+[Counting the laps of every loop](laps.md) cured the first two findings, and a limit on a schema's size the one about 429. On `41382e5` the long form passed every check:
+a shared thread ran for at most 0.06 s without a rest, against 11 s before, and each of 19 runaways ended in time. So did the scenes of quarantine, in which
+five senders ended 1, 2, 1, 1 and 1 nodes. The short form took 28 s on two cores.
+
+Two checks were changed on the way, each to follow the documents. A runaway may now end in 400 `SQLITE_INTERRUPT`, which is how an abandoned statement is reported.
+And slow threads have 25 s to fall quiet, not 12, since a forwarded request may use its own 20. At 12 s the scene of hang-ups had failed.
+
 ## Wrong guesses
 
 - Deep nesting was the first suspect: JSON paths, JSONB, full-text queries, collations, subqueries and batch conditions. All are refused by a limit.

@@ -73,6 +73,8 @@ class Stage:
                 {"requests": [{"type": form, "sql": sql} for sql in statements] + [{"type": "close"}]}
             ).encode()
         status, reply = await self.request("POST", f"/db/{db}/v3/pipeline", token, body, **options)
+        if status == 400:
+            return status, [json.loads(reply)["code"]] * len(statements)
         if status != 200 or form != "execute":
             return status, [None] * len(statements)
         return status, wire.decode("pipeline", len(statements), reply)[1]
@@ -209,7 +211,7 @@ def judge(entries):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--long", action="store_true", help="every attack, in about eight minutes")
+    parser.add_argument("--long", action="store_true", help="every attack, in about six minutes")
     parser.add_argument(
         "--crashes", action="store_true", help="try quarantine too; needs a build with deliberate crashes"
     )
