@@ -33,6 +33,14 @@ six duty cycles of stuttering; slow and hung disks; deletes denied for 200 s; co
 
 The short form fails on `9353c57`, which took a proxy's replies for damage.
 
+## After the first fixes
+
+On `a1df532`, 19 scenes in and around those families were played once more. 13 passed. The others were not played again.
+
+- Every seal now ends, and nothing was lost. Three scenes of eight clients and 200 KB still miss P5: 26 s for one owner at 5 MB/s, and 23 and 45 s for the whole fleet at 10 and 5 MB/s.
+- The scenes of hung large requests pass, in 8 to 11 s, and so does the node that can neither dial nor read.
+- After garbled reads of the log the databases come back. But while replies are garbled, cut to a matching length or replaced by plain text, clients still get `DAMAGED`, and the alarm is false.
+
 ## The auditor's own mistakes
 
 - The first proxy did not tell the bucket when a node abandoned a request, so a narrow bucket went on sending it, and every scene of large commits collapsed. Those scenes now have no proxy.
