@@ -49,7 +49,29 @@ short of building it ourselves and losing its options for proxies and certificat
 large transfer at a time has a second copy. In the simulator, the failover of a database with a commit of 22 MB, on a link of 2 MB/s, took 30.4 s with a fixed
 expectation of 4 MB/s and 25.0 s with the measured one. Moving the bytes twice takes 22.
 
+## Layers and records
+
+Two kinds of object still had no useful bound: a layer, which a merge can make as large as its database, and a claim's record, which held all that it replayed.
+[A lasting seed](lasting-faults.md#what-it-found) found a database that never came back, because its bucket refused a record of 48.9 MB.
+
+| option | what it costs |
+|---|---|
+| Write a large layer as several layers, each a range of pages, like an import's slices | The merge policy must learn about groups, a wake reads more indexes, and receipts, which have no page numbers, need a cut of their own. |
+| **One layer, cut into objects at fixed offsets** | Two numbers in the record. A read across a cut is two requests. |
+| The store's multipart upload | The object is still one, so a limit on objects still refuses it. |
+
+We built only the second. Layers of up to 30 MiB have the keys and the requests that they had.
+
+A claim whose record would pass half of that writes such a layer first, and so does a replacement that carries over as much in receipts.
+**We first meant to put that layer under the new epoch.** But an owner spares every unnamed layer of its own epoch that has a high number, since an import may be writing it, so the
+loser of a race would have left its layer behind. Under the epoch that is ending, the existing search is both safe and complete, and did not change.
+
+In the simulator, with 100 ms round trips and a bucket that refuses objects over 32 MB, an owner died with 55 MB of pages not checkpointed. Its database took a write again after 3.1 to 4.4 s
+(three seeds), with a record of 62 KB and parts of 31.5 and 23.8 MB. The seeds now draw the size of a part, from 100 KB to the real one. Of the first 2,000 storms, 840 named a layer in parts and 368 a spill, and none failed.
+Of 2,000 lasting seeds, 742 and 196 did; one failed, in a seal that was too slow, before any claim. It passes since seals were fitted to narrow links.
+
 ## Left open
 
-- The large database's own claim still reads its commits and writes them into one record. Its debt is now capped at 256 MB on any size of node.
-- A layer's size is bounded only by its database's.
+- The large database's own claim still reads its commits and writes them again. Its debt is now capped at 256 MB on any size of node.
+- A layer is still built and merged in memory, and can be as large as its database.
+- A claim spills only after the seal has ended. It could upload during the sealer's wait.

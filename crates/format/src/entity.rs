@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{Age, EntityName, Epoch, LayerId, LayerRef, PackedPage, PageNo, ReceiptBlock, Stored};
-use crate::{TermId, TxId};
+use crate::{TermId, TxId, keys};
 
 /// A record that would hold more than this sends the colder part to a layer.
 pub const MAX_INLINE_BYTES: usize = 160 << 10;
@@ -71,6 +71,11 @@ impl EntityRecord {
 
     pub fn names(&self, layer: LayerId) -> bool {
         self.layers.iter().any(|named| named.id == layer)
+    }
+
+    /// Whether `key` is that of a part of one of its layers.
+    pub fn names_key(&self, key: &str) -> bool {
+        keys::part_of(&self.name, key).is_some_and(|part| self.names(part.layer))
     }
 
     /// Whether the name stands for a database, when the entity has this many pages.

@@ -1,6 +1,6 @@
 //! Where each object lives, relative to the fleet's prefix.
 
-use crate::{Cell, EntityName, Epoch, LayerId, PackId, TermId};
+use crate::{Cell, EntityName, Epoch, LayerId, LayerRef, PackId, PartId, TermId};
 
 pub const FLEET: &str = "fleet";
 pub const QUARANTINE: &str = "quarantine";
@@ -83,14 +83,29 @@ pub fn layers(name: &EntityName) -> String {
     format!("layers/{:04x}/{name}/", name.spread() >> 48)
 }
 
+/// The key of a layer's first part, which is usually its only one.
 pub fn layer(name: &EntityName, LayerId { epoch, number }: LayerId) -> String {
     format!("{}{epoch}/{number}", layers(name))
 }
 
-pub fn layer_of(key: &str) -> Option<LayerId> {
-    let mut parts = key.rsplit('/').map(|part| part.parse().ok());
-    let (number, epoch) = (parts.next()??, parts.next()??);
-    Some(LayerId { epoch: Epoch(epoch), number })
+pub fn part(name: &EntityName, part: PartId) -> String {
+    match part.number {
+        0 => layer(name, part.layer),
+        number => format!("{}.{number}", layer(name, part.layer)),
+    }
+}
+
+/// The key of the part that holds this byte of a layer.
+pub fn layer_at(name: &EntityName, layer: &LayerRef, offset: u64) -> String {
+    let (found, _) = layer.locate(offset..offset + 1).next().expect("the last part has no end");
+    part(name, found)
+}
+
+pub fn part_of(name: &EntityName, key: &str) -> Option<PartId> {
+    let (epoch, rest) = key.strip_prefix(&layers(name))?.split_once('/')?;
+    let (number, part) = rest.split_once('.').unwrap_or((rest, "0"));
+    let layer = LayerId { epoch: Epoch(epoch.parse().ok()?), number: number.parse().ok()? };
+    Some(PartId { layer, number: part.parse().ok()? })
 }
 
 /// Of a pack's key, or an overflow object's.

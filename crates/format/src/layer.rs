@@ -3,6 +3,9 @@
 //! ```text
 //! index, in an envelope | receipts, in an envelope | packed pages, in order of number
 //! ```
+//!
+//! A large layer is cut into *parts* at fixed offsets, without regard to what lies there, and each
+//! part is an object. So no object is larger than [`PART_BYTES`], whatever the database's size.
 
 use std::ops::Range;
 
@@ -12,10 +15,28 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Age, Damage, Epoch, PackedPage, PageNo, ReceiptBlock, Stored};
 
+/// Just under 32 MB. Most layers are smaller, and are one object.
+pub const PART_BYTES: u32 = 30 << 20;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LayerId {
     pub epoch: Epoch,
     pub number: u64,
+}
+
+impl LayerId {
+    /// For a layer that no checkpoint writes. Checkpoints number theirs by the record's revision, and
+    /// this is far above those, and far from any other that is drawn.
+    pub fn drawn(epoch: Epoch, random: u64) -> Self {
+        Self { epoch, number: 1 << 61 | random >> 4 }
+    }
+}
+
+/// One of the objects that a layer is stored as. The first is number 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartId {
+    pub layer: LayerId,
+    pub number: u16,
 }
 
 /// What a record knows of a layer: enough to fetch its head in one read, and to recognise it.
@@ -29,6 +50,9 @@ pub struct LayerRef {
     /// that are not, and is never merged: it goes when all its pages have been changed.
     pub is_slice: bool,
     index_hash: u64,
+    /// The number of its last part, and the size of each before that.
+    last_part: u16,
+    part_bytes: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -79,7 +103,7 @@ impl LayerIndex {
         self.entries[position].page
     }
 
-    /// Where these pages are in the layer's object.
+    /// Where these pages are in the layer.
     pub fn place(&self, positions: Range<usize>) -> Range<u64> {
         self.offsets[positions.start]..self.offsets[positions.end]
     }
@@ -95,6 +119,22 @@ impl LayerIndex {
 impl LayerRef {
     pub fn head_bytes(&self) -> u64 {
         u64::from(self.index_bytes) + u64::from(self.receipt_bytes)
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = PartId> + use<> {
+        let layer = self.id;
+        (0..=self.last_part).map(move |number| PartId { layer, number })
+    }
+
+    /// The parts that hold these bytes of the layer, in order, each with the range within it.
+    pub fn locate(&self, place: Range<u64>) -> impl Iterator<Item = (PartId, Range<u64>)> + use<> {
+        let (last, size) = (self.last_part, u64::from(self.part_bytes));
+        self.parts().filter_map(move |part| {
+            let start = u64::from(part.number) * size;
+            let end = if part.number == last { place.end } else { place.end.min(start + size) };
+            let within = place.start.saturating_sub(start)..end.saturating_sub(start);
+            (!within.is_empty()).then_some((part, within))
+        })
     }
 
     /// `head` is the start of the layer.
@@ -146,11 +186,28 @@ impl NewLayer {
             newest_receipt: receipts.last().map(|block| block.newest),
             is_slice: false,
             index_hash: xxhash_rust::xxh3::xxh3_64(&stored_index),
+            last_part: 0,
+            part_bytes: 0,
         };
-        let mut parts: Vec<&[u8]> = vec![&stored_index, &stored_receipts];
-        parts.extend(pages.iter().map(|(_, packed)| &packed.0[..]));
+        let mut pieces: Vec<&[u8]> = vec![&stored_index, &stored_receipts];
+        pieces.extend(pages.iter().map(|(_, packed)| &packed.0[..]));
         let index = LayerIndex::new(entries.0, &reference);
-        Self { reference, index, bytes: parts.concat().into() }
+        Self { reference, index, bytes: pieces.concat().into() }
+    }
+
+    /// Has it stored as objects of at most this size, and not as one.
+    pub fn in_parts_of(mut self, part_bytes: u32) -> Self {
+        let last_part = (self.bytes.len() - 1) / part_bytes as usize;
+        self.reference.last_part = last_part.try_into().expect("a database's size is limited");
+        self.reference.part_bytes = if last_part == 0 { 0 } else { part_bytes };
+        self
+    }
+
+    /// The objects to write.
+    pub fn parts(&self) -> impl Iterator<Item = (PartId, Bytes)> + use<> {
+        let mut rest = self.bytes.clone();
+        let parts = self.reference.locate(0..rest.len() as u64);
+        parts.map(move |(part, within)| (part, rest.split_to(within.end as usize)))
     }
 }
 
@@ -174,6 +231,24 @@ mod tests {
         let packed = bytes.slice(place.start as usize..place.end as usize);
         assert_eq!(*index.verify(position, packed.clone()).unwrap().unpack().unwrap(), [5; 4096]);
         assert_eq!(index.verify(position + 1, packed), Err(Damage::Checksum));
+    }
+
+    #[test]
+    fn every_range_is_found_in_the_parts_whatever_their_size() {
+        let length = layer(0).bytes.len();
+        for part_bytes in [1, 7, length / 2, length - 1, length, length + 1] {
+            let layer = layer(0).in_parts_of(part_bytes as u32);
+            let (ids, objects): (Vec<_>, Vec<_>) = layer.parts().unzip();
+            assert!(layer.reference.parts().eq(ids));
+            assert!(objects.iter().all(|object| (1..=part_bytes).contains(&object.len())));
+            for (start, end) in (0..length).flat_map(|a| (a..=length).map(move |b| (a, b))) {
+                let pieces = layer.reference.locate(start as u64..end as u64);
+                let read = pieces.flat_map(|(part, within)| {
+                    &objects[usize::from(part.number)][within.start as usize..within.end as usize]
+                });
+                assert!(read.eq(&layer.bytes[start..end]));
+            }
+        }
     }
 
     #[test]

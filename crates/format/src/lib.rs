@@ -29,7 +29,7 @@ pub use crash::{
 pub use entity::{EntityRecord, MAX_INLINE_BYTES, RecordHead};
 pub use envelope::{Damage, Stored};
 pub use ids::{Epoch, Slot, TermId, TxId};
-pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer};
+pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer, PART_BYTES, PartId};
 pub use name::{BadName, EntityName};
 pub use page::{PAGE_BYTES, PackedPage, Page, PageNo, empty_database};
 pub use receipt::{Age, MAX_REPLY_BYTES, Receipt, ReceiptBlock, RequestKey};

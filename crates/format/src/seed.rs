@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use crate::btree::hottest_first;
 use crate::{EntityName, EntityRecord, Epoch, LayerId, NewLayer, PAGE_BYTES, PackedPage, PageNo};
-use crate::{Stored, TxId, keys};
+use crate::{PART_BYTES, Stored, TxId, keys};
 
 /// The objects to write, in order, each with its key.
 ///
@@ -25,9 +25,9 @@ pub fn objects(name: &EntityName, sqlite_file: &[u8]) -> Vec<(String, Bytes)> {
     let mut objects = Vec::new();
     if let Some(cold) = record.spill() {
         let id = LayerId { epoch: record.epoch, number: 0 };
-        let layer = NewLayer::new(id, cold, Vec::new());
+        let layer = NewLayer::new(id, cold, Vec::new()).in_parts_of(PART_BYTES);
         record.layers.push(layer.reference);
-        objects.push((keys::layer(name, id), layer.bytes));
+        objects.extend(layer.parts().map(|(part, bytes)| (keys::part(name, part), bytes)));
     }
     objects.push((keys::entity(name), record.encode()));
     objects.push((keys::birth(name), Bytes::new()));

@@ -17,6 +17,8 @@ pub struct Config {
     pub disk_bytes: u64,
     /// An import or a fork is written in layers of this size. A scan reads ahead only within one.
     pub slice_bytes: usize,
+    /// A larger layer is stored as several objects, and no database's record is as large.
+    pub part_bytes: u32,
     /// What the whole fleet may ask of the bucket.
     pub bucket_writes_per_s: f64,
     pub bucket_reads_per_s: f64,
@@ -41,6 +43,7 @@ impl Config {
             cache_bytes: 512 << 20,
             disk_bytes: 4096 << 20,
             slice_bytes: 16 << 20,
+            part_bytes: roost_format::PART_BYTES,
             bucket_writes_per_s: 3500.0,
             bucket_reads_per_s: 5500.0,
             sleep_after: Duration::from_secs(60),

@@ -207,8 +207,8 @@ impl Node {
                 node.estates.expect(pack);
                 Reply::of(&())
             }
-            Message::Strays { name, layers } => {
-                let removed = Box::pin(entity::orphans::remove_as_owner(node, &name, layers));
+            Message::Strays { name, parts } => {
+                let removed = Box::pin(entity::orphans::remove_as_owner(node, &name, parts));
                 Reply::of(&node.tasks.within(node.config.patience, removed).await.unwrap_or(false))
             }
             Message::SecondOpinion { trials, allowed } => Reply::of(

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_format::Ring;
+use roost_format::{PART_BYTES, Ring};
 use roost_node::Config;
 
 use crate::clients::{Hostile, Load};
@@ -74,6 +74,7 @@ impl Plan {
                 cache_bytes,
                 disk_bytes: dice.magnitude(1e5..16e6) as u64,
                 slice_bytes: (cache_bytes / 32).max(256 << 10) as usize,
+                part_bytes: dice.pick(&[100_000, 100_000, 300_000, 1_000_000, PART_BYTES]),
                 bucket_writes_per_s: nodes as f64 * dice.magnitude(30.0..200.0),
                 bucket_reads_per_s: nodes as f64 * dice.magnitude(50.0..300.0),
                 sleep_after: dice.seconds(0.3..60.0),

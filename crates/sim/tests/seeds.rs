@@ -61,12 +61,14 @@ const RARE_PATHS: &[&str] = &[
     "step: ClaimedBySealedTerm",
     "step: Fenced",
     "step: LayerDeleted",
+    "step: LayerInParts",
     "step: LayersMerged",
     "step: SegmentAfterSeal",
     "step: SegmentRacedSeal",
     "step: Settled",
     "step: Shed",
     "step: Shrunk",
+    "step: Spilled",
 ];
 
 fn run_all(kind: impl Run, seeds: std::ops::Range<u64>) -> Vec<Report> {

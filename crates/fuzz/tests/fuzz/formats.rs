@@ -251,6 +251,8 @@ fn listed_keys() {
         let objects = objects(dice);
         let (key, _) = any(dice, objects, "");
         let key = String::from_utf8_lossy(&mutate(dice, key.as_bytes())).into_owned();
-        let _ = (keys::term_of_member(&key), keys::layer_of(&key), keys::number_of(&key));
+        let _ = (keys::term_of_member(&key), keys::number_of(&key));
+        let name = "a".parse().unwrap();
+        let _ = keys::part_of(&name, &(keys::layers(&name) + &key));
     });
 }

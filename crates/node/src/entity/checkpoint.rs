@@ -91,12 +91,12 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
             }
         }
         let id = LayerId { epoch: record.epoch, number: record.revision };
-        let (key, new) = (keys::layer(&record.name, id), NewLayer::new(id, pages, receipts));
-        if !errand.write_layer(term, why, id, new.bytes.clone()).await {
+        let new = NewLayer::new(id, pages, receipts).in_parts_of(node.config.part_bytes);
+        if !errand.write_layer(term, why, &new).await {
             term.resign_in_background("a layer's key was taken");
             return false;
         }
-        let layer = Layer::written(node, key, new, then == Then::Keep).await;
+        let layer = Layer::written(node, &record.name, new, then == Then::Keep).await;
         layers.insert(0, Stock { layer, first_block, live: Vec::new() });
     }
     record.layers = layers.iter().map(|stock| stock.layer.reference).collect();
@@ -105,7 +105,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, resident: &Chore, then: Then) -
         && let Some(errand) = &errand
     {
         let dropped = old.record.layers.iter().filter(|layer| !record.names(layer.id));
-        dropped.for_each(|layer| errand.delete(layer.id));
+        dropped.for_each(|layer| errand.delete(layer));
     }
     match swap(term, why, &record, base.version).await {
         Written::Won(version) => base.version = version,

@@ -1,6 +1,7 @@
 //! Claiming an entity.
 //!
-//! A claim from a sealed term first replays that term's commits into the record that it writes.
+//! A claim from a sealed term first replays that term's commits into the record that it writes, or
+//! if they are too large for that, into a [layer](super::spill) beneath it.
 //! So a record never depends on more than one log, however many owners die in a row.
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use super::checkpoint::{is_new_to, pack_pages};
 use super::home::Home;
 use super::layer::Layer;
 use super::resident::Resident;
+use super::spill::Spill;
 use super::table::Absent;
 use crate::node::Shared;
 use crate::request::Damaged;
@@ -36,6 +38,7 @@ use crate::world::{Condition, Version};
 /// Replaying this many commits takes about a millisecond.
 const COMMITS_PER_TURN: usize = 128;
 const SEAL_EXPECTED: Duration = Duration::from_secs(1);
+const NEXT_TERM_EXPECTED: Duration = Duration::from_secs(5);
 
 /// Three round trips to the first commit: the record, then its swap beside the layers' heads, then the log.
 pub(super) async fn wake(
@@ -90,14 +93,18 @@ pub(super) async fn wake(
             if broken!(ReusedEpoch) && previous.is_some() {
                 record.revision = 0;
             }
+            let spill = Box::pin(Spill::write(term, Purpose::Claim, &mut record)).await;
             let version = take(term, &mut record, when).await;
             steps.end("swap");
-            Ok(version.map(|version| (version, commits)))
+            Ok(version.map(|version| (version, commits, spill.map(Spill::named))))
         };
         match join(claim, heads).await {
             (Ok(None), _) => {}
             (Err(absent), _) => return Err(absent),
-            (Ok(Some((version, commits))), Ok(layers)) => {
+            (Ok(Some((version, commits, spilled))), Ok(mut layers)) => {
+                if let Some((layer, receipts)) = spilled {
+                    layers.insert(0, (Layer::spilled(node, name, layer), receipts));
+                }
                 steps.end("layers");
                 tracing::debug!(%name, commits, bytes = record.inline_bytes(), ms = %steps, "claimed");
                 if is_failover {
@@ -112,7 +119,7 @@ pub(super) async fn wake(
                 return Ok(resident);
             }
             // Unless the record is still ours, the next owner may have merged the layer away.
-            (Ok(Some((version, _))), Err(damaged)) => {
+            (Ok(Some((version, ..))), Err(damaged)) => {
                 if read_record(&node.store, Purpose::Claim, name).await?.1
                     == Condition::Matches(version)
                 {
@@ -157,7 +164,7 @@ pub(crate) async fn settle(
 }
 
 /// A claim that releases at once, of an entity that sleeps or whose owner is dead. False if the
-/// record has changed since it was read.
+/// record has changed since it was read, or may have.
 pub(super) async fn release(
     node: &Shared,
     mut record: EntityRecord,
@@ -170,7 +177,21 @@ pub(super) async fn release(
             Err(Unreadable::Damaged(damaged)) => return Err(damaged),
         }
     }
-    Ok(swap_to_released(node, record, when).await)
+    if !Spill::is_needed(&record, &node.config) {
+        return Ok(swap_to_released(node, record, when).await);
+    }
+    // Only a term can list the database as untidy, and only while it lasts.
+    let Some(term) = node.term().filter(|term| !term.tasks.has_ended()) else {
+        node.tasks.sleep(NEXT_TERM_EXPECTED).await;
+        return Ok(false);
+    };
+    let spill_and_swap = async {
+        let spill = Spill::write(&term, Purpose::Upkeep, &mut record).await;
+        let has_won = swap_to_released(node, record, when).await;
+        spill.filter(|_| has_won).map(Spill::named);
+        has_won
+    };
+    Ok(unless(term.tasks.ended(), Box::pin(spill_and_swap)).await == Some(true))
 }
 
 async fn swap_to_released(node: &Shared, mut record: EntityRecord, when: Condition) -> bool {

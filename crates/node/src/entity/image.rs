@@ -106,7 +106,7 @@ impl Image {
     /// The page that was read from `spot`, which also stays in memory.
     pub fn unpack(&self, spot: Spot, packed: &PackedPage) -> Result<Page, Damaged> {
         let layer = &self.layers[spot.layer];
-        let page = packed.unpack().map_err(Damaged::at(layer.key()))?;
+        let page = packed.unpack().map_err(|damage| layer.damaged(spot.position, damage))?;
         self.node.caches.keep_page(layer.source, layer.index.page_at(spot.position), page.clone());
         Ok(page)
     }
@@ -118,7 +118,7 @@ impl Image {
         if damaged.damage == Damage::Missing
             && let Ok(Some((now, _))) =
                 self.node.store.read::<EntityRecord>(Purpose::Claim, &keys::entity(name)).await
-            && now.layers.iter().all(|layer| keys::layer(name, layer.id) != damaged.key)
+            && !now.names_key(&damaged.key)
         {
             return SourceError::Unavailable("The database has moved".into());
         }

@@ -12,16 +12,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use roost_breaks::broken;
-use roost_format::{EntityName, LayerId, keys};
+use roost_format::{EntityName, LayerRef, NewLayer, PartId, keys};
 
 use super::orphans;
-use crate::store::{LATE_WRITES, Purpose, Written};
+use crate::store::{LATE_WRITES, Purpose};
 use crate::term::Term;
-use crate::world::{Condition, Instant};
+use crate::world::Instant;
 
 /// A few megabytes. Further layers that cannot be deleted stay in the bucket for good.
 const MAX_UNLISTED: usize = 50_000;
@@ -47,7 +46,7 @@ struct Listing {
 #[derive(Default)]
 struct LeftToDo {
     expected_until: Option<Instant>,
-    deletions: Vec<LayerId>,
+    deletions: Vec<PartId>,
     search_at: Option<Instant>,
 }
 
@@ -84,19 +83,17 @@ impl Errand {
     }
 
     /// False if something else has the layer's key.
-    pub async fn write_layer(&self, term: &Term, why: Purpose, id: LayerId, bytes: Bytes) -> bool {
-        let key = keys::layer(&self.0.name, id);
-        let (written, was_repeated) =
-            term.node.store.write_noting_copies(why, &key, bytes, Condition::Absent).await;
-        if was_repeated {
+    pub async fn write_layer(&self, term: &Term, why: Purpose, layer: &NewLayer) -> bool {
+        let written = term.node.store.write_layer(why, &self.0.name, layer).await;
+        if written.was_repeated {
             self.search_at(term.tasks.now() + LATE_WRITES);
         }
-        matches!(written, Written::Won(_))
+        !written.is_taken
     }
 
     /// A swap of this term's has dropped the layer, and nothing reads it any more.
-    pub fn delete(&self, layer: LayerId) {
-        self.0.left.lock().deletions.push(layer);
+    pub fn delete(&self, layer: &LayerRef) {
+        self.0.left.lock().deletions.extend(layer.parts());
     }
 
     /// For when it is not known which layers to delete. Of two times, the later stands.
@@ -117,8 +114,8 @@ impl Errand {
     }
 
     fn take_deletions(&self) -> Vec<String> {
-        let layers = std::mem::take(&mut self.0.left.lock().deletions);
-        layers.into_iter().map(|id| keys::layer(&self.0.name, id)).collect()
+        let parts = std::mem::take(&mut self.0.left.lock().deletions);
+        parts.into_iter().map(|part| keys::part(&self.0.name, part)).collect()
     }
 }
 

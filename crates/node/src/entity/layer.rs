@@ -27,12 +27,12 @@ pub(crate) struct Layer {
     pub index: LayerIndex,
     pub source: SourceId,
     node: Arc<Shared>,
-    key: String,
+    name: EntityName,
     on_disk: Mutex<Vec<Option<DiskPlace>>>,
     retired: OnceLock<Errand>,
 }
 
-/// Whole chunks of a layer's object, not yet checked.
+/// Whole chunks of a layer, not yet checked.
 #[derive(Clone)]
 pub(super) struct Span {
     chunks: Range<usize>,
@@ -56,37 +56,60 @@ impl Layer {
         let key = keys::layer(name, reference.id);
         let with_receipts = has_live_receipts(&reference, age);
         let end = if with_receipts { reference.head_bytes() } else { reference.index_bytes.into() };
-        let head = node.store.range(Purpose::Claim, &key, 0..end).await?;
+        let head = node.store.layer_range(Purpose::Claim, name, &reference, 0..end).await?;
         let index = reference.index(&head).map_err(Damaged::at(&key))?;
         let receipts = if with_receipts { reference.receipts(&head) } else { Ok(Vec::new()) };
         let receipts = receipts.map_err(Damaged::at(&key))?;
-        Ok((Self::new(node, key, reference, index), receipts))
+        Ok((Self::new(node, name, reference, index), receipts))
     }
 
     /// A layer that has just been written, and goes straight to the disk if it is still of use here.
-    pub async fn written(node: &Arc<Shared>, key: String, new: NewLayer, keep: bool) -> Arc<Self> {
-        let layer = Self::new(node, key, new.reference, new.index);
+    pub async fn written(
+        node: &Arc<Shared>,
+        name: &EntityName,
+        new: NewLayer,
+        keep: bool,
+    ) -> Arc<Self> {
+        let layer = Self::new(node, name, new.reference, new.index);
         if keep {
-            let bytes = new.bytes.slice(new.reference.head_bytes() as usize..);
-            layer.keep_on_disk(&Span { chunks: 0..layer.chunk_count(), bytes }).await;
+            layer.keep_on_disk(&layer.all_chunks(&new.bytes)).await;
         }
         layer
     }
 
-    fn new(node: &Arc<Shared>, key: String, reference: LayerRef, index: LayerIndex) -> Arc<Self> {
+    /// The same for a layer that requests are waiting for, so it does not wait for the disk.
+    pub fn spilled(node: &Arc<Shared>, name: &EntityName, new: NewLayer) -> Arc<Self> {
+        let layer = Self::new(node, name, new.reference, new.index);
+        layer.keep_on_disk_later(layer.all_chunks(&new.bytes));
+        layer
+    }
+
+    fn all_chunks(&self, whole: &Bytes) -> Span {
+        let bytes = whole.slice(self.reference.head_bytes() as usize..);
+        Span { chunks: 0..self.chunk_count(), bytes }
+    }
+
+    fn new(
+        node: &Arc<Shared>,
+        name: &EntityName,
+        reference: LayerRef,
+        index: LayerIndex,
+    ) -> Arc<Self> {
         Arc::new(Self {
             reference,
             on_disk: Mutex::new(vec![None; index.page_count().div_ceil(CHUNK_PAGES)]),
             index,
             source: node.caches.new_source(),
             node: node.clone(),
-            key,
+            name: name.clone(),
             retired: OnceLock::new(),
         })
     }
 
-    pub fn key(&self) -> &str {
-        &self.key
+    /// Blames the object in which the page at `position` begins.
+    pub fn damaged(&self, position: usize, damage: Damage) -> Damaged {
+        let offset = self.index.place(position..position + 1).start;
+        Damaged { key: keys::layer_at(&self.name, &self.reference, offset), damage }
     }
 
     /// A swap of ours has taken it out of the record. It is deleted when its last reader is done.
@@ -188,7 +211,8 @@ impl Layer {
     }
 
     async fn fetch(&self, chunks: Range<usize>, why: Purpose) -> Result<Span, Damaged> {
-        let bytes = self.node.store.range(why, &self.key, self.place(chunks.clone())).await?;
+        let place = self.place(chunks.clone());
+        let bytes = self.node.store.layer_range(why, &self.name, &self.reference, place).await?;
         Ok(Span { chunks, bytes })
     }
 
@@ -223,7 +247,7 @@ impl Layer {
         self.read_disk(chunk, self.place(chunk..chunk + 1), check).await
     }
 
-    /// `place` is in the layer's object, and within `chunk`.
+    /// `place` is in the layer, and within `chunk`.
     async fn read_disk<T>(
         &self,
         chunk: usize,
@@ -254,10 +278,10 @@ impl Layer {
     pub(super) fn page_in(&self, span: &Span, position: usize) -> Result<PackedPage, Damaged> {
         let bytes = self.part_of(span, self.index.place(position..position + 1));
         let verified = bytes.ok_or(Damage::Malformed).and_then(|b| self.index.verify(position, b));
-        verified.map_err(Damaged::at(&self.key))
+        verified.map_err(|damage| self.damaged(position, damage))
     }
 
-    /// The bytes at `place` in the layer's object, if `span` has them.
+    /// The bytes at `place` in the layer, if `span` has them.
     fn part_of(&self, span: &Span, place: Range<u64>) -> Option<Bytes> {
         let start = self.place(span.chunks.clone()).start;
         let within = place.start.checked_sub(start)? as usize..(place.end - start) as usize;
@@ -281,7 +305,7 @@ impl Layer {
 impl Drop for Layer {
     fn drop(&mut self) {
         if let Some(errand) = self.retired.get() {
-            errand.delete(self.reference.id);
+            errand.delete(&self.reference);
         }
     }
 }

@@ -16,6 +16,7 @@ mod replace;
 mod resident;
 mod serve;
 mod shed;
+mod spill;
 mod table;
 mod visits;
 mod whole;

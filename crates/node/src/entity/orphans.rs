@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_format::{EntityName, LayerId, keys};
+use roost_format::{EntityName, PartId, keys};
 
 use super::claim::{read_record, release};
 use crate::fleet::envelope;
@@ -37,9 +37,9 @@ pub(crate) async fn remove(node: &Arc<Shared>, name: &EntityName) -> bool {
 async fn try_to_remove(node: &Arc<Shared>, name: &EntityName) -> Result<bool, Damaged> {
     let listed = node.store.list(Purpose::Cleanup, &keys::layers(name), None).await;
     let (record, when) = read_record(&node.store, Purpose::Cleanup, name).await?;
-    let mut strays: Vec<_> = listed.iter().filter_map(|key| keys::layer_of(key)).collect();
+    let mut strays: Vec<_> = listed.iter().filter_map(|key| keys::part_of(name, key)).collect();
     // One of a later epoch means that this record is an older copy, which is no reason to lose more.
-    strays.retain(|&id| id.epoch <= record.epoch && !record.names(id));
+    strays.retain(|part| part.layer.epoch <= record.epoch && !record.names(part.layer));
     if strays.is_empty() {
         return Ok(true);
     }
@@ -48,7 +48,7 @@ async fn try_to_remove(node: &Arc<Shared>, name: &EntityName) -> Result<bool, Da
     {
         return Ok(ask(node, &owner, name, strays).await);
     }
-    // Until this has won, a sealed owner's swap could still land and name one of them.
+    // Until this has won, a sealed owner's swap or a claim's could still land and name one of them.
     let has_won = release(node, record, when).await?;
     if has_won {
         delete(node, name, strays).await;
@@ -57,11 +57,11 @@ async fn try_to_remove(node: &Arc<Shared>, name: &EntityName) -> Result<bool, Da
 }
 
 /// Only the owner knows which layers it is about to name, and which it still has readers for.
-async fn ask(node: &Arc<Shared>, owner: &Peer, name: &EntityName, layers: Vec<LayerId>) -> bool {
+async fn ask(node: &Arc<Shared>, owner: &Peer, name: &EntityName, parts: Vec<PartId>) -> bool {
     if owner.member.address == node.config.address {
-        return remove_as_owner(node, name, layers).await;
+        return remove_as_owner(node, name, parts).await;
     }
-    let (message, route) = (Message::Strays { name: name.clone(), layers }, owner.route());
+    let (message, route) = (Message::Strays { name: name.clone(), parts }, owner.route());
     let answer = envelope::ask(node, &owner.member, route.relay.as_deref(), &message);
     node.tasks.within(node.config.patience, answer).await == Some(Ok(true))
 }
@@ -70,18 +70,18 @@ async fn ask(node: &Arc<Shared>, owner: &Peer, name: &EntityName, layers: Vec<La
 pub(crate) async fn remove_as_owner(
     node: &Shared,
     name: &EntityName,
-    mut layers: Vec<LayerId>,
+    mut parts: Vec<PartId>,
 ) -> bool {
     let Some(resident) = node.term().and_then(|term| term.entities.resident(name)) else {
         return false;
     };
-    layers.retain(|&layer| resident.is_done_with(layer));
+    parts.retain(|part| resident.is_done_with(part.layer));
     drop(resident);
-    delete(node, name, layers).await;
+    delete(node, name, parts).await;
     true
 }
 
-async fn delete(node: &Shared, name: &EntityName, layers: Vec<LayerId>) {
-    let keys: Vec<_> = layers.into_iter().map(|id| keys::layer(name, id)).collect();
+async fn delete(node: &Shared, name: &EntityName, parts: Vec<PartId>) {
+    let keys: Vec<_> = parts.into_iter().map(|part| keys::part(name, part)).collect();
     node.store.delete(Purpose::Cleanup, &keys).await;
 }

@@ -14,6 +14,7 @@ use super::birth;
 use super::checkpoint::swap;
 use super::janitor::Errand;
 use super::resident::Chore;
+use super::spill::Spill;
 use crate::fleet::whole::{Answer, Contents, Intent, Purport};
 use crate::request::Failure;
 use crate::store::{Purpose, Written};
@@ -81,6 +82,7 @@ pub(super) async fn replace(
             ..old.clone()
         };
         birth::make_sure(&term.node, &mut record).await;
+        let spill = Spill::write(term, Purpose::Claim, &mut record).await;
         if let Written::Lost(found) = swap(term, Purpose::Claim, &record, base.version).await {
             let found = found.and_then(|object| EntityRecord::decode(&object.bytes).ok());
             if found.is_none_or(|found| found.epoch <= record.epoch) {
@@ -90,6 +92,7 @@ pub(super) async fn replace(
             errand.iter().for_each(|errand| errand.search_at(term.tasks.now()));
         } else {
             is_certain = true;
+            spill.map(Spill::named);
             if let Some(errand) = &errand {
                 base.image.layers.iter().for_each(|layer| layer.retire(errand));
             }

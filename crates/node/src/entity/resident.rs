@@ -33,8 +33,7 @@ const REPEAT_WAIT: Duration = Duration::from_secs(1);
 /// A busy entity comes out of a failover with thousands of requests. Each that runs has a stack and
 /// a connection, even if it only waits for the writer's turn, and stands in line ahead of other entities'.
 const ROOM: usize = 64;
-/// However much memory the node has: this is what the database's heir must read, and may have to
-/// write again as one record.
+/// However much memory the node has: this is what the database's heir must read and write again.
 const MAX_DEBT_BYTES: u64 = 256 << 20;
 
 pub(super) struct Resident {

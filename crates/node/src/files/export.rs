@@ -74,10 +74,11 @@ impl Snapshot {
             Answer::Snapshot(record) => record,
             other => return Err(refused(name, &other)),
         };
-        let reader = node.clone();
-        let read = Arc::new(move |key: String, range| {
-            let node = reader.clone();
-            async move { node.store.range(Purpose::Upkeep, &key, range).await }.boxed()
+        let reader = (node.clone(), name.clone());
+        let read = Arc::new(move |layer, place| {
+            let (node, name) = reader.clone();
+            async move { node.store.layer_range(Purpose::Upkeep, &name, &layer, place).await }
+                .boxed()
         });
         let opened = node.tasks.within(node.config.patience, StoredPages::open(&record, read));
         match opened.await.ok_or_else(stalled)? {
@@ -139,11 +140,7 @@ async fn explain(node: Arc<Shared>, name: EntityName, damaged: Damaged) -> Failu
     let key = keys::entity(&name);
     let reread = node.store.read::<EntityRecord>(Purpose::Upkeep, &key);
     match node.tasks.within(node.config.patience, reread).await {
-        Some(Ok(Some((now, _))))
-            if now.layers.iter().any(|layer| keys::layer(&name, layer.id) == damaged.key) =>
-        {
-            damaged.into()
-        }
+        Some(Ok(Some((now, _)))) if now.names_key(&damaged.key) => damaged.into(),
         _ => Failure::retry("The database moved or was deleted while it was being read"),
     }
 }

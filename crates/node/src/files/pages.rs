@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_format::{
-    Damage, EntityRecord, LayerIndex, LayerRef, PAGE_BYTES, PackedPage, PageNo, empty_database,
-    keys,
+    Damage, EntityName, EntityRecord, LayerIndex, LayerRef, PAGE_BYTES, PackedPage, PageNo,
+    empty_database, keys,
 };
 use rustc_hash::FxHashMap;
 
@@ -19,9 +19,9 @@ const STRETCH_PAGES: u32 = 512;
 const STRETCHES_AT_ONCE: usize = 4;
 const INDEXES_AT_ONCE: usize = 16;
 
-/// Reads part of the object with this key.
+/// Reads some bytes of a layer.
 type ReadRange =
-    Arc<dyn Fn(String, Range<u64>) -> BoxFuture<'static, Result<Bytes, Damaged>> + Send + Sync>;
+    Arc<dyn Fn(LayerRef, Range<u64>) -> BoxFuture<'static, Result<Bytes, Damaged>> + Send + Sync>;
 
 /// These pages as they lie in a SQLite file.
 pub fn unpack_all(pages: &[PackedPage]) -> Result<Bytes, Damage> {
@@ -35,10 +35,10 @@ pub fn unpack_all(pages: &[PackedPage]) -> Result<Bytes, Damage> {
 /// What a record holds, with its layers. Commits that are still only in a log are no part of it.
 pub struct StoredPages {
     page_count: u32,
-    record_key: String,
+    name: EntityName,
     inline: FxHashMap<PageNo, PackedPage>,
-    /// Newest first, each with its key.
-    layers: Vec<(String, LayerIndex)>,
+    /// Newest first.
+    layers: Vec<(LayerRef, LayerIndex)>,
     read: ReadRange,
 }
 
@@ -48,9 +48,9 @@ impl StoredPages {
         let open = |&layer: &LayerRef| {
             let (key, read) = (keys::layer(&record.name, layer.id), read.clone());
             async move {
-                let head = read(key.clone(), 0..layer.index_bytes.into()).await?;
+                let head = read(layer, 0..layer.index_bytes.into()).await?;
                 let index = layer.index(&head).map_err(Damaged::at(&key))?;
-                Ok::<_, Damaged>((key, index))
+                Ok::<_, Damaged>((layer, index))
             }
         };
         let opening: Vec<_> = record.layers.iter().map(open).collect();
@@ -59,7 +59,7 @@ impl StoredPages {
             (record.page_count == 0).then(|| (PageNo(1), PackedPage::pack(&empty_database())));
         Ok(Self {
             page_count: record.page_count.max(1),
-            record_key: keys::entity(&record.name),
+            name: record.name.clone(),
             inline: record.pages.iter().cloned().chain(blank).collect(),
             layers,
             read,
@@ -83,7 +83,7 @@ impl StoredPages {
     async fn stretch(self: Arc<Self>, first: u32) -> Result<Vec<PackedPage>, Damaged> {
         let numbers = (first..=self.page_count).take(STRETCH_PAGES as usize).map(PageNo);
         let mut pages: Vec<_> = numbers.map(|n| (n, self.inline.get(&n).cloned())).collect();
-        for (key, index) in &self.layers {
+        for (layer, index) in &self.layers {
             let missing = pages.iter_mut().filter(|(_, page)| page.is_none());
             let wanted: Vec<_> = missing
                 .filter_map(|(number, page)| Some((index.position(*number)?, page)))
@@ -92,18 +92,20 @@ impl StoredPages {
                 continue;
             };
             let span = index.place(*lowest..highest + 1);
-            let bytes = (self.read)(key.clone(), span.clone()).await?;
+            let bytes = (self.read)(*layer, span.clone()).await?;
+            let at =
+                |offset, damage| Damaged { key: keys::layer_at(&self.name, layer, offset), damage };
             if bytes.len() as u64 != span.end - span.start {
-                return Err(Damaged::at(key)(Damage::Malformed));
+                return Err(at(span.start, Damage::Malformed));
             }
             for (position, page) in wanted {
                 let Range { start, end } = index.place(position..position + 1);
                 let packed =
                     bytes.slice((start - span.start) as usize..(end - span.start) as usize);
-                *page = Some(index.verify(position, packed).map_err(Damaged::at(key))?);
+                *page = Some(index.verify(position, packed).map_err(|damage| at(start, damage))?);
             }
         }
         let whole: Option<_> = pages.into_iter().map(|(_, page)| page).collect();
-        whole.ok_or_else(|| Damaged::at(&self.record_key)(Damage::Malformed))
+        whole.ok_or_else(|| Damaged::at(&keys::entity(&self.name))(Damage::Malformed))
     }
 }

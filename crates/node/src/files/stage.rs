@@ -17,9 +17,9 @@ use super::{ask, conclude, stay};
 use crate::fleet::whole::{Answer, Contents, Intent, Visit, Whole};
 use crate::node::Shared;
 use crate::request::Failure;
-use crate::store::{Purpose, Written};
+use crate::store::{LayerWritten, Purpose};
 use crate::tasks::unless;
-use crate::world::{BoxFuture, Condition, Lane};
+use crate::world::{BoxFuture, Lane};
 
 /// Each costs a failover or a move of the target at just the wrong time.
 const MAX_TRIES: usize = 3;
@@ -89,8 +89,7 @@ struct Stage<'a> {
 
 impl<'a> Stage<'a> {
     fn new(node: &'a Arc<Shared>, name: &'a EntityName, visit: Visit) -> Self {
-        // Far above the numbers of the owner's own layers, and from those of any other import.
-        let next = LayerId { epoch: visit.epoch, number: 1 << 61 | node.tasks.random() >> 4 };
+        let next = LayerId::drawn(visit.epoch, node.tasks.random());
         Self { node, name, visit, was_written_once: true, next, unoffered: Vec::new() }
     }
 
@@ -143,22 +142,22 @@ impl<'a> Stage<'a> {
         }
         let Shared { store, tasks, config, .. } = &**self.node;
         self.next.number += 1;
-        let key = keys::layer(self.name, self.next);
-        let NewLayer { reference, bytes, .. } = NewLayer::new(self.next, pages, Vec::new());
-        let limit = config.patience + TIME_PER_MIB * (bytes.len() >> 20) as u32;
-        self.unoffered.push(key.clone());
+        let layer = NewLayer::new(self.next, pages, Vec::new()).in_parts_of(config.part_bytes);
+        let limit = config.patience + TIME_PER_MIB * (layer.bytes.len() >> 20) as u32;
+        let earlier = self.unoffered.len();
+        self.unoffered.extend(layer.reference.parts().map(|part| keys::part(self.name, part)));
         // Giving this write up is harmless, since nothing will name the layer then.
         let write = async {
             store.writes.spend(Priority::Checkpoint, 0).await;
-            store.write_noting_copies(Purpose::Upkeep, &key, bytes, Condition::Absent).await
+            store.write_layer(Purpose::Upkeep, self.name, &layer).await
         };
         match tasks.within(limit, write).await {
-            Some((Written::Won(_), was_repeated)) => {
+            Some(LayerWritten { is_taken: false, was_repeated }) => {
                 self.was_written_once &= !was_repeated;
-                Ok(reference)
+                Ok(layer.reference)
             }
-            Some((Written::Lost(_), _)) => {
-                self.unoffered.pop();
+            Some(LayerWritten { is_taken: true, .. }) => {
+                self.unoffered.truncate(earlier);
                 Err(Failure::retry("A layer's key was taken").into())
             }
             None => Err(Failure::retry("The bucket is too slow").into()),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_engine::Caller;
-use roost_format::{Crash, EntityName, LayerId, PackRef, RequestKey, Slot, TermId, TermRecord};
+use roost_format::{Crash, EntityName, PackRef, PartId, RequestKey, Slot, TermId, TermRecord};
 use roost_hrana::Endpoint;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ pub(crate) enum Message {
     /// A sealer has written this pack, and will probably name it.
     LastPack(PackRef),
     /// The record of this entity of yours does not name these layers. Answered with whether you hold it.
-    Strays { name: EntityName, layers: Vec<LayerId> },
+    Strays { name: EntityName, parts: Vec<PartId> },
     /// Answered with whether you are well, and pass each of these in the time allowed.
     SecondOpinion { trials: Vec<Trial>, allowed: Duration },
     /// My seal of this term is slow for the bytes that it moves. A second sealer would slow it more.

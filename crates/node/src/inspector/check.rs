@@ -140,14 +140,22 @@ impl Inspector {
 
     async fn check_layer(&self, name: &EntityName, layer: &LayerRef) -> Result<(), Damaged> {
         let key = keys::layer(name, layer.id);
-        let head = self.store.range(WHY, &key, 0..layer.head_bytes()).await?;
+        let head = self.store.layer_range(WHY, name, layer, 0..layer.head_bytes()).await?;
         let index = layer.index(&head).map_err(Damaged::at(&key))?;
         layer.receipts(&head).and_then(|it| check_receipts(&it)).map_err(Damaged::at(&key))?;
         let check = async |first: usize| {
             let positions = first..index.page_count().min(first + PAGES_PER_READ);
-            let part = self.span(&key, index.place(positions.clone())).await?;
-            let verify = |at: usize| index.verify(at, part(index.place(at..at + 1))).map(drop);
-            positions.into_iter().try_for_each(verify).map_err(Damaged::at(&key))
+            let span = index.place(positions.clone());
+            let mut bytes = self.store.layer_range(WHY, name, layer, span).await?;
+            positions.into_iter().try_for_each(|position| {
+                let Range { start, end } = index.place(position..position + 1);
+                let length = (end - start) as usize;
+                let page = (length <= bytes.len()).then(|| bytes.split_to(length));
+                let checked =
+                    page.ok_or(Damage::Malformed).and_then(|it| index.verify(position, it));
+                let at = |damage| Damaged { key: keys::layer_at(name, layer, start), damage };
+                checked.map(drop).map_err(at)
+            })
         };
         let firsts = (0..index.page_count()).step_by(PAGES_PER_READ);
         stream::iter(firsts).map(&check).buffered(READS_AT_ONCE).try_collect().await

@@ -128,10 +128,10 @@ impl Inspector {
         &self,
         state: &StoredState,
     ) -> Result<BoxStream<'static, Result<Bytes, Damaged>>, Damaged> {
-        let store = self.store.clone();
-        let read = Arc::new(move |key: String, range| {
-            let store = store.clone();
-            async move { store.range(WHY, &key, range).await }.boxed()
+        let reader = (self.store.clone(), state.record.name.clone());
+        let read = Arc::new(move |layer, place| {
+            let (store, name) = reader.clone();
+            async move { store.layer_range(WHY, &name, &layer, place).await }.boxed()
         });
         let key = keys::entity(&state.record.name);
         let unpack = move |pages: Vec<PackedPage>| unpack_all(&pages).map_err(Damaged::at(&key));
@@ -141,9 +141,9 @@ impl Inspector {
 
     /// Whether `damaged` is only a layer that the entity has dropped since it was in `state`.
     pub async fn has_moved_on(&self, state: &StoredState, damaged: &Damaged) -> bool {
-        let EntityRecord { name, layers, .. } = &state.record;
-        match layers.iter().find(|layer| keys::layer(name, layer.id) == damaged.key) {
-            Some(layer) => self.has_dropped(name, layer.id).await,
+        let name = &state.record.name;
+        match keys::part_of(name, &damaged.key) {
+            Some(part) => self.has_dropped(name, part.layer).await,
             None => false,
         }
     }

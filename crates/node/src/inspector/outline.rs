@@ -114,7 +114,7 @@ async fn outline(store: &Store, name: &EntityName) -> Result<Outline, Failure> {
 
 async fn layer(store: &Store, name: &EntityName, layer: LayerRef) -> LayerOutline {
     let key = keys::layer(name, layer.id);
-    let head = store.range(WHY, &key, 0..layer.index_bytes.into()).await;
+    let head = store.layer_range(WHY, name, &layer, 0..layer.index_bytes.into()).await;
     let index = head.and_then(|head| layer.index(&head).map_err(Damaged::at(&key)));
     let known = LayerOutline { key, is_slice: layer.is_slice, ..LayerOutline::default() };
     match index {

@@ -1,5 +1,6 @@
 //! The bucket as the rest of the node uses it: one budget, one way to retry, and one way to write.
 
+mod layers;
 mod pacer;
 mod purpose;
 mod trial;
@@ -20,6 +21,7 @@ use roost_protocol::health::Wait;
 use roost_protocol::latency::{Latency, SMALL_BYTES};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+pub(crate) use self::layers::LayerWritten;
 use self::pacer::Pacer;
 pub(crate) use self::purpose::Purpose;
 pub(crate) use self::trial::Trial;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
-    Cell, Damage, EntityName, EntityRecord, LogRecord, Slot, Stored, TermId, TermRecord, TermState,
-    TxId, keys,
+    Cell, Damage, EntityName, EntityRecord, LayerRef, LogRecord, Slot, Stored, TermId, TermRecord,
+    TermState, TxId, keys,
 };
 
 /// One write or deletion that has taken effect.
@@ -207,7 +207,8 @@ impl Ledger {
         let term = term_of(key).and_then(|term| self.terms.get(&term));
         match key.split('/').next() {
             Some("layers") => self.entities.values().any(|entity| {
-                entity.layers.iter().any(|layer| keys::layer(&entity.name, layer.id) == key)
+                let mut parts = entity.layers.iter().flat_map(LayerRef::parts);
+                parts.any(|part| keys::part(&entity.name, part) == key)
             }),
             // Whether a commit that is still needed points to it shows in what is `recoverable`.
             Some("overflow") => false,

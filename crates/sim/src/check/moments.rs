@@ -27,6 +27,8 @@ pub enum Moment {
     Inherited,
     /// The same, by a sweep.
     Settled,
+    /// A claim or a replacement whose record would have been too large, and names a new layer.
+    Spilled,
     ClaimedFromOwnTerm,
     /// A write that its sender made before it was sealed, or before it knew.
     ClaimedBySealedTerm,
@@ -36,6 +38,8 @@ pub enum Moment {
     /// By a deletion, an import or a fork.
     Replaced,
     LayerWritten,
+    /// A record names a new layer that is several objects.
+    LayerInParts,
     LayersMerged,
     LayerDeleted,
     Shrunk,
@@ -82,8 +86,13 @@ pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
 
 fn of_entity(ledger: &Ledger, new: &EntityRecord) -> Vec<Moment> {
     let Some(old) = ledger.entities.get(&new.name) else { return vec![Moment::Claimed] };
+    let top = new.layers.first().filter(|layer| !old.names(layer.id));
     if new.replaced != old.replaced {
-        return vec![Moment::Replaced];
+        let has_spilled = top.is_some_and(|layer| layer.newest_receipt.is_some());
+        return [Moment::Replaced]
+            .into_iter()
+            .chain(has_spilled.then_some(Moment::Spilled))
+            .collect();
     }
     let (is_claim, is_held) = (new.epoch != old.epoch, new.owner.is_some());
     let is_sealed = |record: &EntityRecord| record.owner.is_some_and(|term| ledger.is_sealed(term));
@@ -91,6 +100,8 @@ fn of_entity(ledger: &Ledger, new: &EntityRecord) -> Vec<Moment> {
         (Moment::Claimed, is_claim && is_held),
         (Moment::Inherited, is_claim && is_held && new.txid > old.txid),
         (Moment::Settled, is_claim && !is_held),
+        (Moment::Spilled, is_claim && top.is_some()),
+        (Moment::LayerInParts, top.is_some_and(|layer| layer.parts().count() > 1)),
         (Moment::ClaimedFromOwnTerm, is_claim && is_held && new.owner == old.owner),
         (Moment::ClaimedBySealedTerm, is_claim && is_sealed(new)),
         (Moment::CheckpointedBySealedTerm, !is_claim && is_sealed(old)),

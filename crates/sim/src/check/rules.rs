@@ -1,6 +1,6 @@
 //! The rules that each change to the bucket must keep, given what the bucket held before it.
 
-use roost_format::{EntityRecord, Slot, TermRecord, TermState, TxId, keys};
+use roost_format::{EntityRecord, LayerRef, Slot, TermRecord, TermState, TxId, keys};
 use roost_protocol::log::WINDOW;
 
 use super::ledger::{Change, Ledger};
@@ -15,7 +15,7 @@ pub const RULES: [(&str, Checker); 12] = [
     ("a record names only what is there", references),
     ("a term never says that the record in the bucket is superseded", supersession),
     ("a wake is counted by its database before its term", wakes),
-    ("an owner changes layers only of an entity that it lists as untidy", tidiness),
+    ("a term changes layers only of an entity that it lists as untidy", tidiness),
     ("a birth mark comes after its record, and before its entity sleeps", births),
     ("nothing that a record names is deleted, nor a seal", deletions),
     ("a segment or seal takes the place only of a segment below the floor", reuse),
@@ -75,7 +75,8 @@ fn revisions(ledger: &Ledger, change: &Change<'_>) -> Finding {
 fn references(ledger: &Ledger, change: &Change<'_>) -> Finding {
     let missing = match change {
         Change::Entity(new) => (new.layers.iter())
-            .map(|layer| keys::layer(&new.name, layer.id))
+            .flat_map(LayerRef::parts)
+            .map(|part| keys::part(&new.name, part))
             .find(|key| !ledger.layers.contains(key)),
         Change::Term(new) => (new.packs.iter())
             .map(|pack| keys::pack(pack.id))
@@ -115,7 +116,17 @@ fn tidiness(ledger: &Ledger, change: &Change<'_>) -> Finding {
     let Change::Entity(new) = change else { return Ok(()) };
     let Some(old) = ledger.entities.get(&new.name) else { return Ok(()) };
     let Some(owner) = old.owner.filter(|_| new.layers != old.layers) else { return Ok(()) };
-    require(ledger.terms[&owner].untidy.contains(&new.name), || brief(new))
+    let lists_it = |term: &TermRecord| term.untidy.contains(&new.name);
+    let is_listed = if new.epoch == old.epoch {
+        lists_it(&ledger.terms[&owner])
+    } else {
+        // A claim only adds a layer, of the epoch that it ends. One that releases does not say whose it is.
+        let mut others = ledger.terms.values().filter(|term| term.member.term != owner);
+        new.layers.get(1..) == Some(&old.layers)
+            && new.layers[0].id.epoch == old.epoch
+            && others.any(|it| lists_it(it) && new.owner.is_none_or(|heir| heir == it.member.term))
+    };
+    require(is_listed, || brief(new))
 }
 
 fn births(ledger: &Ledger, change: &Change<'_>) -> Finding {

@@ -16,6 +16,7 @@ mod heirs;
 mod large;
 mod newer;
 mod partitions;
+mod parts;
 mod quarantine;
 mod ring;
 mod scans;
