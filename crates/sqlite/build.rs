@@ -3,16 +3,18 @@
 use std::path::PathBuf;
 use std::{env, fs};
 
-const PATCHES: [&str; 4] = [
+const PATCHES: [&str; 5] = [
     "patches/fuel.patch",
     "patches/module-in-use.patch",
     "patches/no-addresses.patch",
     "patches/laps.patch",
+    "patches/many-connections.patch",
 ];
 
-/// Those that `libsqlite3-sys` gives its own copy. Ours follow, from `.cargo/config.toml`.
+/// Those that `libsqlite3-sys` gives its own copy, but for the origins of columns, which nobody asks
+/// for and each compiled query would keep. Ours follow, from `.cargo/config.toml`.
 const BUNDLED_FLAGS: &str = "-DSQLITE_CORE -DSQLITE_DEFAULT_FOREIGN_KEYS=1 \
-    -DSQLITE_ENABLE_API_ARMOR -DSQLITE_ENABLE_COLUMN_METADATA -DSQLITE_ENABLE_DBSTAT_VTAB \
+    -DSQLITE_ENABLE_API_ARMOR -DSQLITE_ENABLE_DBSTAT_VTAB \
     -DSQLITE_ENABLE_FTS3 -DSQLITE_ENABLE_FTS3_PARENTHESIS -DSQLITE_ENABLE_FTS5 \
     -DSQLITE_ENABLE_RTREE -DSQLITE_SOUNDEX -DSQLITE_THREADSAFE=1 -DSQLITE_USE_URI \
     -DHAVE_USLEEP=1 -DHAVE_ISNAN -DHAVE_LOCALTIME_R";

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Limits;
@@ -22,8 +23,9 @@ const SLOT_BYTES: usize = 256 << 10;
 /// Whatever leaves it is returned, to be freed outside the database's lock.
 #[derive(Default)]
 pub struct Pool {
-    /// The most recently used is last.
-    unused: Vec<Unused>,
+    /// The most recently used is last. Most databases have one, and each is asked every second whether
+    /// it has expired, so that one is kept inline.
+    unused: SmallVec<[Unused; 1]>,
     slots: usize,
 }
 

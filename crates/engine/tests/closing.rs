@@ -3,35 +3,13 @@
 
 #![expect(clippy::disallowed_methods, reason = "the tests are the outside world")]
 
+#[path = "engine/counting.rs"]
+mod counting;
 #[expect(dead_code, reason = "the other tests use the rest")]
 #[path = "engine/harness.rs"]
 mod harness;
 
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
 use harness::Entity;
-
-struct Counting(AtomicUsize);
-
-#[global_allocator]
-static LIVE_BYTES: Counting = Counting(AtomicUsize::new(0));
-
-#[allow(unsafe_code)]
-// SAFETY: all is left to the system's allocator.
-unsafe impl GlobalAlloc for Counting {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        self.0.fetch_add(layout.size(), Relaxed);
-        // SAFETY: as the caller promises.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        self.0.fetch_sub(layout.size(), Relaxed);
-        // SAFETY: as the caller promises.
-        unsafe { System.dealloc(block, layout) }
-    }
-}
 
 const CYCLES: [&[&str]; 3] = [
     &[
@@ -72,7 +50,7 @@ async fn full_text_tables_that_read_each_other_neither_abort_nor_leak() {
             client.all(USES).await;
             assert_eq!(client.sql("SELECT 1").await, "1");
         }
-        *after_round = LIVE_BYTES.0.load(Relaxed);
+        *after_round = counting::live_bytes();
     }
     // The first round sets up what the process keeps.
     assert_eq!(live_bytes[1], live_bytes[2]);

@@ -1,5 +1,5 @@
-//! SQLite, patched so that any statement can be paused and stopped. Each file in `patches/` says what
-//! it changes.
+//! SQLite, patched so that any statement can be paused and stopped, and a connection is small. Each file
+//! in `patches/` says what it changes.
 //!
 //! A program that links this crate has the patched library in place of the stock one, under the same
 //! names, so `rusqlite` and `sqlite-vec` use it too. The linker takes all of ours, which comes first,
