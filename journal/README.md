@@ -18,6 +18,7 @@ When you add a file, add its line here.
 - [record-as-head](record-as-head.md): A database's record holds its hot pages, so that it wakes in one read.
 - [garbage](garbage.md): Noticing a missing record, and collecting what a dead node left.
 - [absence](absence.md): What "not found" proves, and noticing a record that is older than its log.
+- [garbled-reads](garbled-reads.md): One node's bad read is no verdict on the bucket: a peer confirms damage, and a seal's losses can be taken back.
 - [scans](scans.md): Reading ahead, for scans of more than the caches hold.
 - [bad-disk](bad-disk.md): Going on without a cache disk that hangs, and past a log that blocks.
 - [whole-databases](whole-databases.md): Delete, export, import and fork are each atomic.

@@ -133,10 +133,14 @@ impl Index {
     }
 }
 
-/// Whether these bytes are as long as their own index says. The records are not checked.
-pub fn is_whole(bundle: &[u8]) -> bool {
-    let reaches = |(_, place): &(Run, Range<u64>)| place.end <= bundle.len() as u64;
-    Index::decode(bundle).is_ok_and(|index| index.runs.last().is_none_or(reaches))
+/// Holds a whole bundle against all of its checksums.
+pub fn check(bundle: &Bytes) -> Result<(), Damage> {
+    Index::decode(bundle)?.runs.into_iter().try_for_each(|(run, place)| {
+        if place.end > bundle.len() as u64 {
+            return Err(Damage::Malformed);
+        }
+        run.records(bundle.slice(place.start as usize..place.end as usize)).map(drop)
+    })
 }
 
 /// Where a bundle's index ends.

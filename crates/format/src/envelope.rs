@@ -40,16 +40,24 @@ pub trait Stored: Serialize + DeserializeOwned {
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, Damage> {
-        let (covered, checksum) = bytes.split_last_chunk().ok_or(Damage::Malformed)?;
-        if crc32fast::hash(covered) != u32::from_le_bytes(*checksum) {
-            return Err(Damage::Checksum);
-        }
-        match covered.strip_prefix(&Self::KIND).ok_or(Damage::Misplaced)? {
+        match checked(bytes)?.strip_prefix(&Self::KIND).ok_or(Damage::Misplaced)? {
             [VERSION, body @ ..] => postcard::from_bytes(body).map_err(|_| Damage::Malformed),
             [version, ..] if *version > VERSION => Err(Damage::Newer(*version)),
             _ => Err(Damage::Malformed),
         }
     }
+}
+
+/// Whether these bytes are a structure of any kind whose checksum is right.
+pub fn is_intact(bytes: &[u8]) -> bool {
+    checked(bytes).is_ok()
+}
+
+/// All but the checksum, if that is right.
+fn checked(bytes: &[u8]) -> Result<&[u8], Damage> {
+    let (covered, checksum) = bytes.split_last_chunk().ok_or(Damage::Malformed)?;
+    let is_right = crc32fast::hash(covered) == u32::from_le_bytes(*checksum);
+    if is_right { Ok(covered) } else { Err(Damage::Checksum) }
 }
 
 /// The first fields of a structure, unchecked.

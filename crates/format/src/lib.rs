@@ -27,7 +27,7 @@ pub use crash::{
     SqlPrint,
 };
 pub use entity::{EntityRecord, MAX_INLINE_BYTES, RecordHead};
-pub use envelope::{Damage, Stored};
+pub use envelope::{Damage, Stored, is_intact};
 pub use ids::{Epoch, Slot, TermId, TxId};
 pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer, PART_BYTES, PartId};
 pub use name::{BadName, EntityName};

@@ -25,6 +25,7 @@ use crate::fleet::envelope::{self, Envelope, Reply};
 use crate::fleet::identity::Identities;
 use crate::fleet::messages::{Call, Ending, Message, Outcome, Pong, Sql, Work};
 use crate::fleet::roster::{Peer, Roster};
+use crate::fleet::witness;
 use crate::fleet::{membership, router};
 use crate::health::{self, Monitor};
 use crate::observe::{self, History, Metrics};
@@ -45,7 +46,7 @@ pub struct Node(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub config: Config,
     pub tasks: Tasks,
-    pub store: Store,
+    pub store: Arc<Store>,
     pub network: Arc<dyn Network>,
     pub disk: Arc<dyn Disk>,
     pub engine: Engine,
@@ -77,7 +78,7 @@ impl Node {
         let tasks = Tasks::new(world.host);
         let metrics = Arc::new(Metrics::new());
         let store = Store::new(world.bucket, tasks.clone(), metrics.clone(), &config);
-        let crashes = store.get(Purpose::Lease, keys::QUARANTINE, None);
+        let crashes = quarantine::read_stored(&store);
         let (fleet, crashes) = join(fleet_record(&store, &tasks), crashes).await;
         let fleet = fleet?;
         world.network.set_key(&blake3::derive_key("roost peer", &fleet.secret));
@@ -94,7 +95,7 @@ impl Node {
             lines: Lines::new(config.requests_per_round),
             config,
             tasks,
-            store,
+            store: Arc::new(store),
             network: world.network,
             roster: Roster::default(),
             identities: Identities::default(),
@@ -114,6 +115,7 @@ impl Node {
             damage_logged: Mutex::default(),
             draining: AtomicBool::new(false),
         });
+        node.store.set_witness(witness::peers_of(&node));
         quarantine::learn_stored(&node, crashes.as_ref());
         node.tasks.spawn(Lane::Log, quarantine::follow(node.clone()));
         node.tasks.spawn(Lane::Log, backlog::send_markers(node.clone()));
@@ -218,6 +220,7 @@ impl Node {
             Message::StillSealing(term) => {
                 Reply::of(&node.roster.note_sealer(term, node.tasks.now()))
             }
+            Message::Reread(excerpt) => Reply::of(&Box::pin(witness::answer(node, excerpt)).await),
             Message::TakeOver(term) => Reply::of(&health::take_over(node, term)),
             Message::Ping => {
                 dialling::note_ping(node, from);

@@ -12,6 +12,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use roost_format::{
@@ -188,6 +189,12 @@ pub(crate) fn learn(node: &Shared, news: Vec<Crash>) {
     }
 }
 
+/// An object that is damaged gets written over, so one that only arrived so must not be returned.
+pub(crate) async fn read_stored(store: &Store) -> Option<Object> {
+    let check = |bytes: &Bytes| CrashRecord::decode(bytes);
+    Some(store.get_checked(Purpose::Lease, keys::QUARANTINE, None, check).await?.0)
+}
+
 /// Takes in the bucket's object, and returns the crashes that it has. `None` if it is a newer
 /// node's, which must not be overwritten.
 pub(crate) fn learn_stored(node: &Shared, found: Option<&Object>) -> Option<Vec<Crash>> {
@@ -206,7 +213,7 @@ pub(crate) fn learn_stored(node: &Shared, found: Option<&Object>) -> Option<Vec<
 
 /// Returns once this node and the bucket know of the same crashes.
 async fn reconcile(node: &Shared, store: &Store) {
-    let mut found = store.get(Purpose::Lease, keys::QUARANTINE, None).await;
+    let mut found = read_stored(store).await;
     while let Some(stored) = learn_stored(node, found.as_ref()) {
         let crashes = node.quarantine.0.lock().crashes.all().to_vec();
         if crashes == stored {
@@ -215,7 +222,7 @@ async fn reconcile(node: &Shared, store: &Store) {
         let (bytes, when) = (CrashRecord { crashes }.encode(), Condition::of(found));
         match store.write(Purpose::Lease, keys::QUARANTINE, bytes, when).await {
             Written::Won(_) => return,
-            Written::Lost(instead) => found = instead,
+            Written::Lost(_) => found = read_stored(store).await,
         }
     }
 }

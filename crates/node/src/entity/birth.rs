@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use roost_format::{EntityName, EntityRecord, keys};
+use roost_format::{Damage, EntityName, EntityRecord, keys};
 
 use crate::node::Shared;
 use crate::store::{Purpose, Store};
@@ -13,7 +13,9 @@ use crate::term::Term;
 use crate::world::{Condition, Lane};
 
 pub(crate) async fn is_marked(store: &Store, why: Purpose, name: &EntityName) -> bool {
-    store.get(why, &keys::birth(name), None).await.is_some()
+    // A mark is empty, so anything else may be a proxy's page.
+    let check = |mark: &Bytes| if mark.is_empty() { Ok(()) } else { Err(Damage::Malformed) };
+    store.get_checked(why, &keys::birth(name), None, check).await.is_some()
 }
 
 /// The same, begun at once if the entity `looks_new`, which saves its creation a round trip.

@@ -56,10 +56,13 @@ impl Layer {
         let key = keys::layer(name, reference.id);
         let with_receipts = has_live_receipts(&reference, age);
         let end = if with_receipts { reference.head_bytes() } else { reference.index_bytes.into() };
-        let head = node.store.layer_range(Purpose::Claim, name, &reference, 0..end).await?;
-        let index = reference.index(&head).map_err(Damaged::at(&key))?;
-        let receipts = if with_receipts { reference.receipts(&head) } else { Ok(Vec::new()) };
-        let receipts = receipts.map_err(Damaged::at(&key))?;
+        let check = |head: &Bytes| {
+            let index = reference.index(head).map_err(Damaged::at(&key))?;
+            let receipts = if with_receipts { reference.receipts(head) } else { Ok(Vec::new()) };
+            Ok((index, receipts.map_err(Damaged::at(&key))?))
+        };
+        let (index, receipts) =
+            node.store.read_layer(Purpose::Claim, name, &reference, 0..end, check).await?;
         Ok((Self::new(node, name, reference, index), receipts))
     }
 
@@ -137,8 +140,11 @@ impl Layer {
             caches.block(key, self.fetch_on_miss(chunk)).await?
         };
         let span = Span::of_chunk(chunk, bytes);
-        let page = self.page_in(&span, position).inspect_err(|_| caches.forget_block(key))?;
-        Ok((page, Some(span)))
+        if let Ok(page) = self.page_in(&span, position) {
+            return Ok((page, Some(span)));
+        }
+        caches.forget_block(key);
+        Ok((Box::pin(self.fetch_alone(position)).await?, None))
     }
 
     /// Chunks that a request is about to read.
@@ -174,10 +180,12 @@ impl Layer {
         let pick = |span: Span| -> Result<Vec<_>, _> {
             positions.iter().map(|&position| self.page_in(&span, position)).collect()
         };
-        match self.chunk_from_disk(chunk, |span| pick(span).ok()).await {
-            Some(intact) => Ok(intact),
-            None => pick(self.fetch(chunk..chunk + 1, why).await?),
+        if let Some(intact) = self.chunk_from_disk(chunk, |span| pick(span).ok()).await {
+            return Ok(intact);
         }
+        let check = |bytes: &Bytes| pick(Span::of_chunk(chunk, bytes.clone()));
+        let place = self.place(chunk..chunk + 1);
+        self.node.store.read_layer(why, &self.name, &self.reference, place, check).await
     }
 
     /// Stretches of chunks, each fit for one read, that cover what is not on the disk and could be.
@@ -214,6 +222,16 @@ impl Layer {
         let place = self.place(chunks.clone());
         let bytes = self.node.store.layer_range(why, &self.name, &self.reference, place).await?;
         Ok(Span { chunks, bytes })
+    }
+
+    /// For a page that failed its checksum in a chunk, which may have been garbled on its way.
+    async fn fetch_alone(&self, position: usize) -> Result<PackedPage, Damaged> {
+        let place = self.index.place(position..position + 1);
+        let verify = |bytes: &Bytes| {
+            let verified = self.index.verify(position, bytes.clone());
+            verified.map_err(|damage| self.damaged(position, damage))
+        };
+        self.node.store.read_layer(Purpose::Claim, &self.name, &self.reference, place, verify).await
     }
 
     async fn fetch_on_miss(self: &Arc<Self>, chunk: usize) -> Result<Bytes, Damaged> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use roost_format::{Damage, EntityName, EntityRecord, PAGE_BYTES, PackedPage, TxId, keys};
 use tokio::sync::mpsc;
 
@@ -74,13 +74,8 @@ impl Snapshot {
             Answer::Snapshot(record) => record,
             other => return Err(refused(name, &other)),
         };
-        let reader = (node.clone(), name.clone());
-        let read = Arc::new(move |layer, place| {
-            let (node, name) = reader.clone();
-            async move { node.store.layer_range(Purpose::Upkeep, &name, &layer, place).await }
-                .boxed()
-        });
-        let opened = node.tasks.within(node.config.patience, StoredPages::open(&record, read));
+        let open = StoredPages::open(&record, node.store.clone(), Purpose::Upkeep);
+        let opened = node.tasks.within(node.config.patience, open);
         match opened.await.ok_or_else(stalled)? {
             Ok(pages) => Ok(Self { node: node.clone(), record, pages: Arc::new(pages) }),
             Err(damaged) => Err(explain(node.clone(), name.clone(), damaged).await),

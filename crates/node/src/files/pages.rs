@@ -12,16 +12,12 @@ use roost_format::{
 use rustc_hash::FxHashMap;
 
 use crate::request::Damaged;
-use crate::world::BoxFuture;
+use crate::store::{Purpose, Store};
 
 /// A stretch takes at most one read of each layer, of no more than this many pages.
 const STRETCH_PAGES: u32 = 512;
 const STRETCHES_AT_ONCE: usize = 4;
 const INDEXES_AT_ONCE: usize = 16;
-
-/// Reads some bytes of a layer.
-type ReadRange =
-    Arc<dyn Fn(LayerRef, Range<u64>) -> BoxFuture<'static, Result<Bytes, Damaged>> + Send + Sync>;
 
 /// These pages as they lie in a SQLite file.
 pub fn unpack_all(pages: &[PackedPage]) -> Result<Bytes, Damage> {
@@ -39,18 +35,26 @@ pub struct StoredPages {
     inline: FxHashMap<PageNo, PackedPage>,
     /// Newest first.
     layers: Vec<(LayerRef, LayerIndex)>,
-    read: ReadRange,
+    store: Arc<Store>,
+    why: Purpose,
 }
 
 impl StoredPages {
     /// Reads the layers' indexes. An entity that has no pages yet is given an empty database's one.
-    pub async fn open(record: &EntityRecord, read: ReadRange) -> Result<Self, Damaged> {
+    pub(crate) async fn open(
+        record: &EntityRecord,
+        store: Arc<Store>,
+        why: Purpose,
+    ) -> Result<Self, Damaged> {
         let open = |&layer: &LayerRef| {
-            let (key, read) = (keys::layer(&record.name, layer.id), read.clone());
+            let (key, store) = (keys::layer(&record.name, layer.id), store.clone());
             async move {
-                let head = read(layer, 0..layer.index_bytes.into()).await?;
-                let index = layer.index(&head).map_err(Damaged::at(&key))?;
-                Ok::<_, Damaged>((layer, index))
+                let check = |head: &Bytes| layer.index(head).map_err(Damaged::at(&key));
+                let head = 0..layer.index_bytes.into();
+                Ok::<_, Damaged>((
+                    layer,
+                    store.read_layer(why, &record.name, &layer, head, check).await?,
+                ))
             }
         };
         let opening: Vec<_> = record.layers.iter().map(open).collect();
@@ -62,7 +66,8 @@ impl StoredPages {
             name: record.name.clone(),
             inline: record.pages.iter().cloned().chain(blank).collect(),
             layers,
-            read,
+            store,
+            why,
         })
     }
 
@@ -92,18 +97,23 @@ impl StoredPages {
                 continue;
             };
             let span = index.place(*lowest..highest + 1);
-            let bytes = (self.read)(*layer, span.clone()).await?;
             let at =
                 |offset, damage| Damaged { key: keys::layer_at(&self.name, layer, offset), damage };
-            if bytes.len() as u64 != span.end - span.start {
-                return Err(at(span.start, Damage::Malformed));
-            }
-            for (position, page) in wanted {
-                let Range { start, end } = index.place(position..position + 1);
-                let packed =
-                    bytes.slice((start - span.start) as usize..(end - span.start) as usize);
-                *page = Some(index.verify(position, packed).map_err(|damage| at(start, damage))?);
-            }
+            let positions: Vec<_> = wanted.iter().map(|&(position, _)| position).collect();
+            let check = |bytes: &Bytes| -> Result<Vec<_>, _> {
+                if bytes.len() as u64 != span.end - span.start {
+                    return Err(at(span.start, Damage::Malformed));
+                }
+                let verify = |&position: &usize| {
+                    let Range { start, end } = index.place(position..position + 1);
+                    let within = (start - span.start) as usize..(end - span.start) as usize;
+                    index.verify(position, bytes.slice(within)).map_err(|damage| at(start, damage))
+                };
+                positions.iter().map(verify).collect()
+            };
+            let intact =
+                self.store.read_layer(self.why, &self.name, layer, span.clone(), check).await?;
+            wanted.into_iter().zip(intact).for_each(|((_, page), intact)| *page = Some(intact));
         }
         let whole: Option<_> = pages.into_iter().map(|(_, page)| page).collect();
         whole.ok_or_else(|| Damaged::at(&keys::entity(&self.name))(Damage::Malformed))

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::whole::{Answer, Whole};
 use crate::observe::Question;
 use crate::request::{Description, Failure};
-use crate::store::Trial;
+use crate::store::{Excerpt, Trial};
 use crate::world::Instant;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub(crate) enum Message {
     SecondOpinion { trials: Vec<Trial>, allowed: Duration },
     /// My seal of this term is slow for the bytes that it moves. A second sealer would slow it more.
     StillSealing(TermId),
+    /// What I read here failed its checksum. Answered with the fingerprint of what you read, if you can.
+    Reread(Excerpt),
     /// I have given up this term of mine. Seal it.
     TakeOver(TermId),
     /// Answered with a [`Pong`].

@@ -9,3 +9,4 @@ pub(crate) mod probe;
 pub(crate) mod roster;
 pub(crate) mod router;
 pub(crate) mod whole;
+pub(crate) mod witness;

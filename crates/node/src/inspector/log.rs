@@ -125,7 +125,11 @@ impl Inspector {
         let listed = self.store.list(WHY, &keys::log(term), None).await;
         let read = async |slot| {
             let key = record.key_of(slot);
-            let found = self.store.get(WHY, &key, None).await;
+            let found = self
+                .store
+                .get_checked(WHY, &key, None, bundle::check)
+                .await
+                .map(|(object, _)| object);
             if found.is_none() && listed.binary_search(&key).is_ok() {
                 return (slot, Bytes::new());
             }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use quick_cache::UnitWeighter;
 use roost_format::{
     Damage, EntityName, EntityRecord, LayerId, PAGE_BYTES, PackedPage, TermId, keys,
@@ -128,14 +128,9 @@ impl Inspector {
         &self,
         state: &StoredState,
     ) -> Result<BoxStream<'static, Result<Bytes, Damaged>>, Damaged> {
-        let reader = (self.store.clone(), state.record.name.clone());
-        let read = Arc::new(move |layer, place| {
-            let (store, name) = reader.clone();
-            async move { store.layer_range(WHY, &name, &layer, place).await }.boxed()
-        });
         let key = keys::entity(&state.record.name);
         let unpack = move |pages: Vec<PackedPage>| unpack_all(&pages).map_err(Damaged::at(&key));
-        let pages = Arc::new(StoredPages::open(&state.record, read).await?);
+        let pages = Arc::new(StoredPages::open(&state.record, self.store.clone(), WHY).await?);
         Ok(pages.stretches().and_then(move |pages| std::future::ready(unpack(pages))).boxed())
     }
 

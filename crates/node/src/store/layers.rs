@@ -7,6 +7,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use roost_format::{EntityName, LayerRef, NewLayer, keys};
 
+use super::confirm::Piece;
 use super::{Purpose, Store, Written};
 use crate::request::Damaged;
 use crate::world::Condition;
@@ -23,7 +24,29 @@ pub(crate) struct LayerWritten {
 }
 
 impl Store {
-    /// Some bytes of a layer that a record names.
+    /// What `check` makes of some bytes of a layer, once they pass it or are confirmed to be the bucket's.
+    pub async fn read_layer<T>(
+        &self,
+        why: Purpose,
+        name: &EntityName,
+        layer: &LayerRef,
+        place: Range<u64>,
+        check: impl Fn(&Bytes) -> Result<T, Damaged>,
+    ) -> Result<T, Damaged> {
+        let mut doubt = self.doubt(why);
+        loop {
+            let pieces = self.pieces(why, name, layer, place.clone()).await?;
+            let damaged = match check(&joined(&pieces)) {
+                Ok(checked) => return Ok(checked),
+                Err(damaged) => damaged,
+            };
+            if Box::pin(doubt.are_as_stored(&pieces)).await {
+                return Err(damaged);
+            }
+        }
+    }
+
+    /// Some bytes of a layer that a record names, unchecked.
     pub async fn layer_range(
         &self,
         why: Purpose,
@@ -31,12 +54,18 @@ impl Store {
         layer: &LayerRef,
         place: Range<u64>,
     ) -> Result<Bytes, Damaged> {
-        let read =
-            |(part, within)| async move { self.range(why, &keys::part(name, part), within).await };
-        Ok(match &try_join_all(layer.locate(place).map(read)).await?[..] {
-            [only] => only.clone(),
-            pieces => pieces.concat().into(),
-        })
+        Ok(joined(&self.pieces(why, name, layer, place).await?))
+    }
+
+    async fn pieces(
+        &self,
+        why: Purpose,
+        name: &EntityName,
+        layer: &LayerRef,
+        place: Range<u64>,
+    ) -> Result<Vec<Piece>, Damaged> {
+        let read = |(part, within)| self.piece(why, keys::part(name, part), within);
+        try_join_all(layer.locate(place).map(read)).await
     }
 
     /// Creates every part. They may land in any order, since no record names the layer until all have.
@@ -55,5 +84,12 @@ impl Store {
             is_taken: ended.iter().any(|(written, _)| matches!(written, Written::Lost(_))),
             was_repeated: ended.iter().any(|&(_, was_repeated)| was_repeated),
         }
+    }
+}
+
+fn joined(pieces: &[Piece]) -> Bytes {
+    match pieces {
+        [only] => only.bytes.clone(),
+        _ => pieces.iter().map(|piece| &piece.bytes[..]).collect::<Vec<_>>().concat().into(),
     }
 }

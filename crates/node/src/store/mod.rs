@@ -1,5 +1,6 @@
 //! The bucket as the rest of the node uses it: one budget, one way to retry, and one way to write.
 
+mod confirm;
 mod layers;
 mod pacer;
 mod purpose;
@@ -15,12 +16,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use roost_breaks::broken;
-use roost_format::{Damage, Stored};
+use roost_format::Damage;
 use roost_protocol::budget::Priority;
 use roost_protocol::health::Wait;
 use roost_protocol::latency::{Latency, SMALL_BYTES};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+pub(crate) use self::confirm::{Excerpt, Fingerprint, Witness};
 pub(crate) use self::layers::LayerWritten;
 use self::pacer::Pacer;
 pub(crate) use self::purpose::Purpose;
@@ -116,6 +118,7 @@ pub(crate) struct Store {
     bytes_in_flight: AtomicU64,
     /// Of any object. A trial needs one that the store takes for well formed.
     some_version: OnceLock<Version>,
+    witness: OnceLock<Witness>,
 }
 
 /// One operation's size, as the budget and the network see it.
@@ -149,6 +152,7 @@ impl Store {
             overdue: Overdue::default(),
             bytes_in_flight: AtomicU64::new(0),
             some_version: OnceLock::new(),
+            witness: OnceLock::new(),
         }
     }
 
@@ -200,7 +204,8 @@ impl Store {
         found.inspect(|found| _ = self.some_version.get_or_init(|| found.version.clone()))
     }
 
-    /// Part of an object that some record says is there.
+    /// Part of an object that some record says is there. If it fails a check, [`Self::read_range`]
+    /// tells whether that is damage.
     pub async fn range(
         &self,
         why: Purpose,
@@ -209,15 +214,6 @@ impl Store {
     ) -> Result<Bytes, Damaged> {
         let found = self.get(why, key, Some(range)).await;
         found.map(|object| object.bytes).ok_or_else(|| Damaged::at(key)(Damage::Missing))
-    }
-
-    pub async fn read<T: Stored>(
-        &self,
-        why: Purpose,
-        key: &str,
-    ) -> Result<Option<(T, Version)>, Damaged> {
-        let Some(object) = self.get(why, key, None).await else { return Ok(None) };
-        Ok(Some((T::decode(&object.bytes).map_err(Damaged::at(key))?, object.version)))
     }
 
     pub async fn list(&self, why: Purpose, prefix: &str, after: Option<&str>) -> Vec<String> {

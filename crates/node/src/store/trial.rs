@@ -2,16 +2,18 @@
 //! with a peer. [`roost_protocol::health`] says why.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_format::{Cell, EntityName, TermId, keys};
+use roost_format::{Cell, EntityName, TermId, bundle, keys};
 use roost_protocol::budget::Priority;
 use roost_protocol::health::{ALLOWED, MAX_TRIAL_BYTES, Wait};
 use serde::{Deserialize, Serialize};
 
-use super::{BYTES_PER_S, Purpose, Store};
+use super::{BYTES_PER_S, Fingerprint, Purpose, Store};
 use crate::observe::{Trip, Verb};
 use crate::world::{BucketError, Condition, Instant, Lane, Progress, Put};
 
@@ -26,23 +28,49 @@ pub(crate) struct Trial {
     is_write: bool,
     key: String,
     bytes: u64,
+    /// For a read whose replies were garbled. It is not enough that the trial gets one.
+    expected: Option<Expected>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Expected {
+    /// The whole object, which may have changed since, passes its own checksums.
+    Intact,
+    /// This part of an object that never changes is as a peer has read it.
+    Part(Range<u64>, Fingerprint),
+}
+
+impl Expected {
+    fn is_met_by(&self, bytes: &Bytes) -> bool {
+        match self {
+            Self::Intact => roost_format::is_intact(bytes) || bundle::check(bytes).is_ok(),
+            Self::Part(_, peers) => *peers == Fingerprint::of(Some(bytes)),
+        }
+    }
 }
 
 impl Trial {
     pub fn of_write(key: &str, wait: Wait) -> Self {
-        Self { is_write: true, key: key.to_owned(), bytes: wait.bytes.min(MAX_TRIAL_BYTES) }
+        Self {
+            is_write: true,
+            key: key.to_owned(),
+            bytes: wait.bytes.min(MAX_TRIAL_BYTES),
+            expected: None,
+        }
     }
 
     /// Like a wake's read, its claim, and a segment of `term`'s log.
     pub fn of_every_commit(term: TermId) -> Vec<Self> {
         let record = keys::entity(&"trial".parse().expect("a valid name"));
         let requests = [(false, record.clone()), (true, record), (true, keys::cell(term, Cell(0)))];
-        requests.map(|(is_write, key)| Self { is_write, key, bytes: USUAL_BYTES }).into()
+        requests
+            .map(|(is_write, key)| Self { is_write, key, bytes: USUAL_BYTES, expected: None })
+            .into()
     }
 
     fn of_read(key: &str, wait: Wait) -> Self {
         let bytes = if wait.bytes == 0 { MAX_TRIAL_BYTES } else { wait.bytes.min(MAX_TRIAL_BYTES) };
-        Self { is_write: false, key: key.to_owned(), bytes }
+        Self { is_write: false, key: key.to_owned(), bytes, expected: None }
     }
 
     pub fn upload_bytes(&self) -> u64 {
@@ -51,7 +79,15 @@ impl Trial {
 
     /// A write of this size, beside the same key.
     pub fn with_upload(&self, bytes: u64) -> Self {
-        Self { is_write: true, key: self.key.clone(), bytes }
+        Self { is_write: true, key: self.key.clone(), bytes, expected: None }
+    }
+
+    fn range(&self) -> Option<Range<u64>> {
+        match &self.expected {
+            None => Some(0..self.bytes),
+            Some(Expected::Intact) => None,
+            Some(Expected::Part(range, _)) => Some(range.clone()),
+        }
     }
 
     fn is_valid(&self) -> bool {
@@ -73,6 +109,14 @@ struct Entries {
 
 /// Lists a request as overdue until it is dropped.
 pub(super) struct Entry<'a>(&'a Overdue, u64);
+
+impl Entry<'_> {
+    pub fn expect(&self, expected: Expected) {
+        if let Some((_, Some(trial))) = self.0.0.lock().requests.get_mut(&self.1) {
+            trial.expected = Some(expected);
+        }
+    }
+}
 
 impl Drop for Entry<'_> {
     fn drop(&mut self) {
@@ -151,11 +195,14 @@ impl Store {
         let progress = Progress::default();
         let request = async {
             if !trial.is_write {
-                return self
-                    .bucket
-                    .download(Lane::Log, &trial.key, Some(0..trial.bytes), progress.clone())
-                    .await
-                    .map(drop);
+                let read =
+                    self.bucket.download(Lane::Log, &trial.key, trial.range(), progress.clone());
+                return match read.await?.zip(trial.expected.as_ref()) {
+                    Some((found, expected)) if !expected.is_met_by(&found.bytes) => {
+                        Err(BucketError::Failed("the reply is garbled".into()))
+                    }
+                    _ => Ok(()),
+                };
             }
             // A swap of an object that does not exist: the store takes the bytes, and then refuses.
             let (key, when) = (format!("{}~trial", trial.key), Condition::Matches(version.clone()));

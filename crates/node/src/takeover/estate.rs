@@ -135,14 +135,21 @@ impl Estates {
         let read = async |number| {
             let _turn = self.overflow_reads.acquire().await;
             let key = keys::overflow_object(term, number);
-            store.range(why, &key, 0..Overflow::OBJECT_BYTES as u64).await
+            store.piece(why, key, 0..Overflow::OBJECT_BYTES as u64).await
         };
         let numbers = pointer.overflow().map_or(0..0, Overflow::objects);
         let first_key = keys::overflow_object(term, numbers.start);
-        let reads: Vec<_> = numbers.map(&read).collect();
-        let objects: Vec<_> =
-            stream::iter(reads).buffered(OVERFLOW_READS / 2).try_collect().await?;
-        pointer.join(&objects).map_err(Damaged::at(&first_key))
+        let mut doubt = store.doubt(why);
+        loop {
+            let reads: Vec<_> = numbers.clone().map(&read).collect();
+            let pieces: Vec<_> =
+                stream::iter(reads).buffered(OVERFLOW_READS / 2).try_collect().await?;
+            let objects: Vec<_> = pieces.iter().map(|piece| piece.bytes.clone()).collect();
+            let joined = pointer.join(&objects);
+            if joined.is_ok() || doubt.are_as_stored(&pieces).await {
+                return joined.map_err(Damaged::at(&first_key));
+            }
+        }
     }
 
     /// The runs in `term`'s packs that `entity` may need. With `blocks`, neighbours share reads.
@@ -186,12 +193,17 @@ impl Estates {
             if !is_needed(run) {
                 continue;
             }
-            let key = keys::pack(pack.id);
-            let bytes = match blocks {
-                Some(blocks) => read_shared(store, blocks, why, pack.id, place, &piece).await?,
-                None => store.range(why, &key, place.clone()).await?,
+            let check = |bytes: &Bytes| run.records(bytes.clone());
+            let shared = match blocks {
+                Some(blocks) => {
+                    Some(read_shared(store, blocks, why, pack.id, place, &piece).await?)
+                }
+                None => None,
             };
-            records.extend(run.records(bytes).map_err(Damaged::at(&key))?);
+            records.extend(match shared.and_then(|bytes| check(&bytes).ok()) {
+                Some(intact) => intact,
+                None => store.read_range(why, &keys::pack(pack.id), place.clone(), check).await?,
+            });
         }
         Ok(records)
     }
@@ -209,8 +221,7 @@ pub(crate) async fn index_of(
     pack: &PackRef,
 ) -> Result<Index, Damaged> {
     let key = keys::pack(pack.id);
-    let head = store.range(why, &key, 0..pack.head_bytes).await?;
-    let index = Index::decode(&head).map_err(Damaged::at(&key))?;
+    let index = store.read_range(why, &key, 0..pack.head_bytes, |head| Index::decode(head)).await?;
     if index.label != Label::Pack(pack.id) {
         return Err(Damaged::at(&key)(Damage::Misplaced));
     }

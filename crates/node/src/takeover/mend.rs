@@ -79,6 +79,7 @@ async fn content_of(
     slot: Slot,
 ) -> Option<Bytes> {
     let key = sealed.key_of(slot);
+    // It needs no confirming: a read that fails its checksum only leaves the loss standing.
     let mut found = node.store.get(Purpose::Claim, &key, None).await?;
     while is_free(sealed.member.term, slot, Some(&found)) {
         if !mending.was_free(slot, &found.version.0) {

@@ -3,9 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::oneshot;
 use futures::future::join;
@@ -22,8 +20,6 @@ use crate::request::Damaged;
 use crate::store::{Purpose, Written};
 use crate::term::write_pack;
 use crate::world::{Condition, Instant, Object, Version};
-
-const READ_AGAIN: Duration = Duration::from_millis(250);
 
 /// What a holder need not read back from its own log.
 #[derive(Default)]
@@ -148,44 +144,31 @@ impl Taker<'_> {
         };
         loop {
             let when = match held {
-                Held::Content(content) if self.is_as_stored(&key, &content.bytes).await => {
-                    return content;
-                }
-                Held::Content(_) => {
-                    self.node.tasks.sleep_about(READ_AGAIN).await;
-                    held = self.read(slot, &key).await;
-                    continue;
-                }
+                Held::Content(content) => return content,
                 Held::Nothing(_) if broken!(NoSeal) => return seal(Version(String::new())),
                 Held::Nothing(when) => when,
             };
             held = match store.write(Purpose::Seal, &key, bundle::seal(), when).await {
                 Written::Won(version) => return seal(version),
+                Written::Lost(Some(full)) if bundle::check(&full.bytes).is_err() => {
+                    self.read(slot, &key).await
+                }
                 // The write of an earlier round may land first, and then the slot is still free.
                 Written::Lost(instead) => self.judge(slot, instead),
             };
         }
     }
 
-    /// A seal records damage for good, so it must be the object's and not the reply's. A proxy can cut
-    /// an object short or put a page in its place, but the reply to a range states its own length.
-    async fn is_as_stored(&self, key: &str, content: &Bytes) -> bool {
-        bundle::is_whole(content) || {
-            let and_one_more = Some(0..content.len() as u64 + 1);
-            let again = self.node.store.get(Purpose::Seal, key, and_one_more).await;
-            again.is_some_and(|again| again.bytes == content)
-        }
-    }
-
     async fn read(&self, slot: Slot, key: &str) -> Held {
-        let read =
-            async |range| self.judge(slot, self.node.store.get(Purpose::Seal, key, range).await);
-        if !self.is_used(slot)
-            && let nothing @ Held::Nothing(_) = read(Some(0..Label::BYTES)).await
-        {
-            return nothing;
+        let store = &self.node.store;
+        if !self.is_used(slot) {
+            let head = store.get(Purpose::Seal, key, Some(0..Label::BYTES)).await;
+            if let nothing @ Held::Nothing(_) = self.judge(slot, head) {
+                return nothing;
+            }
         }
-        read(None).await
+        let found = store.get_checked(Purpose::Seal, key, None, bundle::check).await;
+        self.judge(slot, found.map(|(object, _)| object))
     }
 
     fn judge(&self, slot: Slot, found: Option<Object>) -> Held {

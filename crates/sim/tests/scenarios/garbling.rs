@@ -1,16 +1,17 @@
 //! What one node read at one moment is no verdict on the bucket.
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use roost_format::{Ring, Stored, TermId, TermRecord, keys};
 use roost_node::Config;
 use roost_sim::check::Moment;
-use roost_sim::clients::Manner;
-use roost_sim::world::BucketFault::{Garbles, StallUnder};
-use roost_sim::world::Cut;
+use roost_sim::clients::{Effect, Manner};
+use roost_sim::world::BucketFault::{CachesBadCopies, CutsObjects, Garbles, StallUnder};
+use roost_sim::world::{Cut, Machine};
 
-use crate::stage::{ROW, Stage, config, name, play, seconds};
+use crate::stage::{ROW, Stage, config, name, play, seconds, sleepy};
 
 const DATABASES: usize = 6;
+const GARBLED: Machine = Machine(0);
 
 fn term_of_the_first(stage: &Stage) -> TermId {
     stage.audit.record(&name(0)).unwrap().owner.unwrap()
@@ -34,7 +35,7 @@ fn losses_that_a_seal_recorded_while_every_route_garbled_the_log_are_taken_back(
             let (owner, term) = (stage.owner(0), term_of_the_first(&stage));
             let _nothing_is_packed = stage.bucket.inject(Some(owner), StallUnder("packs/"));
             stage.keep_writing(DATABASES, seconds(2), Manner::DOGGED).await;
-            let garbling = stage.bucket.inject(None, Garbles("log/"));
+            let garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
             let sealed = stage.audit.next(Moment::SealFinished);
             stage.crash(owner);
             sealed.await;
@@ -58,7 +59,7 @@ fn what_a_deposed_owner_commits_in_a_slot_that_its_sealer_could_not_read_is_kept
         let cut = stage.network.split(&[owner], &stage.all_but(owner), Cut::Silent);
         let [held, unaware] =
             ["log/", "terms/"].map(|prefix| stage.bucket.inject(Some(owner), StallUnder(prefix)));
-        let garbling = stage.bucket.inject(None, Garbles("log/"));
+        let garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
         let sealed = stage.audit.next(Moment::SealFinished);
         let land_after_the_seal = async {
             sealed.await;
@@ -71,5 +72,93 @@ fn what_a_deposed_owner_commits_in_a_slot_that_its_sealer_could_not_read_is_kept
         drop((cut, unaware));
         stage.read_back(DATABASES).await;
         expect_a_whole_sweep(&stage, term).await;
+    });
+}
+
+fn expect_no_alarm(stage: &Stage) {
+    for machine in stage.running() {
+        assert_eq!(stage.metric(machine, "roost_damage_total"), 0.0);
+    }
+}
+
+/// These clients take `DAMAGED` for a broken promise.
+#[test]
+fn a_node_whose_reads_are_garbled_hands_over_once_and_reports_no_damage() {
+    for fault in [
+        Garbles(""),
+        Garbles("entities/"),
+        Garbles("layers/"),
+        CutsObjects(""),
+        CachesBadCopies("entities/"),
+    ] {
+        play(3, sleepy(), move |stage| async move {
+            let databases = || 0..2 * DATABASES;
+            join_all(databases().map(|it| stage.write(it, Effect::Blob { bytes: 300_000 }))).await;
+            join_all(databases().map(|it| stage.until_asleep(it))).await;
+            let in_force = stage.bucket.inject(Some(GARBLED), fault);
+            let via_a_peer = Manner { via: Some(Machine(1)), ..Manner::DOGGED };
+            for _ in 0..10 {
+                assert!(stage.write_all(2 * DATABASES, via_a_peer).await < seconds(15));
+                stage.sim.sleep(seconds(5)).await;
+            }
+            assert_eq!(stage.times(Moment::SealBegun), 1, "{fault:?}");
+            assert!(!stage.node(GARBLED).unwrap().is_ready());
+            drop(in_force);
+            assert!(stage.sim.eventually(seconds(20), || stage.has_settled()).await);
+            stage.read_back(2 * DATABASES).await;
+            expect_no_alarm(&stage);
+        });
+    }
+}
+
+#[test]
+fn a_failover_ends_though_one_survivors_reads_are_garbled() {
+    for prefix in ["log/", "packs/", "overflow/", "terms/", ""] {
+        for survivor in 0..2 {
+            play(3, config(), move |stage| async move {
+                let databases = || 0..3 * DATABASES;
+                stage.keep_writing(3 * DATABASES, seconds(5), Manner::DOGGED).await;
+                let large = Effect::Blob { bytes: 300_000 };
+                join_all(databases().map(|it| stage.write(it, large))).await;
+                let (owner, term) = (stage.owner(0), term_of_the_first(&stage));
+                let survivors = stage.all_but(owner);
+                let _garbling = stage.bucket.inject(Some(survivors[survivor]), Garbles(prefix));
+                stage.crash(owner);
+                let via_the_other = Manner { via: Some(survivors[1 - survivor]), ..Manner::DOGGED };
+                let longest = stage.write_all(3 * DATABASES, via_the_other).await;
+                assert!(longest < seconds(20), "{prefix}: {longest:?}");
+                assert_eq!(record_of(&stage, term).losses, []);
+                expect_no_alarm(&stage);
+            });
+        }
+    }
+}
+
+#[test]
+fn objects_that_every_route_cuts_short_are_waited_for() {
+    play(3, sleepy(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        join_all((0..DATABASES).map(|it| stage.until_asleep(it))).await;
+        let trouble = async {
+            let _cutting = stage.bucket.inject(None, CutsObjects(""));
+            stage.sim.sleep(seconds(30)).await;
+        };
+        join(trouble, stage.write_all(DATABASES, Manner::DOGGED)).await;
+        assert_eq!(stage.times(Moment::SealBegun), 0);
+        expect_no_alarm(&stage);
+    });
+}
+
+#[test]
+fn a_seal_waits_out_replies_that_every_route_garbles() {
+    play(2, config(), async |stage| {
+        stage.keep_writing(DATABASES, seconds(2), Manner::DOGGED).await;
+        let trouble = async {
+            let _garbling = stage.bucket.inject(None, Garbles("log/"));
+            stage.crash(stage.owner(0));
+            stage.sim.sleep(seconds(10)).await;
+        };
+        join(trouble, stage.write_all(DATABASES, Manner::DOGGED)).await;
+        expect_no_alarm(&stage);
     });
 }

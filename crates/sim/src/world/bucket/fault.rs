@@ -44,6 +44,8 @@ pub enum BucketFault {
     /// Every read under this prefix comes back with one bit flipped, as through a bad network card on
     /// a route with no TLS. It is the same bit each time, so reading again shows nothing.
     Garbles(&'static str),
+    /// A cache holds a copy of each object under this prefix with one bit flipped, and serves ranges from it.
+    CachesBadCopies(&'static str),
 }
 
 /// The requests that a fault picks out.

@@ -118,8 +118,8 @@ impl Bucket {
     }
 
     pub fn inject(&self, on: Option<Machine>, fault: BucketFault) -> InForce {
-        use BucketFault::{CutsObjects, DeniesKeys, Garbles};
-        if matches!(fault, DeniesKeys(_) | CutsObjects(_) | Garbles(_)) {
+        use BucketFault::{CachesBadCopies, CutsObjects, DeniesKeys, Garbles};
+        if matches!(fault, DeniesKeys(_) | CutsObjects(_) | Garbles(_) | CachesBadCopies(_)) {
             self.0.sim.expect_damage();
         }
         self.0.faults.add(&self.0.sim, Injected { on, fault, at: self.0.sim.now() })

@@ -109,7 +109,14 @@ impl world::Bucket for Port {
         let sent = self.send(Verb::Get, key, 0, progress, move |bucket| {
             let cuts = |it| matches!(it, BucketFault::CutsObjects(at) if wanted.starts_with(at));
             let is_cut = range.is_none() && bucket.has_fault(from, cuts);
-            let mut found = bucket.get(&wanted, range)?;
+            let caches =
+                |it| matches!(it, BucketFault::CachesBadCopies(at) if wanted.starts_with(at));
+            let mut found = if bucket.has_fault(from, caches) {
+                let whole = bucket.get(&wanted, None)?;
+                Object { bytes: with_a_bit_flipped(&whole.bytes), ..whole }.cut(range)
+            } else {
+                bucket.get(&wanted, range)?
+            };
             found.bytes.truncate(found.bytes.len() / if is_cut { 2 } else { 1 });
             let garbles = |it| matches!(it, BucketFault::Garbles(at) if wanted.starts_with(at));
             if bucket.has_fault(from, garbles) {
