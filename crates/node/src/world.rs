@@ -115,6 +115,11 @@ pub trait Bucket: Send + Sync {
 pub struct Progress(Arc<AtomicU64>);
 
 impl Progress {
+    /// The reply's head has arrived, which counts as one byte.
+    pub fn begin(&self) {
+        self.advance(1);
+    }
+
     pub fn advance(&self, bytes: u64) {
         self.0.fetch_add(bytes, Ordering::Relaxed);
     }

@@ -31,7 +31,7 @@ const ROOM_PARTS: usize = 32;
 /// What a seal could move in good time over a link like this node's. A link is taken to be narrow
 /// until a transfer has shown otherwise.
 pub(crate) fn movable_bytes(bytes_per_s: Option<f64>) -> usize {
-    MIN_TAIL_BYTES.max((bytes_per_s.unwrap_or(0.0) * TAIL_TRANSFER_S) as usize)
+    bytes_per_s.map_or(MIN_TAIL_BYTES, |rate| (rate * TAIL_TRANSFER_S) as usize)
 }
 
 /// `T` is the caller's tag on a commit, handed back when the commit may enter the log.
@@ -87,7 +87,7 @@ impl<T> Intake<T> {
     /// `bytes_per_s` is the speed of recent transfers.
     pub fn handle_packed(&mut self, bytes: usize, bytes_per_s: Option<f64>) -> Vec<(LogRecord, T)> {
         self.tail_bytes -= bytes;
-        self.limit_bytes = movable_bytes(bytes_per_s).min(MAX_TAIL_BYTES);
+        self.limit_bytes = movable_bytes(bytes_per_s).clamp(MIN_TAIL_BYTES, MAX_TAIL_BYTES);
         self.release()
     }
 

@@ -187,6 +187,7 @@ async fn read(
         }
     };
     let (meta, promised) = (found.meta.clone(), found.range.end - found.range.start);
+    progress.begin();
     let arriving = found.into_stream().inspect_ok(|chunk| progress.advance(chunk.len() as u64));
     let bytes = collect_bytes(arriving, Some(promised)).await.map_err(failed)?;
     if bytes.len() as u64 != promised {

@@ -339,9 +339,6 @@ impl Store {
         };
         let (mut pause, since) = (FIRST_PAUSE, self.tasks.now());
         let (mut error, mut _overdue, mut _turn) = (None, None, None);
-        // What a lease or a seal waits for, and is known to be small, always gets its copies.
-        let is_vital =
-            is_small && (why == Purpose::Lease || why == Purpose::Seal && cost.bytes > 0);
         loop {
             let patience = slow * copies.len() as u32;
             match self.while_moving(&progress, patience, copies.next()).await {
@@ -371,9 +368,11 @@ impl Store {
                 // At the back of a line that is seconds long, each refusal would add the whole wait again.
                 cost.pacer.spend_ahead(why.priority(), cost.requests).await;
                 copies.push(send());
+            } else if cost.is_queued(&progress) {
+                // A copy would only lengthen the queue.
             } else if copies.len() < if is_small { MAX_COPIES } else { 2 } {
                 hedge = hedge.or_else(|| self.hedges.try_acquire_many(cost.hedges()).ok());
-                if hedge.is_some() || is_vital {
+                if hedge.is_some() || is_small && why.lane() == Lane::Log {
                     // It joins no line, or the first copy's answer could come and not be seen.
                     cost.pacer.spend(Priority::Now, cost.requests).await;
                     copies.push(send());
@@ -439,7 +438,11 @@ impl Store {
             answer: Answer::Abandoned,
         };
         let limit = ATTEMPT_LIMIT + cost.longest_upload();
-        let result = self.while_moving(progress, limit, request).await;
+        let mut request = std::pin::pin!(request);
+        let mut result = self.while_moving(progress, limit, &mut request).await;
+        if result.is_none() && cost.is_queued(progress) {
+            result = self.while_moving(progress, limit * 2, request).await;
+        }
         let result = result.ok_or(BucketError::TimedOut)?;
         timing.answer = match &result {
             Ok(_) => Answer::Answered,
@@ -495,6 +498,12 @@ impl Cost<'_> {
 
     fn is_read(&self) -> bool {
         self.verb() == Verb::Get
+    }
+
+    /// A seal reads a hundred segments at once. One whose reply has begun and then pauses is waiting
+    /// behind the others. Should it really be lost, a second sealer steps in.
+    fn is_queued(&self, progress: &Progress) -> bool {
+        matches!(self.trip, Trip::For(Purpose::Seal, Verb::Get)) && progress.bytes() > 0
     }
 
     fn likely_bytes(&self) -> u64 {

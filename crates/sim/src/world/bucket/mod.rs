@@ -311,6 +311,7 @@ impl Shared {
         }
         let buffered = if direction == Direction::Up { SOCKET_BUFFER_BYTES } else { 0 };
         let transfer = self.links.begin(|| self.sim.now(), link, self.limits(from), bytes);
+        progress.begin();
         let mut unreported = bytes;
         while let (bytes_left @ 1.., time_left) = transfer.left(self.limits(from)) {
             progress.advance(unreported.saturating_sub(bytes_left) as u64);
