@@ -34,7 +34,7 @@ Every node knew of the hold, and closed its connection all the same. Such connec
 queries there, the application's own token is held on every database. This is among the [known gaps](../docs/guarantees.md#known-gaps).
 
 Smaller: a schema too large to load could be committed, after which its database answered only 429. HTTP/2 pings with no token
-each log a warning, which is still so. A request that was forwarded goes on after its client has gone, until its own 20 s are up.
+each logged a warning, until that library's warnings were switched off. A request that was forwarded goes on after its client has gone, until its own 20 s are up.
 
 ## What held
 

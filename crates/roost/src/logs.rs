@@ -44,7 +44,9 @@ pub fn to_stderr(format: Format) -> Log {
     let filter = EnvFilter::builder()
         .with_env_var("ROOST_LOG")
         .with_default_directive(LevelFilter::INFO.into())
-        .from_env_lossy();
+        .from_env_lossy()
+        // It warns of each stray frame, so anyone who can connect could fill the log.
+        .add_directive("h2=error".parse().expect("a valid directive"));
     let writer = log.clone();
     let logs = tracing_subscriber::fmt()
         .with_env_filter(filter)
