@@ -52,6 +52,9 @@ The other two of the three were [large tails](large-commits.md).
 Random faults on real processes showed one more. A node that started or thawed while its large writes were failing joined at once, and cost its new databases 5 to 6 s before it left
 again (2 runs of 5). Now every join begins with trials. They replaced an older check, a single small write.
 
+[The audit](gray-audit.md) showed two more. We had kept the trial of a request that merely hung to 16 KB, so as to add nothing to a full link, and so it passed on a route where only
+larger requests hung. It now has the full size, and a full link is told apart by the speed that transfers have had lately. And a node with no peer to ask could never be found unwell.
+
 We hoped to delete the older rule, "it answers, but its log is silent". It has to stay: it is twice as quick for a node that is cut off outright, and it is the only one that works when the log's own threads are stuck.
 
 ## Denied deletes

@@ -70,6 +70,33 @@ In the simulator, with 100 ms round trips and a bucket that refuses objects over
 (three seeds), with a record of 62 KB and parts of 31.5 and 23.8 MB. The seeds now draw the size of a part, from 100 KB to the real one. Of the first 2,000 storms, 840 named a layer in parts and 368 a spill, and none failed.
 Of 2,000 lasting seeds, 742 and 196 did; one failed, in a seal that was too slow, before any claim. It passes since seals were fitted to narrow links.
 
+## What the audit found
+
+The scenario above passed, and we took the matter for closed. [An auditor](gray-audit.md) then ran eight writers of 200 KB on real processes, and seals on a narrow bucket never ended at all.
+It was congestion collapse, with four causes that our scenario had been too kind to show.
+
+| cause | change |
+|---|---|
+| The tail's limit began at 64 MB, and fell only when a pack had landed. On a full link the first pack takes ten seconds. | It begins at 16 MB, and grows on evidence, as TCP's window does. |
+| Hedged copies were not counted, and were most of the tail. | They have their own allowance. |
+| After 3 s other nodes joined in as sealers, and each read everything again. | A sealer that is busy says so. That replaced a longer wait for a throttled bucket. |
+| A hundred reads each got too little of the link to show progress, so they were hedged, timed out together, and began again together. | A seal's read whose reply has begun is not hedged, and reads that time out go again eight at a time. |
+
+The longest time without a write, in seconds, in `tests/audit/gray.py`'s scenes of eight writers of 200 KB. The first column is the auditor's; the others are on quiet machines, one or two runs each.
+
+| | before | all but the rule for begun replies | all |
+|---|---|---|---|
+| 20 MB/s, one node killed | 20.2 | 5.4 | 5.4 |
+| 20 MB/s, all three killed | never back | 10.8 | 7.7 |
+| 10 MB/s, one | never back | 8.7 | 5.7, 6.1 |
+| 10 MB/s, all three | never back | **29.8** | 12.5, 12.8 |
+| 5 MB/s, one | never back | **29.4** | **20.4, 24.6** |
+| 5 MB/s, all three | never back | **54.8** | **22.9, 38.8** |
+
+**At 5 MB/s P5 is still missed.** Until its first large pack has landed, a node may put 16 MB of commits and 16 MB of copies in its tail, and the seal reads both and writes the first again.
+A lower start would cut hedging on lightly loaded nodes, whose packs are too small to measure a link by. The real cure is a seal that reads each segment's index first and then each commit once,
+which costs every ordinary failover a round trip. We have not built it.
+
 ## Left open
 
 - The large database's own claim still reads its commits and writes them again. Its debt is now capped at 256 MB on any size of node.
