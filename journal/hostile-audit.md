@@ -47,7 +47,7 @@ accepted and then searched and changed; 6,000 connections with no token; and 32,
 a shared thread ran for at most 0.06 s without a rest, against 11 s before, and each of 19 runaways ended in time. So did the scenes of quarantine, in which
 five senders ended 1, 2, 1, 1 and 1 nodes. The short form took 28 s on two cores.
 
-Two checks were changed on the way, each to follow the documents. A runaway may now end in 400 `SQLITE_INTERRUPT`, which is how an abandoned statement is reported.
+Two checks were changed on the way, each to follow the documents. For a while a runaway could end in 400, which was how an abandoned statement was reported. It now fails like any other, and that check is as strict as at first.
 And slow threads have 25 s to fall quiet, not 12, since a forwarded request may use its own 20. At 12 s the scene of hang-ups had failed.
 
 ## Wrong guesses

@@ -68,11 +68,7 @@ def acknowledged_writes_stay_and_no_others(record):
 
 @check("runaway", status=504)
 def runaways_are_answered_in_time(record):
-    """A statement that had to be abandoned fails its whole request."""
-    for one in record["runaway"]:
-        is_answer = one["status"] == 200 or (one["status"], one["result"]) == (400, "SQLITE_INTERRUPT")
-        if not is_answer or one["seconds"] > ANSWERED_WITHIN_S:
-            yield one
+    yield from (one for one in record["runaway"] if one["status"] != 200 or one["seconds"] > ANSWERED_WITHIN_S)
 
 
 @check("aftermath", still_running=1)
