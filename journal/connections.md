@@ -43,6 +43,44 @@ The text of SQL is still read in two places. `BEGIN TRANSACTION READONLY` is lib
 [its creation marker prefetched](slowest-commits.md), before there is a database to ask. Without that guess every creation waits a round trip longer. Asking a scratch
 connection would run a client's SQL on a second path, for a hint that can only cost its sender time.
 
+## Winning some of it back
+
+On three quiet 8-core machines, `dense` at an eighth of its size cost 312, 331 and 232 µs a request on `9353c57`, and 348, 382 and 265 on `3702ee4`. The largest node grew from about
+905 MB to 1,135. Many fixes lie between the two, so both were profiled side by side with `perf` (by the clock: the machine has no counters), once, at 0.06 of `dense`.
+
+| more than on `9353c57`, as a share of a node's CPU | |
+|---|---|
+| a connection that has left the processor's cache: its programs; the rest of it | 1%; about 1% |
+| compiling the same statements for each database | about 0.8% |
+| noting whose SQL runs | 0.4% |
+| asking each pool whether a connection has expired | 0.3% |
+| a peer's standing, vetting the bucket's replies and the disk's thread, together | 0.2% |
+
+Fuel, the log's intake and a download's progress did not show, and the 64 MiB stacks held 4 MB in all. The memory is the connections'. One that had run twelve statements like the lab's
+held 58 KB, by Valgrind: 25 of programs and registers, 8 of scratch pages, 6 of column names and 2 of an empty hash table. So [a patch](../crates/sqlite/patches/many-connections.patch)
+frees the scratch pages between requests, fits each program's block to its size and prefetches it, and starts the table small. SQLite no longer keeps the origins of columns, and a pool holds its first connection inline.
+
+| | `9353c57` | `da7f16d` | with these changes |
+|---|---|---|---|
+| CPU a request, µs | 363, 351, 353 | 382, 367, 371 | 372, 358, 365 |
+| largest node, MB | 486, 476, 481 | 570, 578, 574 | 554, 559, 548 |
+| engine alone: KiB for a database, less its changed pages | | 45 | 27 |
+| engine alone: CPU, s | | 13.2 | 12.3 (12.9 without the prefetch) |
+
+The nodes ran `dense` at 0.06 of its size (3 nodes, 1,200 active databases each) for 40 + 30 s in the `quick` profile, the three variants at once on the same twelve cores, with the machine's load at 40 to 60.
+The last row is the median of five runs of `commit_cost time 7500`. Its variants shared **one core** and took turns on it, and then differed by the same amount each time. On separate cores, noise hid the difference.
+
+So half of the extra CPU came back, and only **a fifth of the memory**. A busy machine also shows less of the loss than a quiet one (5% against 14%), perhaps because there even shared connections are cold.
+Later fixes took the CPU again: with these changes on `0ec61ef`, which counts the laps of SQLite's loops and more, a request cost 384, 394 and 335 µs against 366, 377 and 309 on `9353c57`, and the engine alone 3% more than above.
+
+A count inside the nodes found one connection for each open database, with 32 KB in 245 blocks, or 44 KB with their headers and the allocator's rounding. A node of the full `dense` has about 8,800. That puts it
+between 2,400 and 2,550 MB, **around its mark of 2,500**. This is an estimate: `dense` was not run in full.
+
+- **Closing idle connections after 10 s and not 30** saved 16, 17 and 7 MB of 552, and cost 8, 6 and -3 µs. It was not kept.
+- **Registering full-text search and the R-tree only when they are first named** would save about 9 KB of the 44. It was not built, since the modules also tell SQLite which tables a client may not write.
+
+With the patch, 1,600 seeds of [the fuzzer](#the-fuzzer) passed with freed memory overwritten, and 16 under Valgrind. `engine/tests/idle.rs` holds an idle connection to its size.
+
 ## Closing
 
 | | |
