@@ -39,7 +39,7 @@ On `a1df532`, 19 scenes in and around those families were played once more. 13 p
 
 - Every seal now ends, and nothing was lost. Three scenes of eight clients and 200 KB still miss P5: 26 s for one owner at 5 MB/s, and 23 and 45 s for the whole fleet at 10 and 5 MB/s.
 - The scenes of hung large requests pass, in 8 to 11 s, and so does the node that can neither dial nor read.
-- After garbled reads of the log the databases come back. But while replies are garbled, cut to a matching length or replaced by plain text, clients still get `DAMAGED`, and the alarm is false.
+- After garbled reads of the log the databases come back. But while replies are garbled, cut to a matching length or replaced by plain text, clients still get `DAMAGED`, and the alarm is false. That [has since been fixed](garbled-reads.md).
 
 ## The auditor's own mistakes
 
