@@ -19,8 +19,9 @@ use roost_format::{Damage, Stored};
 use roost_protocol::health::Wait;
 use serde::{Deserialize, Serialize};
 
+use super::retry::{FIRST_PAUSE, LONGEST_PAUSE};
 use super::trial::{Entry, Expected};
-use super::{FIRST_PAUSE, LONGEST_PAUSE, Purpose, Store};
+use super::{Purpose, Store};
 use crate::observe::Verb;
 use crate::request::Damaged;
 use crate::world::{BoxFuture, BucketError, Instant, Object, Version};

@@ -13,7 +13,8 @@ use roost_protocol::budget::Priority;
 use roost_protocol::health::{ALLOWED, MAX_TRIAL_BYTES, Wait};
 use serde::{Deserialize, Serialize};
 
-use super::{BYTES_PER_S, Fingerprint, Purpose, Store};
+use super::retry::BYTES_PER_S;
+use super::{Fingerprint, Purpose, Store};
 use crate::observe::{Trip, Verb};
 use crate::world::{BucketError, Condition, Instant, Lane, Progress, Put};
 
