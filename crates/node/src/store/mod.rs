@@ -80,6 +80,7 @@ pub(crate) struct Store {
     hedges: Semaphore,
     overdue: Overdue,
     bytes_in_flight: AtomicU64,
+    seal_bytes_in_flight: AtomicU64,
     /// Of any object. A trial needs one that the store takes for well formed.
     some_version: OnceLock<Version>,
     witness: OnceLock<Witness>,
@@ -106,6 +107,7 @@ impl Store {
             hedges: Semaphore::new(MAX_HEDGES as usize),
             overdue: Overdue::default(),
             bytes_in_flight: AtomicU64::new(0),
+            seal_bytes_in_flight: AtomicU64::new(0),
             some_version: OnceLock::new(),
             witness: OnceLock::new(),
         }
@@ -142,9 +144,9 @@ impl Store {
         self.latency.lock().bytes_per_s()
     }
 
-    /// Whether its requests are slow for a reason that another node's would be too.
-    pub fn is_busy(&self) -> bool {
-        self.is_throttled() || self.bytes_in_flight() >= HEDGE_BYTES
+    /// Whether this node's seals are slow for a reason that another node's would be too.
+    pub fn is_busy_sealing(&self) -> bool {
+        self.is_throttled() || self.seal_bytes_in_flight.load(Ordering::Relaxed) >= HEDGE_BYTES
     }
 
     pub fn is_throttled(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Seeing one request through: retries with backoff, hedged copies, and limits on time that go by
 //! progress and not by the clock alone.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -75,15 +75,9 @@ impl Store {
     where
         F: Future<Output = Result<T, BucketError>>,
     {
-        let hurry = if why.lane() == Lane::Background { UNHURRIED } else { Duration::ZERO };
         let _room = self.wait_for_turn(why, cost).await;
         let is_pressed = why == Purpose::Seal && !self.is_slow();
-        let bytes_per_s = BYTES_PER_S * if is_pressed { SEAL_HASTE } else { 1.0 };
-        let transfer = self.latency.lock().transfer_time(cost.bytes, bytes_per_s);
-        let mut slow = self.latency.lock().slow() + hurry + transfer;
-        if why == Purpose::Claim && cost.pacer.is_throttled() {
-            slow *= PATIENCE_WHEN_THROTTLED;
-        }
+        let slow = self.time_before_a_copy(why, cost, is_pressed);
         let progress = Progress::default();
         let send = || self.attempt(why.priority(), cost, &progress, request(progress.clone()));
         let mut copies: FuturesUnordered<_> = [send()].into_iter().collect();
@@ -144,6 +138,21 @@ impl Store {
         }
     }
 
+    fn time_before_a_copy(&self, why: Purpose, cost: Cost<'_>, is_pressed: bool) -> Duration {
+        let hurry = if why.lane() == Lane::Background { UNHURRIED } else { Duration::ZERO };
+        let bytes_per_s = BYTES_PER_S * if is_pressed { SEAL_HASTE } else { 1.0 };
+        let is_crowded = why == Purpose::Claim && cost.pacer.is_throttled();
+        let latency = self.latency.lock();
+        let slow = latency.slow() + hurry + latency.transfer_time(cost.bytes, bytes_per_s);
+        slow * if is_crowded { PATIENCE_WHEN_THROTTLED } else { 1 }
+    }
+
+    /// The counts of bytes in flight that a request belongs in.
+    fn in_flight(&self, cost: Cost<'_>) -> impl Iterator<Item = &AtomicU64> {
+        let is_a_seals = matches!(cost.trip, Trip::For(Purpose::Seal, _));
+        [&self.bytes_in_flight].into_iter().chain(is_a_seals.then_some(&self.seal_bytes_in_flight))
+    }
+
     /// `None` once `work` has gone for `limit` without progress.
     async fn while_moving<W: Future>(
         &self,
@@ -170,7 +179,9 @@ impl Store {
         progress: &Progress,
         request: impl Future<Output = Result<T, BucketError>>,
     ) -> Result<T, BucketError> {
-        self.bytes_in_flight.fetch_add(cost.likely_bytes(), Ordering::Relaxed);
+        for bytes in self.in_flight(cost) {
+            bytes.fetch_add(cost.likely_bytes(), Ordering::Relaxed);
+        }
         let mut timing = Timing {
             store: self,
             cost,
@@ -213,7 +224,9 @@ impl Drop for Timing<'_> {
     fn drop(&mut self) {
         let Self { store, cost, progress, sent, answer } = *self;
         let took = store.tasks.now() - sent;
-        store.bytes_in_flight.fetch_sub(cost.likely_bytes(), Ordering::Relaxed);
+        for bytes in store.in_flight(cost) {
+            bytes.fetch_sub(cost.likely_bytes(), Ordering::Relaxed);
+        }
         store.metrics.count_trip(cost.trip, cost.requests, answer, took);
         let is_refused = matches!(answer, Answer::Throttled | Answer::Failed);
         // A transfer that never ended says nothing of the link's speed.
