@@ -265,3 +265,39 @@ async fn a_node_does_not_start_in_a_fleet_of_a_newer_format() {
     );
     assert_eq!((objects.get(keys::FLEET).await, objects.keys("terms/").await), (before, terms));
 }
+
+/// The first owner dies with a commit that is larger than a part. Whether its checkpoint had stored
+/// that or the heir's claim spills it, the last node has only the parts to read it from.
+#[tokio::test]
+async fn a_layer_in_parts_outlives_two_owners_and_is_verified_and_deleted_whole() {
+    const FILL: &str = "CREATE TABLE blobs AS
+        WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 700)
+        SELECT randomblob(50000) AS bytes FROM n";
+    // To reach the end of a blob, SQLite reads all of its pages.
+    const ENDS: &str = "SELECT hex(substr(bytes, -8)) FROM blobs ORDER BY rowid";
+    let mut fleet = Fleet::start(3).await;
+    let acknowledged = fleet.db(0, "large").run(&[FILL, ENDS]).await;
+    assert_eq!(acknowledged.len(), 700);
+
+    let (owner, other) = fleet.owner_and_other("large").await;
+    fleet.kill_and_wipe(owner).await;
+    assert_eq!(fleet.db(other, "large").run(&[ENDS]).await, acknowledged);
+    fleet.start_node(owner).await;
+    let (heir, last) = fleet.owner_and_other("large").await;
+    fleet.kill_and_wipe(heir).await;
+    assert_eq!(fleet.db(last, "large").run(&[ENDS]).await, acknowledged);
+    fleet.roost(&["verify"]).await.ok();
+
+    let (objects, name) = (fleet.objects(), "large".parse().unwrap());
+    let record = EntityRecord::decode(&objects.get(&keys::entity(&name)).await.unwrap()).unwrap();
+    let parts: Vec<_> = record.layers[0].parts().map(|part| keys::part(&name, part)).collect();
+    assert_eq!(parts.len(), 2);
+    let saved = objects.get(&parts[1]).await;
+    objects.set(&parts[1], None).await;
+    assert_eq!(fleet.damaged_objects().await, parts[1..]);
+    objects.set(&parts[1], saved).await;
+
+    fleet.roost(&["delete", "large", &format!("--url=http://{}", fleet.address(last))]).await.ok();
+    let are_gone = async || !objects.keys("layers/").await.iter().any(|key| parts.contains(key));
+    until("both parts to go", are_gone).await;
+}
