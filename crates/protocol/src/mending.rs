@@ -59,7 +59,10 @@ impl<'a> Mending<'a> {
         let mut next = self.sealed.revised();
         next.losses.retain(|loss| !mended.contains(&loss.slot));
         next.seals.retain(|slot| !mended.contains(slot));
-        // A segment that can be read at last may show that an earlier one was removed.
+        // A segment that can be read at last may show that an earlier slot was not free.
+        for loss in next.losses.iter_mut().filter(|loss| self.tail.has_witnessed(loss.slot)) {
+            loss.version = None;
+        }
         for &slot in &next.seals {
             let removed = Loss { slot, entity: None, version: None };
             if self.tail.has_witnessed(slot) && !next.losses.contains(&removed) {
@@ -131,6 +134,13 @@ mod tests {
     fn a_mended_segment_can_reveal_that_another_was_removed() {
         let sealed = sealed(&[1], &[unreadable(2)]);
         assert_eq!(mend(&sealed, &[(2, segment(2, &[1]))]), Some((vec![1], vec![removed(1)])));
+    }
+
+    #[test]
+    fn a_slot_that_a_mended_segment_witnesses_can_no_longer_turn_out_free() {
+        let sealed = sealed(&[], &[1, 2].map(unreadable));
+        let contents = [(1, "noise".into()), (2, segment(2, &[1]))];
+        assert_eq!(mend(&sealed, &contents), Some((vec![], vec![removed(1)])));
     }
 
     #[test]

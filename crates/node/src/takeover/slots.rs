@@ -63,8 +63,9 @@ pub(super) async fn fence(
     }
     let mut record = TermRecord { seals: tail.seals(), losses: tail.losses(), ..sealing };
     for loss in &mut record.losses {
-        let is_unknown = loss.entity.is_none() && !record.seals.contains(&loss.slot);
-        loss.version = versions.get(&loss.slot).filter(|_| is_unknown).map(|it| it.0.clone());
+        // Otherwise it is known to have held a segment, and no seal there can ever make up for that.
+        let may_be_free = loss.entity.is_none() && !tail.has_witnessed(loss.slot);
+        loss.version = versions.get(&loss.slot).filter(|_| may_be_free).map(|it| it.0.clone());
     }
     record.packs.splice(..0, last_pack);
     Ok((record, newest_seen + tail.proof_outlasted()))

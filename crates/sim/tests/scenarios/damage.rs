@@ -222,6 +222,27 @@ fn segments_that_are_restored_after_the_seal_bring_their_database_back() {
 }
 
 #[test]
+fn a_seal_that_is_put_over_a_damaged_segment_does_not_take_its_loss_back() {
+    play(1, config(), async |stage| {
+        let before = stage.bucket.keys("log/");
+        stage.write(0, ROW).await;
+        let mut carriers = stage.bucket.keys("log/");
+        carriers.retain(|key| !before.contains(key));
+        let holds_a_commit =
+            |key: &String| !Index::decode(&stage.bucket.bytes(key)).unwrap().runs.is_empty();
+        carriers.retain(holds_a_commit);
+        stage.sim.sleep(seconds(1)).await;
+        let change_all =
+            |harm: Harm| carriers.iter().for_each(|key| stage.bucket.tamper(key, harm));
+        replace_the_node(&stage, || change_all(FLIP_FIRST)).await;
+        expect_only_the_first_to_stop(&stage, "log/").await;
+        change_all(|_| Some(roost_format::bundle::seal().into()));
+        stage.sim.sleep(seconds(10)).await;
+        expect_only_the_first_to_stop(&stage, "log/").await;
+    });
+}
+
+#[test]
 fn a_carried_copy_makes_up_for_a_damaged_or_missing_segment() {
     let harm_commit: Harm = |bytes| flip_commit_of(&name(0), bytes);
     for harm in [harm_commit, REMOVE] {
