@@ -295,6 +295,11 @@ impl<'a> Runner<'a> {
 
     /// Has the effects of a write that was stopped for its time.
     fn interrupt(&mut self) -> Error {
+        // They went with the abandoned connection. A client that was not told would next reach
+        // the permanent tables of the same names.
+        if self.trace.status == Status::LostTemp {
+            return temp_lost();
+        }
         if !self.connection.is_autocommit() {
             self.own("ROLLBACK");
             self.trace.status = Status::LostTransaction;
@@ -309,10 +314,7 @@ impl<'a> Runner<'a> {
         match (self.trace.status, kind) {
             (Status::Open, _) => Ok(()),
             (Status::Closed, _) => Err(stream_closed()),
-            (Status::LostTemp, _) => Err(Error::new(
-                "STREAM_EXPIRED",
-                "the stream's TEMP objects were lost to a failover or to idleness; make them again",
-            )),
+            (Status::LostTemp, _) => Err(temp_lost()),
             (Status::LostTransaction, Kind::Rollback) => Ok(()),
             (Status::LostTransaction, _) => {
                 if kind == Kind::Commit && has_compiled {
@@ -380,4 +382,10 @@ fn text<'a>(sql: &'a Sql, stored: &'a BTreeMap<i32, String>) -> Result<&'a str, 
 
 fn stream_closed() -> Error {
     Error::new("STREAM_CLOSED", "the stream was closed earlier in this pipeline")
+}
+
+fn temp_lost() -> Error {
+    let message = "the stream's TEMP objects were lost to a failover, to idleness, or with a \
+        statement that would not stop; make them again";
+    Error::new("STREAM_EXPIRED", message)
 }

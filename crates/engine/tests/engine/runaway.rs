@@ -268,6 +268,10 @@ async fn assert_abandoned(prepare: &[&str], attack: &str) {
     let results = client.send(&[script, json!({"type": "batch", "batch": {"steps": steps}})]).await;
     assert_eq!(outcome(&results[0]), stopped);
     assert_eq!(results[1]["response"]["result"]["step_errors"][1]["code"], stopped);
+
+    // TEMP objects go with the connection, and the client must not reach `main.t` unawares.
+    client.all_ok(&["CREATE TEMP TABLE t(x)"]).await;
+    assert_eq!(client.sql(attack).await, "STREAM_EXPIRED");
     assert_eq!(client.entity.fail_over().client().sql(count).await, "4");
 }
 
