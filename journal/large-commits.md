@@ -82,7 +82,7 @@ It was congestion collapse, with four causes that our scenario had been too kind
 | After 3 s other nodes joined in as sealers, and each read everything again. | A sealer that is busy says so. That replaced a longer wait for a throttled bucket. |
 | A hundred reads each got too little of the link to show progress, so they were hedged, timed out together, and began again together. | A seal's read whose reply has begun is not hedged, and reads that time out go again eight at a time. |
 
-The longest time without a write, in seconds, in `tests/audit/gray.py`'s scenes of eight writers of 200 KB. The first column is the auditor's; the others are on quiet machines, one or two runs each.
+The longest time without a write, in seconds, in `tests/audit/gray.py`'s scenes of eight writers of 200 KB. The first column is the auditor's; the others are on quiet machines, one to three runs each.
 
 | | before | all but the rule for begun replies | all |
 |---|---|---|---|
@@ -91,7 +91,7 @@ The longest time without a write, in seconds, in `tests/audit/gray.py`'s scenes 
 | 10 MB/s, one | never back | 8.7 | 5.7, 6.1 |
 | 10 MB/s, all three | never back | **29.8** | 12.5, 12.8 |
 | 5 MB/s, one | never back | **29.4** | **20.4, 24.6** |
-| 5 MB/s, all three | never back | **54.8** | **22.9, 38.8** |
+| 5 MB/s, all three | never back | **54.8** | **22.9, 38.8, 59.2** |
 
 **At 5 MB/s P5 is still missed.** Until its first large pack has landed, a node may put 16 MB of commits and 16 MB of copies in its tail, and the seal reads both and writes the first again.
 A lower start would cut hedging on lightly loaded nodes, whose packs are too small to measure a link by. The real cure is a seal that reads each segment's index first and then each commit once,
