@@ -19,6 +19,7 @@ use rustc_hash::FxHashSet;
 use crate::Instant;
 use crate::health::Wait;
 use crate::intake::movable_bytes;
+use crate::latency::Latency;
 
 /// The owner never uses a slot more than this far past the newest that it knows has landed, so a
 /// sealer knows when it has taken every slot that could still be used.
@@ -51,6 +52,8 @@ const COPY_BYTES_IN_FLIGHT: usize = 4 << 20;
 const QUICK_GAP: Duration = Duration::from_millis(25);
 /// The limit on a bucket that is slow, which may be for want of bandwidth that a failover will need.
 const COPY_BYTES_WHEN_SLOW: usize = 1 << 20;
+/// On a full link copies gain nothing, and a seal would have to read them all again.
+const TAIL_COPY_BYTES_WHEN_CONGESTED: usize = 2 << 20;
 /// A write that has taken this long is taken for lost, and counts against that limit no more.
 const GIVEN_UP: Duration = Duration::from_secs(3);
 const SEGMENT_BYTES: usize = 4 << 20;
@@ -284,9 +287,12 @@ impl<T> Log<T> {
         }
     }
 
-    /// `bytes_per_s` is the speed of recent transfers.
-    pub fn set_bandwidth(&mut self, bytes_per_s: Option<f64>) {
-        self.max_tail_copy_bytes = movable_bytes(bytes_per_s);
+    /// Takes note of how the bucket has been doing lately.
+    pub fn set_link(&mut self, link: &Latency) {
+        self.max_tail_copy_bytes = match link.is_congested() {
+            true => TAIL_COPY_BYTES_WHEN_CONGESTED,
+            false => movable_bytes(link.bytes_per_s()),
+        };
     }
 
     /// The slots that may be used before the floor has to move.

@@ -139,9 +139,9 @@ impl Store {
         self.latency.lock().slow() > SLOW_BUCKET
     }
 
-    /// What one large transfer has been getting.
-    pub fn bytes_per_s(&self) -> Option<f64> {
-        self.latency.lock().bytes_per_s()
+    /// How the bucket has been doing lately.
+    pub fn link(&self) -> Latency {
+        *self.latency.lock()
     }
 
     /// Whether this node's seals are slow for a reason that another node's would be too.

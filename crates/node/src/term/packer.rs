@@ -91,7 +91,7 @@ pub(super) async fn roll_packs(term: Arc<Term>) {
         // After the needless commits were dropped, so that it covers every checkpoint that made them so.
         term.lease.amend(|record| term.serials.lock().publish_in(record));
         term.lease.publish(|record| (record.packs, record.floor) = (references, floor)).await;
-        term.log.handle_published(floor, term.node.store.bytes_per_s());
+        term.log.handle_published(floor, term.node.store.link().bytes_per_s());
         *term.packs.lock() = Series { written: packs_written, needed };
     }
 }

@@ -173,7 +173,6 @@ impl Shipper {
         let packed = {
             let mut state = self.state.lock();
             state.log.handle_published(floor, self.tasks.now());
-            state.log.set_bandwidth(bytes_per_s);
             std::mem::take(&mut state.unpublished)
         };
         let bytes = packed.iter().map(|(record, _)| record.stored_bytes()).sum();
@@ -233,10 +232,11 @@ pub(super) async fn ship(term: Arc<Term>) {
     let (shipper, tasks) = (&term.log, &term.tasks);
     loop {
         let (gap, now) = (term.node.store.segment_gap(), tasks.now());
-        let is_slow = term.node.store.is_slow();
+        let (is_slow, link) = (term.node.store.is_slow(), term.node.store.link());
         let step = {
             let mut state = shipper.state.lock();
             state.log.set_bucket_is_slow(is_slow);
+            state.log.set_link(&link);
             let step = state.log.poll(now, gap);
             state.idle = matches!(step, Step::Idle(_));
             step
