@@ -258,7 +258,8 @@ impl Store {
 
     fn cost(&self, trip: Trip, requests: usize, bytes: u64) -> Cost<'_> {
         let is_read = matches!(trip, Trip::For(_, Verb::Get));
-        Cost { trip, pacer: if is_read { &self.reads } else { &self.writes }, requests, bytes }
+        let pacer = if is_read { &self.reads } else { &self.writes };
+        Cost { trip, pacer, requests, bytes, timeouts: 0 }
     }
 
     /// Waits for the budget, and then for room among the requests of its kind that are in flight.

@@ -44,7 +44,10 @@ const UNHURRIED: Duration = Duration::from_millis(1500);
 /// down after the route has healed. It must leave time for a wake within the 20 s that P5 allows.
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(10);
 /// An upload shows no progress until it ends, so it also has the time that it needs at this speed.
+/// That time doubles whenever it runs out. With a fixed limit, uploads that share a link too narrow
+/// for them would all be started over for ever.
 const SLOWEST_UPLOAD_BYTES_PER_S: f64 = 200e3;
+const MAX_DOUBLINGS: u32 = 4;
 /// Transfers are expected to be no faster than this, and slower if they have been lately.
 pub(super) const BYTES_PER_S: f64 = 4e6;
 /// A whole failover waits for the last pack, so on a quick bucket that is expected to go this much faster.
@@ -59,6 +62,8 @@ pub(super) struct Cost<'a> {
     pub pacer: &'a Pacer,
     pub requests: usize,
     pub bytes: u64,
+    /// How many earlier attempts have run out of time.
+    pub timeouts: u32,
 }
 
 impl Store {
@@ -69,23 +74,23 @@ impl Store {
         &self,
         why: Purpose,
         key: &str,
-        cost: Cost<'_>,
+        mut cost: Cost<'_>,
         request: impl Fn(Progress) -> F,
     ) -> T
     where
         F: Future<Output = Result<T, BucketError>>,
     {
         let _room = self.wait_for_turn(why, cost).await;
-        let is_pressed = why == Purpose::Seal && !self.is_slow();
+        let is_pressed = why == Purpose::Seal && !self.is_slow() && !self.link().is_congested();
         let slow = self.time_before_a_copy(why, cost, is_pressed);
         let progress = Progress::default();
-        let send = || self.attempt(why.priority(), cost, &progress, request(progress.clone()));
-        let mut copies: FuturesUnordered<_> = [send()].into_iter().collect();
+        let send = |cost| self.attempt(why.priority(), cost, &progress, request(progress.clone()));
+        let mut copies: FuturesUnordered<_> = [send(cost)].into_iter().collect();
         let is_read = cost.is_read();
         // A later copy of a write mostly finds that the slow one has landed, and needs a read as well.
         if is_pressed && !is_read && cost.bytes <= SENT_TWICE_BYTES && !self.writes.is_throttled() {
             cost.pacer.spend(Priority::Now, cost.requests).await;
-            copies.push(send());
+            copies.push(send(cost));
         }
         let (mut hedge, is_small) = (None, cost.hedges() == 1);
         let longest_pause = match why {
@@ -102,6 +107,7 @@ impl Store {
                 Some(Some(Ok(answer))) => return answer,
                 Some(failed) => {
                     error = failed.and_then(Result::err);
+                    cost.timeouts += u32::from(matches!(error, Some(BucketError::TimedOut)));
                     self.tasks.sleep_about(pause).await;
                     pause = (pause * 2).min(longest_pause);
                 }
@@ -124,7 +130,7 @@ impl Store {
             if copies.is_empty() {
                 // At the back of a line that is seconds long, each refusal would add the whole wait again.
                 cost.pacer.spend_ahead(why.priority(), cost.requests).await;
-                copies.push(send());
+                copies.push(send(cost));
             } else if cost.is_queued(&progress) {
                 // A copy would only lengthen the queue.
             } else if copies.len() < if is_small { MAX_COPIES } else { 2 } {
@@ -132,7 +138,7 @@ impl Store {
                 if hedge.is_some() || is_small && why.lane() == Lane::Log {
                     // It joins no line, or the first copy's answer could come and not be seen.
                     cost.pacer.spend(Priority::Now, cost.requests).await;
-                    copies.push(send());
+                    copies.push(send(cost));
                 }
             }
         }
@@ -266,6 +272,7 @@ impl Cost<'_> {
 
     fn longest_upload(&self) -> Duration {
         let sent = if self.is_read() { 0 } else { self.bytes };
-        Duration::from_secs_f64(sent as f64 / SLOWEST_UPLOAD_BYTES_PER_S)
+        let at_first = Duration::from_secs_f64(sent as f64 / SLOWEST_UPLOAD_BYTES_PER_S);
+        at_first * (1 << self.timeouts.min(MAX_DOUBLINGS))
     }
 }
