@@ -82,9 +82,11 @@ pub(crate) async fn monitor(node: Arc<Shared>) {
             let telling = node.health.state.lock().trial.clone();
             match telling.or_else(|| choose_trial(&node)) {
                 Some(trial) => {
+                    let bytes = trial.upload_bytes();
+                    let transfer_time = node.store.transfer_time(bytes);
+                    let gap = node.health.state.lock().health.gap(bytes, transfer_time);
                     // Less half a tick, since a timer may be a little early or late.
-                    next_round = now
-                        + (node.health.state.lock().health.gap(trial.upload_bytes()) - ROUND / 2);
+                    next_round = now + (gap - ROUND / 2);
                     node.tasks.spawn(Lane::Log, play_round(node.clone(), trial));
                 }
                 None => record(&node, Round::Passed, None, None),

@@ -109,10 +109,14 @@ impl Health {
         self.is_clear() && self.both_failed_at.is_some_and(|at| now - at < EXCUSED_FOR)
     }
 
-    /// The time from a round with a trial of this size to the next.
-    pub fn gap(&self, trial_bytes: u64) -> Duration {
+    /// The time from a round to the next, given its trial's size and the time that those bytes take.
+    ///
+    /// With no evidence against this node, trials do not overlap for their size. On a link that is
+    /// full for everyone they would pile up, and starve the very requests that they were made for.
+    pub fn gap(&self, trial_bytes: u64, transfer_time: Duration) -> Duration {
         let gap = if (1..LIMIT).contains(&self.sum) { ROUND } else { SETTLED_ROUND };
-        gap.mul_f64(1.0 + trial_bytes as f64 / MAX_TRIAL_BYTES as f64)
+        let gap = gap.mul_f64(1.0 + trial_bytes as f64 / MAX_TRIAL_BYTES as f64);
+        if self.is_clear() { gap.max(transfer_time) } else { gap }
     }
 }
 
@@ -121,6 +125,14 @@ mod tests {
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
+
+    #[test]
+    fn slow_trials_overlap_only_while_there_is_evidence_against_the_node() {
+        let (mut health, transfer_time) = (Health::default(), Duration::from_secs(10));
+        assert_eq!(health.gap(MAX_TRIAL_BYTES, transfer_time), transfer_time);
+        health.sum = 1;
+        assert_eq!(health.gap(MAX_TRIAL_BYTES, transfer_time), 2 * ROUND);
+    }
 
     /// The first of `rounds` after which the node is unwell, if so many in a hundred requests fail.
     fn convicted_at(own_failures: u64, peer_failures: u64, rounds: u64) -> Option<u64> {

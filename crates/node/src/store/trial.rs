@@ -176,15 +176,16 @@ impl Store {
     }
 
     pub fn is_overdue(&self, wait: Wait) -> bool {
-        wait.is_overdue(
-            self.tasks.now(),
-            self.latency.lock().transfer_time(wait.bytes, BYTES_PER_S),
-        )
+        wait.is_overdue(self.tasks.now(), self.transfer_time(wait.bytes))
     }
 
-    /// How long this node's trial may take, by the speed that its transfers have had lately.
+    /// By the speed that this node's transfers have had lately.
+    pub fn transfer_time(&self, bytes: u64) -> Duration {
+        self.latency.lock().transfer_time(bytes, BYTES_PER_S)
+    }
+
     pub fn allowed_for(&self, trial: &Trial) -> Duration {
-        ALLOWED + self.latency.lock().transfer_time(trial.bytes, BYTES_PER_S)
+        ALLOWED + self.transfer_time(trial.bytes)
     }
 
     /// Whether the store itself answers the trial in the time `allowed`. It is made once, on the
