@@ -47,6 +47,10 @@ impl Monitor {
         self.state.lock().health.is_clear()
     }
 
+    pub fn is_unwell(&self) -> bool {
+        self.state.lock().health.is_unwell()
+    }
+
     pub fn is_excused(&self, now: Instant) -> bool {
         self.state.lock().health.is_excused(now)
     }

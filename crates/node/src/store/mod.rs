@@ -146,7 +146,11 @@ impl Store {
 
     /// Whether this node's seals are slow for a reason that another node's would be too.
     pub fn is_busy_sealing(&self) -> bool {
-        self.is_throttled() || self.seal_bytes_in_flight.load(Ordering::Relaxed) >= HEDGE_BYTES
+        let in_flight = self.seal_bytes_in_flight.load(Ordering::Relaxed);
+        // The size of a read is not known beforehand, so on a full link even a few may take long.
+        self.is_throttled()
+            || in_flight >= HEDGE_BYTES
+            || in_flight > 0 && self.link().is_congested()
     }
 
     pub fn is_throttled(&self) -> bool {

@@ -95,7 +95,7 @@ pub(crate) async fn seal(node: &Arc<Shared>, term: TermId, reason: Reason, leads
 async fn report_progress(node: &Arc<Shared>, term: TermId) {
     loop {
         node.tasks.sleep(SEAL_TIME * 2 / 3).await;
-        if node.store.is_busy_sealing() && node.health.is_clear() {
+        if node.store.is_busy_sealing() && !node.health.is_unwell() {
             say_still_sealing(node, term);
         }
     }
