@@ -12,9 +12,12 @@ What remains is one test in the fleet's `stored_data.rs`, since no real process 
 - A segment was overwritten with noise, and after the seal a neighbouring cell, which held a seal, was copied over it.
 
 Mending took a seal in an unreadable slot to mean that the slot had been free. It read only the lost slots, so it did not know that a later segment had witnessed this one.
+Now such a loss is never taken back.
 
 **A stream could lose its TEMP tables without being told.** A request whose only statement was abandoned got `SQLITE_INTERRUPT`, like any that runs out of time.
-The next got no `STREAM_EXPIRED`, and a `DELETE` that was meant for a TEMP table emptied the main table of that name.
+The next got no `STREAM_EXPIRED`, and a `DELETE` that was meant for a TEMP table emptied the main table of that name. Now the stream is told.
+
+Both fixes have tests. The auditor's own scripts were not run on them.
 
 **The tests' "stock" SQLite is the patched one,** because a program that links the patched library has it under the same names. So `differential.rs` checks the engine, and not the patches.
 

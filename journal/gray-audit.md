@@ -41,6 +41,8 @@ On `a1df532`, 19 scenes in and around those families were played once more. 13 p
 - The scenes of hung large requests pass, in 8 to 11 s, and so does the node that can neither dial nor read.
 - After garbled reads of the log the databases come back. But while replies are garbled, cut to a matching length or replaced by plain text, clients still get `DAMAGED`, and the alarm is false. That [has since been fixed](garbled-reads.md).
 
+On `d453456` all 214 scenes were played once, and 213 passed. The other is the whole fleet at 5 MB/s, which [still breaks P5](large-commits.md#a-second-collapse-of-uploads).
+
 ## The auditor's own mistakes
 
 - The first proxy did not tell the bucket when a node abandoned a request, so a narrow bucket went on sending it, and every scene of large commits collapsed. Those scenes now have no proxy.

@@ -93,9 +93,28 @@ The longest time without a write, in seconds, in `tests/audit/gray.py`'s scenes 
 | 5 MB/s, one | never back | **29.4** | **20.4, 24.6** |
 | 5 MB/s, all three | never back | **54.8** | **22.9, 38.8, 59.2** |
 
-**At 5 MB/s P5 is still missed.** Until its first large pack has landed, a node may put 16 MB of commits and 16 MB of copies in its tail, and the seal reads both and writes the first again.
-A lower start would cut hedging on lightly loaded nodes, whose packs are too small to measure a link by. The real cure is a seal that reads each segment's index first and then each commit once,
-which costs every ordinary failover a round trip. We have not built it.
+## A second collapse, of uploads
+
+At 5 MB/s a node could put 16 MB of commits and 16 MB of copies in its tail before it knew its link, and the seal read both. So the log now stops hedging on a *congested* link:
+one where eight transfers in a row have been slower than 4 MB/s. That helped with one dead node. With three, one run in six **never ended**, which the three runs above had been too few to show.
+
+Its logs showed five sealers for three terms, each writing a pack of a few megabytes twice over. Each upload got less than the 200 KB/s that its time limit allowed for, and all began again for ever.
+We guessed that a limit which doubles would be enough, and it was not. The health trials were the larger load: 2 MB from each node every 2 s, and as much from the peer that it asked,
+is 6 MB/s on a link of 5. Whatever measures a link must slow down with it.
+
+The longest wait by P5's clock, in seconds, at 5 MB/s on quiet machines. Each row includes those above it.
+
+| | one node killed | all three killed |
+|---|---|---|
+| The log stops hedging when congested. | 14 to 21 (5 runs) | 34 to 117, and one of 6 never |
+| An upload's time doubles whenever it runs out, and a congested sealer sends none twice from the start. | 7 to 15 (5 runs) | 24 to 58, and one of 12 was still down after 190 |
+| A node with no evidence against it makes one large trial at a time. | | 29 to 98 (22 runs) |
+| A sealer goes on saying that it is busy until it is unwell, and not only while it is clear; and on a congested link, while any request is in flight. | | **17 to 41**, median 28 (22 runs) |
+
+The first row has a cost. At 10 MB/s with all three killed, the wait went from 12.5 and 12.8 s to 18 and 27, and was 13 to 19 after the second row. We have not found out why.
+
+**With all three killed at 5 MB/s, P5 is still broken,** in 19 runs of 22. Nothing is lost. Most of those runs now have one sealer for each term, so what is left is the bytes that a seal moves:
+it reads the whole tail, and writes its commits again as a pack. The cure is a seal that moves less, such as one that reads each segment's index and leaves the commits where they are. We have not built it.
 
 ## Left open
 
