@@ -15,13 +15,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
-use roost_format::{Damage, Stored};
+use roost_format::{Damage, Stored, is_intact};
 use roost_protocol::health::Wait;
 use serde::{Deserialize, Serialize};
 
 use super::retry::{FIRST_PAUSE, LONGEST_PAUSE};
 use super::trial::{Entry, Expected};
-use super::{Purpose, Store};
+use super::{Purpose, Store, Written};
 use crate::observe::Verb;
 use crate::request::Damaged;
 use crate::world::{BoxFuture, BucketError, Instant, Object, Version};
@@ -146,6 +146,16 @@ impl Store {
             if Box::pin(doubt.is_as_stored(key, range.clone(), &found.bytes)).await {
                 return Some((found, Err(damage)));
             }
+        }
+    }
+
+    /// The outcome of a record's write that was refused, when what was read in its place failed its
+    /// checksum. That may have been our own record, garbled on the way back.
+    pub(super) async fn confirm_loss(&self, why: Purpose, key: &str, ours: &Bytes) -> Written {
+        let check = |bytes: &Bytes| is_intact(bytes).then_some(()).ok_or(Damage::Checksum);
+        match self.get_checked(why, key, None, check).await.map(|(found, _)| found) {
+            Some(found) if found.bytes == ours => Written::Won(found.version),
+            found => Written::Lost(found),
         }
     }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_breaks::broken;
-use roost_format::Damage;
+use roost_format::{Damage, is_intact};
 use roost_protocol::budget::Priority;
 use roost_protocol::latency::Latency;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -225,7 +225,13 @@ impl Store {
             copies.fetch_add(1, Ordering::Relaxed);
             self.write_once(why.lane(), key, &bytes, &when, progress)
         };
-        (self.persist(why, key, cost, send).await, copies.into_inner() > 1)
+        let written = match self.persist(why, key, cost, send).await {
+            Written::Lost(Some(found)) if is_intact(&bytes) && !is_intact(&found.bytes) => {
+                Box::pin(self.confirm_loss(why, key, &bytes)).await
+            }
+            written => written,
+        };
+        (written, copies.into_inner() > 1)
     }
 
     /// One attempt at a slot of our own log, where later segments make up for a failure.

@@ -5,7 +5,9 @@ use roost_format::{Ring, Stored, TermId, TermRecord, keys};
 use roost_node::Config;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::BucketFault::{CachesBadCopies, CutsObjects, Garbles, StallUnder};
+use roost_sim::world::BucketFault::{
+    CachesBadCopies, CutsObjects, Garbles, LateWrites, StallUnder,
+};
 use roost_sim::world::{Cut, Machine};
 
 use crate::stage::{ROW, Stage, config, name, play, seconds, sleepy};
@@ -159,6 +161,22 @@ fn a_seal_waits_out_replies_that_every_route_garbles() {
             stage.sim.sleep(seconds(10)).await;
         };
         join(trouble, stage.write_all(DATABASES, Manner::DOGGED)).await;
+        expect_no_alarm(&stage);
+    });
+}
+
+/// A copy of a renewal is refused because an earlier copy has won, and reads the record to find that out.
+#[test]
+fn a_write_that_won_is_not_taken_for_lost_when_it_is_read_back_garbled() {
+    play(2, config(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let trouble = async {
+            let faults = [Garbles("terms/"), LateWrites("terms/")];
+            let _in_force = faults.map(|fault| stage.bucket.inject(None, fault));
+            stage.sim.sleep(seconds(10)).await;
+        };
+        join(trouble, stage.keep_writing(DATABASES, seconds(30), Manner::DOGGED)).await;
+        assert_eq!(stage.times(Moment::SealBegun), 0);
         expect_no_alarm(&stage);
     });
 }
