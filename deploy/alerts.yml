@@ -44,7 +44,7 @@ groups:
         expr: min by (job) (roost_terms_being_sealed and roost_ready == 1) > 0
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "A takeover has not finished, so that node's entities are down" }
+        annotations: { summary: "A takeover has not finished, so that node's databases are down" }
 
       - alert: RoostRingFilling
         expr: roost_ring_free_slots / roost_ring_slots < 0.25

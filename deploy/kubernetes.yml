@@ -29,7 +29,7 @@ spec:
   ports:
     - { name: clients, port: 8080 }
 ---
-# A StatefulSet for the sake of its names: entities are placed by name, so a restart moves no others.
+# A StatefulSet for the sake of its names: databases are placed by name, so a restart moves no others.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -38,7 +38,7 @@ spec:
   serviceName: roost-nodes
   replicas: 3
   podManagementPolicy: Parallel
-  # Time for a new node to take its entities back before the next one leaves.
+  # Time for a new node to take its databases back before the next one leaves.
   minReadySeconds: 20
   selector:
     matchLabels: { app.kubernetes.io/name: roost }

@@ -29,7 +29,7 @@ All on one machine of 32 cores, mostly at a load average of 25 to 40, on the `qu
 |---|---|---|
 | Parts, spills and overflow objects | Three runs on four nodes and the `cloud` bucket, with databases of 50 to 160 MB and commits of up to 55 MB. 29 owners were killed just after a large commit. 39 nodes were killed or frozen at the write of a part, of an overflow object, or of the swap that names a spill; the write was dropped, applied, or applied late. Last, all nodes were killed. | 564 large commits, 531 reads of every byte, 35 exports, and 26 rounds of import, fork and delete all matched a model. No layer's object was over 30 MiB. Small databases waited at most 12.4 s. |
 | Garbage | The end of those runs | Half a minute after the last deletions, only the surviving database had layers. At the end its record named them all. |
-| Receipts that spill | 200 stored replies of 200 KB, through a failover, an import, another failover and a deletion | Every key gave its first reply, or 410 after the deletion. |
+| Idempotency records that spill | 200 stored replies of 200 KB, through a failover, an import, another failover and a deletion | Every key gave its first reply, or 410 after the deletion. |
 | True damage | 20 more scenes in which a segment, an overflow object or a part was removed, cut, flipped or replaced by its neighbour, some behind a bad cache | `DAMAGED`, and the right answer once the object was put back. |
 | Counted loops | 7,000 statements of full-text search, JSON, R-trees, windows and wide joins, through a failover, against an unpatched build of the same SQLite | No difference. |
 

@@ -28,14 +28,14 @@ counted from the latest fault and leaving out fleet-wide ones.
 | b9b1b33 | short | 22,462 | 8,775 | 5.7 s | none |
 
 Four more runs were stopped early, unjudged, to free the machine, so nothing after b9b1b33 has been audited: not the
-change that measures a proof from its request's arrival, which was only read. No run lost an acknowledged write or showed a row that later disappeared.
+change that measures a read lease from its request's arrival, which was only read. No run lost an acknowledged write or showed a row that later disappeared.
 
 ## Findings
 
 A1 to A3 were found by reading and then reproduced; each now has a check that fails on the old node.
 
 - **A1. `TRANSACTION_LOST` was said of transactions that had committed.** A `COMMIT` with no key, sent again with its baton
-  after its stream was forgotten, found no receipt. The client would start again and apply it twice. Fixed: the baton is the key.
+  after its stream was forgotten, found no idempotency record. The client would start again and apply it twice. Fixed: the baton is the key.
 - **A2. "Or look" was unsafe after a 504.** A forwarded call had no deadline, waited out a cut, and committed after the client had
   looked. Fixed by a deadline on the owner's clock. After no reply at all it remains so, and the documents now say that.
 - **A3. `IDEMPOTENCY_KEY_REUSED` skipped the gate**, and told of a commit that then vanished. Fixed.
@@ -55,8 +55,8 @@ built, and each given one short run:
 |---|---|
 | does not wait for a commit to be durable | 23 lost writes, 42 vanished states, and four other checks |
 | does not gate reads | 9 vanished states, and two other checks |
-| drops receipts in a failover | 191 writes applied twice, and four other checks |
-| trusts a proof of any age | **none at first**; then 9 stale reads, 12 of a dead epoch, 15 during a cut |
+| drops idempotency records in a failover | 191 writes applied twice, and four other checks |
+| trusts a read lease of any age | **none at first**; then 9 stale reads, 12 of a dead epoch, 15 during a cut |
 
 ## The audit's own mistakes
 
@@ -71,9 +71,9 @@ built, and each given one short run:
 
 - **`an_owner_that_thaws_…`: the change is right, and stricter.** Without the wait the old owner could take the write itself, and
   the higher epoch proves that it did not. But the test is weaker than its name: it reads *after* SIGCONT, in a race with the
-  node's finding out. The same steps against the node that trusts any proof caught it 3 times in 8, and 8 in 8 with the read sent
+  node's finding out. The same steps against the node that trusts any read lease caught it 3 times in 8, and 8 in 8 with the read sent
   *before* SIGCONT. The audit does the latter.
-- **Bad SQL may raise `txid`: as strict as it needs to be.** A key binds a request that tries to write, so the receipt is required.
+- **Bad SQL may raise `txid`: as strict as it needs to be.** A key binds a request that tries to write, so the idempotency record is required.
   Rows and schema are still compared, and the tests of 4xx still require an unchanged `txid`.
 - **`BEGIN TRANSACTION READONLY` forbids nothing: none of P1 to P5 needs it**, and `docs/api.md` says so. But a write in such a
   transaction does commit, which a JavaScript user who asks for `"read"` will not expect, and no test pins either behaviour. Such a write is now refused.
@@ -88,7 +88,7 @@ By someone who wrote none of the code or of the audit. Node 2a6d7c9; both runs s
 | seed 3 | 98,726 | 38,502 | **22.5 s** | **P5 once, and one database of 51 was not read back**; 30 of 31 |
 
 - **A8. P5 was broken. Fixed [later](scans.md).** `bulky-1` had grown to 60.6 MB, on nodes with 32 MB of disk cache. It took no write from 160.7 to
-  197.0 s, across a kill of the fleet (166.5 s) and the loss of its owner (174.5 s). The heir had it by about 180 s, but writers
+  197.0 s, across a kill of the fleet (166.5 s) and the loss of its owner (174.5 s). The successor had it by about 180 s, but writers
   then waited for their turn until 197 s, or got 429. A `DELETE` of all its blobs was being sent again and again, and never
   committed. This looks like A7; it was not traced inside the node.
 - **A9. The same database could not be read back. Fixed with A8.** All 40 attempts at its log and `integrity_check` met the client's
@@ -101,15 +101,15 @@ By someone who wrote none of the code or of the audit. Node 2a6d7c9; both runs s
 - **A10. A query plan could pass the gate. Fixed in `906037e`.** With the bucket stalled, `EXPLAIN QUERY PLAN` showed the plan of a second
   `ANALYZE` that was not durable: a pooled connection counts as having seen only the last change of schema. So the design's rule 3 is
   false in this case. Rows, `page_count`, "no such column", `EXPLAIN` and `describe` were all held when they depended on such a commit.
-- **A11. `PRAGMA data_version` moves when another entity uses the shared connection. Fixed [later](bugs.md#data_version-the-temp-header-and-readonly).** No row, TEMP table, setting, count or rowid crossed.
+- **A11. `PRAGMA data_version` moves when another database uses the shared connection. Fixed [later](bugs.md#data_version-the-temp-header-and-readonly).** No row, TEMP table, setting, count or rowid crossed.
 
 The README's "a delay and not an error" is too strong: an open transaction is lost, and 25 of about 20,600 probes through unharmed
 nodes got 504 and 39 got 429. No audit client changes a schema under faults, and the audit does not tell P3's "after a lease says nothing" from its 2 s.
 
 ### Five more tests that their authors had changed
 
-- **An attempt that a stall left under a second is excused: strict enough.** An entity that stays away fails the next attempt,
-  and every request's 20 s are still counted. It can hide about a second more, once for each stall, for an entity that nobody had
+- **An attempt that a stall left under a second is excused: strict enough.** A database that stays away fails the next attempt,
+  and every request's 20 s are still counted. It can hide about a second more, once for each stall, for a database that nobody had
   asked for. It also excuses quick refusals, not only timeouts, and no doctored history pins it.
 - **Drawing seeds until each rare path is reached: as strict on promises.** Seeds 0 to 299 always run and any violation fails at
   once. Only coverage is looser: a path can grow ten times rarer unnoticed.
@@ -159,17 +159,17 @@ Only full runs caught the fifth, a socket's stream that goes on after a refusal 
 
 | test | verdict |
 |---|---|
-| `an_idle_fleets_traffic_…` | As strict: the same 5% of a rate. Longer windows dilute a cost paid once, but any request for an entity's objects now fails it. |
-| `check/garbage.rs` | Stricter. Orphan layers and late remains were only counted, and now fail. Segments below the floor are bounded by the rule `reuse`. |
+| `an_idle_fleets_traffic_…` | As strict: the same 5% of a rate. Longer windows dilute a cost paid once, but any request for a database's objects now fails it. |
+| `check/garbage.rs` | Stricter. Orphan layers and late remains were only counted, and now fail. Segments below the watermark are bounded by the rule `reuse`. |
 | the network's dropped calls | As strict: both old fates remain, each for a third of calls. |
 | `retries_of_clients_that_have_gone_…` | Narrower: only one fate was left. **Tightened**: it runs with each of the three, and with all mixed. |
-| the rule `checkpoints` | Strict enough. The one new case must be exactly the next transaction, release the entity and be no claim. |
+| the rule `checkpoints` | Strict enough. The one new case must be exactly the next transaction, release the database and be no claim. |
 | the rule `births` | It excused any released record of epoch 0. **Tightened**: only one with no transaction. |
 | `a_failover_takes_21_s` | As strict: the same 21 s against the same check. It passed on every seed here. |
 | `frames.rs`, its addresses and time limit | Stricter. |
 | `frames.rs`, with TLS | Looser: half as many cases, and half of those spent on the handshake. **Tightened**: as many reach a message as before. |
 | `compressed_commits` | Looser: half as many zstd frames. **Tightened**: each case forges one of each kind. |
-| the lab's owners, with shedding | As strict with none. Otherwise it gives up certainty only where a reported change could have moved the entity, and gains its second choice. It takes the nodes' word for what they shed. |
+| the lab's owners, with shedding | As strict with none. Otherwise it gives up certainty only where a reported change could have moved the database, and gains its second choice. It takes the nodes' word for what they shed. |
 | the engine's `differential.rs` | Stricter: the same seeds and requests, with more statements, bodies that do not compress, and a check of each body's period. |
 
 Nobody had flagged these, and none is looser. The model of layers now deletes only what a search has listed, and gains a promise and two flaws. The ownership
@@ -215,11 +215,11 @@ By someone who wrote none of the code, nor the earlier audits. The eleven scenes
 - **A14. A read waits behind 64 writers.** With a transaction open and 60 writers waiting, a read took 2 ms. With 70 it took 4.6 s, until the transaction had been
   evicted for idling. The limit used to be 512. It gives no wrong answer, and is now a [known gap](../docs/guarantees.md#known-gaps).
 
-Reading found nothing wrong in the trust that segments state, a drain's seal from memory, packs that leave records behind, the sweep, the early birth mark,
+Reading found nothing wrong in the trust that segments state, a drain's seal from memory, packs that leave records behind, the sweep, the early creation marker,
 the places of windows, rooms and lines, or the gathering of HTTP/2's writes.
 
-One node was built with three breaks, and given a short run. A transaction whose steps wait in the window was caught. So was an owner that trusts its proof 0.9 s longer
-than it says: two stale reads, as it seemed dead. An honest owner's last read had come 0.6 to 0.9 s before its heir's first reply, so a smaller lie would pass.
+One node was built with three breaks, and given a short run. A transaction whose steps wait in the window was caught. So was an owner that trusts its read lease 0.9 s longer
+than it says: two stale reads, as it seemed dead. An honest owner's last read had come 0.6 to 0.9 s before its successor's first reply, so a smaller lie would pass.
 A window that refuses after 6 s and not 15 was **not caught**: the crowd was through it sooner.
 
 ### The tests that had been changed since `74bfdb1`
@@ -227,8 +227,8 @@ A window that refuses after 6 s and not 15 was **not caught**: the crowd was thr
 | test | verdict |
 |---|---|
 | `a_scan_of_more_than_the_caches_hold_…` | **Looser**: a `DELETE` may take 50 round trips, where it had 40. It bounds a cost and injects no fault. Its author saw 25 to 45 on other seeds. |
-| `an_entity_that_cannot_sleep_…` | Its timing changed: it waits a round trip, to set up its case. It asserts the same. |
-| `a_small_entity_wakes_and_sleeps_…` | **Looser**, by design: a wake by a write that has `CREATE TABLE` now reads the birth mark. One by a read still may not. |
+| `a_database_that_cannot_sleep_…` | Its timing changed: it waits a round trip, to set up its case. It asserts the same. |
+| `a_small_database_wakes_and_sleeps_…` | **Looser**, by design: a wake by a write that has `CREATE TABLE` now reads the creation marker. One by a read still may not. |
 | the simulator's `Plan` | One more die, drawn before the load. No limit changed, but **the seeds that once failed now play other runs**, and guard their bugs only by chance. |
 | `at_three_times_capacity_…`, and the tests of restraint | Gone with the refusals that they tested. Nothing as strict bounds the threads' queue outside the lab. |
 | `scripts/test` | It builds with the old settings, so the release build's whole-program optimisation is not what it tests. |

@@ -8,15 +8,15 @@ in `crates/sim/tests/scenarios`.
 
 - **Found** by the scenarios for an isolated node and an even split, with links that refuse connections and do not drop them.
   One isolated node of five caused 5 seals where 1 was due; an even split of six caused 13 where 3 were.
-- **Cause.** A refused connection was proof of death, and sealed at once. To a node behind a rejecting firewall everyone is dead.
+- **Cause.** A refused connection was read lease of death, and sealed at once. To a node behind a rejecting firewall everyone is dead.
 - **Missed** because every earlier cut was silent.
 - **Fix.** A refusal seals at once only on the larger side of the fleet, with refusers counted against it. Otherwise it takes 2 s
   of silence in the log. It costs those 2 s when half of the fleet or more is gone and nothing answers at its addresses.
 
 ## A node that could not write its log was sealed over and over
 
-- **Found** by the scenario `whatever_lasting_trouble_an_owner_has_its_entities_are_back_within_twenty_seconds`, with only the
-  keys under `log/` stalled for one node: 9 seals in 40 s, each of which stopped that node's share of the entities again.
+- **Found** by the scenario `whatever_lasting_trouble_an_owner_has_its_databases_are_back_within_twenty_seconds`, with only the
+  keys under `log/` stalled for one node: 9 seals in 40 s, each of which stopped that node's share of the databases again.
 - **Cause.** A node joined as soon as it could write a term's record.
 - **Missed** because earlier cuts took the whole bucket away, and whole runs do not bound the number of seals.
 - **Fix.** Before it joins again, a node writes one more seal into the log that it lost.
@@ -27,15 +27,15 @@ in `crates/sim/tests/scenarios`.
 - **Cause.** A layer's chunk (1 MiB) did not fit in a shard of the block cache when `--cache-mb` was under about 33. With a full or
   small disk as well, each page cost a fetch of its whole chunk.
 - **Missed** because no test had both a tiny cache and a layer larger than the disk.
-- **Fix.** The block cache has a floor of 5 MiB. Scenario: `a_scan_with_no_disk_and_a_tiny_cache_fetches_each_chunk_about_once`.
+- **Fix.** The block cache has a watermark of 5 MiB. Scenario: `a_scan_with_no_disk_and_a_tiny_cache_fetches_each_chunk_about_once`.
 
-## Retries of clients that had gone kept an entity from being written to
+## Retries of clients that had gone kept a database from being written to
 
 - **Found** by seeds 597 and 1004, and 18 of the next 6,000: no write was served within 20 s of the healing. (Two were traced; the
   others failed the same check.)
 - **Cause.** A forwarded request runs on after its client hangs up. Copies of one `BEGIN IMMEDIATE` waited behind each other's key,
   then each waited 10 s for the writer's turn, and each transaction that one opened held the turn for 5 s.
-- **Missed** because no test abandoned and retried interactive transactions on a busy entity.
+- **Missed** because no test abandoned and retried interactive transactions on a busy database.
 - **Fix.** A repeat waits 1 s for its first copy, and then goes back to its router, which sends it again only if its client is
   still there. Scenario: `retries_of_clients_that_have_gone_do_not_keep_a_writer_waiting`.
 - **Later.** A *first* copy whose client had gone still opened its transaction (the audit's A4). Now a hang-up crosses the peer link,
@@ -46,11 +46,11 @@ in `crates/sim/tests/scenarios`.
 ## One open transaction made a node refuse all work
 
 - **Found** by seed 15848, one in 6,000: 20 s after the healing a node still said that its checkpoints had fallen behind.
-- **Cause.** An idle entity was planned to sleep and so not to be checkpointed, but its open transaction put the sleep off in
-  every round. Its debt stayed, and was over the node's limit. A busy entity that was due to move could starve in the same way.
-- **Missed** because it takes a transaction that is idle for longer than `sleep_after`, on an entity with a large debt.
-- **Fix.** An entity with an open transaction is a debtor like any other, and one with a large debt pays it before it moves.
-  Scenario: `an_entity_that_cannot_sleep_for_an_open_transaction_is_still_checkpointed`.
+- **Cause.** An idle database was planned to sleep and so not to be checkpointed, but its open transaction put the sleep off in
+  every round. Its debt stayed, and was over the node's limit. A busy database that was due to move could starve in the same way.
+- **Missed** because it takes a transaction that is idle for longer than `sleep_after`, on a database with a large debt.
+- **Fix.** A database with an open transaction is a debtor like any other, and one with a large debt pays it before it moves.
+  Scenario: `a_database_that_cannot_sleep_for_an_open_transaction_is_still_checkpointed`.
 
 ## Segments piled up on a very short budget
 
@@ -72,7 +72,7 @@ in `crates/sim/tests/scenarios`.
 
 - **Found** by reading `claim::wake`, and confirmed by the scenario
   `a_claimant_that_is_replaced_while_it_opens_a_layer_does_not_call_the_layer_damaged`.
-- **Cause.** A claim won, its read of a layer's head was slow, the node was replaced, and the heir merged the layer away. The 404
+- **Cause.** A claim won, its read of a layer's head was slow, the node was replaced, and the successor merged the layer away. The 404
   reached the client as "restore that object from a backup", against rule 6.
 - **Missed** by 8,000 seeds, because no fault yet held some of a node's bucket requests and let others pass. Two now do.
 - **Fix.** The record is read again, and the layer is damaged only if the record is unchanged.
@@ -95,10 +95,10 @@ in `crates/sim/tests/scenarios`.
 ## A node that rejoined a large fleet was buried
 
 - **Found** by the first full `peak-kill`. The failover was fine. When the node came back a minute later, 590 requests went unanswered and P5 broke.
-- **Cause.** Moves were paced by each sender, at 24 a second. With 79 senders all 2,750 entities left at once, for a node whose budget
+- **Cause.** Moves were paced by each sender, at 24 a second. With 79 senders all 2,750 databases left at once, for a node whose budget
   lets it claim 130 a second. And as their home it had to read every one of their records just to say who had them.
 - **Missed** because `deploy` and the simulator have few nodes, where a node's budget is ten times as large and there are a tenth as many senders.
-- **Fix.** Moves to one home are paced by that home's budget, divided among the senders. A new home guesses that an entity is at its last home, which costs no read.
+- **Fix.** Moves to one home are paced by that home's budget, divided among the senders. A new home guesses that a database is at its last home, which costs no read.
 
 ## A full disk under its log killed a node
 
@@ -116,10 +116,10 @@ in `crates/sim/tests/scenarios`.
 
 ## Numbers that were read could overflow
 
-- **Found** by the fuzzers, under forged checksums: an epoch, a transaction number, a floor, a revision, an age and a page count in
+- **Found** by the fuzzers, under forged checksums: an epoch, a transaction number, a watermark, a revision, an age and a page count in
   the bucket; a peer's clock; a baton's sequence.
 - **Cause.** Each was added to without a bound. An age or a clock panicked in any build, and the age would have killed every node
-  that took the entity. The others panicked in tests and would wrap in a release build, which for an epoch means using one again.
+  that took the database. The others panicked in tests and would wrap in a release build, which for an epoch means using one again.
 - **Missed** because earlier damage always stopped at a checksum.
 - **Fix.** A counter over 2^62, or a database over 64 GiB, does not decode. Times saturate.
 
@@ -140,7 +140,7 @@ in `crates/sim/tests/scenarios`.
 - **Found** by reading, and confirmed by `another_terms_record_is_called_damage_and_not_read_over_and_over`.
 - **Cause.** A term's record names its term, and nobody compared that with its key. A claim read it again and again, and the client was told to retry.
 - **Missed** by the fuzzer too, which takes any failure for a fair answer to damage.
-- **Fix.** It is called misplaced, as an entity's record or a pack already was.
+- **Fix.** It is called misplaced, as a database's record or a pack already was.
 
 ## A range at the very end of an object failed on Azurite
 
@@ -149,7 +149,7 @@ in `crates/sim/tests/scenarios`.
 - **Missed** because only our own bucket had been tried.
 - **Fix.** It counts as past the end. The error has no public type, so it is known by its text, and that test guards it.
 
-## A node that restarted while cut off took entities that nobody could reach
+## A node that restarted while cut off took databases that nobody could reach
 
 - **Found** by the second 500 random faults, as one create that took 4 s, 21 s after its home had been cut off.
 - **Cause.** Only a node that had been sealed asked whether it could be reached. A new process joined at once, and was a home until it was sealed again.
@@ -158,11 +158,11 @@ in `crates/sim/tests/scenarios`.
 
 ## A home that had missed a seal kept sending callers to the dead
 
-- **Found** by seed 1802545, one in 30,000: two entities were not served within 20 s of the healing.
+- **Found** by seed 1802545, one in 30,000: two databases were not served within 20 s of the healing.
 - **Cause.** The home joined while the seal was being announced, and was not among the dead term's watchers. Its callers knew of the seal, so
   nobody called the dead term, and nothing gave the home a reason to read its record again but a random refresh.
 - **Missed** because it takes a missed announcement, and callers that come only through other nodes.
-- **Fix.** A home that is told that the owner it named does not have the entity looks into that owner.
+- **Fix.** A home that is told that the owner it named does not have the database looks into that owner.
 
 ## A scan of a database larger than the disk ran out of time
 
@@ -171,24 +171,24 @@ in `crates/sim/tests/scenarios`.
 - **Missed** because it takes a database many times the size of both caches.
 - **Fix.** The third miss in a row, in either direction, fetches eight chunks. Both seeds pass. A large enough scan will still run out of time.
 
-## Receipts filled a tiny cache's allowance, and the node refused everything
+## Idempotency records filled a tiny cache's allowance, and the node refused everything
 
 - **Found** by seed 2047535, in the same campaign.
-- **Cause.** Receipts shared a limit of twice the cache with commits that are not checkpointed, but only ten minutes can shrink them.
+- **Cause.** Idempotency records shared a limit of twice the cache with commits that are not checkpointed, but only ten minutes can shrink them.
 - **Fix.** They have a limit of their own, of at least 256 MB.
 
-## An entity whose record had been removed was served empty
+## A database whose record had been removed was served empty
 
 - **Found** by reading the promise about damage against the code; it stood among the known gaps.
 - **Cause.** No record meant a name that was never used. Every other object has a parent that names it, and a record had none.
 - **Missed** because the scenario for records flipped bits and cut them short, but did not remove one.
-- **Fix.** A birth mark for each entity ([garbage.md](garbage.md#a-witness-for-each-record)). Looking at the other parentless objects
-  showed three more faults: nodes that remembered a term went on calling it after its record was lost, so that its entities timed out
+- **Fix.** A creation marker for each database ([garbage.md](garbage.md#a-witness-for-each-record)). Looking at the other parentless objects
+  showed three more faults: nodes that remembered a term went on calling it after its record was lost, so that its databases timed out
   with no error; an older copy of a sealed term's record made the sweep panic; and a lost `fleet` was quietly made anew with another secret.
 
 ## A statement compiled without its constraints ran for another database
 
-- **Found** by listing what a connection keeps, and confirmed by `a_statement_that_was_compiled_without_its_checks_is_not_run_for_another_entity`.
+- **Found** by listing what a connection keeps, and confirmed by `a_statement_that_was_compiled_without_its_checks_is_not_run_for_another_database`.
 - **Cause.** A pragma such as `foreign_keys` or `ignore_check_constraints` takes effect when it is compiled, and retires compiled statements only when it
   runs. A stream that *described* it off, wrote, and described it on again left an unchecked write in the cache of a pooled connection.
 - **Missed** because the tests asked the next stream what its flags were, and those were right.
@@ -202,7 +202,7 @@ in `crates/sim/tests/scenarios`.
 - **Missed** because the differential test had one stream and one database, and asked for none of these.
 - **Fix.** `data_version` is the header's change counter less the stream's own commits, which its baton carries. A read-only transaction is refused the write lock.
 
-## A reply had no bound, and a commit could outgrow what an heir would read
+## A reply had no bound, and a commit could outgrow what a successor would read
 
 - **Found** by asking what the largest real commit is, to bound forged zstd frames by that.
 - **Cause.** Rows stopped at 32 MiB, but errors were still added: 6 KB for a request of 30 bytes. The reply goes into the commit's record, and a
@@ -221,7 +221,7 @@ in `crates/sim/tests/scenarios`.
 ## Writes left in doubt came back a round later, and a healthy node was sealed
 
 - **Found** by the simulator's check of garbage, once it waited six minutes for a sweep: a term was sealed in calm weather, 227 s after the last fault.
-- **Cause.** A cell whose write had been left in doubt was known by the wrong version, so its next segment failed. After a stall that was many cells in a row, and an idle node had no proof for 4 s.
+- **Cause.** A cell whose write had been left in doubt was known by the wrong version, so its next segment failed. After a stall that was many cells in a row, and an idle node had no read lease for 4 s.
 - **Missed** because few runs lasted for a whole round of the ring after their faults.
 - **Fix.** A write that finds an earlier round's segment is sent again at once. In the same place, a slot that was resent just after it had landed no longer writes over itself.
 
@@ -237,9 +237,9 @@ in `crates/sim/tests/scenarios`.
 
 - **Found** by the random faults of seed 11, in three campaigns: a wake of 3.2 s, 19 s after its home had been frozen.
 - **Cause.** That home, n7, had rejoined, and for ten minutes a newcomer sends callers first to the node that would be the home without it. That was n8,
-  just cut off, and the call waited for n8's seal like a call to an owner. A guessed node that was cut off only from the bucket held the call for 3 s before it looked for the entity.
+  just cut off, and the call waited for n8's seal like a call to an owner. A guessed node that was cut off only from the bucket held the call for 3 s before it looked for the database.
 - **Missed** because it costs only time, and less than P5's 20 s from the cut. We also took it for the checker's mistake ([lab-faults.md](lab-faults.md)).
-- **Fix.** A guessed node first says whether it has the entity, and a guess that is found unreachable is given up. In
+- **Fix.** A guessed node first says whether it has the database, and a guess that is found unreachable is given up. In
   `a_sleeper_does_not_wait_for_the_failover_of_a_node_that_is_only_guessed_to_have_it` the wake took 5.4 s, and must now take under 2 s.
 
 ## Damage to a needless segment stopped every database of its node
@@ -251,12 +251,12 @@ in `crates/sim/tests/scenarios`.
 - **Fix.** The owner reads its term's record. If that is open the object is no seal, and it is replaced. A node that dies within 32 slots
   of such an object still leaves the loss.
 
-## Retries for one busy entity kept its owner down, and its neighbours with it
+## Retries for one busy database kept its owner down, and its neighbours with it
 
 - **Found** on 80 machines, after ten were lost at once: 87 breaches of P5 and 57,533 unanswered requests ([real-machines.md](real-machines.md)).
 - **Cause.** Every retry was forwarded to the overloaded owner, which spent its CPU on taking them from the network and refusing them.
 - **Missed** because on loopback a forward costs little, and a node borrows the cores of its peers.
-- **Fix.** A node that has been refused limits each entity's calls to that peer. `tests/faults/hot-spike.toml` shows it on machines of one core.
+- **Fix.** A node that has been refused limits each database's calls to that peer. `tests/faults/hot-spike.toml` shows it on machines of one core.
 
 ## An imported database could not be scanned on a node with a small cache
 
@@ -268,12 +268,12 @@ in `crates/sim/tests/scenarios`.
 ## A node that came back during its own seal made the whole failover alone
 
 - **Found** by `partitions`, whose last fault freezes a node for 4 s: 145 to 255 breaches of P5 and waits of 36 to 45 s, in three runs of four.
-- **Cause.** The node was sealed, and rejoined just before the seal ended. Two recent changes then worked together. Heirs gave up their claims because the
-  home had moved, a rule meant for a fleet that is starting. And an heir that was guessed to have an entity said no while its claim was under way. So one node made 620 claims
-  that seven had all but finished, which took 7 s more, and the backlog of a busy entity then overloaded it.
+- **Cause.** The node was sealed, and rejoined just before the seal ended. Two recent changes then worked together. Successors gave up their claims because the
+  home had moved, a rule meant for a fleet that is starting. And a successor that was guessed to have a database said no while its claim was under way. So one node made 620 claims
+  that seven had all but finished, which took 7 s more, and the backlog of a busy database then overloaded it.
 - **Missed** because each change was tested for its own case, and no scenario had a node return in mid-seal beside peers of long standing.
 - **Fix.** Only a term that is under 10 s old gives up an inheritance, and a guess waits for a claim that is under way. With that freeze alone, three runs each, the longest waits
-  were 20 to 26 s before, 17 to 36 s with the first half of the fix, and 13 to 17 s with both. `heirs_finish_their_claims_although_the_node_is_back_before_its_seal_ends` needs both.
+  were 20 to 26 s before, 17 to 36 s with the first half of the fix, and 13 to 17 s with both. `successors_finish_their_claims_although_the_node_is_back_before_its_seal_ends` needs both.
 
 ## Waiting counted against a statement's time
 
@@ -284,7 +284,7 @@ in `crates/sim/tests/scenarios`.
 
 ## A large database could not be checked within a request's time
 
-- **Found** by the audit's seed 1, whose read-back of 64 MB got three 504s, and by a `storm` on a slow machine, which could not read back 57 entities. Both count as breaches of P1, though neither saw wrong data.
+- **Found** by the audit's seed 1, whose read-back of 64 MB got three 504s, and by a `storm` on a slow machine, which could not read back 57 databases. Both count as breaches of P1, though neither saw wrong data.
 - **Cause.** Long SQL runs on a thread aside. For every page that was not in the page cache it went back to a request thread and returned, even if the page's chunk had come.
 - **Missed** because the hops are cheap on a fast, busy machine, and no test timed a long scan aside.
 - **Fix.** Aside, a read is first tried on the spot. On the same machines seed 1 then read back in 9.5 s, and `storm` in 86 s and not 210. The audit's quickest scans went from 6 s to under 4.
@@ -293,11 +293,11 @@ in `crates/sim/tests/scenarios`.
 ## A write got into a pack although no segment had landed for over a lease
 
 - **Found** by the simulator's check of P3, in seed 3,098,421 on `2909ef5`. An owner was frozen for 9.6 s with its clock stopped, woke unsealed, ran a write on
-  its old proof, and published it in a pack. It sent no segment in the 2 s before it was sealed, and its heir answered from the receipt. Nothing was lost or applied twice.
-- **Cause.** A pack took every record that had been appended, so it was a second way into the bucket that needed no proof. We first thought the check wrong,
+  its old read lease, and published it in a pack. It sent no segment in the 2 s before it was sealed, and its successor answered from the idempotency record. Nothing was lost or applied twice.
+- **Cause.** A pack took every record that had been appended, so it was a second way into the bucket that needed no read lease. We first thought the check wrong,
   since the owner had won a renewal. But the system can keep the stricter promise for nothing, so the check is as it was.
 - **Missed** because it takes a stopped clock, and a log that is silent while the lease is not: one seed in 100,000.
-- **Fix.** A pack takes only the records from before the newest landed segment was sent. The others can only be in slots above its floor.
+- **Fix.** A pack takes only the records from before the newest landed segment was sent. The others can only be in slots above its watermark.
   Scenario: `a_write_that_ran_after_the_last_segment_stays_out_of_the_packs`.
 
 ## Dead terms stayed listed for minutes too long
@@ -308,7 +308,7 @@ in `crates/sim/tests/scenarios`.
 - **Missed** because the first needs a death within one round trip of joining and a very late write, and the second a long storm on a fleet that has outgrown its budget ninefold.
 - **Fix.** A term that never landed a segment is swept once. A sweep's listings and its last deletion first went on the turn of its swap. Seed 7,484 then failed once more, with a third of its dead terms on one node, so sweeps are shared out by a hash.
   That was not enough for seed 49,524, with over 400 dead terms whose
-  six minutes began anew with each process. So a sweep that finds nothing now makes no swap, and only its work for entities and its deletes wait for turns. With the check forced on,
+  six minutes began anew with each process. So a sweep that finds nothing now makes no swap, and only its work for databases and its deletes wait for turns. With the check forced on,
   that seed's garbage then went in 396 s of the 450 allowed. Seed 5,059,121 showed one more cause: a node went on with sweeps that had since fallen to
   others, and spent its budget on keys that were gone. It now gives those up. Scenarios: `sweeps.rs`.
 
@@ -339,7 +339,7 @@ in `crates/sim/tests/scenarios`.
 - **Missed** because the scenarios of narrow links had few, large transfers.
 - **Fix.** A download that has begun is judged over a second. That seed's seal then took 14.7 s. Scenario: in `large.rs`.
 
-## A replaced owner reported a layer that its heir had merged away
+## A replaced owner reported a layer that its successor had merged away
 
 - **Found** by seed 3,000, once a report of damage failed a run. No data was at stake.
 - **Cause.** A checkpoint that could not read a layer to merge said so at once, although its term had been sealed.

@@ -3,8 +3,8 @@
 ## The problem
 
 A write to the bucket takes 100 ms at the median, about 490 ms at p99, and one in 500 hangs for 2 to 8 s.
-The fleet may make 3,500 a second. Sixty thousand entities make 40,000 commits a second, fewer than one
-each, so batching within an entity saves little ([baseline.md](baseline.md)). That leaves one log for each
+The fleet may make 3,500 a second. Sixty thousand databases make 40,000 commits a second, fewer than one
+each, so batching within a database saves little ([baseline.md](baseline.md)). That leaves one log for each
 node, with about 13 writes a second to spend on it, and the question of how to spend them.
 
 ## What was tried
@@ -19,7 +19,7 @@ With the bucket's limit at 350 writes/s, which gives each node its budget at pea
 |---|---|---|---|---|
 | one segment in flight | 211 | 11,620 | 18,100 | 31.8 |
 | pipelined, acknowledged in order | 168 | 4,570 | 7,554 | 21.5 |
-| no carrying, but resent after 350 ms; order kept for each entity only | 145 | 507 | 612 | 21.1 |
+| no carrying, but resent after 350 ms; order kept for each database only | 145 | 507 | 612 | 21.1 |
 | carried in up to 2 segments | 144 | 307 | 474 | 26.5 |
 | **carried in up to 8** | **146** | **316** | **450** | **28.4** |
 | carried, whole pages in place of changed ranges | 166 | 355 | 447 | 61.4 |
@@ -55,14 +55,14 @@ record that has landed is carried no further.
 The model behind the design gives bytes no cost, and so did we. Under `storm` (200 MB/s for everything) the first
 version collapsed after the failover: 103,045 requests unanswered, and 10 healthy nodes sealed. A slower bucket
 means more records in flight, each carried or resent, which makes the bucket slower. Segments grew so large that none
-landed within a proof's life, while a watcher's smaller ones did. Then each sealer in turn downloaded the same tail.
+landed within a read lease's life, while a watcher's smaller ones did. Then each sealer in turn downloaded the same tail.
 
 Four changes were made together (`b216679`), so we do not know each one's share. After them `storm` had no
 unanswered request and no healthy takeover, and a longest wait of 10 to 11 s.
 
 - Copies may have only 4 MB in flight. A slower bucket now gets fewer copies a second, as with a TCP window.
 - At most 12 segments are sent in the time of a slow request, so the pace falls as latency rises.
-- A stale proof is renewed by an *empty* segment, which stays quick on a bucket that shares its bandwidth by request.
+- A stale read lease is renewed by an *empty* segment, which stays quick on a bucket that shares its bandwidth by request.
 - Sealers step in after 2, 6, 12... s and not every 2 s.
 
 That left the bystanders' p99 at its mark of 1,200 ms: during the failover their segments share the bandwidth evenly with every claim in flight.
@@ -77,7 +77,7 @@ Full `storm`, on 8-core virtual machines, one figure for each run:
 | **128, or 64 while the bucket is slow** | 1,165; 1,049; 1,006 | 12.3; 11.4; 11.6 | 9.7 |
 
 `zone` nearly fills 8 cores, so its figures are noisy. Weighing by size looked like the principled choice and was the worst. The long waits began
-*before* the kill, probably because a node with 2,000 large entities could then have only about 30 misses in flight, and had 100 a second.
+*before* the kill, probably because a node with 2,000 large databases could then have only about 30 misses in flight, and had 100 a second.
 
 Later builds gave 1,032, 1,176 and 1,335 ms, so the mark was met by luck. We had been limiting the claims, but before the kill the fleet already moved much of the 200 MB/s, copies included.
 With 512 KB of copies in flight once segments were 60 ms apart, the bystanders had 1,090 and 1,184 ms. With **1 MB whenever the bucket is slow** they had 770 and 776 ms, and 1,357 on a machine that was short of CPU.

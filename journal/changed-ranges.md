@@ -31,7 +31,7 @@ on each commit alone. Encoding was timed afterwards, on stored pages.
 ## The choice
 
 The first change of a page after a cut is logged whole, and later ones as ranges. The log after a cut
-then replays with no page from before it: an heir rebuilds every changed page from the log alone, and
+then replays with no page from before it: a successor rebuilds every changed page from the log alone, and
 the commit path never needs a base page to compare with.
 
 For appends that costs a quarter more than only ranges, after zstd. For updates scattered over old rows

@@ -2,8 +2,8 @@
 
 ## The problem
 
-A dead owner leaves commits that are in its packs and not yet in the entity's record. The plan was for a claim to list the
-old epoch as *inherited*, until the heir's first checkpoint. If heirs die in turn, the list grows, every reader must follow it, and a
+A dead owner leaves commits that are in its packs and not yet in the database's record. The plan was for a claim to list the
+old epoch as *inherited*, until the successor's first checkpoint. If successors die in turn, the list grows, every reader must follow it, and a
 dead term's packs can go only when no record anywhere lists it.
 
 ## The options
@@ -19,19 +19,19 @@ Two other decisions make the second cheap. The record holds pages ([record-as-he
 ones have somewhere to go with no layer. And a page's first change after a checkpoint is logged whole
 ([changed-ranges.md](changed-ranges.md)), so the replay reads no layer. The pages that it yields are also exactly the hot ones.
 
-It costs one round trip, and uploading what was replayed. To win some of that back, a request goes to the heir as soon as a term is
-*sealing*. The heir reads the record and all packs but the last while the sealer works.
+It costs one round trip, and uploading what was replayed. To win some of that back, a request goes to the successor as soon as a term is
+*sealing*. The successor reads the record and all packs but the last while the sealer works.
 
 ## What it makes simple
 
-- An heir that dies before its first checkpoint is no special case.
+- A successor that dies before its first checkpoint is no special case.
 - The sweep is the same function with no owner: one swap claims, checkpoints and releases. It runs on one node, half a
-  minute after the seal, when traffic has claimed most entities and it need only read their records.
+  minute after the seal, when traffic has claimed most databases and it need only read their records.
 - A claim built on a stale record, or on packs that have been swept, loses its swap. So a gap in the commits needs no
   explaining: the replay stops there, and either that was the end of the log or the swap fails.
 
-## Receipts
+## IdempotencyIndex
 
-The same swap carries the idempotency keys. They expire by the time that the entity has been *awake*, summed over its owners' monotonic
+The same swap carries the idempotency keys. They expire by the time that the database has been *awake*, summed over its owners' monotonic
 clocks. By the wall clock, one node jumping an hour ahead would drop keys that were promised, and a retry would apply twice. The cost is
-that a sleeper keeps its last ten minutes of receipts, compressed, until it has been awake that long again.
+that a sleeper keeps its last ten minutes of idempotency records, compressed, until it has been awake that long again.

@@ -49,13 +49,13 @@ at that hour, so trust the table more. Neither workload was run in full for this
 
 ## Kept
 
-- **Connections shared by schema.** Entities whose header and `sqlite_schema` agree byte for byte use one pool, so
+- **Connections shared by schema.** Databases whose header and `sqlite_schema` agree byte for byte use one pool, so
   a request finds a warm connection with its statements compiled. `engine/src/sql/schema.rs` says why that is safe.
   It saves 11 to 14% of a node's memory, but less CPU than I expected (I guessed 10%): the pages are still cold.
   Four of its tests fail if a pooled connection keeps its cached pages. It was not safe, and was [taken out again](connections.md).
-- **The simple scheduler** for a lane of one thread.
+- **The simple scheduler** for a runtime of one thread.
 - **Small things.** SQLite compiled `LIMIT ?` again at every run (1.3% of the profile), because binding the same
-  value counts as a change. A peer message was copied as its buffer grew (1%). An entity's first request gives up its
+  value counts as a change. A peer message was copied as its buffer grew (1%). A database's first request gives up its
   new connection for a warm one, once the schema is known.
 - **Fat LTO with one codegen unit**, the largest single gain. A clean build of the node and the lab took 4 minutes
   against 2, on a busy machine, so it was a profile of its own until the third round.
@@ -131,13 +131,13 @@ the rests and the guided build. Whatever is in the kernel or the allocator count
 | compressing commits | 31 | 9 | 31 |
 | SQLite (four or five statements a write), with compiling | 34 | 32 | 33 |
 | its pages: copying, unpacking, comparing | 26 | 26 | 17 |
-| the rest of the engine, and receipts | 16 | 16 | 15 |
+| the rest of the engine, and idempotency records | 16 | 16 | 15 |
 | JSON, in and out | 22 | 17 | 23 |
 | HTTP/2 | 26 | 26 | 41 |
 | routing, serving and peer frames | 31 | 28 | 41 |
 | the scheduler, timers and cancellation | 16 | 16 | 25 |
 | checkpoints, packs and the round | 23 | 24 | 2 |
-| the log's lane and the bucket client | 12 | 12 | 6 |
+| the log's runtime and the bucket client | 12 | 12 | 6 |
 | all | 346 | 294 | 406 |
 
 SQLite is a tenth, and signing and hashing for the bucket were already next to nothing. Stock SQLite was not timed on these statements.
@@ -221,6 +221,6 @@ one run of each side, and 2% is noise.
 
 ## What is left
 
-By the profile, with callees, so that the shares overlap: SQL and its reply 26% (reading pages 7%), the kernel 15%, the background lane 15%, zstd 10%,
+By the profile, with callees, so that the shares overlap: SQL and its reply 26% (reading pages 7%), the kernel 15%, the background runtime 15%, zstd 10%,
 peer connections 8%, publishing 7%, the allocator 6%, the bucket's client 5%, parsing 4%; spawning, timers, cancellation and the round 1 to 2% each.
 A thread that has rested begins cold, which is probably why fewer threads cost less. No step that we know of reaches 200 µs with clients that go to any node.

@@ -13,7 +13,7 @@ A review gave a bucket an expiry rule. `doctor` passed it, and once the objects 
 | the same for one object under each of the fleet's prefixes | a rule for `log/` alone | archiving; rules for large objects or longer prefixes |
 
 We use all three, the last only when the rules cannot be read, since in an empty bucket it means writing outside `probes/`. Nothing is written under `members/`,
-because a node takes any key there as proof that a fleet has run. Replies can show harm but cannot rule it out, so there is a third grade, `unknown`.
+because a node takes any key there as read lease that a fleet has run. Replies can show harm but cannot rule it out, so there is a third grade, `unknown`.
 
 `object_store` shows neither headers nor settings. A connector of our own keeps the URL and headers of one reply, and the requests for settings are modelled on it,
 which saves a second implementation of endpoints, proxies and credentials.

@@ -1,13 +1,13 @@
 # From the seal to the first reply
 
 Each figure is one run on 32 cores that other work shared; where that mattered it says so.
-With `ROOST_LOG=info,roost_node::entity::claim=debug` a node logs each claim's steps in milliseconds.
+With `ROOST_LOG=info,roost_node::database::claim=debug` a node logs each claim's steps in milliseconds.
 
 ## One node dies
 
 `peak-kill` (`edc5241`) had a longest wait of 8.2 s. The seal took 3.0 s. From the bucket's counts, second by second:
 
-| after the kill | what heirs did | everyone's median commit |
+| after the kill | what successors did | everyone's median commit |
 |---|---|---|
 | 2 to 4 s | 3,500 reads of packs and 3,900 of records, 900 MB | 408 ms, from 155 |
 | 4 to 7 s | the last pack, 2,700 swaps, layers' heads, misses, and 1 GB read, prefetch included | 445 ms |
@@ -15,14 +15,14 @@ With `ROOST_LOG=info,roost_node::entity::claim=debug` a node logs each claim's s
 We had suspected 503s and the claims' use of the budget. Nothing was throttled, and the logs' pace fell by a sixth. The machine
 went from 25 cores to 30 in those seconds, so we take the cause to be CPU, spent on moving bytes. Four changes:
 
-- **An heir reads its own piece of a pack**, and not the 512 KB blocks around it. The index shows where pieces end
+- **A successor reads its own piece of a pack**, and not the 512 KB blocks around it. The index shows where pieces end
   (`protocol/src/shares.rs`).
 - **All is done at *fenced* but the swap**: the last pack, the replay, the layers' heads. After *sealed* there were five round trips
   in a row (the term's record, the last pack's index, its block, the swap, a segment). There are three.
 - **Prefetch that can wait does**, until 2 s or more after the last claim of a failover.
-- A claim that finds its entity's owner unreachable waits a second for the seal to begin, and does not read the record again.
+- A claim that finds its database's owner unreachable waits a second for the seal to begin, and does not read the record again.
 
-On a fifth of the fleet and of the bucket's limits (16 nodes, 400 large entities on the victim, light other load), side by side:
+On a fifth of the fleet and of the bucket's limits (16 nodes, 400 large databases on the victim, light other load), side by side:
 
 | | the seal | longest wait | bystanders' p99 | read in the second of the kill, and two later |
 |---|---|---|---|---|
@@ -48,67 +48,67 @@ The third row repeats a mistake of [carried-log.md](carried-log.md): the victim 
 
 ## The whole fleet restarts
 
-In `tests/faults/restart.toml` 53,800 entities are asked for within 17 s. A client's attempt lasts 3 s, so P5 needs them
+In `tests/faults/restart.toml` 53,800 databases are asked for within 17 s. A client's attempt lasts 3 s, so P5 needs them
 all claimed by 20 s. At 3,400 claims a second, with a second's burst, that takes seals that end by about 4.5 s and no waste at all.
 
 A quarter of it (6 nodes, a quarter of the limits) fits beside other work, so each step was measured there:
 
-| | longest wait | entities that broke P5, of 15,000 |
+| | longest wait | databases that broke P5, of 15,000 |
 |---|---|---|
 | A refused claim keeps its place; each refusal takes a little off the pace; packs go ahead of the line; few hedges; a slow log | 22.0 s | 944 |
 | A wake is given up when its home moves | 22.2 s | 1,111 |
 | The pace is drawn back within a second; a node announces itself twice; a process seals its predecessor | 21.2 s | 379 |
-| No entity moves while the bucket refuses writes | 15.8 s | 459 |
+| No database moves while the bucket refuses writes | 15.8 s | 459 |
 | A longer line aims higher; a process starts at its share; a wake is sent back if its home has just joined; failover reads pause 120 ms at most | 10.5 s | 55 |
 
 - Before, a 503 sent a claim to the back of the line, and cut the pace to three quarters of a share that each 503 shrank.
 - We expected the total rate to be the difficulty. It was at the limit from the first row on. The long waits came from **unfairness**: with a slow return to the
   aim, nodes whose first claims were refused ran at a quarter of the others' pace for ten seconds.
-- The 21 s waits were entities claimed by a node that was briefly their home. Moving them meant two more turns in lines of 6 s.
+- The 21 s waits were databases claimed by a node that was briefly their home. Moving them meant two more turns in lines of 6 s.
 - Slowing reads whenever many terms were being sealed did nothing: a node that has just started does not know of the other seals yet.
 
-At full size, just before the last row's last two changes, the longest wait was 18.4 s and 1,844 entities broke P5. The bucket took 3,380 claims a second from
+At full size, just before the last row's last two changes, the longest wait was 18.4 s and 1,844 databases broke P5. The bucket took 3,380 claims a second from
 6 s to 21 s. The seals ended between 4 and 6 s. The fleet needs 14 cores meanwhile. Three runs that got far fewer (load 35 to 65; one of the first row, two of the last)
 took 52, 25 and 35 s.
 
 The seals were then made shorter ([quick-seals.md](quick-seals.md)), and ended 3.2 to 4.2 s after the kill. At full size, with other work on the machine:
 
-| | longest wait | entities that broke P5 |
+| | longest wait | databases that broke P5 |
 |---|---|---|
 | shorter seals | 17.3 s | 1 |
 | a node joins as soon as it listens; a longer line counts for more, and includes the claims that wait to read; no move beside a long line | **9.7 s** | **0** |
 
 - Three nodes had asked whether they could be reached before their own port was open, which waits for the bucket's probe. They slept for two seconds, and never made that up.
-- The 17 s waits were entities that a neighbour claimed meanwhile and then moved.
+- The 17 s waits were databases that a neighbour claimed meanwhile and then moved.
 - **The margin is about half a second.** The last lines emptied 19 to 20 s after the kill, with the bucket at its limit from the fourth second. A quarter and a half of the fleet, on as much of the limits, were done about a second sooner.
 - Hurrying a line by its age as well as its length gained nothing (half size, one run each), and was dropped.
-- Letting the swap go at *fenced* was not built. With a wait of one second that is now only 0.3 s before *sealed*, and a second heir would have to know to wait too.
+- Letting the swap go at *fenced* was not built. With a wait of one second that is now only 0.3 s before *sealed*, and a second successor would have to know to wait too.
 
 ## Several nodes die
 
-To repeat the loss of ten of 80 on nine cores, we killed 4 of 24 nodes with 15,000 entities, on a bucket limited to 900 writes and 900 reads a second. One run each:
+To repeat the loss of ten of 80 on nine cores, we killed 4 of 24 nodes with 15,000 databases, on a bucket limited to 900 writes and 900 reads a second. One run each:
 
 | | segments a second, from 460: 3, 5, 7 and 11 s after the kill | requests refused | longest wait |
 |---|---|---|---|
 | before | 108, 141, 250, 396 | 4.5% | 4.3 s |
 | after | 130, 280, 396, 441 | 2.8% | 3.3 s |
 
-We had blamed the refused reads for the slow logs. It was the refused *writes*: every heir claimed at three times its share, each 503 shrank the share, and that grew back by a twentieth a second.
+We had blamed the refused reads for the slow logs. It was the refused *writes*: every successor claimed at three times its share, each 503 shrank the share, and that grew back by a twentieth a second.
 Now claims keep to the share while several terms are being sealed, and the share is restored a second after the last refusal.
 
-**Prefetch.** In `peak-kill` at 0.15 (12 nodes), heirs read up to 59 MB a second from the sixth second on. Held to 4 MB a second each, it was 47; at 2, which we kept, 32, for longer.
+**Prefetch.** In `peak-kill` at 0.15 (12 nodes), successors read up to 59 MB a second from the sixth second on. Held to 4 MB a second each, it was 47; at 2, which we kept, 32, for longer.
 Bystanders' p99 was 178 to 184 ms in all three, so that size cannot show whether it helps at 80 nodes. `storm`'s longest wait was 9.4 s, against 9.1 at 4.
 
 ## Eighty nodes restart
 
-With 80 nodes the entities are not the first problem. On real machines the seals after a restart took 12 to 21 s, and 323 sealers worked on 80 terms.
-To see why, we restarted 80 nodes with only 2,000 entities, on one machine that other work kept at a load of 60 to 200. Times are therefore poor, and counts are what to read.
+With 80 nodes the databases are not the first problem. On real machines the seals after a restart took 12 to 21 s, and 323 sealers worked on 80 terms.
+To see why, we restarted 80 nodes with only 2,000 databases, on one machine that other work kept at a load of 60 to 200. Times are therefore poor, and counts are what to read.
 
 | | CPU of the run | sealers, for 160 terms | reads of term records | longest wait |
 |---|---|---|---|---|
 | a node reads a doubtful term less often when there are many; a throttled rival waits 8 s | 530 s | 559, and only 23 done | | never |
 | placement is worked out lazily; at most 128 requests for seals; the lab's bucket has 16 addresses | 100 s | 443 | about 50,000 | 33 s |
-| an announcement carries the record; only heirs hurry to read a seal's end | | 254 | 12,500 | 16.7 s |
+| an announcement carries the record; only successors hurry to read a seal's end | | 254 | 12,500 | 16.7 s |
 
 - **Three fifths of the CPU was the kernel looking for a free port.** All nodes dialled one address from one address. That is the lab's doing and no fleet's,
   and it may be behind earlier collapses of 80-node runs that we never explained.
@@ -123,10 +123,10 @@ With all of the above, a full `peak-kill` on a quiet machine **collapsed** (`20f
 and 735,000 requests were never answered. An earlier run had done the same before its kill, and we had blamed the work beside it.
 
 The nodes used 24 cores and did nothing. In a repeat, 70 to 85% of all CPU was the kernel's, and its largest item by far was zeroing fresh pages. mimalloc asks for huge pages. This virtual machine gives free
-memory back to its host, so the first touch of a page costs about 36 µs, and of a huge one 500 times that. Heirs need memory all at once; the threads that wait for it let requests queue, and those need more.
+memory back to its host, so the first touch of a page costs about 36 µs, and of a huge one 500 times that. Successors need memory all at once; the threads that wait for it let requests queue, and those need more.
 Small pages are mostly ones that the guest has just freed. With huge pages off, the same repeat went through its failover, although by mistake a second fleet of 80 was running beside it.
 
 This is probably the "CPU spent on moving bytes" of the first section, and the collapses that [cpu-per-request.md](cpu-per-request.md) left unexplained. We had looked at CPU by process, and not at user against system time.
 
 Two full runs without huge pages had longest waits of 4.2 and 4.4 s, and bystanders' p99 of 507 and 343 ms. In the first, the slow seconds were the 10th to the 17th after the kill,
-when heirs fetch the rest of their databases and the test bucket took up to 6.7 cores. We have not timed what small pages cost in CPU.
+when successors fetch the rest of their databases and the test bucket took up to 6.7 cores. We have not timed what small pages cost in CPU.

@@ -25,7 +25,7 @@ how bytes are grouped. `ROOST_FUZZ_CASES` is 20,000 unless it is set, and slow t
 | Hrana bodies, parsed | 1,000,000 |
 | the same through a node; batons, each damaged twice and forged once | 50,000 each |
 | fleet and term records, compressed commits, changes, keys | 1,000,000 each |
-| entity records, bundles, layers, compressed receipts and pages | 250,000 each |
+| database records, bundles, layers, compressed idempotency records and pages | 250,000 each |
 | connections with a damaged frame | 250,000 |
 | a node on a bucket with a damaged object; with a forged one | 10,000; 10,500 |
 | three nodes with 30% of their messages and answers garbled | 2,500 |
@@ -34,7 +34,7 @@ how bytes are grouped. `ROOST_FUZZ_CASES` is 20,000 unless it is set, and slow t
 17,000 of those on one address the rate fell from 1,500 cases a second to 150, most of it in the kernel. With ports of its own that run took 85 s.
 Each case now has its own loopback address (36 s; then 200,000 more in 120 s, all on a busy machine), and fails if it takes 30 s.
 
-**Frames that expand.** A frame may state no more than its place ever holds: 104 MiB for a commit, 40 MiB for a block of receipts, a page for a page;
+**Frames that expand.** A frame may state no more than its place ever holds: 104 MiB for a commit, 40 MiB for a block of idempotency records, a page for a page;
 and a window of 8 MiB. Finding those figures showed that a reply had no bound at all ([bugs.md](bugs.md)).
 
 **Not covered.** HTTP itself is left to `hyper`.

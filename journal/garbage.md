@@ -2,7 +2,7 @@
 
 ## A witness for each record
 
-A record that someone removed looked like a name that was never used, and the entity was served empty.
+A record that someone removed looked like a name that was never used, and the database was served empty.
 
 | option | cost | why not |
 |---|---|---|
@@ -14,9 +14,9 @@ A record that someone removed looked like a name that was never used, and the en
 
 A creation takes one more round trip, a small read. The record is read again once the mark has been seen, because
 both may have been created in between. A flag in the record says that the mark is there. No checkpoint or release is made without it, so a mark
-that its creator did not live to write is written by the heir or the sweep.
+that its creator did not live to write is written by the successor or the sweep.
 
-Seeding 120,001 entities of `soak`, once each way on a machine with a load of 140:
+Seeding 120,001 databases of `soak`, once each way on a machine with a load of 140:
 
 | | seeder's CPU | bucket's CPU | bucket's memory | bucket's disk |
 |---|--:|--:|--:|--:|
@@ -25,27 +25,27 @@ Seeding 120,001 entities of `soak`, once each way on a machine with a load of 14
 
 That would be about 0.6 GB of memory and 0.8 GB of disk for three million.
 
-An owner that finds its record removed or set back writes it again, after a fresh proof. We first allowed that only if the
+An owner that finds its record removed or set back writes it again, after a fresh read lease. We first allowed that only if the
 release had been sent once, since one that had landed might have had a successor. But a refused write takes two round trips, so it is always hedged,
 and the repair never happened. The race that is left needs the tampering to fall within one release in doubt.
 
 ## Orphan layers
 
-6,000 seeds left 170. An owner died between writing a layer and naming it; a janitor's queue died with its process; a release
-landed and passed for lost; a late copy brought back what had been deleted. The heir's search, one LIST for each large entity
+6,000 seeds left 170. An owner died between writing a layer and naming it; a garbage collector's queue died with its process; a release
+landed and passed for lost; a late copy brought back what had been deleted. The successor's search, one LIST for each large database
 that it inherited, saw none of those that were asleep.
 
 | option | why not |
 |---|---|
-| Go through `layers/` now and then | It grows with idle entities. |
-| The entity's record remembers what is doomed | Nobody reads a sleeper's record, so a deleted database would keep its pages. |
-| The sweep searches the entities in the dead term's packs | An entity leaves the packs when it is checkpointed, which is just when it makes garbage. |
+| Go through `layers/` now and then | It grows with idle databases. |
+| The database's record remembers what is doomed | Nobody reads a sleeper's record, so a deleted database would keep its pages. |
+| The sweep searches the databases in the dead term's packs | A database leaves the packs when it is checkpointed, which is just when it makes garbage. |
 | Key layers by term, and list a dead term's | It finds what was written, but not what was dropped. |
-| **The term's record lists the entities whose layers it is changing** | chosen |
+| **The term's record lists the databases whose layers it is changing** | chosen |
 
 The list rides on the lease. Its price is that a checkpoint which may touch a layer begins up to one renewal, 3 s, later. Requests do not
-wait for that, because the round that plans checkpoints lists the entity first and begins in a later round. In return a failover makes no LIST for each
-entity, and a merged layer is deleted at once and not after 40 s.
+wait for that, because the round that plans checkpoints lists the database first and begins in a later round. In return a failover makes no LIST for each
+database, and a merged layer is deleted at once and not after 40 s.
 
 A search that only read the record and deleted would break rule 6, and would take layers from under an owner's old snapshots.
 So it makes a swap of its own, or asks the owner, and does either only when it has found something.

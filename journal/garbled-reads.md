@@ -12,7 +12,7 @@ Both have one cause: what one node read at one moment was taken for a verdict on
 
 ## Taking a loss back
 
-An heir or a sweeper reads the lost slots again. [The design](../docs/design.md#lost-segments) has the safety argument. Two other ways were thought through and not built:
+A successor or a sweeper reads the lost slots again. [The design](../docs/design.md#lost-segments) has the safety argument. Two other ways were thought through and not built:
 
 - **Seal the whole term again.** It needs no new decisions, but it forgets what the first sealer saw. A damaged segment that somebody had since deleted, or overwritten from
   an old backup, would look like a free slot and get a seal. If no later segment named it, its commits would be gone without an error. So a loss now keeps the object's version, and only that version is sealed.
@@ -28,7 +28,7 @@ The first version asked a peer to make that read. It cured every fault of one ro
 agreed, and 293 requests got `DAMAGED` before the loss was taken back. I had taken such a fault to be indistinguishable from damage. It is not, since stored bytes do not depend on how they are
 asked for. The second read is now of two unequal ranges, and the scene passes.
 
-A trial that only compares hashes with a peer was rejected for records. The heir changes the record, the hash no longer applies, and the node would join again with its fault. So the trial of a whole object
+A trial that only compares hashes with a peer was rejected for records. The successor changes the record, the hash no longer applies, and the node would join again with its fault. So the trial of a whole object
 checks the object's own checksums, and only that of a range, which never changes, compares with the peer's hash.
 
 One run of each scene, on a busy machine, with the `quick` profile. Every check passed.
@@ -38,7 +38,7 @@ One run of each scene, on a busy machine, with the `quick` profile. Every check 
 | `one-static-text-with-200` | 7.1 | 1 |
 | `one-reads-cut-and-mended` | 2.2 | 1 |
 | `one-reads-garbled` | 5.9 | 1 |
-| `heir-reads-garbled` | 6.5 | 1 |
+| `successor-reads-garbled` | 6.5 | 1 |
 | `bursts-static-text-with-200` | 4.2 | 0 |
 | `seal-log-reads-garbled`, whose fault lasts 10 s on every route | 12.9 | 0 |
 

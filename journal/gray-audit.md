@@ -21,14 +21,14 @@ On `ca5f488`:
 |---|---|---|
 | `bulk-8-of-200-kb-at-5-mb-s-kill-owner` | Eight clients committed 200 KB each in a loop and stopped, and a node was killed. Its seal had not ended after three minutes, and the other two had sealed each other. At 20 MB/s the seal took 19 s. With the whole fleet killed, no seal had ended after 3.7 minutes even at 20 MB/s, nor with commits of 50 KB at 7. | A sealer reads up to 128 segments at once, with all their hedged copies of each commit, and other nodes soon join in. Each read then gets too little of the link to show progress in 10 s, as the test bucket sends 256 KB at a time. All are dropped, and begin again. |
 | `seal-log-reads-garbled` | For 10 s reads of the log had one bit flipped, and an owner was killed. Eleven databases answered `DAMAGED` from then on, through a restart of the fleet, although the bucket was sound. | The read that confirms damage was garbled too, and a seal records damage for good. |
-| `one-reads-stall-past-32-kb`, `one-writes-hang-past-1-mb`, `heir-writes-hang-past-64-kb` | Databases were down for 22 to 32 s on a node that stayed ready. | The trial of a request that hangs had 16 KB, and passed. |
+| `one-reads-stall-past-32-kb`, `one-writes-hang-past-1-mb`, `successor-writes-hang-past-64-kb` | Databases were down for 22 to 32 s on a node that stayed ready. | The trial of a request that hangs had 16 KB, and passed. |
 | `one-static-text-with-200`, `one-reads-cut-and-mended` | Clients got 500 `DAMAGED`, and the operator was told to restore a sound object from a backup. On all nodes at once, they gave up their terms. | Only the seal checked whether the damage was the object's or the reply's. |
 | `a-node-cannot-dial-nor-read` | Wakes on that node failed for as long as the fault lasted. | With no peer to ask, a node could never be found unwell. |
 
 With another seed, each failed again on `da7f16d`. There the fleets that were stuck in a seal were still down when their runs ended, after 186 to 691 s.
 
 No scene but the second lost an acknowledged write, and none gave a wrong answer. Among those that held: any status from 301 to 504 before or after the store was asked,
-pages with 200, replies cut or trickled, writes sent twice, slow routes, narrow routes, a denied prefix, each of those on one node, on all and on an heir;
+pages with 200, replies cut or trickled, writes sent twice, slow routes, narrow routes, a denied prefix, each of those on one node, on all and on a successor;
 six duty cycles of stuttering; slow and hung disks; deletes denied for 200 s; commits of 900 KB to 60 MB on narrow buckets; and a node on a copy of the bucket.
 
 The short form fails on `9353c57`, which took a proxy's replies for damage.

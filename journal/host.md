@@ -38,10 +38,10 @@ missing bucket is "not found"), so outcomes come from the HTTP status and the st
 
 - A 503 counts as "not applied" only if it carries the store's own code (`SlowDown`, `ServerBusy`).
   A proxy can send one after it has passed the request on.
-- Wrong at first: looking for the code anywhere in the body. The body quotes the key, so an entity
+- Wrong at first: looking for the code anywhere in the body. The body quotes the key, so a database
   named `NoSuchBucket` could never have been created.
-- A lane's requests enter that lane's runtime while they are polled, instead of being spawned on it.
-  Their connections belong to the lane, at no cost in tasks or thread hops.
+- A runtime's requests enter that runtime's runtime while they are polled, instead of being spawned on it.
+  Their connections belong to the runtime, at no cost in tasks or thread hops.
 - TLS uses aws-lc. ring builds faster, but rustls has deprecated it.
 
 The start-up probe is two races of three writers (create, then swap) and a delete: seven requests and

@@ -53,7 +53,7 @@ And slow threads have 25 s to fall quiet, not 12, since a forwarded request may 
 ## Wrong guesses
 
 - Deep nesting was the first suspect: JSON paths, JSONB, full-text queries, collations, subqueries and batch conditions. All are refused by a limit.
-- The first round of slow statements found nothing, because each allocated something large, which sends a request aside and lets the allocator stop it.
+- The first round of slow statements found nothing, because each allocated something large, which offloads a request and lets the allocator stop it.
   The attacks that worked do their allocating in an earlier request.
 - A neighbour's latency said little on a crowded machine. The check is now on the processor time that a shared thread takes without a rest.
 - The scene of leftovers at first passed on a commit that is known to leak them. Its bystanders read pragmas in the same request as their ledger,

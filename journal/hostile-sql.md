@@ -3,12 +3,12 @@
 ## The problem
 
 A request yields its thread from SQLite's progress handler ([sql-on-coroutines.md](sql-on-coroutines.md)), and we took that to mean that
-an endless query hurts only its own entity. Reading SQLite's loop showed four ways in which it did not:
+an endless query hurts only its own database. Reading SQLite's loop showed four ways in which it did not:
 
 - The handler is called only at the end of a loop. One `instr` over 15 MB takes hours, and a node may have one request thread.
 - A program with no loop is never interrupted. 50,000 calls of `length` on that value take minutes.
 - A thousand endless queries that each yield every 0.75 ms still put 0.75 s in front of every other request.
-- Memory was limited for each request, to 256 MiB, and an entity may have 1,024 requests.
+- Memory was limited for each request, to 256 MiB, and a database may have 1,024 requests.
 
 ## Options
 
@@ -19,7 +19,7 @@ an endless query hurts only its own entity. Reading SQLite's loop showed four wa
 | Run all SQL on a pool of threads | Two more thread wakes for every request, and wakes are [what a request's CPU goes on](cpu-per-request.md). |
 | **Move a request to its own thread when it might not yield** | Built. The usual request pays a comparison in the allocator. |
 
-The work between two callbacks is the program's length times the cost of a step. So a request goes aside when it allocates a block over 64 KiB
+The work between two callbacks is the program's length times the cost of a step. So a request is offloaded when it allocates a block over 64 KiB
 (a large value), when its program is that large, when it or the schema names a quadratic function, or when it has run for 10 ms.
 SQLite's authorizer would be more exact about functions than a search for words, but it is not asked about those in a `CHECK` or an index.
 A database has two such threads, at a tenth of the usual priority. While two slow requests are under way all its requests queue for them, which ends the flood.

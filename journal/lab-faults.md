@@ -16,7 +16,7 @@ catches every caller, SQLite and request signing included. A static executable w
 reason, so the lab looks for the library's mapping in the process before it moves the clock.
 
 **Clearing up.** A signal handler misses SIGKILL. `PR_SET_PDEATHSIG` needs `unsafe` to set in a child, and removes no
-data. A janitor that is told each pid leaves a gap between the spawn and the telling. So every child is born into one process
+data. A garbage collector that is told each pid leaves a gap between the spawn and the telling. So every child is born into one process
 group, and a shell that reads a pipe from the lab kills that group and removes the data when the pipe closes.
 
 **Infinite waits in JSON.** `null` compares as 0 in JavaScript and a string as greater or lesser by the reader's whim, so
@@ -43,14 +43,14 @@ Then five campaigns of 500 faults, with seeds 10 to 13 and 15, each run alone on
 
 The last was always the same request, in seed 11: a sleeper's wake, due 19 s after its home was frozen, that took 3.2 s and ended just as a third
 node, cut off 0.3 s before it was due, began to be sealed. We guessed that this node was its home, and that the check blamed the wrong fault.
-That was wrong. The entity's homes rank n7, n8; n7 had been back for 12 s; and the fleet was waiting on n8 for no good reason. The check is unchanged.
+That was wrong. The database's homes rank n7, n8; n7 had been back for 12 s; and the fleet was waiting on n8 for no good reason. The check is unchanged.
 It sees this only if the first attempt goes to an unharmed node, which the seed does not fix: in two more runs it went to n8 itself, and was excused.
 With the fix it went to n4 and took 1.4 s.
 
 **A starved machine.** That run, and one without the fix beside it, had a load average of 70 to 100 on 32 cores, and the generator itself ran 0.4 s late.
-Both collapsed for a time: 254 and 314 P5 violations, and 6 and 10,045 requests unanswered. The one without the fix also had 61 `FencedWrite`s, in eight entities, and
-those are the check's mistake. It takes the home for the owner. But n8 had shed a quarter of its entities, seven of these among them; and the eighth kept one epoch, and
-kept answering, while its home was dead (we do not know why another node had claimed it). The check now reads from each node how much it sheds, and places entities as the fleet does. That accounts for the seven, and not for the eighth.
+Both collapsed for a time: 254 and 314 P5 violations, and 6 and 10,045 requests unanswered. The one without the fix also had 61 `FencedWrite`s, in eight databases, and
+those are the check's mistake. It takes the home for the owner. But n8 had shed a quarter of its databases, seven of these among them; and the eighth kept one epoch, and
+kept answering, while its home was dead (we do not know why another node had claimed it). The check now reads from each node how much it sheds, and places databases as the fleet does. That accounts for the seven, and not for the eighth.
 
 ## Two rounds of the workloads
 
@@ -75,18 +75,18 @@ No run had a healthy takeover, and the violations in this table are all of P5. M
 \* Built before a rebase, and so without `3e26d0f`.
 
 - **`zone` does not fit on these machines.** In round 1 its machine had no idle time 40 s before the kill. Its one pass was where a request cost 254 µs; at 279 and 379 it failed. What it shows is that a fleet with no CPU to spare does not keep P5.
-- **`deploy`** missed when the busy entity's owner drained. In the run that we read, that node's own seal took 2.0 s, and the seven before it 1.2 to 1.5. The long waits began with the drain, and not with a move. It is not fixed.
+- **`deploy`** missed when the busy database's owner drained. In the run that we read, that node's own seal took 2.0 s, and the seven before it 1.2 to 1.5. The long waits began with the drain, and not with a move. It is not fixed.
 
-### A short freeze of a busy entity's owner
+### A short freeze of a busy database's owner
 
-The last fault of `partitions` freezes the owner of 800 commits a second for 4 s, on a slow bucket. The seal ends some 7 to 8 s after that began, and the heir, which has one thread, then meets all of the backlog.
+The last fault of `partitions` freezes the owner of 800 commits a second for 4 s, on a slow bucket. The seal ends some 7 to 8 s after that began, and the successor, which has one thread, then meets all of the backlog.
 We ran that fault alone as well as the whole workload. Runs that broke P5:
 
 | | the fault alone | `partitions` |
 |---|---|---|
 | `1c94662` | 3 of 3 | 3 of 4, with 145 to 255 violations |
-| heirs finish their claims ([bugs.md](bugs.md)) | 0 of 3 | 2 of 5, with one violation, as from here on |
-| entities move to a new home at 35 a second on a slow bucket | 3 of 8 | 3 of 3 |
+| successors finish their claims ([bugs.md](bugs.md)) | 0 of 3 | 2 of 5, with one violation, as from here on |
+| databases move to a new home at 35 a second on a slow bucket | 3 of 8 | 3 of 3 |
 | the same with three times the calls allowed to an owner that has refused, which we then took out | 7 of 12 | 3 of 5 |
 | a call is dropped if its client hangs up during the claim (`45ee8db`*) | 2 of 17 | 3 of 5, at 20.1 to 21.1 s |
 | **that, and three times the calls again** | not run | **1 of 8**, at 23.8 s; the others took 13.7 to 18.6 s |

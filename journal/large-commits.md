@@ -7,19 +7,19 @@ There were three causes.
 
 1. A seal reads the log's whole tail and writes it again, and nothing bounded the tail.
 2. A read of unknown size was taken to be small. It was hedged after 0.3 s, its three copies shared the link, and each had a fixed 20 s.
-3. The owner wrote a large commit three times: to a segment, to a pack, and to a layer. The floor waited for the pack, so the tail grew when it was already largest.
+3. The owner wrote a large commit three times: to a segment, to a pack, and to a layer. The watermark waited for the pack, so the tail grew when it was already largest.
 
 ## Where do a large commit's bytes go?
 
 | option | a seal moves | what it costs |
 |---|---|---|
 | As before, with better timeouts and a pack cut into pieces | all of the tail, twice | Small databases still wait 12 s for one 60 MB commit at 10 MB/s. |
-| The sealer reads only each segment's index, and names large segments in the term's record | indexes | The owner still packs large commits, so cause 3 stays. Heirs, the sweep and `verify` must all read segments as they do packs. |
+| The sealer reads only each segment's index, and names large segments in the term's record | indexes | The owner still packs large commits, so cause 3 stays. Successors, the sweep and `verify` must all read segments as they do packs. |
 | **Overflow objects, and a pointer in the log** (WiscKey's separation of values, SQLite's overflow pages) | pointers | One more round trip, and a write and a delete for each 4 MB. |
 
 We built only the last; the figures of the others are arithmetic. It also removed a mechanism, the log's bulk segments.
 
-The pointer could be sent beside its objects, which would save the round trip. But then an heir that found an object missing would have to decide that the commit
+The pointer could be sent beside its objects, which would save the round trip. But then a successor that found an object missing would have to decide that the commit
 was never acknowledged, which is acting on absence, and an object that landed after the seal would change what the log holds. We did not do that.
 
 Several commits could share one object, as they share a segment, to save writes. But the object would then live until the last of its databases was checkpointed, and keep
@@ -37,7 +37,7 @@ Commits just under the threshold still fill the tail. In the simulator 32 writer
 | **a limit of 4 s of measured transfer, within 16 to 64 MB** | 3.5 to 4.3 s, three seeds |
 
 **Wrong guess:** that hedged copies were what filled the tail. The trace showed that a pack of 23 MB was one stream among thirty, and had not
-landed after 7 s, so the floor never moved. A limit in bytes is the wrong unit. What a seal costs is time, and once commits wait for the pack, the pack has the link.
+landed after 7 s, so the watermark never moved. A limit in bytes is the wrong unit. What a seal costs is time, and once commits wait for the pack, the pack has the link.
 
 The risk is that one stalled pack lowers the measured speed, and with it the limit, on a good link. A node at the main job's load has about 6 MB in its tail, well under the least limit.
 A node with five times that load has about 26 MB, and could wait for one early pack. We have not measured that.
@@ -56,13 +56,13 @@ Two kinds of object still had no useful bound: a layer, which a merge can make a
 
 | option | what it costs |
 |---|---|
-| Write a large layer as several layers, each a range of pages, like an import's slices | The merge policy must learn about groups, a wake reads more indexes, and receipts, which have no page numbers, need a cut of their own. |
+| Write a large layer as several layers, each a range of pages, like an import's slices | The merge policy must learn about groups, a wake reads more indexes, and idempotency records, which have no page numbers, need a cut of their own. |
 | **One layer, cut into objects at fixed offsets** | Two numbers in the record. A read across a cut is two requests. |
 | The store's multipart upload | The object is still one, so a limit on objects still refuses it. |
 
 We built only the second. Layers of up to 30 MiB have the keys and the requests that they had.
 
-A claim whose record would pass half of that writes such a layer first, and so does a replacement that carries over as much in receipts.
+A claim whose record would pass half of that writes such a layer first, and so does a replacement that carries over as much in idempotency records.
 **We first meant to put that layer under the new epoch.** But an owner spares every unnamed layer of its own epoch that has a high number, since an import may be writing it, so the
 loser of a race would have left its layer behind. Under the epoch that is ending, the existing search is both safe and complete, and did not change.
 

@@ -39,7 +39,7 @@ After those fixes, on `4dbd20d` and with one more check just after it:
 | `--sql` | 100 | 4 h | none |
 
 **One cause was left.** The seeds' bucket takes objects of up to 40 MB, and a checkpoint's layer and a claim's record were each one object with all of a database's
-uncheckpointed pages. In lasting seed 12,258, commits of 8.8 MB made a layer of 48.9 MB, which was refused. The owner died, and its heir's record was as large, so that
+uncheckpointed pages. In lasting seed 12,258, commits of 8.8 MB made a layer of 48.9 MB, which was refused. The owner died, and its successor's record was as large, so that
 database never came back. No small database was harmed. The seeds kept their limit, and [both are now bounded](large-commits.md#layers-and-records).
 
 All 39 breaks are caught, each by a seed that passes without it. The slowest took 650 seeds of each kind (two sweepers), 640 (strict reads), 400 (a drain forgets a pack) and 260 (a hung disk).

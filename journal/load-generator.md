@@ -7,9 +7,9 @@ recording when the fleet answers nothing.
 
 - **Cleartext HTTP/2, one connection from each thread to each node.** A stalled bucket leaves hundreds of thousands of
   requests outstanding, and HTTP/1.1 needs a socket for each. That is arithmetic; HTTP/1.1 was not tried.
-- **Lanes.** Each thread owns some entities and has its own runtime, arrivals, connections and history, so a request
+- **Lanes.** Each thread owns some databases and has its own runtime, arrivals, connections and history, so a request
   crosses no thread. A lane is added for every 10,000 requests a second.
-- **Nothing is kept that can be worked out again.** A body follows from the seed, the entity and the request's number,
+- **Nothing is kept that can be worked out again.** A body follows from the seed, the database and the request's number,
   and is rebuilt for each attempt. A reply is reduced to four numbers.
 - **At most 400,000 requests are tried at once.** Without a cap, a fleet that answers nothing would face every
   request of the last minute again every 3 s. The rest queue, and their waits run on.
@@ -38,7 +38,7 @@ About three tenths of the CPU is the kernel's TCP, and about a fifth is parsing 
 verified. Three cores is a tenth of the machine. If that must shrink, try fewer lanes first: over 480 connections hardly any two
 requests share a system call.
 
-Seeding `soak` at a quarter of its scale (750,001 entities, 18 GB of databases, 3.0 GB in the bucket) took 60 s and
+Seeding `soak` at a quarter of its scale (750,001 databases, 18 GB of databases, 3.0 GB in the bucket) took 60 s and
 460 s of CPU, and 205 s of the bucket's, on the same shared machine. At that rate three million take four minutes.
 
 ## What went wrong

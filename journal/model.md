@@ -18,10 +18,10 @@ and was replaced may pass for lost, as it does in `Store::write`.
 | | 2 slots, 2 commits, 2 sealers | 113,851 | 0.7 |
 | | 4 slots, 1 commit, 2 sealers | 635,195 | 4.2 |
 | conformance | every run of 6 events | 201,294 | 4.3 |
-| proofs | a ring of 3, 5 slots, a clock a tenth slower | 427,176 | 2.6 |
+| read leases | a ring of 3, 5 slots, a clock a tenth slower | 427,176 | 2.6 |
 | | 3 slots, each with either trust | 480,133 | 2.3 |
 | | 5 slots, strict reads, no clocks | 17,400 | 0.1 |
-| packs | 3 commits, 2 sealers, an heir, the sweep | 3,058,453 | 14 |
+| packs | 3 commits, 2 sealers, a successor, the sweep | 3,058,453 | 14 |
 | ownership | 2 terms, 3 commits, 3 epochs with 2 checkpoints each, the sweep | 5,604,486 | 15.1 |
 | | 3 terms, 2 commits, 3 epochs with 1 checkpoint each, no sweep | 2,987,175 | 9.7 |
 | | 2 terms, 3 commits or deletions, 3 epochs with 1 checkpoint each, the sweep | 2,836,017 | 20 |
@@ -29,14 +29,14 @@ and was replaced may pass for lost, as it does in `Store::write`.
 | **with `--ignored`** | | | |
 | log | 4 slots, 3 commits, 1 sealer | 2,370,014 | 6.7 |
 | | 4 slots, 2 commits, 2 sealers | 9,712,632 | 62 |
-| proofs | 5 slots, each with either trust | 8,857,947 | 45 |
+| read leases | 5 slots, each with either trust | 8,857,947 | 45 |
 | conformance | every run of 7 events | 2,091,338 | 60 |
 | ownership | 3 terms, with the sweep | 34,702,352 | 177 |
 
 Each is one run on one thread of a busy machine; the two large logs were counted when a pack still took every commit. Before the log had a ring, `cargo test -p roost-model` took 32 s on 2 cores.
 
-Every model also has `sometimes` properties, and a test fails if one is not reached: an heir of an
-heir with no checkpoint between, a swept term's claim, a slow sealer that finds less after the sweep, and so on.
+Every model also has `sometimes` properties, and a test fails if one is not reached: a successor of a
+successor with no checkpoint between, a swept term's claim, a slow sealer that finds less after the sweep, and so on.
 
 ## What is real
 
@@ -44,24 +44,24 @@ heir with no checkpoint between, a swept term's claim, a slow sealer that finds 
   model's slot stands for 16 real ones.
 - `Log` cannot be hashed, and what it carries depends on time. The model's owner may carry anything, and `conformance`
   shows on every short run that the real `Log`, with its real window, sends, acknowledges and keeps to its ring within that.
-- The proofs use the real trusts and the real `Suspicion`, and the sealer asks the real `Tail` how long to wait.
-- Claims, checkpoints, packs, the sweep, the janitor and the choice of a sealer's wait are asynchronous code in `node`.
+- The read leases use the real trusts and the real `Suspicion`, and the sealer asks the real `Tail` how long to wait.
+- Claims, checkpoints, packs, the sweep, the garbage collector and the choice of a sealer's wait are asynchronous code in `node`.
   They were copied into the models by hand, so **a change to them does not show here** until someone makes it twice.
 
 To see that the tie is real, before the log had a ring, nine changes were made to `protocol` itself, one at a time, and each failed a model. In `Tail`: a seal
-one slot short, gaps skipped, and an end that never moves. In `Log`: a window one slot wider, too high a floor, durable past a gap,
-a proof dated from its resend, and one trusted for 1.85 s. In `Suspicion`: a sighting dated from when the listing was asked for.
+one slot short, gaps skipped, and an end that never moves. In `Log`: a window one slot wider, too high a watermark, durable past a gap,
+a read lease dated from its resend, and one trusted for 1.85 s. In `Suspicion`: a sighting dated from when the listing was asked for.
 
 ## Flaws that must be caught
 
 | model | promise broken | by |
 |---|---|---|
-| log | a sealed log holds every durable commit | no window; acknowledging when sent, or past a gap; packing only what is durable; reusing a cell before the floor is published, or with no condition; sealing only empty cells, or past the ring's end; a floor that moves while sealing; sealing only the next slot; gaps left open; a late sealer that overwrites |
+| log | a sealed log holds every durable commit | no window; acknowledging when sent, or past a gap; packing only what is durable; reusing a cell before the watermark is published, or with no condition; sealing only empty cells, or past the ring's end; a watermark that moves while sealing; sealing only the next slot; gaps left open; a late sealer that overwrites |
 | | no write succeeds that the seal did not find | a sweep that deletes seals |
 | | sealers find the same commits | gaps left open; sealing only empty cells |
 | conformance | the real log is within the model | a stand-in with a narrower window, durable past a gap, or a smaller ring |
-| proofs | no read is answered that arrived after the seal | no wait; a proof dated from its reply; counting a sighting of an older slot, or of none; not waiting anew for a later segment; sealing only empty cells; sealing itself with the gate open; a strict read that takes a segment in flight; a clock at 89% of the sealer's; a trust that runs out before an earlier one; a short wait with no segment above the floor, or after another's fence; fencing before every slot is taken; a claim of a term that is only fenced |
-| packs | every durable commit can be recovered | leaving out before the checkpoint wins; publishing or fencing before the pack is written; deleting before the renewal wins; an heir that reads before the fence, or claims with no condition |
+| read leases | no read is answered that arrived after the seal | no wait; a read lease dated from its reply; counting a sighting of an older slot, or of none; not waiting anew for a later segment; sealing only empty cells; sealing itself with the gate open; a strict read that takes a segment in flight; a clock at 89% of the sealer's; a trust that runs out before an earlier one; a short wait with no segment above the watermark, or after another's fence; fencing before every slot is taken; a claim of a term that is only fenced |
+| packs | every durable commit can be recovered | leaving out before the checkpoint wins; publishing or fencing before the pack is written; deleting before the renewal wins; a successor that reads before the fence, or claims with no condition |
 | | every named pack is there | deleting after a lost renewal |
 | | no false alarm of damage | a sweep that deletes before its swap; not reading the term again on a missing pack |
 | ownership | every acknowledged commit can be recovered | a claim without a seal, or that keeps its replay in memory; resuming after an unknown release; packing before the checkpoint wins; a sweep that does not settle, or gives up on a lost swap |
@@ -71,24 +71,24 @@ a proof dated from its resend, and one trusted for 1.85 s. In `Suspicion`: a sig
 | | an open term that serves is the owner | serving after a lost claim |
 | | an open term's record is its own | a refusal taken for a loss; a lost release taken for a contradiction |
 | layers | every named layer is there | naming it before it is written; deleting before the swap, or after a lost one (the old layers, or the new); searching after a lost claim, with no swap, or past the owner's own revision |
-| | while there is an orphan, some term lists its entity | unlisting after a swap that seemed lost |
+| | while there is an orphan, some term lists its database | unlisting after a swap that seemed lost |
 | | no false alarm of damage | not reading the record again on a missing layer |
 
 ## What was learned
 
 - **The margin for clocks is exactly a tenth.** A holder at 90% of the sealer's rate is safe, and one at 89% is not.
-- **Layers could leak**, until [terms listed their untidy entities](garbage.md). The model's shortest way was: an owner writes a layer
+- **Layers could leak**, until [terms listed their untidy databases](garbage.md). The model's shortest way was: an owner writes a layer
   and is replaced before it names it; the swap that replaced it lands, loses its reply and is itself replaced, so it passes for lost
-  and starts no search. A claim of a released entity does not search either, so the layer stays until a later takeover. By reading,
-  the same goes for layers dropped by a release that passes for lost, and those in a janitor's queue when its process ends.
-- A lost swap must not delete even the layer that it has just written: it may have landed, and the heir names that layer.
+  and starts no search. A claim of a released database does not search either, so the layer stays until a later takeover. By reading,
+  the same goes for layers dropped by a release that passes for lost, and those in a garbage collector's queue when its process ends.
+- A lost swap must not delete even the layer that it has just written: it may have landed, and the successor names that layer.
 - Runs of 8 events in `conformance` were stopped unfinished after 200 s.
 
 ## Not modelled
 
 The layers that another node writes for an import. Liveness of any kind, and who decides to seal. Damage and losses.
-Pages, receipts, transactions and batons: a commit is a number. More than one entity in a log.
-The *fenced* state is in the packs and the proofs; to the log it is the same as sealed, and to ownership as sealing.
+Pages, idempotency records, transactions and batons: a commit is a number. More than one database in a log.
+The *fenced* state is in the packs and the read leases; to the log it is the same as sealed, and to ownership as sealing.
 A drain's packing from memory. Which version a write to a cell names: it is always the right one.
 Two sweeps at once. A late copy that brings back a deleted pack or layer (one that brings back a segment
 is covered). The roster's forgetting of sealed terms. Time finer than a second. `stateright` tells states apart by a

@@ -16,7 +16,7 @@ unit test, a queue on paper, passed.
 The first collapse showed four faults around it, all fixed in `38db0d4`:
 
 - A request's future was 11 KB, because each nested timeout held its argument twice. It is now 2 KB.
-- Nodes that were all overloaded passed entities to each other. A node now does so only if few of its peers are refusing.
+- Nodes that were all overloaded passed databases to each other. A node now does so only if few of its peers are refusing.
 - Slow peers were taken for isolated ones. Any answer, however late, now clears that suspicion.
 - Clients retried a 429 after 10 ms. The refusal is now held for 400 ms, which costs no CPU and bounds such a loop.
 
@@ -39,12 +39,12 @@ once, and there is nothing to tune. Nothing is refused until the queue has stood
 
 The limit is 200 ms. At 60 ms, a machine that is merely busy would turn short delays into refusals that cost 400 ms or more.
 
-## Passing entities on
+## Passing databases on
 
 Refusing keeps a node alive, but does nothing for one that is simply home to too much. `tests/faults/shed.toml` puts 200 databases of 1 MB on one of four nodes
 of one thread, with 1,400 scans and 200 commits a second for 60 s, which takes about 1.5 cores. Shedding as first built passed on a sixteenth every 5 s, up to a half. It helped, but
 took 40 s to get there, and the backlog of retries grew faster than the load shrank. Now it passes on a quarter of what is left every 3 s, up to three quarters, and
-waits for each step's entities to have left (`protocol::shedding`).
+waits for each step's databases to have left (`protocol::shedding`).
 
 All runs shared their six cores with compilers, so a node had less than its thread, and only runs of one letter, which ran side by side, are alike. One run each:
 
@@ -58,7 +58,7 @@ All runs shared their six cores with compilers, so a node had less than its thre
 | C | **quarters** | 4,340 | 784,000 | 4.8 s | never | 937 |
 
 No run had a violation or a healthy takeover. So shedding helps, and the larger steps help more, but in C the workload failed even with them. There the later steps came 13 to 51 s apart,
-either because entities were slow to leave or because the peers were refusing too; we did not trace which. It has not been run on a quiet machine, nor for the minutes in which entities come back.
+either because databases were slow to leave or because the peers were refusing too; we did not trace which. It has not been run on a quiet machine, nor for the minutes in which databases come back.
 
 ## Holding refusals longer
 
@@ -82,17 +82,17 @@ It is better on every one, and not enough on the slowest. Where all were answere
 
 ## Waiting in place of refusing
 
-Refusing kept a node alive, but every fault run that broke P5 did so in the same way. A busy entity came out of a failover with some thousands of requests, which is
-one second of work, and took ten to clear them. Second by second, its heir was mostly idle. Three things did that:
+Refusing kept a node alive, but every fault run that broke P5 did so in the same way. A busy database came out of a failover with some thousands of requests, which is
+one second of work, and took ten to clear them. Second by second, its successor was mostly idle. Three things did that:
 
 - The backlog went into the threads' queue at once. That queue then stood, so the node refused, and went on refusing the retries.
 - A refused request is away for 0.4 to 3 s, whether or not there is room meanwhile.
-- The limit on calls to a node that had refused counted those at the gate too, so it set the rate: 256 calls of 0.45 s are 570 a second, for an entity that is offered 800.
+- The limit on calls to a node that had refused counted those at the gate too, so it set the rate: 256 calls of 0.45 s are 570 a second, for a database that is offered 800.
 
 We had taken a refusal to be the cheap way. But a client that gives an attempt 3 s cannot be made to come round more slowly than that by any answer. Keeping its request costs the same
 one attempt in 3 s, and lets it be run at any moment. So nothing is refused now until time or memory runs out ([the design](../docs/design.md#overload)).
 
-One entity with 3,000 commits a second, its owner frozen for 8 s; 8 nodes of one thread on 4 cores, with other work on the machine's other cores. Longest wait, s:
+One database with 3,000 commits a second, its owner frozen for 8 s; 8 nodes of one thread on 4 cores, with other work on the machine's other cores. Longest wait, s:
 
 | | runs | |
 |---|---|---|
@@ -121,8 +121,8 @@ at seldom. Rounds were quick while that queue was 100 ms long, and the fleet for
 
 Weighed and not built:
 
-- **A queue for each entity, served in turn.** With tens of thousands of entities the turn itself takes longer than a client waits. A small room before one queue gives nearly the same fairness.
-- **A window for each peer, set by its answers.** Calls that wait for a claim or for a transaction would fill it, and shut out the peer's other entities.
+- **A queue for each database, served in turn.** With tens of thousands of databases the turn itself takes longer than a client waits. A small room before one queue gives nearly the same fairness.
+- **A window for each peer, set by its answers.** Calls that wait for a claim or for a transaction would fill it, and shut out the peer's other databases.
 - **Refusing what has waited a second.** A burst of two seconds' work would be half refused, and the node would then stand idle.
 
 The room was 512, and is 64. A read can now wait behind writers that are waiting for a transaction, if there are 64 of them.
@@ -133,9 +133,9 @@ The room was 512, and is 64. A read can now wait behind writers that are waiting
 550 to 820 commits a second, where it had made 1,200. The windows let 2,240 calls reach it, which is more than it could run in a client's 3 s. It paid for taking each of them, and then dropped most.
 
 A smaller window would starve a fast owner on a slow bucket, as the limit of 256 did. Closing at every timeout would close it in each failover, just before it is needed. So a window now closes, to a quarter,
-only for a call that is given up although the owner was answering others from before it was made until after. An entity gets a window from 8 requests at a node, and not from 32.
+only for a call that is given up although the owner was answering others from before it was made until after. A database gets a window from 8 requests at a node, and not from 32.
 
-Eight machines of one core, with two thirds of the owner's taken by another process; 1,100 commits a second for one entity, and 2,750 for 4 s. Alternately, three runs each:
+Eight machines of one core, with two thirds of the owner's taken by another process; 1,100 commits a second for one database, and 2,750 for 4 s. Alternately, three runs each:
 
 | | longest wait, s | attempts that timed out | had caught up 34 s later |
 |---|---|---|---|

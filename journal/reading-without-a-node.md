@@ -7,19 +7,19 @@ acknowledged commits are only in packs and segments. A reader that took the reco
 
 - *Seal the terms, as a node would.* That takes write access, and beside a running fleet it would end healthy terms. Not tried.
 - *A second reader of logs.* It would drift from the one that the simulator checks. Not tried.
-- *The sealer's own `Tail`, told that each free slot holds a seal.* Chosen. Packs, the rule that commits stop at a gap, and the replay are the heir's
+- *The sealer's own `Tail`, told that each free slot holds a seal.* Chosen. Packs, the rule that commits stop at a gap, and the replay are the successor's
   code too. `node/src/inspector` adds only what to do about change.
 
 **Change.** With no seal the log is not fixed, and there are four ways to see a fault that is not there, or to miss a commit:
 
 | what happens meanwhile | what the reader does |
 |---|---|
-| a checkpoint lets the packs drop commits that the record, as read, lacks | reads the entity's record after the term's |
+| a checkpoint lets the packs drop commits that the record, as read, lacks | reads the database's record after the term's |
 | a pack or a layer is merged away | reads the record that named it again |
 | a slot is read as free, lands, and is named by a later segment that is read | reads that slot again |
-| the ring comes round over the old floor, or a sweep empties it | reads the term's record again after the segments |
+| the ring comes round over the old watermark, or a sweep empties it | reads the term's record again after the segments |
 
-A term's segments are read once for all its entities; when a pack goes, only its record is read again. A log that is older than a record is harmless: it gives fewer commits, and all that were acknowledged before the command began.
+A term's segments are read once for all its databases; when a pack goes, only its record is read again. A log that is older than a record is harmless: it gives fewer commits, and all that were acknowledged before the command began.
 
 The first version compared the record's version after the replay, and read the whole log again when a pack had gone. It was right, and starved: beside 24 writers, two of them
 committing 900 KB at a time, with `cloud` latency and one node of three killed, five loops finished 2 verifies and 10 exports in 70 s. Reading the record last, and keeping the segments,

@@ -8,7 +8,7 @@ And a wake must not take longer for a larger database.
 
 ## The record is the head
 
-A wake has to read the entity's record anyway, and a bucket charges by the request and hardly by the byte. So the
+A wake has to read the database's record anyway, and a bucket charges by the request and hardly by the byte. So the
 record itself holds up to 160 KB of pages. A database of up to about 500 KB is then one object. Its wake is a read and
 a swap, its sleep is a swap, and nothing is ever deleted: **two writes, not four**. A simulator scenario counts them.
 A larger one writes a layer only when its record overflows, about once for every 100 KB of compressed change.
@@ -31,7 +31,7 @@ At full `peak`, records and layers take 776 writes a second for 350 wakes and sl
 
 ## Whole download against pages on demand
 
-`wake.toml` with all entities of one size, 5 wakes a second, 4 nodes, 200 wakes a run, one run each on an 8-core virtual
+`wake.toml` with all databases of one size, 5 wakes a second, 4 nodes, 200 wakes a run, one run each on an 8-core virtual
 machine. A wake is the first read and the first commit together. The whole download is a switch in `ab69b1c`;
 it fetches the layer in one request, beside the claim.
 
@@ -52,14 +52,14 @@ It forgot indexes whose keys do not rise, where an insert lands in the middle. A
 written, so the guess now adds each tree's 16 newest pages. On the real `wake` workload that took p50 from 469 to 365 ms and p99 from
 844 to 732, and the disk used from 1,024 to 323 MB (a miss also became smaller, and one alone no longer fetches the rest).
 At 50 MB a wake still misses once, probably because the
-index is too large for the guess. Once an entity has run, no guess is needed: the record keeps what the last wake read first and what changed last.
+index is too large for the guess. Once a database has run, no guess is needed: the record keeps what the last wake read first and what changed last.
 
-On demand stays, because on a narrow bucket the bytes do count: `storm` would have to move 3 GB at 200 MB/s before its last entity
+On demand stays, because on a narrow bucket the bytes do count: `storm` would have to move 3 GB at 200 MB/s before its last database
 answered. On a wide one, downloading layers of a few MB whole at the wake would be about as fast and would spare later misses. That is not built.
 
 ## The head at 1 and 10 MB
 
-The same switches on the code of `4cb2d23` with [reading ahead](scans.md) added. All entities of one size, 15 active, 5 wakes a second for 40 s, 4 nodes; one run each, five at a time on eight cores of
+The same switches on the code of `4cb2d23` with [reading ahead](scans.md) added. All databases of one size, 15 active, 5 wakes a second for 40 s, 4 nodes; one run each, five at a time on eight cores of
 a busy machine (the generator's lag was under 5 ms at p99). With 200 wakes a run, a p99 is two or three of them.
 
 | | 1 MB: wake p50 / p99, ms | bucket, MB/s | 10 MB: wake p50 / p99, ms | bucket, MB/s |
@@ -73,15 +73,15 @@ a busy machine (the generator's lag was under 5 ms at p99). With 200 wakes a run
 With the second guess, pages on demand no longer lose at either size: they tie at 1 MB, and at 10 MB are 40 ms faster on a twelfth of the bytes. A head that is too small costs nearly as many bytes as
 a whole download, or more, since a second miss sends for the rest. 256 KB gains 28 ms at 1 MB, where such a record holds the whole database, for four times the bytes. 64 KB stays.
 
-## A busy entity cannot afford misses
+## A busy database cannot afford misses
 
-A write that misses holds the writer's turn for a round trip. After a failover in `partitions`, the entity with 800 commits a second,
+A write that misses holds the writer's turn for a round trip. After a failover in `partitions`, the database with 800 commits a second,
 a third of them on random old rows, was slow for 20.3 s and broke P5; its prefetch stood in line behind everyone's. Now four
 misses in 2 s, or a log that shows ten commits a second, have the rest fetched at once, eight reads wide. The same workload then
-passed, and that entity was no longer among its longest waits.
+passed, and that database was no longer among its longest waits.
 
 ## Scans of cold pages
 
 The lab's read-back runs `integrity_check` on 1,500 cold databases at once, and in `storm` they are all on one node. They shared
 the thread fairly, evicted each other's pages, and nearly all ran out of time: 1,171 of 2,000 were never read in 180 s. Fairness was the
-wrong policy. Scans now take turns, eight at a time, and read the disk a chunk at a time. All 8,000 entities were then read in 75 s.
+wrong policy. Scans now take turns, eight at a time, and read the disk a chunk at a time. All 8,000 databases were then read in 75 s.

@@ -12,7 +12,7 @@ Every scan ran into the limit of 20 s, even the plainest. We read four causes fr
 - What was read ahead went to the node's block cache. That protects what has been used twice and leaves little room for the rest, so eight new chunks evicted each other.
 - Only a miss right beside the last counted. An integrity check goes backwards through rows and forwards within each, and an index has a page in only some chunks.
 - Nothing was sent for until the scan had stopped at a miss.
-- The state belonged to a layer or an entity, and any other request's end reset part of it.
+- The state belonged to a layer or a database, and any other request's end reset part of it.
 
 ## Now
 

@@ -18,7 +18,7 @@ The rest were holes in the limits. Memory is the node's peak, in MiB; an idle no
 | 12 connections of 130,000 HTTP/2 streams, **with no token** | 6,056 when stopped; waits of 6.0 s | 2,231; 4.5 s | A bound on streams across connections. It is still a flood. |
 | 64 MB rewritten, and a reader left open on each version | 3,329; a 429 | 986; none | The oldest readers are ended. |
 | 128 open transactions, each with a large last reply | 2,595 | 482 | The reply counts as the stream's memory. |
-| writes with large replies, kept as receipts | 2,305; a 429 | 1,666; none | A database's writes are refused at half the node's limit. |
+| writes with large replies, kept as idempotency records | 2,305; a 429 | 1,666; none | A database's writes are refused at half the node's limit. |
 | short statements that compile to 30 MB, kept in the cache | 2,133 | 521 | The allocator weighs each connection. Only its pages had been counted. |
 | savepoints with long names | 1,318 | 533 | The same. |
 | 400,000 `store_sql`, which begin no statement | waits of 5.6 s | 0.05 s | Every request of a pipeline ticks. |
@@ -27,7 +27,7 @@ The rest were holes in the limits. Memory is the node's peak, in MiB; an idle no
 
 By reading alone: one database could take all 256 MiB of waiting requests at its owner, and all 32 turns at imports (with 4 GiB of disk each) or exports. Each now has a share.
 
-The simulator then found a bug beside these (seed 235, with the lane frozen for 10.6 s): a statement's wait for its first thread aside counted as running time, so good SQL
+The simulator then found a bug beside these (seed 235, with the runtime frozen for 10.6 s): a statement's wait for its first thread aside counted as running time, so good SQL
 behind a slow request of its own database could be interrupted. It no longer counts.
 
 ## Tried, and held

@@ -8,7 +8,7 @@ little, and keep "a repeat applies nothing" true for clients whose tokens are re
 
 ## Whose baton, whose key
 
-A receipt gives the first reply to whoever repeats a request's key and body, and that reply may hold the baton of an open transaction.
+An idempotency record gives the first reply to whoever repeats a request's key and body, and that reply may hold the baton of an open transaction.
 So a reader who guessed a key such as `1` could have committed a writer's work.
 
 | batons and keys belong to | |

@@ -10,16 +10,16 @@ a thing rarely and never twice. `crates/sim` runs the real `Node`, SQLite includ
     scripts/breaks
 
 A seed draws the fleet, its limits, the clients, and a subset of 20 kinds of fault. After 20 to 120 s of them (one run in fifty
-lasts long enough for receipts to expire) everything heals. Every entity must then take a write within 20 s, in about half of the
+lasts long enough for idempotency records to expire) everything heals. Every database must then take a write within 20 s, in about half of the
 runs the garbage must go, and fresh nodes read everything back.
 
 ## Choices
 
-- **An executor of our own**, and not tokio with a paused clock: it picks among ready tasks at random, freezes a lane or one task
+- **An executor of our own**, and not tokio with a paused clock: it picks among ready tasks at random, freezes a runtime or one task
   at any await, and gives each node its own clock. The node already took its world through traits, so no other was tried.
-- **The checkers see only replies and the bucket.** They decode each write as it lands and work out what an heir could recover.
+- **The checkers see only replies and the bucket.** They decode each write as it lands and work out what a successor could recover.
   That may never fall, and must cover whatever a reply shows. So a lost write is caught when the bucket first allows it, and needs
-  no failover at the right moment afterwards. Receipts tie a reply to its transaction, and `roost_epoch()` ties it to a term.
+  no failover at the right moment afterwards. Idempotency records tie a reply to its transaction, and `roost_epoch()` ties it to a term.
 - **Each reply shows a digest of all writes so far**, so the history needs no search for a linearisation.
 - **A fault is a value that is dropped.** Healing is killing the tasks that hold them.
 - **A request to the bucket is a task of the world's**, so it lands after its sender has given up or died.
@@ -32,12 +32,12 @@ runs the garbage must go, and fresh nodes read everything back.
 |---|---|---|---|
 | acknowledge before the PUT | 200 | resume after a slow release | 54 |
 | no seal | 200 | durable out of order | 24 |
-| a seal one slot short | 199 | no wait for proofs | 17 |
+| a seal one slot short | 199 | no wait for read leases | 17 |
 | no gate on reads | 178 | doubt is forgotten | 17 |
-| a reused epoch | 175 | no proof for reads | 16 |
+| a reused epoch | 175 | no read lease for reads | 16 |
 | keys dropped at a checkpoint | 174 | delete before the swap | 14 |
 | a claim before the seal ends | 156 | the sweep forgets commits | 7 |
-| keys dropped at a failover | 148 | the floor passes pending records | 6 |
+| keys dropped at a failover | 148 | the watermark passes pending records | 6 |
 | a 409 taken as a loss (by the node's own assertion) | 97 | the disk is trusted | 6 |
 | no gate on checkpoints | 84 | strict reads trust the clock | 3 |
 
@@ -46,17 +46,17 @@ That was before the log had a ring. The breaks that concern the log were then ru
 | break | seeds | break | seeds |
 |---|---|---|---|
 | no seal | 300 | the owner writes over a seal | 135 |
-| a seal one slot short | 300 | no wait for proofs | 13 |
-| the floor passes unpacked records | 297 | a cell is reused before the floor is published | 11 |
+| a seal one slot short | 300 | no wait for read leases | 13 |
+| the watermark passes unpacked records | 297 | a cell is reused before the watermark is published | 11 |
 | a claim before the seal ends | 242 | | |
 
 All 31 were run again, those of the log and the seal after the seal was shortened, each until a batch of seeds caught it, and all were caught. One needed over 300 seeds: a layer that is written before
-its entity is listed as untidy leaves an orphan only if its writer dies just then. A rule now looks at every swap that changes layers, and catches it in 9 seeds of 12.
+its database is listed as untidy leaves an orphan only if its writer dies just then. A rule now looks at every swap that changes layers, and catches it in 9 seeds of 12.
 
 ## Rare paths
 
 The first mix reached three paths only once in 200 seeds. Three things were added for them: a fault that gives a replaced node the
-bucket back one prefix at a time, entities that rest, and runs that ask for nothing until the sweep is over.
+bucket back one prefix at a time, databases that rest, and runs that ask for nothing until the sweep is over.
 
 | seeds that reach it | first mix, of 200 | now, of 6,000 |
 |---|---|---|
@@ -64,7 +64,7 @@ bucket back one prefix at a time, entities that rest, and runs that ask for noth
 | a sealed term's claim lands | 1 | 89 |
 | a pack has gone when it is read | 1 | 136 |
 | a sealed term's checkpoint lands | 7 | 374 |
-| a node sheds entities | 0 | 615 |
+| a node sheds databases | 0 | 615 |
 
 No seed reaches a claim from the claimant's own term, which takes a damaged layer; the damage scenarios do.
 At first nothing collected two kinds of garbage ([now it does](garbage.md)), and the same 6,000 seeds counted them: 170 orphan layers in 87 seeds, and 793 segments
@@ -80,7 +80,7 @@ On 8 threads of a busy 32-core machine, with the `sim` profile.
 | 10,000 to 15,999 | 200 h | 183 s | 1 (the open transaction) |
 | 20,000 to 25,999 | 200 h | 231 s | none |
 | 30,000 more, on six other machines | 988 h | 170 s | 1 (the missed seal) |
-| 2,000,000 to 2,100,799 on `2a6d7c9`, on 14 machines | 3,300 h | 186 s | 3 (two scans; receipts) |
+| 2,000,000 to 2,100,799 on `2a6d7c9`, on 14 machines | 3,300 h | 186 s | 3 (two scans; idempotency records) |
 | **the same 100,800 on `906037e`**, on 9 machines | 3,300 h | about 6 min | **none** |
 | 41,000 from 0 up, on four builds between `a597336` and `42b76b6` | 2,800 h | | 5 (two waits counted as running time; three late sweeps) |
 | **3,000,000 to 3,099,999 on `2909ef5`**, on 6 machines | 6,884 h | 15 min | **2** (a late sweep; seed 3,098,421). Both are fixed: see [bugs.md](bugs.md#a-write-got-into-a-pack-although-no-segment-had-landed-for-over-a-lease) |
@@ -107,7 +107,7 @@ The crate's tests took 66 s on 8 of those cores, and 186 s of CPU, in the `dev` 
 
 - Two threads inside one poll: tasks change only at awaits, and code takes no time to run.
 - `crates/host` and `crates/api`, which it replaces. Since [lasting faults](lasting-faults.md) were added, it does run the host's reading of the bucket's replies.
-- Damage that leaves no trace. An entity's record that is removed with its birth mark looks like an entity that was never used, and a removed segment
+- Damage that leaves no trace. A database's record that is removed with its creation marker looks like a database that was never used, and a removed segment
   looks like one that never landed, unless a later one names it or carried its commits.
 
 ## Against stock SQLite

@@ -8,16 +8,16 @@ The lab's report now says which kinds of commit make up the tail. A fifth of `pe
 | | % of commits | % of those past the p99 | past the p99.9 | p50, ms | p99 | p99.9 |
 |---|---|---|---|---|---|---|
 | an agent's append, update, transfer or trim | 82 | 50 | 0 | 132 | 238 | 281 |
-| the same in the entity with 800 a second | 10 | 14 | 0 | 139 | 256 | 304 |
+| the same in the database with 800 a second | 10 | 14 | 0 | 139 | 256 | 304 |
 | an interactive transaction | 7 | 23 | 4 | 144 | 300 | 408 |
 | a checkpoint of up to 2 MB | 0.5 | 0.5 | 0.3 | 135 | 247 | 374 |
-| **the first commit of a new entity** | 0.12 | 13 | **95** | 487 | 886 | 1,114 |
+| **the first commit of a new database** | 0.12 | 13 | **95** | 487 | 886 | 1,114 |
 
 Both guesses were wrong. Step by step:
 
 - **An ordinary commit** waits half a gap of 46 ms for its segment, and then for the fastest of the writes that carry it. A draw of those two gives 230 ms at p99. Forwarding, SQL and the threads' rests add 8.
-- **An interactive one** reads first, and that reply waits at the gate if its entity has a commit on the way. So it sometimes waits for two segments in a row.
-- **A creation** was four round trips: the record, the birth mark, the claim, the segment. There are just over one in a thousand, so they *are* the p99.9.
+- **An interactive one** reads first, and that reply waits at the gate if its database has a commit on the way. So it sometimes waits for two segments in a row.
+- **A creation** was four round trips: the record, the creation marker, the claim, the segment. There are just over one in a thousand, so they *are* the p99.9.
 
 ## Options for a creation
 
@@ -50,8 +50,8 @@ In the full `peak-kill` (`1e251f9`, one run) the longest wait was 3.75 s, agains
 
 | after the kill | |
 |---|---|
-| 0 to 1.3 s | the seal: 0.3 s to swap the record, 0.75 to take the slots, 0.1 for the last proof, 0.2 to swap it again |
-| 1 to 2 s | heirs read 2,200 records, 1,600 layers' heads and 560 MB, and replay |
+| 0 to 1.3 s | the seal: 0.3 s to swap the record, 0.75 to take the slots, 0.1 for the last read lease, 0.2 to swap it again |
+| 1 to 2 s | successors read 2,200 records, 1,600 layers' heads and 560 MB, and replay |
 | 2 to 3 s | 2,200 claims |
 | 3 to 4 s | 900 reads of layers, and the backlog's commits |
 

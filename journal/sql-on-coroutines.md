@@ -3,7 +3,7 @@
 ## The problem
 
 SQLite's VFS is synchronous, but a read may need a page from the bucket (100 ms or more) and a write
-may have to wait for the writer's turn. A node has up to 10,000 open entities, a waiting one must not
+may have to wait for the writer's turn. A node has up to 10,000 open databases, a waiting one must not
 hold up a warm one, and the simulator must run the same code on one thread.
 
 ## Options
@@ -12,7 +12,7 @@ Only the last was built; the others were ruled out on paper.
 
 | | why not |
 |---|---|
-| a pool of blocking threads | two hand-offs a request; a thread for every waiting entity; no replay from a seed |
+| a pool of blocking threads | two hand-offs a request; a thread for every waiting database; no replay from a seed |
 | fail the read, fetch, run the statement again | an I/O error rolls back an open transaction, and a cold scan starts over at each miss |
 | **a stackful coroutine inside the request's own task** | chosen: the VFS and the progress handler simply await |
 
@@ -22,25 +22,25 @@ wait. A dropped request is resumed once with every wait failing, so C frames ret
 ## Measured
 
 `cargo run --release -p roost-engine --example commit_cost -- time N`: one thread, mimalloc, JSON in to
-JSON out and the commit published. Each request goes to a random one of N entities, which share one
+JSON out and the commit published. Each request goes to a random one of N databases, which share one
 base of 2,000 rows of 400 bytes. A write is the JavaScript client's batch: BEGIN IMMEDIATE, the write,
 UPDATE ... RETURNING, COMMIT. Figures are wall time, the median of 7 rounds of 20,000, given as the range
 over two runs, on a 32-core Xeon VM that had other work (load 12 to 14).
 
-| µs a request | 1 entity | 10,000 entities |
+| µs a request | 1 database | 10,000 databases |
 |---|---|---|
 | append an indexed row | 13.3 to 14.3 | 28.4 to 30.5 |
 | update an old row | 9.5 to 9.7 | 32.1 to 32.2 |
 | read the last 20 rows | 17.6 to 17.9 | 26.4 to 26.5 |
 | open a connection, write once and read once (timed once each) | 310 to 379 | 115 to 180 |
 
-The aim was 25 µs. It is met with one entity and missed by 15 to 30% with 10,000, where the same
-instructions run on cold memory and each entity's changed pages take fresh memory.
+The aim was 25 µs. It is met with one database and missed by 15 to 30% with 10,000, where the same
+instructions run on cold memory and each database's changed pages take fresh memory.
 
 ## Memory, and a wrong guess
 
 We expected an idle connection to need a few cached pages to be fast. Those pages are as cold as ours,
-and keeping them bought nothing (10,000 entities, two runs each, before the clock was read at each tick):
+and keeping them bought nothing (10,000 databases, two runs each, before the clock was read at each tick):
 
 | SQLite's cache between requests | KiB a connection | append, µs | update | read |
 |---|---|---|---|---|

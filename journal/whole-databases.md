@@ -1,27 +1,27 @@
 # Deleting, exporting, importing and forking
 
 **The problem.** Each of these moves or removes a whole database, of up to 4 GiB, and must be atomic, safe in a
-failover and bounded in memory. The log is built for small commits of many entities: one transaction is at most 64 MiB, is held in
+failover and bounded in memory. The log is built for small commits of many databases: one transaction is at most 64 MiB, is held in
 memory until its checkpoint, and is what a failover has to move.
 
 Only what was chosen was built. The other options were rejected on paper.
 
 ## A replacement is one swap
 
-The first design made a deletion a commit. Its heirs would have had to replay a commit that empties the receipts, and for an import
+The first design made a deletion a commit. Its successors would have had to replay a commit that empties the idempotency records, and for an import
 one that names layers. It would also have needed a checkpoint afterwards, to get the data out of the record. That checkpoint alone does
 everything: a release that writes other pages and one more transaction. It ends the epoch, which kills open transactions and makes all older
 commits void by rules that were there already. The path of an SQL request gains one test, of a repeat's reply being empty.
 
 - **Keys stay and replies go.** Without the keys a retry would re-create the database. Without erasing, rows would stay in the record for good,
-  since receipts expire only while an entity is awake.
+  since idempotency records expire only while a database is awake.
 - **Deleting nothing binds its key**, at the price of a record for that name. Otherwise: a client hangs up, retries, is told 404, creates the
   database, and the first copy deletes it. A refused fork binds none, since that would take a commit in a database that is in use, and its late copy destroys nothing.
 - **A read does not re-create a deleted database**, although it does create a new one. A forgotten poller would undo every deletion.
 
 ## The bytes pass the owner by
 
-Streaming through the owner would end every transfer with its owner, and put the load where the entity's requests are. Reading the bucket with no
+Streaming through the owner would end every transfer with its owner, and put the load where the database's requests are. Reading the bucket with no
 help from the owner fails under writes, because merges delete layers. So the owner checkpoints, hands out the record, and keeps its layers for 40 s at a time.
 The reader, `StoredPages`, needs only a record and ranged reads.
 
@@ -43,7 +43,7 @@ So a file with any view or virtual table is rewritten, which makes all three ane
 
 ## What was deleted stayed in packs
 
-A pack went when none of its commits was needed. One entity that is read for ever and never checkpointed keeps its pack for ever, and with it
+A pack went when none of its commits was needed. One database that is read for ever and never checkpointed keeps its pack for ever, and with it
 the commits of any other, deleted since or not, and by then perhaps owned elsewhere. Now a pack is rewritten five minutes after it first holds something needless.
 The 15 minutes that are promised cover the longest of that, a round of an idle node's ring (about 7), and the search for late layers (6).
 

@@ -54,7 +54,7 @@ test("opening a database creates nothing, and SQL then does", async (t) => {
 
   const [owner] = await fleet.ownerAndOther("notes");
   await sees(page, "#details", owner.name);
-  await sees(page, "#details", /^entities\/.*\/notes$/);
+  await sees(page, "#details", /^databases\/.*\/notes$/);
 });
 
 test("hostile results, errors and names stay text", async (t) => {

@@ -42,7 +42,7 @@ function description({ owner, epoch, txid, size_bytes }) {
   return [facts([["Owner", owner ?? "none: it is asleep"], ["Epoch", count(epoch)], ["Transactions", count(txid)], ["Size", bytes(size_bytes)]])];
 }
 
-function record({ key, owner, txid, awake_s, inline_pages, inline_receipts, inline_bytes, layers }) {
+function record({ key, owner, txid, awake_s, inline_pages, inline_idempotency_records, inline_bytes, layers }) {
   const layer = ({ key, is_slice, pages, stored_bytes, damage }) => [
     `${is_slice ? "Slice" : "Layer"} ${key.split("/").slice(-2).join("/")}`,
     damage ? html("span", { class: "bad" }, damage) : `${plural(pages, "page")}, ${bytes(stored_bytes)}`,
@@ -53,7 +53,7 @@ function record({ key, owner, txid, awake_s, inline_pages, inline_receipts, inli
       ["Term", owner ? `${owner.term} (${owner.state})` : "none"],
       ["Transactions", count(txid)],
       ["Time awake", span(awake_s * 1000)],
-      ["In the record", `${plural(inline_pages, "page")}, ${plural(inline_receipts, "receipt")}, ${bytes(inline_bytes)}`],
+      ["In the record", `${plural(inline_pages, "page")}, ${plural(inline_idempotency_records, "idempotency record")}, ${bytes(inline_bytes)}`],
       ...(layers.length ? layers.map(layer) : [["Layers", "none"]]),
     ]),
   ];

@@ -93,7 +93,7 @@ function showTotals({ total, nodes }) {
     tile("Commit p99", wait(total.commit_p99_ms), `p50 ${wait(total.commit_p50_ms)}`),
     tile("Commits a second", count(total.commits_per_s), `and ${count(total.reads_per_s)} reads`),
     tile("Failures a second", count(total.failures_per_s), `of ${count(total.requests_per_s)} requests`, total.failures_per_s ? "bad" : null),
-    tile("Entities awake", count(sum("entities")), `${count(total.wakes_per_s)} wakes a second`),
+    tile("Databases awake", count(sum("databases")), `${count(total.wakes_per_s)} wakes a second`),
     tile("Bucket budget used", percent(used), `${count(total.bucket_writes_per_s)} of ${count(total.bucket_write_share)} writes`, total.throttled_per_s ? "warn" : null),
     tile("Cores in use", count(total.cpu_cores), `${bytes(sum("memory_bytes"))} of memory`),
   );

@@ -9,7 +9,7 @@ const STATES = {
   draining: ["draining", "warn", "It is shutting down."],
   joining: ["joining", "warn", "It has no term, and only forwards."],
   cannot_dial: ["cannot dial", "bad", "Its peers reach it, but it reaches none of them."],
-  no_proof: ["no proof", "bad", "Its writes to the bucket are not landing."],
+  no_read_lease: ["no read lease", "bad", "Its writes to the bucket are not landing."],
   silent: ["silent", "bad", "It did not answer within a second."],
 };
 
@@ -33,13 +33,13 @@ const budget = ({ load }) => (load?.bucket_write_share ? load.bucket_writes_per_
 const COLUMNS = [
   ["Node", "", (node) => node.name, (name) => name],
   ["State", "", (node) => node.state, (_, node) => stateOf(node)],
-  ["Entities", "Databases that it owns", load("entities"), count],
+  ["Databases", "Databases that it owns", load("databases"), count],
   ["Commits/s", "", load("commits_per_s"), count],
   ["p99", "Of its commits", load("commit_p99_ms"), wait],
   ["Reads/s", "", load("reads_per_s"), count],
   ["Budget", "Bucket writes, of its share", budget, meter],
   ["Log/s", "Segments sent", load("segments_per_s"), count],
-  ["Proof", "The age of its newest proof. Past 1.8 s, or 0.9 s if its log was busy, it answers nothing", load("proof_age_ms"), wait],
+  ["Read lease", "The age of its newest read lease. Past 1.8 s, or 0.9 s if its log was busy, it answers nothing", load("read_lease_age_ms"), wait],
   ["In log", "Commits that are not checkpointed", load("uncheckpointed_bytes"), bytes],
   ["CPU", "Of one core", load("cpu_cores"), percent],
   ["Memory", "Resident", load("memory_bytes"), bytes],

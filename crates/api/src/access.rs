@@ -6,7 +6,7 @@ use std::sync::Arc;
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
-use roost_format::{EntityName, Sender};
+use roost_format::{DatabaseName, Sender};
 use roost_node::Caller;
 
 use crate::browser;
@@ -67,7 +67,7 @@ impl Access {
         self.caller
     }
 
-    pub fn read(&self, name: &EntityName) -> Result<(), Denied> {
+    pub fn read(&self, name: &DatabaseName) -> Result<(), Denied> {
         let is_covered = match &self.scope {
             Scope::Database(only) => only == name,
             Scope::Prefix(prefix) => name.as_str().starts_with(prefix.as_str()),
@@ -76,13 +76,13 @@ impl Access {
         if is_covered { Ok(()) } else { Err(Denied::OtherDatabase(name.clone())) }
     }
 
-    pub fn write(&self, name: &EntityName) -> Result<(), Denied> {
+    pub fn write(&self, name: &DatabaseName) -> Result<(), Denied> {
         self.read(name)?;
         if self.caller.read_only { Err(Denied::ReadOnly) } else { Ok(()) }
     }
 
     /// Whether SQL writes is known only as it runs, so the engine is told who is asking.
-    pub fn sql(&self, name: &EntityName) -> Result<Caller, Denied> {
+    pub fn sql(&self, name: &DatabaseName) -> Result<Caller, Denied> {
         self.read(name)?;
         Ok(self.caller())
     }
@@ -108,7 +108,7 @@ pub enum Denied {
     #[error(transparent)]
     BadToken(#[from] BadToken),
     #[error("this token does not cover the database {0}")]
-    OtherDatabase(EntityName),
+    OtherDatabase(DatabaseName),
     #[error("this token is read-only")]
     ReadOnly,
     #[error("this path takes an admin token; `roost token create --admin` makes one")]

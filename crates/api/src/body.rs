@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_node::{Failure, Shares};
 use tokio::time::timeout;
 
@@ -40,19 +40,19 @@ struct Counts {
 /// A share of [`Memory`], given back when dropped.
 pub struct Charge {
     memory: Memory,
-    name: EntityName,
+    name: DatabaseName,
     bytes: usize,
 }
 
 impl Memory {
-    pub fn charge(&self, name: &EntityName) -> Charge {
+    pub fn charge(&self, name: &DatabaseName) -> Charge {
         Charge { memory: self.clone(), name: name.clone(), bytes: 0 }
     }
 
     /// A body is charged as it arrives, not as it is announced, so promising one reserves nothing.
     pub async fn read(
         &self,
-        name: &EntityName,
+        name: &DatabaseName,
         body: &mut impl Chunks,
     ) -> Result<(Bytes, Charge), Problem> {
         if body.size_hint().lower() > MAX_BODY_BYTES as u64 {
@@ -66,7 +66,7 @@ impl Memory {
 
     /// Counts a large reply until its client has taken it, so clients that read slowly hold back later
     /// requests. The size of those already admitted was not known, so a reply with no room is dropped.
-    pub fn hold(&self, name: &EntityName, reply: Bytes) -> Result<Bytes, Failure> {
+    pub fn hold(&self, name: &DatabaseName, reply: Bytes) -> Result<Bytes, Failure> {
         struct Held {
             reply: Bytes,
             _charge: Charge,
@@ -183,7 +183,7 @@ mod tests {
         StreamBody::new(futures::StreamExt::map(chunks, |c| Ok::<_, Infallible>(Frame::data(c))))
     }
 
-    fn name(number: usize) -> EntityName {
+    fn name(number: usize) -> DatabaseName {
         format!("db{number}").parse().unwrap()
     }
 

@@ -8,7 +8,7 @@ use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, HeaderName, HeaderValue, Response};
 use http_body_util::{BodyExt, Either, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_node::{Caller, Failure};
 use serde::Deserialize;
 use serde_json::json;
@@ -42,7 +42,7 @@ struct Fork {
 impl Handler {
     pub async fn whole(
         &self,
-        (operation, mut name): (Operation, EntityName),
+        (operation, mut name): (Operation, DatabaseName),
         headers: &HeaderMap,
         body: &mut Incoming,
         activity: &Activity,
@@ -85,7 +85,7 @@ impl Handler {
 
     async fn import(
         &self,
-        name: &EntityName,
+        name: &DatabaseName,
         caller: Caller,
         key: Option<&str>,
         body: &mut Incoming,

@@ -7,7 +7,7 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Response};
 use http_body_util::{Either, Full, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_hrana::Endpoint;
 use roost_node::{Caller, Failure, Node, Request};
 use serde::Serialize;
@@ -125,7 +125,7 @@ impl Handler {
 
     async fn hrana(
         &self,
-        name: EntityName,
+        name: DatabaseName,
         endpoint: Endpoint,
         headers: HeaderMap,
         body: &mut Incoming,
@@ -148,7 +148,7 @@ impl Handler {
         Ok(reply)
     }
 
-    async fn describe(&self, name: EntityName) -> Result<Reply, Problem> {
+    async fn describe(&self, name: DatabaseName) -> Result<Reply, Problem> {
         let found = self.node.describe(&name).await?;
         let Some(found) = found else { return Err(Failure::no_database(&name).into()) };
         Ok(json_reply(&json!({

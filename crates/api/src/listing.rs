@@ -1,6 +1,6 @@
 //! The query of `GET /db`. No name needs escaping, so none is undone.
 
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_node::ListingQuery;
 
 use crate::problem::Problem;
@@ -10,7 +10,7 @@ pub fn query(text: &str) -> Result<ListingQuery, Problem> {
     for pair in text.split('&').filter(|pair| !pair.is_empty()) {
         match pair.split_once('=').ok_or(Problem::BadListing)? {
             ("prefix" | "after" | "limit", "") => {}
-            ("prefix", start) => query.prefix = start.parse::<EntityName>()?.to_string(),
+            ("prefix", start) => query.prefix = start.parse::<DatabaseName>()?.to_string(),
             ("after", name) => query.after = Some(name.parse()?),
             ("limit", count) => {
                 let is_allowed = |limit: &usize| (1..=ListingQuery::MAX_LIMIT).contains(limit);

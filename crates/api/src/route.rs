@@ -1,7 +1,7 @@
 //! What a method and a path ask for.
 
 use http::Method;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_hrana::Endpoint;
 
 use crate::console::{self, File};
@@ -10,13 +10,13 @@ use crate::problem::Problem;
 
 #[derive(Debug, PartialEq)]
 pub enum Route {
-    Hrana(EntityName, Endpoint),
+    Hrana(DatabaseName, Endpoint),
     /// A client asking whether we speak a version of Hrana.
     Version,
-    Describe(EntityName),
-    Whole(Operation, EntityName),
+    Describe(DatabaseName),
+    Whole(Operation, DatabaseName),
     List,
-    Record(EntityName),
+    Record(DatabaseName),
     Health,
     Ready,
     Fleet,
@@ -37,7 +37,9 @@ impl Route {
             ["db", name, "v2", "pipeline", ""] => hrana(name, Endpoint::PipelineV2)?,
             ["db", name, "v3", "pipeline", ""] => hrana(name, Endpoint::PipelineV3)?,
             ["db", name, "v3", "cursor", ""] => hrana(name, Endpoint::Cursor)?,
-            ["db", name, "v2" | "v3", "", ""] => name.parse().map(|_: EntityName| Self::Version)?,
+            ["db", name, "v2" | "v3", "", ""] => {
+                name.parse().map(|_: DatabaseName| Self::Version)?
+            }
             ["db", "v2" | "v3", "pipeline" | "cursor", "", ""]
             | ["v2" | "v3", "pipeline" | "cursor", "", "", ""] => return Err(Problem::NoName),
             ["db", name, "", "", ""] if !name.is_empty() => Self::Describe(name.parse()?),

@@ -83,7 +83,7 @@ breaks! {
     AnyNotFoundIsAbsence,
     /// Any 200 is the store's, whatever its body.
     AnySuccessIsBelieved,
-    /// An heir inherits from a term that is only being sealed.
+    /// A successor inherits from a term that is only being sealed.
     ClaimBeforeTheSealEnds,
     /// Merged layers are deleted without waiting for the record's swap.
     DeleteBeforeTheSwap,
@@ -91,13 +91,13 @@ breaks! {
     DoubtIsForgotten,
     /// A record counts as durable before the earlier ones of its database.
     DurableOutOfOrder,
-    /// A pack leaves out the newest record, and the floor passes it all the same.
-    FloorPassesUnpackedRecords,
-    /// A checkpoint leaves out the receipts.
+    /// A pack leaves out the newest record, and the watermark passes it all the same.
+    WatermarkPassesUnpackedRecords,
+    /// A checkpoint leaves out the idempotency records.
     KeysDroppedAtACheckpoint,
-    /// A deletion takes the receipts with it.
+    /// A deletion takes the idempotency records with it.
     KeysDroppedAtADeletion,
-    /// An heir replays commits without their receipts.
+    /// A successor replays commits without their idempotency records.
     KeysDroppedAtAFailover,
     /// A checkpoint may hold commits that are not durable yet.
     NoGateOnCheckpoints,
@@ -105,23 +105,23 @@ breaks! {
     NoGateOnReads,
     /// A deletion or an import follows commits that are not durable yet.
     NoGateOnReplacements,
-    /// Reads are answered on a proof of any age.
-    NoProof,
+    /// Reads are answered on a read lease of any age.
+    NoReadLease,
     /// The sealer reads the log and takes no slot.
     NoSeal,
-    /// A seal is finished without waiting for the owner's last proof to run out.
-    NoWaitForProofs,
+    /// A seal is finished without waiting for the owner's last read lease to run out.
+    NoWaitForReadLeases,
     /// A database whose release is slow to be answered is served on.
     ResumeAfterASlowRelease,
     /// The ring's cells are used again as soon as a pack is begun.
-    ReuseBeforeTheFloorIsPublished,
+    ReuseBeforeTheWatermarkIsPublished,
     /// Waking a released database keeps its epoch.
     ReusedEpoch,
     /// The seal stops one slot short of the window's end.
     ShortSeal,
-    /// A sealer waits for only a quarter of the trust that the newest segment states.
+    /// A sealer waits for only a quarter of the read lease that the newest segment states.
     ShortWait,
-    /// A strict read takes any fresh proof.
+    /// A strict read takes any fresh read lease.
     StrictReadsTrustTheClock,
     /// The sweep drops a dead term's packs without moving their commits into records.
     SweepForgetsCommits,
@@ -133,10 +133,10 @@ breaks! {
     TheDiskIsWaitedFor,
     /// An import takes whatever its disk gives back.
     TheSpoolIsTrusted,
-    /// A busy log's segment may state a trust that runs out before that of an earlier one.
-    TrustIsNotStretched,
+    /// A busy log's segment may state a read lease that runs out before that of an earlier one.
+    TheLeaseIsNotStretched,
     /// The sweep does not look for a dead term's orphan layers.
-    UntidyEntitiesAreNotSearched,
-    /// A layer is written before the term has published that its database is untidy.
-    UntidyIsNotPublished,
+    GcIntentsAreNotSearched,
+    /// A layer is written before the term has published a GC intent for its database.
+    AGcIntentIsNotPublished,
 }

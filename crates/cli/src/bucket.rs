@@ -7,9 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use roost_host::{CloudBucket, Lanes, Location};
+use roost_host::{CloudBucket, Handles, Location};
 use roost_node::Inspector;
-use roost_node::world::{BoxFuture, Bucket, BucketError, Condition, Lane, Object, Progress, Put};
+use roost_node::world::{
+    BoxFuture, Bucket, BucketError, Condition, Object, Progress, Put, Runtime,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::error::{Error, Exit, Result};
@@ -60,7 +62,7 @@ impl Direct {
 impl Place {
     pub(crate) fn open(&self, may_write: bool) -> Result<Arc<Watched>> {
         let inner =
-            CloudBucket::new(self.bucket.clone(), self.endpoint.as_deref(), Lanes::shared());
+            CloudBucket::new(self.bucket.clone(), self.endpoint.as_deref(), Handles::shared());
         let inner = inner.map_err(|error| unusable(&self.bucket, &error.to_string()))?;
         Ok(Arc::new(Watched {
             inner,
@@ -77,7 +79,7 @@ impl Place {
     ) -> Result<T> {
         let bucket = self.open(false)?;
         let inspector =
-            Inspector::new(Arc::new(Lanes::shared()), bucket.clone(), pace.requests_per_s.into());
+            Inspector::new(Arc::new(Handles::shared()), bucket.clone(), pace.requests_per_s.into());
         bucket.unless_failing(work(&inspector)).await
     }
 
@@ -152,17 +154,23 @@ type Answer<T> = BoxFuture<'static, std::result::Result<T, BucketError>>;
 impl Bucket for Watched {
     fn download(
         &self,
-        lane: Lane,
+        runtime: Runtime,
         key: &str,
         range: Option<Range<u64>>,
         progress: Progress,
     ) -> Answer<Option<Object>> {
-        self.watch(self.inner.download(lane, key, range, progress), |got| got.as_ref().err())
+        self.watch(self.inner.download(runtime, key, range, progress), |got| got.as_ref().err())
     }
 
-    fn put(&self, lane: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
+    fn put(
+        &self,
+        runtime: Runtime,
+        key: &str,
+        bytes: Bytes,
+        when: Condition,
+    ) -> BoxFuture<'static, Put> {
         assert!(self.may_write, "this command only reads");
-        self.watch(self.inner.put(lane, key, bytes, when), |put| match put {
+        self.watch(self.inner.put(runtime, key, bytes, when), |put| match put {
             Put::TryAgain(error) | Put::Unknown(error) => Some(error),
             Put::Won(_) | Put::Lost => None,
         })
@@ -170,17 +178,17 @@ impl Bucket for Watched {
 
     fn list_page(
         &self,
-        lane: Lane,
+        runtime: Runtime,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
     ) -> Answer<Vec<String>> {
-        self.watch(self.inner.list_page(lane, prefix, after, limit), |keys| keys.as_ref().err())
+        self.watch(self.inner.list_page(runtime, prefix, after, limit), |keys| keys.as_ref().err())
     }
 
-    fn delete(&self, lane: Lane, keys: Vec<String>) -> Answer<()> {
+    fn delete(&self, runtime: Runtime, keys: Vec<String>) -> Answer<()> {
         assert!(self.may_write, "this command only reads");
-        self.watch(self.inner.delete(lane, keys), |done| done.as_ref().err())
+        self.watch(self.inner.delete(runtime, keys), |done| done.as_ref().err())
     }
 }
 

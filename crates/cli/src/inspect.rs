@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use indicatif::HumanBytes;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_node::{Holder, Inspector, LayerOutline, Outline};
 
 use crate::bucket::Direct;
@@ -22,7 +22,7 @@ Examples:
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     /// The database
-    db: EntityName,
+    db: DatabaseName,
     #[command(flatten)]
     connection: Connection,
     #[command(flatten)]
@@ -53,7 +53,10 @@ fn record(it: &Outline) -> String {
     } else {
         ""
     };
-    let (pages, receipts) = (count(it.inline_pages, "page"), count(it.inline_receipts, "receipt"));
+    let (pages, idempotency_records) = (
+        count(it.inline_pages, "page"),
+        count(it.inline_idempotency_records, "idempotency record"),
+    );
     let facts = [
         Some(("name", it.name.to_string())),
         it.deleted.then(|| ("deleted", "yes, as of the last checkpoint".to_owned())),
@@ -74,7 +77,7 @@ fn record(it: &Outline) -> String {
         Some((
             "record",
             format!(
-                "{}, with {pages} and {receipts} in {}",
+                "{}, with {pages} and {idempotency_records} in {}",
                 it.key,
                 HumanBytes(it.inline_bytes as u64)
             ),

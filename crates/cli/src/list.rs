@@ -1,6 +1,6 @@
 //! `roost list`. It holds one page of names at a time.
 
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_node::{Inspector, Listing, ListingQuery};
 use serde_json::json;
 
@@ -21,13 +21,13 @@ Examples:
 pub struct Args {
     /// Only the names that start with this
     #[arg(long, short)]
-    prefix: Option<EntityName>,
+    prefix: Option<DatabaseName>,
     /// Stop after this many
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     limit: Option<u64>,
     /// Go on from this name, the last that an earlier listing printed
     #[arg(long, value_name = "NAME")]
-    after: Option<EntityName>,
+    after: Option<DatabaseName>,
     /// With the deleted ones, which saves the reads
     #[arg(long)]
     deleted: bool,
@@ -59,7 +59,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     }
     let client = args.connection.open()?;
     let page = async |ListingQuery { prefix, after, limit, deleted }: &ListingQuery| {
-        let after = after.as_ref().map_or("", EntityName::as_str);
+        let after = after.as_ref().map_or("", DatabaseName::as_str);
         client
             .get(&format!("db?prefix={prefix}&after={after}&limit={limit}&deleted={deleted}"))
             .await

@@ -64,7 +64,7 @@ fn nodes(fleet: &Value) -> String {
             ["name", "state", "address"].map(|field| text(word(&node[field]))).into();
         row.push(age(fleet, &node["started_ms"]));
         row.extend(
-            ["entities", "commits_per_s", "reads_per_s", "commit_p99_ms"]
+            ["databases", "commits_per_s", "reads_per_s", "commit_p99_ms"]
                 .map(|field| number(figure(&load[field]))),
         );
         row.push(number(

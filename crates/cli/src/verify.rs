@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, stream};
 use indicatif::{HumanBytes, ProgressBar};
-use roost_format::{EntityName, keys};
+use roost_format::{DatabaseName, keys};
 use roost_node::{Damaged, Failure, Inspector, Names, StoredState, TermVerdict, Verdict};
 use rusqlite::{Connection, ErrorCode};
 use serde::Serialize;
@@ -35,7 +35,7 @@ Examples:
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     /// Only this database, and what it needs
-    db: Option<EntityName>,
+    db: Option<DatabaseName>,
     #[command(flatten)]
     place: Place,
     /// Check the checksums only, which reads half as much and needs no disk
@@ -55,7 +55,7 @@ pub struct Args {
 struct Finding {
     /// Otherwise it only could not be checked.
     damaged: bool,
-    database: Option<EntityName>,
+    database: Option<DatabaseName>,
     object: Option<String>,
     problem: String,
 }
@@ -79,7 +79,7 @@ struct Report {
     totals: Totals,
     objects: BTreeSet<String>,
     /// The databases whose records a term's log has shown to be missing or too old.
-    contradicted: BTreeSet<EntityName>,
+    contradicted: BTreeSet<DatabaseName>,
 }
 
 pub async fn run(args: Args, output: Output) -> Result<()> {
@@ -103,7 +103,7 @@ async fn check(args: &Args, inspector: &Inspector, report: &mut Report) -> Resul
         Err(damaged) => report.add(&Finding::of(damaged, None))?,
     }
     if let Some(name) = &args.db {
-        let verdict = inspector.check_entity(name).await;
+        let verdict = inspector.check_database(name).await;
         let (state, findings) =
             check_database(inspector, name.clone(), verdict, args.quick).await?;
         if findings.is_empty() && !state.as_ref().is_some_and(StoredState::exists) {
@@ -124,7 +124,7 @@ async fn check(args: &Args, inspector: &Inspector, report: &mut Report) -> Resul
         }
         terms = inspector.terms(Some(last)).await;
     }
-    let pages = stream::unfold(Some(None), async |after: Option<Option<EntityName>>| {
+    let pages = stream::unfold(Some(None), async |after: Option<Option<DatabaseName>>| {
         let Names { names, is_last } = inspector.names(after?.as_ref()).await;
         let next = (!is_last).then(|| names.last().cloned());
         Some((stream::iter(names), next))
@@ -132,7 +132,7 @@ async fn check(args: &Args, inspector: &Inspector, report: &mut Report) -> Resul
     let contradicted = std::mem::take(&mut report.contradicted);
     let names = pages.flatten().filter(|name| std::future::ready(!contradicted.contains(name)));
     let checks = names.map(async |name| {
-        let verdict = inspector.check_entity(&name).await;
+        let verdict = inspector.check_database(&name).await;
         let wakes = verdict.state.as_ref().map_or(0, |state| state.record.wakes);
         (wakes, check_database(inspector, name, verdict, args.quick).await)
     });
@@ -152,7 +152,7 @@ async fn check(args: &Args, inspector: &Inspector, report: &mut Report) -> Resul
 
 async fn check_database(
     inspector: &Inspector,
-    name: EntityName,
+    name: DatabaseName,
     Verdict { state, damaged }: Verdict,
     quick: bool,
 ) -> Result<(Option<StoredState>, Vec<Finding>)> {
@@ -215,7 +215,7 @@ fn integrity(file: &Path) -> rusqlite::Result<Option<String>> {
 }
 
 impl Finding {
-    fn of(Damaged { key, damage }: Damaged, database: Option<&EntityName>) -> Self {
+    fn of(Damaged { key, damage }: Damaged, database: Option<&DatabaseName>) -> Self {
         let damaged = !matches!(damage, roost_format::Damage::Newer(_));
         Self {
             damaged,
@@ -231,7 +231,7 @@ impl Finding {
              older than the logs, as in a copy of a running fleet; --lost-wakes {wakes} accepts that",
             count(wakes, "wake")
         );
-        Self { damaged: true, database: None, object: Some(keys::ENTITIES.into()), problem }
+        Self { damaged: true, database: None, object: Some(keys::DATABASES.into()), problem }
     }
 
     fn line(&self) -> String {
@@ -240,7 +240,7 @@ impl Finding {
             (Some(object), Some(database)) => format!("{object} (database {database})"),
             (Some(object), None) => object.clone(),
             (None, database) => {
-                format!("database {}", database.as_ref().map_or("", EntityName::as_str))
+                format!("database {}", database.as_ref().map_or("", DatabaseName::as_str))
             }
         };
         format!("{label} {subject}: {}", one_line(&self.problem))

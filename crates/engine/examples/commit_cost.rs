@@ -1,6 +1,6 @@
 //! Measures what a small commit costs the engine: time, memory and bytes of log.
 //!
-//!     cargo run --release -p roost-engine --example commit_cost -- time ENTITIES
+//!     cargo run --release -p roost-engine --example commit_cost -- time DATABASES
 //!     cargo run --release -p roost-engine --example commit_cost -- bytes
 
 #![expect(clippy::disallowed_methods, reason = "it measures real time")]
@@ -15,7 +15,7 @@ use futures::future::{BoxFuture, FutureExt, pending, ready};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use roost_engine::{Caller, Database, Engine, Environment, Limits, PageReader, PageSource};
-use roost_format::{Changes, ChangesBuilder, EntityName, Epoch, PAGE_BYTES, Page, PageNo, TxId};
+use roost_format::{Changes, ChangesBuilder, DatabaseName, Epoch, PAGE_BYTES, Page, PageNo, TxId};
 use roost_hrana::Endpoint;
 use serde_json::{Value, json};
 
@@ -64,7 +64,7 @@ impl PageSource for Base {
 
 struct Bench {
     engine: Engine,
-    name: EntityName,
+    name: DatabaseName,
     rng: StdRng,
     base: Arc<Base>,
 }
@@ -154,16 +154,16 @@ fn resident_kib() -> f64 {
     line.split_whitespace().nth(1).unwrap().parse().unwrap()
 }
 
-fn time(bench: &mut Bench, entities: usize) {
-    let dbs = Vec::from_iter((0..entities).map(|_| bench.open()));
+fn time(bench: &mut Bench, databases: usize) {
+    let dbs = Vec::from_iter((0..databases).map(|_| bench.open()));
     let (append, recent) = (bench.append(), bench.recent());
     let (began, before_kib) = (Instant::now(), resident_kib());
     for db in &dbs {
         bench.run(db, &append);
         bench.run(db, &recent);
     }
-    let first_us = began.elapsed().as_secs_f64() * 1e6 / entities as f64;
-    let each_kib = (resident_kib() - before_kib) / entities as f64;
+    let first_us = began.elapsed().as_secs_f64() * 1e6 / databases as f64;
+    let each_kib = (resident_kib() - before_kib) / databases as f64;
     let page_kib = dbs[0].cut().pages.len() * PAGE_BYTES / 1024;
     println!(
         "first write and read: {first_us:.0} us, {each_kib:.0} KiB ({page_kib} of it changed pages)"
@@ -177,7 +177,7 @@ fn time(bench: &mut Bench, entities: usize) {
         let mut rounds_us = [0.0; 7].map(|_| {
             let (began, requests) = (Instant::now(), 20_000);
             for body in bodies.iter().cycle().take(requests) {
-                let db = &dbs[bench.rng.random_range(0..entities)];
+                let db = &dbs[bench.rng.random_range(0..databases)];
                 bench.run(db, body);
             }
             began.elapsed().as_secs_f64() * 1e6 / requests as f64
@@ -239,11 +239,11 @@ fn main() {
     let args = Vec::from_iter(std::env::args().skip(1));
     let bench = &mut Bench::seeded();
     match Vec::from_iter(args.iter().map(String::as_str))[..] {
-        ["time", entities] => time(bench, entities.parse().expect("a number of entities")),
+        ["time", databases] => time(bench, databases.parse().expect("a number of databases")),
         ["bytes"] => {
             bytes(bench, "append", Bench::append);
             bytes(bench, "update", Bench::update);
         }
-        _ => eprintln!("usage: commit_cost time ENTITIES | bytes"),
+        _ => eprintln!("usage: commit_cost time DATABASES | bytes"),
     }
 }

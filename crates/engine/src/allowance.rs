@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Limits;
@@ -16,12 +16,12 @@ pub const PIECE_BYTES: usize = 512 << 10;
 
 pub struct Allowances {
     /// By name and not by epoch, because a statement that is stuck outlasts its epoch.
-    by_name: Registry<EntityName, Allowance>,
+    by_name: Registry<DatabaseName, Allowance>,
     node: Share,
 }
 
 pub struct Allowance {
-    name: Option<EntityName>,
+    name: Option<DatabaseName>,
     own: Share,
     slow: Arc<()>,
     all: Arc<Allowances>,
@@ -55,7 +55,7 @@ impl Allowances {
         Arc::new(Self { by_name: Registry::new(), node })
     }
 
-    pub fn of(self: &Arc<Self>, name: &EntityName, limits: &Limits) -> Arc<Allowance> {
+    pub fn of(self: &Arc<Self>, name: &DatabaseName, limits: &Limits) -> Arc<Allowance> {
         self.by_name.get_or_make(name, || self.fresh(Some(name.clone()), limits))
     }
 
@@ -64,7 +64,7 @@ impl Allowances {
         Arc::new(self.fresh(None, limits))
     }
 
-    fn fresh(self: &Arc<Self>, name: Option<EntityName>, limits: &Limits) -> Allowance {
+    fn fresh(self: &Arc<Self>, name: Option<DatabaseName>, limits: &Limits) -> Allowance {
         let own = Share::new(limits.threads_per_database, limits.memory_bytes_per_database);
         Allowance { name, own, slow: Arc::default(), all: self.clone() }
     }

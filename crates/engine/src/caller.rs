@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use roost_format::{Activity, EntityName, Evidence, Sender};
+use roost_format::{Activity, DatabaseName, Evidence, Sender};
 use serde::{Deserialize, Serialize};
 
 /// Callers that differ in subject or role share no baton and no idempotency key, so neither can take over the other's
@@ -35,7 +35,7 @@ impl Caller {
     pub const ANY_WRITER: Self =
         Self { subject: Subject::NOBODY, read_only: false, sender: Sender::LOCALHOST };
 
-    pub fn evidence(self, database: EntityName, activity: Activity) -> Evidence {
+    pub fn evidence(self, database: DatabaseName, activity: Activity) -> Evidence {
         Evidence { sender: self.sender, read_only: self.read_only, database, activity }
     }
 

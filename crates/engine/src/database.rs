@@ -1,9 +1,9 @@
-//! One entity's database, for the length of one epoch.
+//! One database's database, for the length of one epoch.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roost_format::{EntityName, Epoch, TxId};
+use roost_format::{DatabaseName, Epoch, TxId};
 use tokio::sync::Semaphore;
 
 use crate::allowance::Allowance;
@@ -19,7 +19,7 @@ pub struct Database(pub(crate) Arc<Shared>);
 /// What a database's requests and connections share.
 pub(crate) struct Shared {
     pub engine: Arc<Common>,
-    pub name: EntityName,
+    pub name: DatabaseName,
     pub epoch: Epoch,
     pub allowance: Arc<Allowance>,
     /// One permit: the writer's turn. Waiters get it in the order in which they came.
@@ -38,7 +38,7 @@ pub(crate) struct State {
 impl Database {
     pub(crate) fn new(
         engine: Arc<Common>,
-        name: EntityName,
+        name: DatabaseName,
         epoch: Epoch,
         history: History,
     ) -> Self {
@@ -60,7 +60,7 @@ impl Database {
     /// transaction that it was running in is lost, unless its step ends first.
     pub async fn execute(&self, request: &Request, key: u128) -> Result<Executed, ExecuteError> {
         let shared = &self.0;
-        assert_eq!(request.name, shared.name, "the request was parsed for another entity");
+        assert_eq!(request.name, shared.name, "the request was parsed for another database");
         let _slot = shared.engine.request_quota.try_acquire().or(Err(ExecuteError::Busy))?;
         match Ticket::admit(shared, request, key).await? {
             stream::Admitted::Repeat(answer) => Ok(answer.into()),

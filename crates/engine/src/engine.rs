@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_format::{EntityName, Epoch, TxId};
+use roost_format::{DatabaseName, Epoch, TxId};
 use roost_hrana::{Endpoint, Pipeline, Sql, StreamRequest};
 use roost_protocol::quarantine::Holds;
 use tokio::sync::Semaphore;
@@ -59,9 +59,9 @@ impl Engine {
     }
 
     /// As [`Self::parse`], on one of the database's own threads, for a body that would hold up a shared one.
-    pub async fn parse_aside(
+    pub async fn parse_offloaded(
         &self,
-        name: &EntityName,
+        name: &DatabaseName,
         caller: Caller,
         endpoint: Endpoint,
         body: &Bytes,
@@ -69,7 +69,7 @@ impl Engine {
         let allowance = self.0.allowances.of(name, &self.0.limits);
         let (engine, name, body) = (self.clone(), name.clone(), body.clone());
         let parse = move || {
-            vfs::go_aside();
+            vfs::offload();
             if vfs::is_cancelled() {
                 return Err(ExecuteError::Closed);
             }
@@ -81,7 +81,7 @@ impl Engine {
     /// Needs no database, so a bad request never wakes one.
     pub fn parse(
         &self,
-        name: &EntityName,
+        name: &DatabaseName,
         caller: Caller,
         endpoint: Endpoint,
         body: &Bytes,
@@ -104,10 +104,10 @@ impl Engine {
         })
     }
 
-    /// `base` holds the entity's `page_count` pages as of `txid`. None is read yet.
+    /// `base` holds the database's `page_count` pages as of `txid`. None is read yet.
     pub fn open(
         &self,
-        name: EntityName,
+        name: DatabaseName,
         epoch: Epoch,
         txid: TxId,
         page_count: u32,
@@ -120,7 +120,7 @@ impl Engine {
 /// A well-formed request with a genuine baton. It can be executed any number of times.
 #[derive(Clone, Debug)]
 pub struct Request {
-    pub(crate) name: EntityName,
+    pub(crate) name: DatabaseName,
     pub(crate) caller: Caller,
     pub(crate) endpoint: Endpoint,
     pub(crate) baton: Baton,

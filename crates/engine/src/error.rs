@@ -23,7 +23,7 @@ pub enum ExecuteError {
     /// A bound was hit. The request may be sent again.
     #[error("the database is busy")]
     Busy,
-    /// Or the baton comes from a later epoch, which shows that the entity has another owner.
+    /// Or the baton comes from a later epoch, which shows that the database has another owner.
     #[error("the database is closed")]
     Closed,
     #[error(transparent)]

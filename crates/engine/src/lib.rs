@@ -1,4 +1,4 @@
-//! One entity's SQLite. It knows no bucket, no HTTP, no file, no thread and no clock.
+//! One database's SQLite. It knows no bucket, no HTTP, no file, no thread and no clock.
 //!
 //! A [`Request`] runs inside the caller's task, against a snapshot of a [`Database`]. What it
 //! commits stays private until the caller publishes its [`Write`], and then is one transaction

@@ -46,7 +46,7 @@ pub struct Limits {
     /// Requests that are running or waiting. Each has a stack, which costs two memory mappings.
     pub requests_per_node: usize,
     pub requests_per_database: usize,
-    /// Requests that run aside at one moment, each on a thread of its own.
+    /// Requests that are offloaded at one moment, each on a thread of its own.
     pub threads_per_node: usize,
     pub threads_per_database: usize,
     /// Streams that keep a connection between requests, for a transaction or for TEMP objects.

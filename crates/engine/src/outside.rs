@@ -17,7 +17,7 @@ pub trait Environment: Send + Sync {
     /// Lets other tasks have the thread.
     fn yield_now(&self) -> BoxFuture<'static, ()>;
     /// Runs work that may take any time, where it holds up nothing else.
-    fn run_aside(&self, work: Box<dyn FnOnce() + Send>) {
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         work();
     }
     fn random(&self) -> u64;

@@ -9,7 +9,7 @@ mod counting;
 #[path = "engine/harness.rs"]
 mod harness;
 
-use harness::Entity;
+use harness::TestDatabase;
 
 const CYCLES: [&[&str]; 3] = [
     &[
@@ -45,7 +45,7 @@ async fn full_text_tables_that_read_each_other_neither_abort_nor_leak() {
     let mut live_bytes = [0; 3];
     for after_round in &mut live_bytes {
         for cycle in CYCLES {
-            let mut client = Entity::new().client();
+            let mut client = TestDatabase::new().client();
             client.all_ok(cycle).await;
             client.all(USES).await;
             assert_eq!(client.sql("SELECT 1").await, "1");

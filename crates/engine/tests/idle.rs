@@ -9,18 +9,18 @@ mod counting;
 #[path = "engine/harness.rs"]
 mod harness;
 
-use harness::Entity;
+use harness::TestDatabase;
 use roost_engine::Limits;
 
 #[tokio::test(start_paused = true)]
 async fn an_idle_connection_that_has_written_and_read_is_small() {
-    let entity = Entity::with_table().await;
+    let db = TestDatabase::with_table().await;
     let sql = ["BEGIN", "INSERT INTO t VALUES (2)", "SELECT x, rowid FROM t", "COMMIT"];
-    entity.client().all_ok(&sql).await;
+    db.client().all_ok(&sql).await;
 
     let with_connection = counting::live_bytes();
     tokio::time::advance(Limits::default().connection_idle).await;
-    entity.db.expire_streams();
+    db.opened.expire_streams();
     let bytes = with_connection - counting::live_bytes();
     assert!((8 << 10..24 << 10).contains(&bytes), "{bytes} bytes");
 }

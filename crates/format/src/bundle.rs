@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::{Damage, EntityName, Epoch, LogRecord, PackId, Slot, Stored, TermId, TxId};
+use crate::{Damage, DatabaseName, Epoch, LogRecord, PackId, Slot, Stored, TermId, TxId};
 
 /// No store takes an object this large in one write.
 const MAX_BYTES: u64 = 1 << 40;
@@ -51,8 +51,8 @@ pub struct Segment {
     pub slot: Slot,
     /// Earlier slots that have made commits durable. A sealer can tell from this that one was removed.
     pub witnessed: Vec<Slot>,
-    /// From its first send, neither this segment nor an earlier one is trusted as a proof for longer.
-    pub trust_ms: u16,
+    /// From its first send, neither this segment nor an earlier one gives a read lease for longer.
+    pub read_lease_ms: u16,
     pub records: Vec<LogRecord>,
 }
 
@@ -60,14 +60,14 @@ impl Segment {
     /// The same segment always gives the same bytes, which a resend depends on.
     pub fn encode(&self, term: TermId) -> Bytes {
         let label = Label::Segment(term, self.slot);
-        assemble(label, self.witnessed.clone(), self.trust_ms, self.records.iter())
+        assemble(label, self.witnessed.clone(), self.read_lease_ms, self.records.iter())
     }
 }
 
-/// Records of one entity and epoch that lie side by side, with no transaction missing.
+/// Records of one database and epoch that lie side by side, with no transaction missing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
-    pub name: EntityName,
+    pub name: DatabaseName,
     pub epoch: Epoch,
     pub first: TxId,
     pub last: TxId,
@@ -92,7 +92,7 @@ impl Run {
 #[derive(Serialize, Deserialize)]
 struct StoredIndex {
     witnessed: Vec<Slot>,
-    trust_ms: u16,
+    read_lease_ms: u16,
     runs: Vec<Run>,
 }
 
@@ -104,7 +104,7 @@ impl Stored for StoredIndex {
 pub struct Index {
     pub label: Label,
     pub witnessed: Vec<Slot>,
-    pub trust_ms: u16,
+    pub read_lease_ms: u16,
     /// Each run, with its place in the bundle.
     pub runs: Vec<(Run, Range<u64>)>,
 }
@@ -114,7 +114,7 @@ impl Index {
     pub fn decode(head: &[u8]) -> Result<Self, Damage> {
         let (label, index) = (Label::of(head)?, index_place(head)?);
         let mut offset = index.end as u64;
-        let StoredIndex { witnessed, trust_ms, runs } =
+        let StoredIndex { witnessed, read_lease_ms, runs } =
             StoredIndex::decode(head.get(index).ok_or(Damage::Malformed)?)?;
         let place = |run: Run| {
             let start = offset;
@@ -127,7 +127,7 @@ impl Index {
         Ok(Self {
             label,
             witnessed,
-            trust_ms,
+            read_lease_ms,
             runs: runs.into_iter().map(place).collect::<Result<_, _>>()?,
         })
     }
@@ -161,7 +161,7 @@ pub fn encode<'a>(label: Label, records: impl Iterator<Item = &'a LogRecord> + C
 fn assemble<'a>(
     label: Label,
     witnessed: Vec<Slot>,
-    trust_ms: u16,
+    read_lease_ms: u16,
     records: impl Iterator<Item = &'a LogRecord> + Clone,
 ) -> Bytes {
     let mut runs: Vec<Run> = Vec::new();
@@ -176,7 +176,7 @@ fn assemble<'a>(
         }
     }
     let record_bytes: u64 = runs.iter().map(|run| run.bytes).sum();
-    let (label, index) = (label.encode(), StoredIndex { witnessed, trust_ms, runs }.encode());
+    let (label, index) = (label.encode(), StoredIndex { witnessed, read_lease_ms, runs }.encode());
     let mut bundle = Vec::with_capacity(index.len() + (Label::BYTES + record_bytes) as usize);
     bundle.put_u8(label.len() as u8);
     bundle.put_slice(&label);
@@ -193,11 +193,12 @@ pub fn seal() -> Bytes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Age, Commit, Receipt, RequestKey};
+    use crate::{Age, Commit, IdempotencyRecord, RequestKey};
 
     fn record(name: &str, txid: u64) -> LogRecord {
-        let receipt = Receipt { key: RequestKey([7; 16]), request: txid, reply: "ok".into() };
-        let commit = Commit { age: Age::default(), receipt, changes: "changes".into() };
+        let idempotency_record =
+            IdempotencyRecord { key: RequestKey([7; 16]), request: txid, reply: "ok".into() };
+        let commit = Commit { age: Age::default(), idempotency_record, changes: "changes".into() };
         LogRecord::new(name.parse().unwrap(), Epoch(3), TxId(txid), &commit)
     }
 
@@ -207,12 +208,12 @@ mod tests {
     }
 
     #[test]
-    fn a_run_ends_at_another_entity_or_a_missing_transaction() {
+    fn a_run_ends_at_another_database_or_a_missing_transaction() {
         let records = [record("a", 1), record("a", 2), record("a", 4), record("b", 5)];
         let runs = read(&encode(Label::Seal, records.iter())).unwrap();
         let expected = [&records[..2], &records[2..3], &records[3..]].map(|run| Ok(run.to_vec()));
         assert_eq!(runs, expected);
-        assert_eq!(records[1].commit().unwrap().receipt.request, 2);
+        assert_eq!(records[1].commit().unwrap().idempotency_record.request, 2);
     }
 
     #[test]
@@ -224,7 +225,7 @@ mod tests {
     }
 
     #[test]
-    fn a_flipped_bit_among_the_records_stops_exactly_one_entity() {
+    fn a_flipped_bit_among_the_records_stops_exactly_one_database() {
         let bundle = encode(Label::Seal, [record("a", 1), record("b", 1)].iter());
         for byte in 0..bundle.len() {
             let mut damaged = bundle.to_vec();

@@ -1,4 +1,4 @@
-//! What one commit did to an entity's pages.
+//! What one commit did to a database's pages.
 //!
 //! ```text
 //! changes = page_count:u32 entry*                     integers are little-endian

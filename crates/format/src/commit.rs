@@ -4,7 +4,7 @@
 //! checksum: u32 | length of body: u32 | txid: u64 | body: a compressed `Commit`
 //! ```
 //!
-//! The checksum also covers the entity's name and epoch, so damage to an object that many entities
+//! The checksum also covers the database's name and epoch, so damage to an object that many databases
 //! share stops only those whose commits it touches.
 //!
 //! A large commit travels as a pointer, with the same header. Its own bytes are in
@@ -20,7 +20,9 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::compress::{compress_quickly, decompress_either};
-use crate::{Age, Damage, EntityName, Epoch, MAX_CHANGES_BYTES, MAX_REPLY_BYTES, Receipt, TxId};
+use crate::{
+    Age, Damage, DatabaseName, Epoch, IdempotencyRecord, MAX_CHANGES_BYTES, MAX_REPLY_BYTES, TxId,
+};
 
 const HEADER_BYTES: usize = 16;
 /// The most that a [`Commit`]'s other fields and lengths take.
@@ -32,14 +34,15 @@ const POINTER_MARK: [u8; 4] = [0xff; 4];
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
     pub age: Age,
-    pub receipt: Receipt,
+    pub idempotency_record: IdempotencyRecord,
     /// The bytes of a [`Changes`](crate::Changes).
     pub changes: Bytes,
 }
 
 impl Commit {
     fn is_within_bounds(&self) -> bool {
-        self.changes.len() <= MAX_CHANGES_BYTES && self.receipt.reply.len() <= MAX_REPLY_BYTES
+        self.changes.len() <= MAX_CHANGES_BYTES
+            && self.idempotency_record.reply.len() <= MAX_REPLY_BYTES
     }
 }
 
@@ -65,22 +68,23 @@ impl Overflow {
 /// A commit, compressed once and from then on only copied; or a pointer to one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LogRecord {
-    pub name: EntityName,
+    pub name: DatabaseName,
     pub epoch: Epoch,
     pub txid: TxId,
     frame: Bytes,
 }
 
 impl LogRecord {
-    pub fn new(name: EntityName, epoch: Epoch, txid: TxId, commit: &Commit) -> Self {
-        assert!(commit.is_within_bounds(), "no heir would read so large a commit");
-        let expected = commit.changes.len() + commit.receipt.reply.len() + OVERHEAD_BYTES;
+    pub fn new(name: DatabaseName, epoch: Epoch, txid: TxId, commit: &Commit) -> Self {
+        assert!(commit.is_within_bounds(), "no successor would read so large a commit");
+        let expected =
+            commit.changes.len() + commit.idempotency_record.reply.len() + OVERHEAD_BYTES;
         let mut plain = Vec::with_capacity(expected);
         postcard::to_io(commit, &mut plain).expect("writing to memory cannot fail");
         Self::framed(name, epoch, txid, &compress_quickly(&plain))
     }
 
-    fn framed(name: EntityName, epoch: Epoch, txid: TxId, body: &[u8]) -> Self {
+    fn framed(name: DatabaseName, epoch: Epoch, txid: TxId, body: &[u8]) -> Self {
         let mut frame = Vec::with_capacity(HEADER_BYTES + body.len());
         frame.put_u32_le(0);
         frame.put_u32_le(body.len().try_into().expect("a transaction's size is limited"));
@@ -92,7 +96,11 @@ impl LogRecord {
     }
 
     /// Takes the first record off the front of `bytes`.
-    pub(crate) fn take(name: &EntityName, epoch: Epoch, bytes: &mut Bytes) -> Result<Self, Damage> {
+    pub(crate) fn take(
+        name: &DatabaseName,
+        epoch: Epoch,
+        bytes: &mut Bytes,
+    ) -> Result<Self, Damage> {
         let mut after_checksum = bytes.get(4..HEADER_BYTES).ok_or(Damage::Malformed)?;
         let len = HEADER_BYTES + after_checksum.get_u32_le() as usize;
         let txid = after_checksum.get_u64_le();
@@ -139,7 +147,7 @@ impl LogRecord {
     }
 }
 
-fn checksum(name: &EntityName, epoch: Epoch, frame: &[u8]) -> [u8; 4] {
+fn checksum(name: &DatabaseName, epoch: Epoch, frame: &[u8]) -> [u8; 4] {
     let mut crc = crc32fast::Hasher::new();
     crc.update(name.as_str().as_bytes());
     crc.update(&epoch.0.to_le_bytes());
@@ -154,9 +162,10 @@ mod tests {
 
     fn record(txid: u64, bytes: u64) -> LogRecord {
         let noise = |n: u64| xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes()).to_le_bytes();
-        let receipt = Receipt { key: RequestKey([7; 16]), request: txid, reply: "ok".into() };
+        let idempotency_record =
+            IdempotencyRecord { key: RequestKey([7; 16]), request: txid, reply: "ok".into() };
         let changes = (0..bytes / 8).flat_map(noise).collect();
-        let commit = Commit { age: Age::default(), receipt, changes };
+        let commit = Commit { age: Age::default(), idempotency_record, changes };
         LogRecord::new("a".parse().unwrap(), Epoch(3), TxId(txid), &commit)
     }
 

@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{EntityName, Stored};
+use crate::{DatabaseName, Stored};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CrashRecord {
@@ -50,7 +50,7 @@ pub enum CrashState {
 pub struct Evidence {
     pub sender: Sender,
     pub read_only: bool,
-    pub database: EntityName,
+    pub database: DatabaseName,
     pub activity: Activity,
 }
 

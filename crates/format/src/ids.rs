@@ -37,12 +37,12 @@ macro_rules! counter {
 }
 
 counter! {
-    /// One ownership of an entity. Every claim raises it.
+    /// One ownership of a database. Every claim raises it.
     Epoch
 }
 
 counter! {
-    /// An entity's transaction number. It never starts again; an empty entity is at zero.
+    /// A database's transaction number. It never starts again; an empty database is at zero.
     TxId
 }
 

@@ -1,13 +1,13 @@
 //! Where each object lives, relative to the fleet's prefix.
 
-use crate::{Cell, EntityName, Epoch, LayerId, LayerRef, PackId, PartId, TermId};
+use crate::{Cell, DatabaseName, Epoch, LayerId, LayerRef, PackId, PartId, TermId};
 
 pub const FLEET: &str = "fleet";
 pub const QUARANTINE: &str = "quarantine";
 pub const MEMBERS: &str = "members/";
 pub const TERMS: &str = "terms/";
-pub const ENTITIES: &str = "entities/";
-pub const BIRTHS: &str = "births/";
+pub const DATABASES: &str = "entities/";
+pub const CREATION_MARKERS: &str = "births/";
 /// Every key that a fleet depends on begins with one of these.
 pub const ROOTS: &[&str] = &[
     FLEET,
@@ -17,8 +17,8 @@ pub const ROOTS: &[&str] = &[
     "log/",
     "packs/",
     "overflow/",
-    ENTITIES,
-    BIRTHS,
+    DATABASES,
+    CREATION_MARKERS,
     "layers/",
 ];
 
@@ -64,31 +64,31 @@ pub fn overflow_object(term: TermId, number: u64) -> String {
     format!("overflow/{term}/{number}")
 }
 
-pub fn entity(name: &EntityName) -> String {
-    format!("{ENTITIES}{:04x}/{name}", name.spread() >> 48)
+pub fn database(name: &DatabaseName) -> String {
+    format!("{DATABASES}{:04x}/{name}", name.spread() >> 48)
 }
 
-/// An empty marker, which says that the entity has had a record.
-pub fn birth(name: &EntityName) -> String {
-    format!("{BIRTHS}{:04x}/{name}", name.spread() >> 48)
+/// An empty marker, which says that the database has had a record.
+pub fn creation_marker(name: &DatabaseName) -> String {
+    format!("{CREATION_MARKERS}{:04x}/{name}", name.spread() >> 48)
 }
 
-/// Of a record's key, or a birth mark's.
-pub fn name_of(key: &str) -> Option<EntityName> {
+/// Of a record's key, or a creation marker's.
+pub fn name_of(key: &str) -> Option<DatabaseName> {
     let name = key.rsplit('/').next()?.parse().ok()?;
-    (key == entity(&name) || key == birth(&name)).then_some(name)
+    (key == database(&name) || key == creation_marker(&name)).then_some(name)
 }
 
-pub fn layers(name: &EntityName) -> String {
+pub fn layers(name: &DatabaseName) -> String {
     format!("layers/{:04x}/{name}/", name.spread() >> 48)
 }
 
 /// The key of a layer's first part, which is usually its only one.
-pub fn layer(name: &EntityName, LayerId { epoch, number }: LayerId) -> String {
+pub fn layer(name: &DatabaseName, LayerId { epoch, number }: LayerId) -> String {
     format!("{}{epoch}/{number}", layers(name))
 }
 
-pub fn part(name: &EntityName, part: PartId) -> String {
+pub fn part(name: &DatabaseName, part: PartId) -> String {
     match part.number {
         0 => layer(name, part.layer),
         number => format!("{}.{number}", layer(name, part.layer)),
@@ -96,12 +96,12 @@ pub fn part(name: &EntityName, part: PartId) -> String {
 }
 
 /// The key of the part that holds this byte of a layer.
-pub fn layer_at(name: &EntityName, layer: &LayerRef, offset: u64) -> String {
+pub fn layer_at(name: &DatabaseName, layer: &LayerRef, offset: u64) -> String {
     let (found, _) = layer.locate(offset..offset + 1).next().expect("the last part has no end");
     part(name, found)
 }
 
-pub fn part_of(name: &EntityName, key: &str) -> Option<PartId> {
+pub fn part_of(name: &DatabaseName, key: &str) -> Option<PartId> {
     let (epoch, rest) = key.strip_prefix(&layers(name))?.split_once('/')?;
     let (number, part) = rest.split_once('.').unwrap_or((rest, "0"));
     let layer = LayerId { epoch: Epoch(epoch.parse().ok()?), number: number.parse().ok()? };

@@ -1,7 +1,7 @@
-//! `layers/<hash>/<name>/<epoch>/<n>`: pages and receipts that have outgrown an entity's record.
+//! `layers/<hash>/<name>/<epoch>/<n>`: pages and idempotency records that have outgrown a database's record.
 //!
 //! ```text
-//! index, in an envelope | receipts, in an envelope | packed pages, in order of number
+//! index, in an envelope | idempotency records, in an envelope | packed pages, in order of number
 //! ```
 //!
 //! A large layer is cut into *parts* at fixed offsets, without regard to what lies there, and each
@@ -13,7 +13,7 @@ use bytes::Bytes;
 use roost_breaks::broken;
 use serde::{Deserialize, Serialize};
 
-use crate::{Age, Damage, Epoch, PackedPage, PageNo, ReceiptBlock, Stored};
+use crate::{Age, Damage, Epoch, IdempotencyBlock, PackedPage, PageNo, Stored};
 
 /// Just under 32 MB. Most layers are smaller, and are one object.
 pub const PART_BYTES: u32 = 30 << 20;
@@ -44,8 +44,8 @@ pub struct PartId {
 pub struct LayerRef {
     pub id: LayerId,
     pub index_bytes: u32,
-    pub receipt_bytes: u32,
-    pub newest_receipt: Option<Age>,
+    pub idempotency_bytes: u32,
+    pub newest_idempotency_record: Option<Age>,
     /// It is one range of a file that was too large to hold in memory. It lies beneath all layers
     /// that are not, and is never merged: it goes when all its pages have been changed.
     pub is_slice: bool,
@@ -70,7 +70,7 @@ impl Stored for Entries {
     const KIND: [u8; 4] = *b"layr";
 }
 
-impl Stored for Vec<ReceiptBlock> {
+impl Stored for Vec<IdempotencyBlock> {
     const KIND: [u8; 4] = *b"rcpt";
 }
 
@@ -118,7 +118,7 @@ impl LayerIndex {
 
 impl LayerRef {
     pub fn head_bytes(&self) -> u64 {
-        u64::from(self.index_bytes) + u64::from(self.receipt_bytes)
+        u64::from(self.index_bytes) + u64::from(self.idempotency_bytes)
     }
 
     pub fn parts(&self) -> impl Iterator<Item = PartId> + use<> {
@@ -151,7 +151,7 @@ impl LayerRef {
         Ok(LayerIndex::new(entries, self))
     }
 
-    pub fn receipts(&self, head: &[u8]) -> Result<Vec<ReceiptBlock>, Damage> {
+    pub fn idempotency_records(&self, head: &[u8]) -> Result<Vec<IdempotencyBlock>, Damage> {
         let place = self.index_bytes as usize..self.head_bytes() as usize;
         Stored::decode(head.get(place).ok_or(Damage::Malformed)?)
     }
@@ -168,7 +168,7 @@ impl NewLayer {
     pub fn new(
         id: LayerId,
         mut pages: Vec<(PageNo, PackedPage)>,
-        receipts: Vec<ReceiptBlock>,
+        idempotency_records: Vec<IdempotencyBlock>,
     ) -> Self {
         pages.sort_unstable_by_key(|(number, _)| *number);
         assert!(pages.is_sorted_by(|a, b| a.0 < b.0), "a layer has one version of a page");
@@ -178,18 +178,22 @@ impl NewLayer {
             checksum: crc32fast::hash(&packed.0),
         };
         let entries = Entries(pages.iter().map(entry).collect());
-        let (stored_index, stored_receipts) = (entries.encode(), receipts.encode());
+        let (stored_index, stored_idempotency_records) =
+            (entries.encode(), idempotency_records.encode());
         let reference = LayerRef {
             id,
             index_bytes: stored_index.len().try_into().expect("a database's size is limited"),
-            receipt_bytes: stored_receipts.len().try_into().expect("receipts are limited"),
-            newest_receipt: receipts.last().map(|block| block.newest),
+            idempotency_bytes: stored_idempotency_records
+                .len()
+                .try_into()
+                .expect("idempotency records are limited"),
+            newest_idempotency_record: idempotency_records.last().map(|block| block.newest),
             is_slice: false,
             index_hash: xxhash_rust::xxh3::xxh3_64(&stored_index),
             last_part: 0,
             part_bytes: 0,
         };
-        let mut pieces: Vec<&[u8]> = vec![&stored_index, &stored_receipts];
+        let mut pieces: Vec<&[u8]> = vec![&stored_index, &stored_idempotency_records];
         pieces.extend(pages.iter().map(|(_, packed)| &packed.0[..]));
         let index = LayerIndex::new(entries.0, &reference);
         Self { reference, index, bytes: pieces.concat().into() }

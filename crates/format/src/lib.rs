@@ -6,14 +6,14 @@ mod changes;
 mod commit;
 mod compress;
 mod crash;
-mod entity;
+mod database;
 mod envelope;
+mod idempotency;
 mod ids;
 pub mod keys;
 mod layer;
 mod name;
 mod page;
-mod receipt;
 mod ring;
 mod seal_note;
 pub mod seed;
@@ -26,13 +26,13 @@ pub use crash::{
     Activity, Crash, CrashId, CrashRecord, CrashState, Evidence, Fingerprint, Sender, SenderSet,
     SqlPrint,
 };
-pub use entity::{EntityRecord, MAX_INLINE_BYTES, RecordHead};
+pub use database::{DatabaseRecord, MAX_INLINE_BYTES, RecordHead};
 pub use envelope::{Damage, Stored, is_intact};
+pub use idempotency::{Age, IdempotencyBlock, IdempotencyRecord, MAX_REPLY_BYTES, RequestKey};
 pub use ids::{Epoch, Slot, TermId, TxId};
 pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer, PART_BYTES, PartId};
-pub use name::{BadName, EntityName};
+pub use name::{BadName, DatabaseName};
 pub use page::{PAGE_BYTES, PackedPage, Page, PageNo, empty_database};
-pub use receipt::{Age, MAX_REPLY_BYTES, Receipt, ReceiptBlock, RequestKey};
 pub use ring::{Cell, Ring};
 pub use seal_note::{Reason, SealNote};
 pub use superseded::Superseded;

@@ -1,4 +1,4 @@
-//! The name of an entity.
+//! The name of a database.
 
 use std::fmt;
 use std::str::FromStr;
@@ -11,13 +11,13 @@ const MAX_BYTES: usize = 128;
 /// A name that is known to be valid, and so safe inside a bucket key. Cheap to clone.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
-pub struct EntityName(Arc<str>);
+pub struct DatabaseName(Arc<str>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a database name is 1 to 128 of A-Z a-z 0-9 . _ - and does not start with a dot")]
 pub struct BadName;
 
-impl EntityName {
+impl DatabaseName {
     pub fn as_str(&self) -> &str {
         &self.0
     }
@@ -28,7 +28,7 @@ impl EntityName {
     }
 }
 
-impl FromStr for EntityName {
+impl FromStr for DatabaseName {
     type Err = BadName;
 
     fn from_str(name: &str) -> Result<Self, BadName> {
@@ -40,7 +40,7 @@ impl FromStr for EntityName {
     }
 }
 
-impl TryFrom<String> for EntityName {
+impl TryFrom<String> for DatabaseName {
     type Error = BadName;
 
     fn try_from(name: String) -> Result<Self, BadName> {
@@ -48,13 +48,13 @@ impl TryFrom<String> for EntityName {
     }
 }
 
-impl fmt::Display for EntityName {
+impl fmt::Display for DatabaseName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.0)
     }
 }
 
-impl fmt::Debug for EntityName {
+impl fmt::Debug for DatabaseName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
     }
@@ -67,10 +67,10 @@ mod tests {
     #[test]
     fn names_that_could_escape_a_key_are_refused() {
         for bad in ["", ".", "..", ".hidden", "a/b", "a b", "ü", &"x".repeat(129)] {
-            assert_eq!(bad.parse::<EntityName>(), Err(BadName), "{bad:?}");
+            assert_eq!(bad.parse::<DatabaseName>(), Err(BadName), "{bad:?}");
         }
         for good in ["a", "Agent_7.v2-x", &"x".repeat(128)] {
-            assert_eq!(good.parse::<EntityName>().unwrap().as_str(), good);
+            assert_eq!(good.parse::<DatabaseName>().unwrap().as_str(), good);
         }
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::Damage;
 use crate::compress::{compress, decompress_into};
 
-/// Every entity has pages of this size.
+/// Every database has pages of this size.
 pub const PAGE_BYTES: usize = 4096;
 
 /// 64 GiB, far more than the engine lets a database have.

@@ -29,9 +29,9 @@ impl Ring {
         Cell((slot.0 % self.cells()) as u16)
     }
 
-    /// The first slot that would take the place of one at or above the floor.
-    pub fn end(self, floor: Slot) -> Slot {
-        Slot(floor.0 + self.cells())
+    /// The first slot that would take the place of one at or above the watermark.
+    pub fn end(self, watermark: Slot) -> Slot {
+        Slot(watermark.0 + self.cells())
     }
 }
 

@@ -19,7 +19,7 @@ pub struct SealNote {
 pub enum Reason {
     Gone,
     Silent,
-    Unproven,
+    Unleased,
     /// This and the next hold only if the sealer is on the larger side of the fleet.
     Refusing,
     Isolated,
@@ -35,7 +35,7 @@ impl Reason {
     pub const ALL: [Self; 9] = [
         Self::Gone,
         Self::Silent,
-        Self::Unproven,
+        Self::Unleased,
         Self::Refusing,
         Self::Isolated,
         Self::Unfinished,
@@ -49,7 +49,7 @@ impl Reason {
         match self {
             Self::Gone => "gone",
             Self::Silent => "silent",
-            Self::Unproven => "unproven",
+            Self::Unleased => "unproven",
             Self::Refusing => "refusing",
             Self::Isolated => "isolated",
             Self::Unfinished => "unfinished",
@@ -65,7 +65,7 @@ impl fmt::Display for Reason {
         f.write_str(match self {
             Self::Gone => "its process is gone",
             Self::Silent => "it does not answer, and its log is silent",
-            Self::Unproven => "it cannot write to the bucket",
+            Self::Unleased => "it cannot write to the bucket",
             Self::Refusing => "it refuses connections",
             Self::Isolated => "it is cut off from most of the fleet",
             Self::Unfinished => "its seal was left unfinished",

@@ -1,26 +1,28 @@
-//! Turns a SQLite file into a sleeping entity, for filling a bucket that no fleet is using yet.
+//! Turns a SQLite file into a sleeping database, for filling a bucket that no fleet is using yet.
 
 use bytes::Bytes;
 
 use crate::btree::hottest_first;
-use crate::{EntityName, EntityRecord, Epoch, LayerId, NewLayer, PAGE_BYTES, PackedPage, PageNo};
+use crate::{
+    DatabaseName, DatabaseRecord, Epoch, LayerId, NewLayer, PAGE_BYTES, PackedPage, PageNo,
+};
 use crate::{PART_BYTES, Stored, TxId, keys};
 
 /// The objects to write, in order, each with its key.
 ///
 /// # Panics
 /// If the file is not a whole number of pages.
-pub fn objects(name: &EntityName, sqlite_file: &[u8]) -> Vec<(String, Bytes)> {
+pub fn objects(name: &DatabaseName, sqlite_file: &[u8]) -> Vec<(String, Bytes)> {
     let (pages, rest) = sqlite_file.as_chunks::<PAGE_BYTES>();
     assert!(rest.is_empty(), "a SQLite file is a whole number of pages");
     let pack = |number: PageNo| (number, PackedPage::pack(&pages[number.0 as usize - 1]));
-    let mut record = EntityRecord {
+    let mut record = DatabaseRecord {
         epoch: Epoch(1),
-        has_birth_mark: true,
+        has_marker: true,
         txid: TxId(1),
         page_count: pages.len() as u32,
         pages: hottest_first(pages).into_iter().map(pack).collect(),
-        ..EntityRecord::unused(name.clone())
+        ..DatabaseRecord::unused(name.clone())
     };
     let mut objects = Vec::new();
     if let Some(cold) = record.spill() {
@@ -29,7 +31,7 @@ pub fn objects(name: &EntityName, sqlite_file: &[u8]) -> Vec<(String, Bytes)> {
         record.layers.push(layer.reference);
         objects.extend(layer.parts().map(|(part, bytes)| (keys::part(name, part), bytes)));
     }
-    objects.push((keys::entity(name), record.encode()));
-    objects.push((keys::birth(name), Bytes::new()));
+    objects.push((keys::database(name), record.encode()));
+    objects.push((keys::creation_marker(name), Bytes::new()));
     objects
 }

@@ -6,13 +6,13 @@
 //! in the same write, which records relied on them. There are two who do:
 //!
 //! - **The owner**, after a checkpoint. It numbers the records that it writes, and publishes the
-//!   [serial numbers](crate::EntityRecord::serial) of those that it has not replaced.
+//!   [serial numbers](crate::DatabaseRecord::serial) of those that it has not replaced.
 //! - **The sweeper**, which has seen to it that no database with commits in the log names the term
 //!   any more. It lists those databases.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EntityName, EntityRecord, Epoch, TermId};
+use crate::{DatabaseName, DatabaseRecord, Epoch, TermId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Superseded {
@@ -39,7 +39,7 @@ impl Superseded {
     pub fn add_swept<'a>(
         &mut self,
         term: TermId,
-        databases: impl Iterator<Item = (&'a EntityName, Epoch)>,
+        databases: impl Iterator<Item = (&'a DatabaseName, Epoch)>,
     ) {
         self.swept.extend(databases.map(|(name, epoch)| fingerprint(term, name, epoch)));
         self.swept.sort_unstable();
@@ -47,7 +47,7 @@ impl Superseded {
     }
 
     /// Whether `record`, whose owner is the term that this came from, is known to have been replaced.
-    pub fn includes(&self, record: &EntityRecord) -> bool {
+    pub fn includes(&self, record: &DatabaseRecord) -> bool {
         let Some(term) = record.owner else { return false };
         let mut serial = 0_u64;
         let mut in_use = self.in_use.iter().map(|&distance| {
@@ -60,7 +60,7 @@ impl Superseded {
 }
 
 /// Cryptographic, or a client could choose a name that makes another's database look out of date.
-fn fingerprint(term: TermId, name: &EntityName, epoch: Epoch) -> Fingerprint {
+fn fingerprint(term: TermId, name: &DatabaseName, epoch: Epoch) -> Fingerprint {
     let mut hasher = blake3::Hasher::new();
     hasher.update(&term.0.to_le_bytes()).update(&epoch.0.to_le_bytes());
     *hasher.update(name.as_str().as_bytes()).finalize().as_bytes().first_chunk().expect("32 bytes")
@@ -72,9 +72,9 @@ mod tests {
 
     const TERM: TermId = TermId(7);
 
-    fn record(name: &str, epoch: u64, serial: u64) -> EntityRecord {
-        let unused = EntityRecord::unused(name.parse().unwrap());
-        EntityRecord { owner: Some(TERM), epoch: Epoch(epoch), serial, ..unused }
+    fn record(name: &str, epoch: u64, serial: u64) -> DatabaseRecord {
+        let unused = DatabaseRecord::unused(name.parse().unwrap());
+        DatabaseRecord { owner: Some(TERM), epoch: Epoch(epoch), serial, ..unused }
     }
 
     #[test]

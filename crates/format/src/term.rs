@@ -2,13 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EntityName, Ring, SealNote, Slot, Stored, Superseded, TermId, keys};
+use crate::{DatabaseName, Ring, SealNote, Slot, Stored, Superseded, TermId, keys};
 
 /// Who holds a term, and where to reach them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub term: TermId,
-    /// The node's stable name, which places entities.
+    /// The node's stable name, which places databases.
     pub name: String,
     pub address: String,
     /// By the wall clock, so only good for guessing which of two terms with one name is alive.
@@ -18,12 +18,12 @@ pub struct Member {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TermState {
     Open,
-    /// The packs and the floor are frozen, and the holder's next renewal fails.
+    /// The packs and the watermark are frozen, and the holder's next renewal fails.
     Sealing,
-    /// The log's content is fixed and is all in the packs, but its holder may still trust a proof.
-    /// Heirs can make ready.
+    /// The log's content is fixed and is all in the packs, but its holder may still have a read lease.
+    /// Successors can make ready.
     Fenced,
-    /// The term's entities may be claimed.
+    /// The term's databases may be claimed.
     Sealed,
 }
 
@@ -34,14 +34,14 @@ pub struct TermRecord {
     #[serde(deserialize_with = "crate::ids::count")]
     pub revision: u64,
     pub state: TermState,
-    /// How many 256ths of the entities at home here the node asks others to take.
+    /// How many 256ths of the databases at home here the node asks others to take.
     pub shed: u8,
     pub packs: Vec<PackRef>,
     pub ring: Ring,
     /// The first slot that may hold something that no pack does.
-    pub floor: Slot,
-    /// The entities that may have layers which this term was going to name or to delete.
-    pub untidy: Vec<EntityName>,
+    pub watermark: Slot,
+    /// The databases that may have layers which this term was going to name or to delete.
+    pub gc_intents: Vec<DatabaseName>,
     /// Once fenced: the slots that hold seals, which are never deleted.
     pub seals: Vec<Slot>,
     /// Once fenced: what the sealer could not read, and nobody has since.
@@ -72,8 +72,8 @@ impl TermRecord {
             shed: 0,
             packs: Vec::new(),
             ring,
-            floor: Slot(0),
-            untidy: Vec::new(),
+            watermark: Slot(0),
+            gc_intents: Vec::new(),
             seals: Vec::new(),
             losses: Vec::new(),
             superseded: Superseded::default(),
@@ -87,8 +87,10 @@ impl TermRecord {
     }
 
     /// A loss that may have been of this database's commits.
-    pub fn loss_of(&self, name: &EntityName) -> Option<&Loss> {
-        self.losses.iter().find(|loss| loss.entity.as_ref().is_none_or(|entity| entity == name))
+    pub fn loss_of(&self, name: &DatabaseName) -> Option<&Loss> {
+        self.losses
+            .iter()
+            .find(|loss| loss.database.as_ref().is_none_or(|database| database == name))
     }
 
     /// The record's next version, as yet unchanged.
@@ -118,7 +120,7 @@ pub struct PackRef {
 pub struct Loss {
     pub slot: Slot,
     /// `None` if there is no telling whose they were.
-    pub entity: Option<EntityName>,
+    pub database: Option<DatabaseName>,
     /// The store's version of the object, if there is no telling even whether the slot was free.
     pub version: Option<String>,
 }

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use rand::RngExt;
 use roost_format::bundle::{self, Index, Run};
 use roost_format::{
-    EntityRecord, LayerRef, LogRecord, NewLayer, PAGE_BYTES, PackedPage, ReceiptBlock, Slot, Stored,
+    DatabaseRecord, IdempotencyBlock, LayerRef, LogRecord, NewLayer, PAGE_BYTES, PackedPage, Slot,
+    Stored,
 };
 
 use crate::tree::mutate_fields;
@@ -28,24 +29,26 @@ pub fn record<T: Stored>(dice: &mut Dice, stored: &[u8]) -> Bytes {
     mutate_fields(dice, &T::decode(stored).expect("the original is intact")).encode()
 }
 
-/// Also reaches what is compressed inside the record: its pages and its receipts.
-pub fn entity(dice: &mut Dice, stored: &[u8]) -> Bytes {
-    let mut entity = EntityRecord::decode(stored).expect("the original is intact");
-    let (pages, receipts) = (&mut entity.pages, entity.receipts.last_mut());
-    match (dice.random_range(0..5), receipts) {
+/// Also reaches what is compressed inside the record: its pages and its idempotency records.
+pub fn database(dice: &mut Dice, stored: &[u8]) -> Bytes {
+    let mut database = DatabaseRecord::decode(stored).expect("the original is intact");
+    let (pages, idempotency_records) =
+        (&mut database.pages, database.idempotency_records.last_mut());
+    match (dice.random_range(0..5), idempotency_records) {
         (0 | 1, _) if !pages.is_empty() => {
             let index = dice.random_range(0..pages.len().min(4));
             pages[index].1 = page(dice, &pages[index].1);
         }
         (2, Some(block)) => {
-            let receipts = mutate_fields(dice, &block.unpack().expect("the original is intact"));
+            let idempotency_records =
+                mutate_fields(dice, &block.unpack().expect("the original is intact"));
             let fingerprints = std::mem::take(&mut block.fingerprints);
-            *block = ReceiptBlock::pack(&receipts, block.newest);
+            *block = IdempotencyBlock::pack(&idempotency_records, block.newest);
             block.fingerprints = fingerprints;
         }
-        _ => return record::<EntityRecord>(dice, stored),
+        _ => return record::<DatabaseRecord>(dice, stored),
     }
-    entity.encode()
+    database.encode()
 }
 
 /// The fields of an index, which `roost_format` keeps to itself.
@@ -101,8 +104,9 @@ pub fn layer(dice: &mut Dice, reference: &LayerRef, stored: &Bytes) -> (LayerRef
     let mut pages: Vec<_> = (0..index.page_count()).map(read).collect();
     let victim = dice.random_range(0..pages.len());
     pages[victim].1 = page(dice, &pages[victim].1);
-    let receipts = reference.receipts(stored).expect("the original is intact");
-    let forged = NewLayer::new(reference.id, pages, receipts);
+    let idempotency_records =
+        reference.idempotency_records(stored).expect("the original is intact");
+    let forged = NewLayer::new(reference.id, pages, idempotency_records);
     (forged.reference, forged.bytes)
 }
 

@@ -119,7 +119,7 @@ impl Disk for ScratchFile {
     }
 }
 
-/// A pool of blocking threads, started when needed. Those of the lanes also look up names, so a
+/// A pool of blocking threads, started when needed. Those of the runtimes also look up names, so a
 /// disk that hung there would take the bucket and the peers with it.
 struct Threads {
     runtime: Option<Runtime>,

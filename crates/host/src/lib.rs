@@ -3,15 +3,15 @@
 
 mod bucket;
 mod disk;
-mod lanes;
 mod network;
 mod port;
 mod rest;
+mod runtimes;
 
 pub use bucket::{
     BadLocation, CloudBucket, Location, OnProbation, ProbeError, outcome, probe, settings,
 };
 pub use disk::ScratchFile;
-pub use lanes::{Lanes, Runtimes};
 pub use network::{MAX_MESSAGE_BYTES, PeerKey, PeerServer, PeerStream, TcpNetwork};
 pub use port::{Listener, Port};
+pub use runtimes::{Handles, Runtimes};

@@ -9,11 +9,11 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use roost_bucket::{BucketConfig, Server};
-use roost_host::{CloudBucket, Lanes, probe};
-use roost_node::world::{Bucket, Condition, Lane, Put, Version};
+use roost_host::{CloudBucket, Handles, probe};
+use roost_node::world::{Bucket, Condition, Put, Runtime, Version};
 use tempfile::TempDir;
 
-const LANE: Lane = Lane::Requests;
+const LANE: Runtime = Runtime::Requests;
 const RACES: usize = 25;
 const RACERS: usize = 8;
 
@@ -41,7 +41,7 @@ impl Store {
 
     fn under(&self, prefix: &str) -> CloudBucket {
         let location = format!("{}/{prefix}", self.url).parse().unwrap();
-        CloudBucket::new(location, self.endpoint.as_deref(), Lanes::shared()).unwrap()
+        CloudBucket::new(location, self.endpoint.as_deref(), Handles::shared()).unwrap()
     }
 }
 

@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use futures::future::join_all;
 use roost_bucket::{BucketConfig, Server};
-use roost_host::{CloudBucket, Lanes};
-use roost_node::world::{Bucket, BucketError, Condition, Lane, Put};
+use roost_host::{CloudBucket, Handles};
+use roost_node::world::{Bucket, BucketError, Condition, Put, Runtime};
 use tempfile::TempDir;
 
-const LANE: Lane = Lane::Requests;
+const LANE: Runtime = Runtime::Requests;
 
 async fn store(config: BucketConfig) -> (Server, TempDir) {
     let data = tempfile::tempdir().unwrap();
@@ -15,7 +15,7 @@ async fn store(config: BucketConfig) -> (Server, TempDir) {
 }
 
 fn client(server: &Server, url: &str) -> CloudBucket {
-    CloudBucket::new(url.parse().unwrap(), Some(&server.endpoint()), Lanes::shared()).unwrap()
+    CloudBucket::new(url.parse().unwrap(), Some(&server.endpoint()), Handles::shared()).unwrap()
 }
 
 #[tokio::test]

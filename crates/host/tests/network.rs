@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
-use roost_host::{Lanes, MAX_MESSAGE_BYTES, PeerKey, PeerServer, PeerStream, Port, TcpNetwork};
+use roost_host::{Handles, MAX_MESSAGE_BYTES, PeerKey, PeerServer, PeerStream, Port, TcpNetwork};
 use roost_node::world::{CallError, Network};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
@@ -25,7 +25,7 @@ fn network() -> TcpNetwork {
 }
 
 fn network_with(seed: &[u8; 32]) -> TcpNetwork {
-    let network = TcpNetwork::new(Ipv4Addr::LOCALHOST.into(), &Lanes::shared());
+    let network = TcpNetwork::new(Ipv4Addr::LOCALHOST.into(), &Handles::shared());
     network.set_key(seed);
     network
 }

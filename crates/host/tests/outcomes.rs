@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_host::{CloudBucket, Lanes, Port};
-use roost_node::world::{Bucket, BucketError, Condition, Lane, Put, Version};
+use roost_host::{CloudBucket, Handles, Port};
+use roost_node::world::{Bucket, BucketError, Condition, Put, Runtime, Version};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
@@ -61,7 +61,7 @@ async fn serving(
             stream.write_all(reply.as_bytes()).await.unwrap();
         }
     });
-    (CloudBucket::new(cloud.parse().unwrap(), Some(&endpoint), Lanes::shared()).unwrap(), seen)
+    (CloudBucket::new(cloud.parse().unwrap(), Some(&endpoint), Handles::shared()).unwrap(), seen)
 }
 
 fn is_whole(request: &[u8]) -> bool {
@@ -72,7 +72,7 @@ fn is_whole(request: &[u8]) -> bool {
 }
 
 async fn put(bucket: &CloudBucket, when: Condition) -> Put {
-    bucket.put(Lane::Log, "key", Bytes::from(BODY), when).await
+    bucket.put(Runtime::Log, "key", Bytes::from(BODY), when).await
 }
 
 fn kind(put: &Put) -> &'static str {
@@ -135,9 +135,9 @@ async fn each_cloud_gets_back_the_version_that_it_compares() {
 async fn a_missing_bucket_is_not_a_missing_object() {
     for cloud in CLOUDS {
         let (bucket, _) = canned(cloud, Some(404), "NoSuchKey").await;
-        assert!(bucket.get(Lane::Log, "key", None).await.unwrap().is_none());
+        assert!(bucket.get(Runtime::Log, "key", None).await.unwrap().is_none());
         let (bucket, _) = canned(cloud, Some(404), "NoSuchBucket").await;
-        assert!(bucket.get(Lane::Log, "key", None).await.is_err());
+        assert!(bucket.get(Runtime::Log, "key", None).await.is_err());
     }
 }
 
@@ -148,16 +148,16 @@ async fn a_reply_that_is_not_the_stores_own_proves_nothing() {
         for (status, body) in statuses.into_iter().flat_map(|s| [(s, PAGE), (s, "{}"), (s, "")]) {
             let case = format!("{cloud} {status} {body:?}");
             let bucket = always(cloud, status, body).await;
-            assert!(bucket.list(Lane::Log, "log/", None).await.is_err(), "{case}");
-            assert!(bucket.delete(Lane::Log, vec!["key".into()]).await.is_err(), "{case}");
+            assert!(bucket.list(Runtime::Log, "log/", None).await.is_err(), "{case}");
+            assert!(bucket.delete(Runtime::Log, vec!["key".into()]).await.is_err(), "{case}");
             for range in [0..4, 1..1] {
-                assert!(bucket.get(Lane::Log, "key", Some(range)).await.is_err(), "{case}");
+                assert!(bucket.get(Runtime::Log, "key", Some(range)).await.is_err(), "{case}");
             }
             // With a version and no body, these are just what a store says.
             if (200..300).contains(&status) && (body.is_empty() || status == 204) {
                 continue;
             }
-            assert!(bucket.get(Lane::Log, "key", None).await.is_err(), "{case}");
+            assert!(bucket.get(Runtime::Log, "key", None).await.is_err(), "{case}");
             for when in [Condition::Absent, Condition::Matches(Version("1".into()))] {
                 assert_eq!(kind(&put(&bucket, when).await), "unknown", "{case}");
             }
@@ -174,7 +174,7 @@ async fn a_listing_that_was_cut_short_fails() {
     let last = "<IsTruncated>false</IsTruncated></ListBucketResult>";
     for cloud in ["s3://b", "gs://b"] {
         let list = async |body: String| {
-            always(cloud, 200, &body).await.list(Lane::Log, "log/", None).await.ok()
+            always(cloud, 200, &body).await.list(Runtime::Log, "log/", None).await.ok()
         };
         assert_eq!(list(listing("log/1", last)).await.unwrap(), ["log/1"]);
         assert_eq!(list(listing("other/1", last)).await, None);
@@ -189,7 +189,7 @@ async fn a_range_comes_whole_or_fails() {
     for cloud in CLOUDS {
         let short = reply(206, "content-range: bytes 0-7/10\r\n", "0123");
         let (bucket, _) = serving(cloud, move |_| short.clone()).await;
-        assert!(bucket.get(Lane::Log, "key", Some(0..8)).await.is_err());
+        assert!(bucket.get(Runtime::Log, "key", Some(0..8)).await.is_err());
 
         // The range is refused, although the object's size shows that it holds those bytes.
         let answer = |request: &str| match request.starts_with("HEAD") {
@@ -197,8 +197,8 @@ async fn a_range_comes_whole_or_fails() {
             false => reply(416, "", &error("InvalidRange")),
         };
         let (bucket, _) = serving(cloud, answer).await;
-        assert!(bucket.get(Lane::Log, "key", Some(0..8)).await.is_err());
-        assert_eq!(bucket.get(Lane::Log, "key", Some(10..18)).await.unwrap().unwrap().bytes, "");
+        assert!(bucket.get(Runtime::Log, "key", Some(0..8)).await.is_err());
+        assert_eq!(bucket.get(Runtime::Log, "key", Some(10..18)).await.unwrap().unwrap().bytes, "");
     }
 }
 
@@ -206,6 +206,6 @@ async fn a_range_comes_whole_or_fails() {
 async fn a_write_that_found_no_connection_may_be_tried_again() {
     let closed = Port::bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let endpoint = format!("http://{}", closed.address().unwrap());
-    let bucket = CloudBucket::new("s3://b".parse().unwrap(), Some(&endpoint), Lanes::shared());
+    let bucket = CloudBucket::new("s3://b".parse().unwrap(), Some(&endpoint), Handles::shared());
     assert_eq!(kind(&put(&bucket.unwrap(), Condition::Absent).await), "try again");
 }

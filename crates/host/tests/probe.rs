@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use roost_host::{ProbeError, probe};
 use roost_node::world::{
-    BoxFuture, Bucket, BucketError, Condition, Lane, Object, Progress, Put, Version,
+    BoxFuture, Bucket, BucketError, Condition, Object, Progress, Put, Runtime, Version,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -64,7 +64,7 @@ impl Store {
 type Answer<T> = BoxFuture<'static, Result<T, BucketError>>;
 
 impl Bucket for Store {
-    fn put(&self, _: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
+    fn put(&self, _: Runtime, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
         let state = &mut *self.state.lock();
         state.requests += 1;
         if !state.dice.random_bool(self.trouble) {
@@ -84,7 +84,7 @@ impl Bucket for Store {
 
     fn download(
         &self,
-        _: Lane,
+        _: Runtime,
         key: &str,
         _: Option<Range<u64>>,
         _: Progress,
@@ -94,14 +94,14 @@ impl Bucket for Store {
         Box::pin(ready(Ok(state.objects.get(key).cloned())))
     }
 
-    fn delete(&self, _: Lane, keys: Vec<String>) -> Answer<()> {
+    fn delete(&self, _: Runtime, keys: Vec<String>) -> Answer<()> {
         let mut state = self.state.lock();
         state.requests += 1;
         state.objects.retain(|key, _| !keys.contains(key));
         Box::pin(ready(Ok(())))
     }
 
-    fn list_page(&self, _: Lane, _: &str, _: Option<&str>, _: usize) -> Answer<Vec<String>> {
+    fn list_page(&self, _: Runtime, _: &str, _: Option<&str>, _: usize) -> Answer<Vec<String>> {
         unreachable!("the probe lists nothing")
     }
 }

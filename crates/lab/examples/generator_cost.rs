@@ -58,7 +58,7 @@ fn main() -> Result<()> {
     print_load(&workload, &history, options.start.elapsed())?;
     responder.wait()?;
 
-    history.entities.iter_mut().for_each(|entity| make_honest(&workload, entity));
+    history.databases.iter_mut().for_each(|database| make_honest(&workload, database));
     let began = Instant::now();
     let verdict = check(&workload, &names, &history, &Timeline::default());
     println!("checked in {:.2?}: {} violations", began.elapsed(), verdict.violations);
@@ -72,11 +72,12 @@ fn print_load(workload: &Workload, history: &History, elapsed: Duration) -> Resu
     let status = std::fs::read_to_string("/proc/self/status")?;
     let memory = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or("?").trim();
 
-    let requests = history.entities.iter().flat_map(|entity| &entity.requests);
+    let requests = history.databases.iter().flat_map(|database| &database.requests);
     let all: Vec<&Request> = requests.filter(|request| request.role.is_timed()).collect();
     let timed = || all.iter().filter(|request| request.due.as_secs() >= WARMUP_S);
     let per_s = |count: usize| count as f64 / workload.duration_s;
-    let failed: usize = history.entities.iter().map(|entity| entity.failed_attempts.len()).sum();
+    let failed: usize =
+        history.databases.iter().map(|database| database.failed_attempts.len()).sum();
     let mut lags: Vec<u32> = timed().map(|request| request.lag_us).collect();
     lags.sort_unstable();
     let lag_ms = |share: f64| f64::from(lags[(lags.len() as f64 * share) as usize]) / 1e3;
@@ -91,15 +92,15 @@ fn print_load(workload: &Workload, history: &History, elapsed: Duration) -> Resu
 }
 
 /// Replaces the canned answers with those of a serial database, so that the check does all its work.
-fn make_honest(workload: &Workload, entity: &mut EntityHistory) {
-    let mut model = Model::new(Recipe::new(workload, entity.id));
+fn make_honest(workload: &Workload, database: &mut DatabaseHistory) {
+    let mut model = Model::new(Recipe::new(workload, database.id));
     let mut ledger = Vec::new();
     let state = |model: &Model, writes: usize, op: Op, request| {
         let counter = writes as u32;
         let digest = if op.is_write() { counter - 1 } else { model.read(op, request) };
         Seen { counter, chain: model.chain(), epoch: 1, digest }
     };
-    let mut in_order: Vec<_> = (0..).zip(&mut entity.requests).collect();
+    let mut in_order: Vec<_> = (0..).zip(&mut database.requests).collect();
     in_order.sort_by_key(|(_, request)| request.done);
     for (number, request) in in_order {
         let Outcome::Answered { seen, .. } = &mut request.outcome else { continue };
@@ -111,7 +112,7 @@ fn make_honest(workload: &Workload, entity: &mut EntityHistory) {
     }
     let [recent, scan] = [Op::Recent, Op::Scan].map(|op| state(&model, ledger.len(), op, 0));
     let integrity = "ok".into();
-    entity.read_back =
+    database.read_back =
         ReadBack::Found(FinalState { ledger, recent, scan, integrity, size_bytes: 0 });
 }
 
@@ -157,7 +158,7 @@ struct Replies {
 
 impl Replies {
     fn new(workload: &Workload, mode: &str) -> Self {
-        let recipe = Recipe::new(workload, EntityId { group: 0, number: 0 });
+        let recipe = Recipe::new(workload, DatabaseId { group: 0, number: 0 });
         let value = |value: &sql::Value| match value {
             sql::Value::Text(text) => json!({"type": "text", "value": text}),
             sql::Value::Integer(number) => json!({"type": "integer", "value": number.to_string()}),

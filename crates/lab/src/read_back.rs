@@ -1,4 +1,4 @@
-//! After the run: asking a fresh fleet for everything that the check needs of each touched entity.
+//! After the run: asking a fresh fleet for everything that the check needs of each touched database.
 
 use std::net::SocketAddr;
 use std::sync::Mutex;
@@ -8,12 +8,12 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use rand::seq::IndexedRandom;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use tokio::time::{Instant, sleep};
 
 use crate::data::Recipe;
 use crate::data::sql::{self, Statement, Value};
-use crate::history::{EntityHistory, FinalState, History, LedgerEntry, Op, ReadBack};
+use crate::history::{DatabaseHistory, FinalState, History, LedgerEntry, Op, ReadBack};
 use crate::threads;
 use crate::wire::{self, Error, Link, Message, Rows};
 use crate::workload::Workload;
@@ -26,10 +26,10 @@ const MAX_THREADS: usize = 4;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(500);
 
-/// An entity is given up after this long, and all are once the fleet has answered nothing for as long.
+/// A database is given up after this long, and all are once the fleet has answered nothing for as long.
 const PATIENCE: Duration = Duration::from_secs(180);
 
-/// Fills in each entity's [`ReadBack`]. One that cannot be read is the check's to report.
+/// Fills in each database's [`ReadBack`]. One that cannot be read is the check's to report.
 pub fn run(
     workload: &Workload,
     history: &mut History,
@@ -37,23 +37,23 @@ pub fn run(
     bar: &ProgressBar,
 ) -> Result<()> {
     ensure!(!nodes.is_empty(), "reading back needs a node");
-    bar.set_length(history.entities.len() as u64);
+    bar.set_length(history.databases.len() as u64);
     let threads = threads::cores().min(MAX_THREADS);
     let at_once = (nodes.len() * AT_ONCE_PER_NODE).min(MAX_AT_ONCE) / threads;
-    let unread = Mutex::new(history.entities.iter_mut());
+    let unread = Mutex::new(history.databases.iter_mut());
     let last_answer = Mutex::new(Instant::now());
 
     threads::on_each(threads, async |_| {
         let links = nodes.iter().copied().map(Link::new).collect();
         let reader = Reader { workload, links, last_answer: &last_answer };
-        let entities = std::iter::from_fn(|| unread.lock().expect("no holder panics").next());
-        let read = async |entity: &mut EntityHistory| {
-            let result = reader.read(entity).await;
-            entity.read_back =
+        let databases = std::iter::from_fn(|| unread.lock().expect("no holder panics").next());
+        let read = async |database: &mut DatabaseHistory| {
+            let result = reader.read(database).await;
+            database.read_back =
                 result.unwrap_or_else(|error| ReadBack::Failed(format!("{error:#}")));
             bar.inc(1);
         };
-        stream::iter(entities).for_each_concurrent(at_once, &read).await;
+        stream::iter(databases).for_each_concurrent(at_once, &read).await;
         Ok(())
     })?;
     Ok(())
@@ -66,11 +66,11 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    async fn read(&self, entity: &EntityHistory) -> Result<ReadBack> {
-        let recipe = Recipe::new(self.workload, entity.id);
+    async fn read(&self, database: &DatabaseHistory) -> Result<ReadBack> {
+        let recipe = Recipe::new(self.workload, database.id);
         if !recipe.is_seeded() {
             let tables = [Statement::plain("SELECT count(*) FROM sqlite_schema")];
-            if only_value(&self.ask(&entity.name, &tables).await?[0])? == &Value::Integer(0) {
+            if only_value(&self.ask(&database.name, &tables).await?[0])? == &Value::Integer(0) {
                 return Ok(ReadBack::Empty);
             }
         }
@@ -79,7 +79,7 @@ impl Reader<'_> {
         statements.extend(sql::statements(&recipe, Op::Scan, 0));
         statements.extend(["PRAGMA integrity_check", "PRAGMA page_count"].map(Statement::plain));
         statements.push(sql::ledger_after(0));
-        let results = self.ask(&entity.name, &statements).await?;
+        let results = self.ask(&database.name, &statements).await?;
         let [.., integrity, pages, first_writes] = &results[..] else { bail!("too few results") };
         let seen = |op, results| wire::seen(op, results).map_err(anyhow::Error::msg);
         let (recent, scan) = (seen(Op::Recent, &results[..2])?, seen(Op::Scan, &results[2..4])?);
@@ -87,7 +87,7 @@ impl Reader<'_> {
 
         let mut ledger = parse_ledger(first_writes)?;
         while ledger.len() < recent.counter as usize {
-            let more = self.ask(&entity.name, &[sql::ledger_after(ledger.len())]).await?;
+            let more = self.ask(&database.name, &[sql::ledger_after(ledger.len())]).await?;
             let more = parse_ledger(&more[0])?;
             ensure!(!more.is_empty(), "the ledger ends before its head");
             ledger.extend(more);
@@ -102,13 +102,14 @@ impl Reader<'_> {
     }
 
     /// One result for each statement, from one snapshot.
-    async fn ask(&self, entity: &EntityName, statements: &[Statement]) -> Result<Vec<Rows>> {
+    async fn ask(&self, database: &DatabaseName, statements: &[Statement]) -> Result<Vec<Rows>> {
         let last_answer = || self.last_answer.lock().expect("no holder panics");
         let began = Instant::now();
         let mut last_failure = None;
         while began.min(*last_answer()).elapsed() < PATIENCE {
             let link = self.links.choose(&mut rand::rng()).expect("there is a node");
-            let message = Message { entity, key: None, body: wire::transaction(false, statements) };
+            let message =
+                Message { database, key: None, body: wire::transaction(false, statements) };
             match link.send(message, Instant::now() + ATTEMPT_TIMEOUT).await {
                 Ok(reply) => {
                     *last_answer() = Instant::now();

@@ -1,4 +1,4 @@
-//! Seeding: every stored entity is built in memory and written straight to the bucket.
+//! Seeding: every stored database is built in memory and written straight to the bucket.
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -9,7 +9,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 
 use crate::data::{Names, Recipe, database_file};
-use crate::history::EntityId;
+use crate::history::DatabaseId;
 use crate::load::Part;
 use crate::threads;
 use crate::workload::Workload;
@@ -26,11 +26,11 @@ pub struct Destination {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Seeded {
-    pub entities: u64,
+    pub databases: u64,
     pub database_bytes: u64,
 }
 
-/// Uses every core. `nodes` are the names of the fleet that will serve the entities.
+/// Uses every core. `nodes` are the names of the fleet that will serve the databases.
 pub fn seed(
     workload: &Workload,
     nodes: &[String],
@@ -44,7 +44,7 @@ pub fn seed(
     let places = Mutex::new(part.of(stored));
     let shares = threads::on_each(threads::cores(), async |_| {
         let store = destination.open()?;
-        let ids = std::iter::from_fn(|| nth_entity(workload, places.lock().next()?));
+        let ids = std::iter::from_fn(|| nth_database(workload, places.lock().next()?));
         stream::iter(ids)
             .map(|id| seed_one(workload, &names, &store, id))
             .buffer_unordered(UPLOADS_PER_THREAD)
@@ -55,11 +55,11 @@ pub fn seed(
     Ok(shares.into_iter().fold(Seeded::default(), Seeded::plus))
 }
 
-fn nth_entity(workload: &Workload, mut place: u64) -> Option<EntityId> {
+fn nth_database(workload: &Workload, mut place: u64) -> Option<DatabaseId> {
     for (group, index) in workload.groups.iter().zip(0..=u8::MAX) {
         match place.checked_sub(group.stored.into()) {
             Some(beyond) => place = beyond,
-            None => return Some(EntityId { group: index, number: place as u32 }),
+            None => return Some(DatabaseId { group: index, number: place as u32 }),
         }
     }
     None
@@ -69,10 +69,10 @@ async fn seed_one(
     workload: &Workload,
     names: &Names<'_>,
     store: &impl ObjectStore,
-    id: EntityId,
+    id: DatabaseId,
 ) -> Result<Seeded> {
     let file = database_file(&Recipe::new(workload, id))?;
-    let seeded = Seeded { entities: 1, database_bytes: file.len() as u64 };
+    let seeded = Seeded { databases: 1, database_bytes: file.len() as u64 };
     let objects = roost_format::seed::objects(&names.of(id), &file);
     drop(file);
     for (key, bytes) in objects {
@@ -102,7 +102,7 @@ impl Destination {
 impl Seeded {
     fn plus(self, other: Self) -> Self {
         Self {
-            entities: self.entities + other.entities,
+            databases: self.databases + other.databases,
             database_bytes: self.database_bytes + other.database_bytes,
         }
     }

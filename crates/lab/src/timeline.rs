@@ -102,7 +102,7 @@ pub struct TermLoss {
     pub at: Duration,
 }
 
-/// A node began to pass on another part of its entities, at some moment between two looks at it.
+/// A node began to pass on another part of its databases, at some moment between two looks at it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ShedChange {
     pub node: usize,

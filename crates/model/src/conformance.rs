@@ -81,7 +81,7 @@ struct Pair {
     model: Owner<SLOTS>,
     flaw: Option<Flaw>,
     now: Instant,
-    floor: Slot,
+    watermark: Slot,
     appended: usize,
     durable: Set,
     first_sent: Vec<Instant>,
@@ -106,7 +106,7 @@ impl Pair {
             model: Owner::default(),
             flaw,
             now,
-            floor: Slot(0),
+            watermark: Slot(0),
             appended: 0,
             durable: Set::EMPTY,
             first_sent: Vec::new(),
@@ -127,8 +127,9 @@ impl Pair {
             // A log that never came to its window's end would run out of the model's slots.
             Event::Stall => _ = (0..2 * WINDOW).any(|_| self.pass(Duration::from_secs(1))),
             Event::Publish => {
-                self.floor = Some(self.real.landed_to()).filter(|&floor| floor > self.floor)?;
-                self.real.handle_published(self.floor, self.now);
+                self.watermark =
+                    Some(self.real.landed_to()).filter(|&watermark| watermark > self.watermark)?;
+                self.real.handle_published(self.watermark, self.now);
             }
             Event::Land(write) => {
                 let slot = self.finish(write)?;
@@ -178,7 +179,7 @@ impl Pair {
     /// Returns whether the model's owner could have sent this.
     fn send(&mut self, slot: Slot, commits: Set) -> bool {
         let window = WINDOW as usize - usize::from(self.flaw == Some(Flaw::NarrowerWindow));
-        let end = RING.end(self.floor).0 - u64::from(self.flaw == Some(Flaw::SmallerRing));
+        let end = RING.end(self.watermark).0 - u64::from(self.flaw == Some(Flaw::SmallerRing));
         let is_allowed = slot.0 as usize == self.model.next_slot()
             && slot.0 < end
             && self.model.is_within(window)
@@ -193,9 +194,9 @@ impl Pair {
         let (real, model) = (&self.real, &self.model);
         let durable =
             if self.flaw == Some(Flaw::DurablePastAGap) { model.landed } else { model.durable() };
-        let proof = model.landed_to().checked_sub(1).map(|newest| self.first_sent[newest]);
-        self.seen.difference |= (self.durable, real.landed_to(), real.proof())
-            != (durable, Slot(model.landed_to() as u64), proof);
+        let read_lease = model.landed_to().checked_sub(1).map(|newest| self.first_sent[newest]);
+        self.seen.difference |= (self.durable, real.landed_to(), real.read_lease())
+            != (durable, Slot(model.landed_to() as u64), read_lease);
         self.seen.held_up |= model.landed != model.durable();
     }
 }

@@ -1,8 +1,8 @@
-//! One entity's layers: written, named, merged away and deleted, and the orphans of owners that died.
+//! One database's layers: written, named, merged away and deleted, and the orphans of owners that died.
 //!
 //! Anyone may claim at any time, as if every owner were sealed and did not know it. The sweep's
 //! swap is a claim that releases at once. A checkpoint that is under way, or that seemed lost, stands
-//! for the entity's being listed as untidy.
+//! for the database's being listed as untidy.
 
 use stateright::Property;
 
@@ -16,7 +16,7 @@ const CHECKPOINTS: u8 = 2;
 
 const PRESENT: &str = "every layer that the record names is there";
 const NO_ALARM: &str = "no node takes a deleted layer for damage";
-const NO_LEAK: &str = "while there is an orphan, some term lists its entity";
+const NO_LEAK: &str = "while there is an orphan, some term lists its database";
 
 #[derive(Clone, Copy, Debug)]
 pub struct Layers {
@@ -57,7 +57,7 @@ pub enum Step {
 pub struct State {
     record: Record,
     stored: Set,
-    /// What some janitor will delete now or at any later time.
+    /// What some garbage collector will delete now or at any later time.
     doomed: Set,
     seats: [Seat; NODES],
     search_is_owed: bool,

@@ -4,9 +4,9 @@
 //! |---|---|---|
 //! | [`log`] | A sealed log holds all that its owner will ever take for durable. | |
 //! | [`conformance`] | The real `Log` does only what the owner in that model may. | |
-//! | [`proofs`] | No read that arrives after a term's seal passes its gate. | |
+//! | [`read_leases`] | No read that arrives after a term's seal passes its gate. | |
 //! | [`packs`] | Packs keep what the record lacks, and go only when nobody needs them. | `log` |
-//! | [`ownership`] | An entity has one history, with every acknowledged commit in it. | `log`, `packs` |
+//! | [`ownership`] | A database has one history, with every acknowledged commit in it. | `log`, `packs` |
 //! | [`layers`] | A layer that the record names is there. | |
 //!
 //! No model has a step for a crash or a pause. Any actor may take no further step, or take its next
@@ -22,6 +22,6 @@ pub mod layers;
 pub mod log;
 pub mod ownership;
 pub mod packs;
-pub mod proofs;
+pub mod read_leases;
 mod set;
 mod swap;

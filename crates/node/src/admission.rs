@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_protocol::overload::refusal_held;
 use roost_protocol::window;
 use tokio::sync::Notify;
@@ -30,7 +30,7 @@ pub(crate) struct Admission {
 
 pub(crate) struct Ticket<'a> {
     admission: &'a Admission,
-    name: &'a EntityName,
+    name: &'a DatabaseName,
     bytes: usize,
     /// Its database has more inside than any window would hold back.
     pub is_in_a_crowd: bool,
@@ -39,7 +39,7 @@ pub(crate) struct Ticket<'a> {
 impl Admission {
     pub fn admit<'a>(
         &'a self,
-        name: &'a EntityName,
+        name: &'a DatabaseName,
         body_bytes: usize,
     ) -> Result<Ticket<'a>, Failure> {
         let bytes = REQUEST_BYTES + body_bytes;

@@ -6,7 +6,7 @@ use roost_format::Ring;
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Stable across restarts, because it decides which entities are at home here.
+    /// Stable across restarts, because it decides which databases are at home here.
     pub name: String,
     /// Where peers reach this node.
     pub address: String,
@@ -22,14 +22,14 @@ pub struct Config {
     /// What the whole fleet may ask of the bucket.
     pub bucket_writes_per_s: f64,
     pub bucket_reads_per_s: f64,
-    /// An entity that nobody has used for this long is put to sleep.
+    /// A database that nobody has used for this long is put to sleep.
     pub sleep_after: Duration,
     /// How long a request is held and retried before its client is told to come back.
     pub patience: Duration,
     /// How many requests may begin while the threads go once through their queue.
     pub requests_per_round: usize,
     /// How many databases the term's record may list as having layers to delete.
-    pub max_untidy: usize,
+    pub max_gc_intents: usize,
     pub limits: roost_engine::Limits,
 }
 
@@ -49,7 +49,7 @@ impl Config {
             sleep_after: Duration::from_secs(60),
             patience: Duration::from_secs(20),
             requests_per_round: 128,
-            max_untidy: 4096,
+            max_gc_intents: 4096,
             limits: roost_engine::Limits::default(),
         }
     }
@@ -68,23 +68,23 @@ impl Config {
     }
 
     /// Checkpoints keep what a failover must move, and memory must hold, below this. It grows with
-    /// the entities, or a node with many would spend its budget on tiny checkpoints.
-    pub(crate) fn debt_target_bytes(&self, entities: usize) -> u64 {
-        (entities as u64 * (64 << 10)).clamp(self.cache_bytes * 3 / 8, self.cache_bytes * 3 / 4)
+    /// the databases, or a node with many would spend its budget on tiny checkpoints.
+    pub(crate) fn uncheckpointed_target_bytes(&self, databases: usize) -> u64 {
+        (databases as u64 * (64 << 10)).clamp(self.cache_bytes * 3 / 8, self.cache_bytes * 3 / 4)
     }
 
     /// Beyond this much that is not checkpointed, requests are refused.
-    pub(crate) fn debt_limit_bytes(&self) -> u64 {
+    pub(crate) fn uncheckpointed_limit_bytes(&self) -> u64 {
         self.cache_bytes * 2
     }
 
-    /// The same for receipts, which no checkpoint can shrink: only ten minutes can.
-    pub(crate) fn receipt_limit_bytes(&self) -> u64 {
-        self.debt_limit_bytes().max(256 << 20)
+    /// The same for idempotency records, which no checkpoint can shrink: only ten minutes can.
+    pub(crate) fn idempotency_limit_bytes(&self) -> u64 {
+        self.uncheckpointed_limit_bytes().max(256 << 20)
     }
 
-    /// One entity is checkpointed when it alone has this much.
-    pub(crate) fn entity_debt_bytes(&self) -> u64 {
+    /// One database is checkpointed when it alone has this much.
+    pub(crate) fn checkpoint_at_bytes(&self) -> u64 {
         (self.cache_bytes / 64).min(8 << 20)
     }
 }

@@ -21,7 +21,7 @@ use crate::node::Shared;
 use crate::store::Trial;
 use crate::takeover::{Leads, seal};
 use crate::tasks::until;
-use crate::world::{Instant, Lane};
+use crate::world::{Instant, Runtime};
 
 #[derive(Default)]
 pub(crate) struct Monitor {
@@ -81,7 +81,7 @@ pub(crate) async fn monitor(node: Arc<Shared>) {
         let is_stuck = background_lag(&node) >= BACKGROUND_STUCK && !node.lines.is_overloaded();
         if now - asleep_since >= ALLOWED || is_stuck && now >= next_round {
             next_round = now + if is_stuck { ALLOWED } else { Duration::ZERO };
-            node.tasks.spawn(Lane::Log, report_pause(node.clone()));
+            node.tasks.spawn(Runtime::Log, report_pause(node.clone()));
         } else if now >= next_round {
             let telling = node.health.state.lock().trial.clone();
             match telling.or_else(|| choose_trial(&node)) {
@@ -91,7 +91,7 @@ pub(crate) async fn monitor(node: Arc<Shared>) {
                     let gap = node.health.state.lock().health.gap(bytes, transfer_time);
                     // Less half a tick, since a timer may be a little early or late.
                     next_round = now + (gap - ROUND / 2);
-                    node.tasks.spawn(Lane::Log, play_round(node.clone(), trial));
+                    node.tasks.spawn(Runtime::Log, play_round(node.clone(), trial));
                 }
                 None => record(&node, Round::Passed, None, None),
             }
@@ -109,8 +109,9 @@ fn background_lag(node: &Arc<Shared>) -> Duration {
     state.background_asked = Some(now);
     drop(state);
     let marked = node.clone();
-    node.tasks
-        .spawn(Lane::Background, async move { marked.health.state.lock().background_asked = None });
+    node.tasks.spawn(Runtime::Background, async move {
+        marked.health.state.lock().background_asked = None
+    });
     Duration::ZERO
 }
 
@@ -215,7 +216,7 @@ fn record(node: &Arc<Shared>, round: Round, trial: Option<Trial>, peer: Option<A
         );
         term.tasks.end();
         if let Some(peer) = peer {
-            node.tasks.spawn(Lane::Log, ask_to_seal(node.clone(), peer, term.id));
+            node.tasks.spawn(Runtime::Log, ask_to_seal(node.clone(), peer, term.id));
         }
     }
 }
@@ -247,7 +248,7 @@ pub(crate) async fn second_opinion(
 /// For a term whose holder has given it up.
 pub(crate) fn take_over(node: &Arc<Shared>, term: TermId) {
     let sealer = node.clone();
-    node.tasks.spawn(Lane::Log, async move {
+    node.tasks.spawn(Runtime::Log, async move {
         seal(&sealer, term, Reason::Unwell, Leads::default()).await;
     });
 }

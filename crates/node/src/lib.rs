@@ -4,7 +4,7 @@ mod admission;
 mod backlog;
 mod cache;
 mod config;
-mod entity;
+mod database;
 mod files;
 mod fleet;
 mod health;

@@ -10,15 +10,15 @@ use futures::future::join;
 use parking_lot::Mutex;
 use roost_engine::{Engine, continues_a_stream};
 use roost_format::{
-    Damage, EntityName, FleetRecord, Member, Reason, RequestKey, Slot, Stored, TermId, TermRecord,
-    keys,
+    Damage, DatabaseName, FleetRecord, Member, Reason, RequestKey, Slot, Stored, TermId,
+    TermRecord, keys,
 };
 
 use crate::admission::{Admission, Refusals};
 use crate::backlog::{self, Lines, Windows};
 use crate::cache::Caches;
 use crate::config::Config;
-use crate::entity::{self, Prefetcher};
+use crate::database::{self, Prefetcher};
 use crate::files::Transfers;
 use crate::fleet::dialling::{self, Outbound};
 use crate::fleet::envelope::{self, Envelope, Reply};
@@ -32,10 +32,10 @@ use crate::observe::{self, History, Metrics};
 use crate::quarantine::{self, Quarantine};
 use crate::request::{Damaged, Description, Failure, Request};
 use crate::store::{Purpose, Store};
-use crate::takeover::{self, Estates};
+use crate::takeover::{self, RecoveryLogs};
 use crate::tasks::{Tasks, unless};
 use crate::term::{Reserved, Term};
-use crate::world::{CallError, Condition, Disk, HangUp, Instant, Lane, Network, Version, World};
+use crate::world::{CallError, Condition, Disk, HangUp, Instant, Network, Runtime, Version, World};
 
 const DAMAGE_LOGGED_EVERY: Duration = Duration::from_millis(100);
 
@@ -55,7 +55,7 @@ pub(crate) struct Shared {
     pub outbound: Outbound,
     pub quarantine: Quarantine,
     pub caches: Caches,
-    pub estates: Estates,
+    pub recovery_logs: RecoveryLogs,
     pub mending: takeover::Attempts,
     pub prefetcher: Prefetcher,
     pub lines: Lines,
@@ -101,7 +101,7 @@ impl Node {
             identities: Identities::default(),
             outbound: Outbound::default(),
             quarantine: Quarantine::default(),
-            estates: Estates::default(),
+            recovery_logs: RecoveryLogs::default(),
             mending: takeover::Attempts::default(),
             prefetcher: Prefetcher::default(),
             windows: Windows::default(),
@@ -117,18 +117,18 @@ impl Node {
         });
         node.store.set_witness(witness::peers_of(&node));
         quarantine::learn_stored(&node, crashes.as_ref());
-        node.tasks.spawn(Lane::Log, quarantine::follow(node.clone()));
-        node.tasks.spawn(Lane::Log, backlog::send_markers(node.clone()));
-        node.tasks.spawn(Lane::Background, entity::prefetch(node.clone()));
-        node.tasks.spawn(Lane::Background, observe::keep_history(node.clone()));
-        node.tasks.spawn(Lane::Requests, dialling::watch(node.clone()));
-        node.tasks.spawn(Lane::Log, health::monitor(node.clone()));
-        node.tasks.spawn(Lane::Log, membership::follow(node.clone()));
-        node.tasks.spawn(Lane::Log, node.clone().hold_terms());
+        node.tasks.spawn(Runtime::Log, quarantine::follow(node.clone()));
+        node.tasks.spawn(Runtime::Log, backlog::send_markers(node.clone()));
+        node.tasks.spawn(Runtime::Background, database::prefetch(node.clone()));
+        node.tasks.spawn(Runtime::Background, observe::keep_history(node.clone()));
+        node.tasks.spawn(Runtime::Requests, dialling::watch(node.clone()));
+        node.tasks.spawn(Runtime::Log, health::monitor(node.clone()));
+        node.tasks.spawn(Runtime::Log, membership::follow(node.clone()));
+        node.tasks.spawn(Runtime::Log, node.clone().hold_terms());
         Ok(Self(node))
     }
 
-    /// Runs a request wherever its entity is, and returns the body of the response.
+    /// Runs a request wherever its database is, and returns the body of the response.
     pub fn request(&self, request: Request) -> impl Future<Output = Result<Bytes, Failure>> {
         let arrived = self.0.tasks.now();
         // The task of an `async fn` would have room for the request twice.
@@ -176,8 +176,8 @@ impl Node {
         }
     }
 
-    /// `None` if the entity has never been used, or is deleted. One that is asleep stays so.
-    pub async fn describe(&self, name: &EntityName) -> Result<Option<Description>, Failure> {
+    /// `None` if the database has never been used, or is deleted. One that is asleep stays so.
+    pub async fn describe(&self, name: &DatabaseName) -> Result<Option<Description>, Failure> {
         match router::route(&self.0, name.clone(), Work::Describe, self.0.tasks.now()).await {
             Ok(Outcome::Described(description)) => Ok(description),
             Ok(_) | Err(Failure::OutcomeUnknown(_)) => {
@@ -206,11 +206,11 @@ impl Node {
                 Reply::of(&())
             }
             Message::LastPack(pack) => {
-                node.estates.expect(pack);
+                node.recovery_logs.expect(pack);
                 Reply::of(&())
             }
             Message::Strays { name, parts } => {
-                let removed = Box::pin(entity::orphans::remove_as_owner(node, &name, parts));
+                let removed = Box::pin(database::orphans::remove_as_owner(node, &name, parts));
                 Reply::of(&node.tasks.within(node.config.patience, removed).await.unwrap_or(false))
             }
             Message::SecondOpinion { trials, allowed } => Reply::of(
@@ -228,7 +228,7 @@ impl Node {
                 Reply::of(&Pong {
                     term: term.as_ref().map(|term| term.id),
                     landed_to: term.as_ref().map_or(Slot(0), |term| term.log.landed_to()),
-                    proven: term.is_some_and(|term| term.log.is_proven()),
+                    has_read_lease: term.is_some_and(|term| term.log.has_read_lease()),
                     throttled: node.store.writes.is_throttled(),
                     excused: node.health.is_excused(node.tasks.now()),
                 })
@@ -248,8 +248,8 @@ impl Node {
         reply
     }
 
-    /// The names of this node and of the entity's home, which most likely owns it.
-    pub fn way_to(&self, name: &EntityName) -> Option<[String; 2]> {
+    /// The names of this node and of the database's home, which most likely owns it.
+    pub fn way_to(&self, name: &DatabaseName) -> Option<[String; 2]> {
         let home = self.0.roster.view().home(name)?.member.name.to_string();
         Some([self.0.config.name.clone(), home])
     }
@@ -259,7 +259,7 @@ impl Node {
         self.0.is_serving() && !self.0.outbound.is_blocked()
     }
 
-    /// Gives up this node's entities for good. It goes on forwarding requests.
+    /// Gives up this node's databases for good. It goes on forwarding requests.
     pub async fn drain(&self) {
         self.0.draining.store(true, Ordering::SeqCst);
         if let Some(term) = self.0.term() {
@@ -275,12 +275,12 @@ impl Shared {
 
     pub fn set_term(&self, term: Option<Arc<Term>>) {
         *self.term.lock() = term;
-        self.metrics.entities.set(0);
+        self.metrics.databases.set(0);
         self.metrics.uncheckpointed_bytes.set(0);
     }
 
     pub fn is_serving(&self) -> bool {
-        self.term().is_some_and(|term| term.log.is_proven() && !term.admission.is_closed())
+        self.term().is_some_and(|term| term.log.has_read_lease() && !term.admission.is_closed())
     }
 
     /// Ends the term here and now, without a seal, and begins no other.
@@ -296,7 +296,7 @@ impl Shared {
         self.draining.load(Ordering::SeqCst)
     }
 
-    /// Every request for a damaged entity comes here, so not each of them is logged.
+    /// Every request for a damaged database comes here, so not each of them is logged.
     pub fn report_damage(&self, damaged: &impl std::fmt::Display, consequence: &str) {
         self.metrics.damage.inc();
         let (now, mut logged) = (self.tasks.now(), self.damage_logged.lock());
@@ -332,7 +332,7 @@ impl Shared {
             }
             term.tasks.end();
             if self.is_draining() {
-                // Peers that found no term here would seal it too, and wait out its proofs.
+                // Peers that found no term here would seal it too, and wait out its read leases.
                 return std::future::pending().await;
             }
             self.set_term(None);
@@ -342,7 +342,7 @@ impl Shared {
             let (reason, by) = note.map(|note| (note.reason, note.by)).unzip();
             let (code, reason) = (reason.map(Reason::label), reason.map(tracing::field::display));
             tracing::warn!(term = %id, reason, code, by, "this term was sealed; starting afresh");
-            self.tasks.spawn(Lane::Background, takeover::sweep_own(self.clone(), id));
+            self.tasks.spawn(Runtime::Background, takeover::sweep_own(self.clone(), id));
             (_, next) = join(membership::refresh(&self), Reserved::new(&self)).await;
             self.until_fit(next.member(), false).await;
         }
@@ -361,7 +361,7 @@ impl Shared {
         if time_left.is_zero() {
             return Outcome::Late;
         }
-        let work = self.tasks.within(time_left, entity::serve(&term, call, hang_up));
+        let work = self.tasks.within(time_left, database::serve(&term, call, hang_up));
         match unless(term.tasks.ended(), work).await.flatten() {
             Some(outcome) => outcome,
             None => Outcome::Failed(Failure::unknown("The database's owner could not finish")),

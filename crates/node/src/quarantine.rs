@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use roost_format::{
-    Crash, CrashId, CrashRecord, CrashState, Damage, EntityName, Evidence, Stored, keys,
+    Crash, CrashId, CrashRecord, CrashState, Damage, DatabaseName, Evidence, Stored, keys,
 };
 use roost_protocol::quarantine::{Crashes, Hold, Holds, Scope};
 use serde::Serialize;
@@ -66,7 +66,7 @@ pub struct ListedCrash {
     pub at_ms: u64,
     pub node: String,
     pub sender: String,
-    pub database: EntityName,
+    pub database: DatabaseName,
     pub during: &'static str,
     pub holds: Vec<&'static str>,
 }
@@ -149,7 +149,7 @@ impl Node {
 }
 
 /// Ends the hold on a database that has just been deleted or replaced, if there is one.
-pub(crate) async fn release_database(node: &Arc<Shared>, name: &EntityName) {
+pub(crate) async fn release_database(node: &Arc<Shared>, name: &DatabaseName) {
     let news = node.quarantine.0.lock().crashes.replacing(name);
     // What is not in the bucket by then is written after this node's next read.
     node.tasks.within(ANSWER_LIMIT * 2, publish_as_usual(node, news)).await;

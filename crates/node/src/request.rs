@@ -2,24 +2,24 @@
 
 use bytes::Bytes;
 use roost_engine::Caller;
-use roost_format::{Damage, EntityName, Epoch, TxId};
+use roost_format::{Damage, DatabaseName, Epoch, TxId};
 use roost_hrana::Endpoint;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug)]
 pub struct Request {
-    pub name: EntityName,
+    pub name: DatabaseName,
     pub caller: Caller,
     pub endpoint: Endpoint,
     pub body: Bytes,
     pub idempotency_key: Option<String>,
-    /// Trust no clock: answer only on a proof of ownership that is newer than the request.
+    /// Trust no clock: answer only on a read lease that is newer than the request.
     pub strict: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Description {
-    /// The name of the node that the entity's record names, or `None` while it sleeps.
+    /// The name of the node that the database's record names, or `None` while it sleeps.
     pub owner: Option<String>,
     pub epoch: Epoch,
     pub txid: TxId,
@@ -56,12 +56,12 @@ impl Failure {
         Self::BadRequest { code: code.into(), message: message.into() }
     }
 
-    pub fn no_database(name: &EntityName) -> Self {
+    pub fn no_database(name: &DatabaseName) -> Self {
         let message = format!("There is no database named {name}. Writing to it creates it.");
         Self::bad_request(Self::NO_SUCH_DATABASE, message)
     }
 
-    pub(crate) fn database_exists(name: &EntityName) -> Self {
+    pub(crate) fn database_exists(name: &DatabaseName) -> Self {
         let message =
             format!("There is a database named {name}. Delete it, or choose another name.");
         Self::bad_request(Self::DATABASE_EXISTS, message)

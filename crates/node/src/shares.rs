@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use parking_lot::Mutex;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use rustc_hash::FxHashMap;
 
 /// Every request comes here, so they should seldom meet at a lock.
@@ -11,18 +11,18 @@ const SHARDS: usize = 32;
 
 /// Lists only the databases that have something.
 #[derive(Default)]
-pub struct Shares([Mutex<FxHashMap<EntityName, usize>>; SHARDS]);
+pub struct Shares([Mutex<FxHashMap<DatabaseName, usize>>; SHARDS]);
 
 impl Shares {
     /// Returns what the database has now.
-    pub fn add(&self, name: &EntityName, bytes: usize) -> usize {
+    pub fn add(&self, name: &DatabaseName, bytes: usize) -> usize {
         let mut shard = self.shard(name).lock();
         let share = shard.entry(name.clone()).or_default();
         *share += bytes;
         *share
     }
 
-    pub fn remove(&self, name: &EntityName, bytes: usize) {
+    pub fn remove(&self, name: &DatabaseName, bytes: usize) {
         if let Entry::Occupied(mut share) = self.shard(name).lock().entry(name.clone()) {
             *share.get_mut() -= bytes;
             if *share.get() == 0 {
@@ -31,7 +31,7 @@ impl Shares {
         }
     }
 
-    fn shard(&self, name: &EntityName) -> &Mutex<FxHashMap<EntityName, usize>> {
+    fn shard(&self, name: &DatabaseName) -> &Mutex<FxHashMap<DatabaseName, usize>> {
         &self.0[name.spread() as usize % SHARDS]
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use pin_project_lite::pin_project;
 use tokio_util::sync::CancellationToken;
 
-use crate::world::{BoxFuture, Host, Instant, Lane, Usage};
+use crate::world::{BoxFuture, Host, Instant, Runtime, Usage};
 
 /// A group of tasks that end together. Each term has one, so nothing begun under one term can
 /// finish under the next.
@@ -28,10 +28,10 @@ impl Tasks {
         Self { host: self.host.clone(), end: self.end.child_token() }
     }
 
-    pub fn spawn(&self, lane: Lane, task: impl Future<Output = ()> + Send + 'static) {
+    pub fn spawn(&self, runtime: Runtime, task: impl Future<Output = ()> + Send + 'static) {
         let end = self.end.clone();
         self.host.spawn(
-            lane,
+            runtime,
             Box::pin(async move {
                 unless(end.cancelled(), task).await;
             }),
@@ -176,8 +176,8 @@ impl roost_engine::Environment for Tasks {
         self.host.yield_now()
     }
 
-    fn run_aside(&self, work: Box<dyn FnOnce() + Send>) {
-        self.host.run_aside(work);
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        self.host.offload(work);
     }
 
     fn random(&self) -> u64 {

@@ -23,9 +23,9 @@ pub struct World {
     pub disk: Arc<dyn Disk>,
 }
 
-/// Lanes have their own threads and their own bucket connections, so none can starve another.
+/// Runtimes have their own threads and their own bucket connections, so none can starve another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum Runtime {
     /// The lease, the log and seals.
     Log,
     /// Requests, their SQL, and the wakes that they wait for.
@@ -40,12 +40,12 @@ pub trait Host: Send + Sync {
     /// The wall clock, since 1970. It may jump, so it decides nothing; it is for SQL and for people.
     fn wall_clock(&self) -> Duration;
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
-    /// Lets the lane's other tasks, and its I/O, have a turn.
+    /// Lets the runtime's other tasks, and its I/O, have a turn.
     fn yield_now(&self) -> BoxFuture<'static, ()>;
-    fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>);
+    fn spawn(&self, runtime: Runtime, task: BoxFuture<'static, ()>);
     /// Runs SQL that may not yield for a long time. A real host gives it a thread of low priority.
-    fn run_aside(&self, work: Box<dyn FnOnce() + Send>) {
-        self.spawn(Lane::Background, Box::pin(async move { work() }));
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn(Runtime::Background, Box::pin(async move { work() }));
     }
     /// Unpredictable enough for keys.
     fn random(&self) -> u64;
@@ -68,7 +68,7 @@ pub trait Bucket: Send + Sync {
     /// `progress` is advanced as the bytes arrive.
     fn download(
         &self,
-        lane: Lane,
+        runtime: Runtime,
         key: &str,
         range: Option<Range<u64>>,
         progress: Progress,
@@ -77,19 +77,25 @@ pub trait Bucket: Send + Sync {
     /// The same, for a caller that does not follow the progress.
     fn get(
         &self,
-        lane: Lane,
+        runtime: Runtime,
         key: &str,
         range: Option<Range<u64>>,
     ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
-        self.download(lane, key, range, Progress::default())
+        self.download(runtime, key, range, Progress::default())
     }
 
-    fn put(&self, lane: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put>;
+    fn put(
+        &self,
+        runtime: Runtime,
+        key: &str,
+        bytes: Bytes,
+        when: Condition,
+    ) -> BoxFuture<'static, Put>;
 
     /// The first `limit` keys under `prefix` (which ends in `/`) that sort after `after`, in order.
     fn list_page(
         &self,
-        lane: Lane,
+        runtime: Runtime,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
@@ -98,15 +104,19 @@ pub trait Bucket: Send + Sync {
     /// All such keys. It is not for a prefix that may hold millions.
     fn list(
         &self,
-        lane: Lane,
+        runtime: Runtime,
         prefix: &str,
         after: Option<&str>,
     ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
-        self.list_page(lane, prefix, after, usize::MAX)
+        self.list_page(runtime, prefix, after, usize::MAX)
     }
 
     /// Succeeds if all the keys (at most 1,000) are gone, whether or not they were there.
-    fn delete(&self, lane: Lane, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>>;
+    fn delete(
+        &self,
+        runtime: Runtime,
+        keys: Vec<String>,
+    ) -> BoxFuture<'static, Result<(), BucketError>>;
 }
 
 /// How many bytes of a download have arrived. It tells a large object on a narrow link, which

@@ -93,7 +93,7 @@ impl Budget {
     pub fn handle_failover(&mut self, terms: usize, now: Instant) {
         self.advance(now);
         self.failover = Some((now, self.failover.map_or(self.willingness, |(_, before)| before)));
-        // The bucket absorbs the claims of one node's entities in a burst, and no more.
+        // The bucket absorbs the claims of one node's databases in a burst, and no more.
         if terms > 1 {
             self.claims.keep_to_share();
         }

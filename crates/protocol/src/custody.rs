@@ -7,11 +7,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roost_format::{Damage, EntityName, EntityRecord, Epoch, Superseded, TermId, TermRecord, TxId};
+use roost_format::{
+    Damage, DatabaseName, DatabaseRecord, Epoch, Superseded, TermId, TermRecord, TxId,
+};
 
 /// The newest commit that a log holds of each database.
 #[derive(Default)]
-pub struct Newest(BTreeMap<EntityName, Logged>);
+pub struct Newest(BTreeMap<DatabaseName, Logged>);
 
 /// A commit's place in its database's history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,13 +23,13 @@ pub struct Logged {
 }
 
 impl Newest {
-    pub fn note(&mut self, name: &EntityName, epoch: Epoch, txid: TxId) {
+    pub fn note(&mut self, name: &DatabaseName, epoch: Epoch, txid: TxId) {
         let logged = Logged { epoch, txid };
         let newest = self.0.entry(name.clone()).or_insert(logged);
         *newest = logged.max(*newest);
     }
 
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&EntityName, Logged)> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&DatabaseName, Logged)> {
         self.0.iter().map(|(name, &logged)| (name, logged))
     }
 }
@@ -42,7 +44,11 @@ pub enum Custody {
 
 impl Custody {
     /// `logged` is in the log of `term`, and `record` was read after it was seen there.
-    pub fn of(logged: Logged, term: TermId, record: Option<&EntityRecord>) -> Result<Self, Damage> {
+    pub fn of(
+        logged: Logged,
+        term: TermId,
+        record: Option<&DatabaseRecord>,
+    ) -> Result<Self, Damage> {
         let record = record.ok_or(Damage::Missing)?;
         // Whoever began a later epoch took in all that was durable of this one.
         if record.epoch > logged.epoch {
@@ -113,8 +119,8 @@ mod tests {
             (4, None, 10, Err(Damage::Older)),
             (4, Some(term), 10, Err(Damage::Older)),
         ] {
-            let unused = EntityRecord::unused("a".parse().unwrap());
-            let record = EntityRecord { epoch: Epoch(epoch), owner, txid: TxId(txid), ..unused };
+            let unused = DatabaseRecord::unused("a".parse().unwrap());
+            let record = DatabaseRecord { epoch: Epoch(epoch), owner, txid: TxId(txid), ..unused };
             assert_eq!(Custody::of(logged, term, Some(&record)), custody, "{record:?}");
         }
     }

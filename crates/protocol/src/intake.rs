@@ -4,7 +4,7 @@
 //! again as a pack. All of the term's databases wait for that, so two rules keep the tail small:
 //!
 //! - A commit over [`MAX_INLINE_BYTES`] never enters it. Its bytes go to overflow objects, and a
-//!   pointer enters once they have landed. Only that database's heir ever reads them.
+//!   pointer enters once they have landed. Only that database's successor ever reads them.
 //! - The tail holds what the link to the bucket moves in a few seconds, and at most
 //!   [`MAX_TAIL_BYTES`]. As it fills, the larger commits are the first to wait for the next pack
 //!   (dynamic thresholds, as in a switch's shared buffer).
@@ -14,7 +14,7 @@
 use std::collections::VecDeque;
 
 use roost_breaks::broken;
-use roost_format::{EntityName, LogRecord, TxId};
+use roost_format::{DatabaseName, LogRecord, TxId};
 use rustc_hash::FxHashSet;
 
 /// A larger commit would slow every segment that it rode in.
@@ -41,7 +41,7 @@ pub struct Intake<T> {
     /// In order of arrival.
     waiting: VecDeque<Waiting<T>>,
     /// The databases of those.
-    held_up: FxHashSet<EntityName>,
+    held_up: FxHashSet<DatabaseName>,
 }
 
 struct Waiting<T> {
@@ -77,7 +77,7 @@ impl<T> Intake<T> {
     }
 
     /// The bucket holds all overflow objects of this commit. Returns those that may now enter, in order.
-    pub fn handle_uploaded(&mut self, name: &EntityName, txid: TxId) -> Vec<(LogRecord, T)> {
+    pub fn handle_uploaded(&mut self, name: &DatabaseName, txid: TxId) -> Vec<(LogRecord, T)> {
         let is_it = |it: &&mut Waiting<T>| it.record.txid == txid && it.record.name == *name;
         self.waiting.iter_mut().filter(is_it).for_each(|it| it.is_uploading = false);
         self.release()

@@ -4,7 +4,7 @@
 //! records that are not yet known to have landed. A commit thus waits for the fastest of several
 //! writes, and a write that stalls or fails delays nobody.
 //!
-//! Slots go round a [`Ring`]. One may be used only once the published floor has passed the slot
+//! Slots go round a [`Ring`]. One may be used only once the published watermark has passed the slot
 //! whose place it takes.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use roost_breaks::broken;
 use roost_format::bundle::Segment;
-use roost_format::{EntityName, LogRecord, Ring, Slot};
+use roost_format::{DatabaseName, LogRecord, Ring, Slot};
 use rustc_hash::FxHashSet;
 
 use crate::Instant;
@@ -25,19 +25,19 @@ use crate::latency::Latency;
 /// sealer knows when it has taken every slot that could still be used.
 pub const WINDOW: u64 = 32;
 
-/// Twice what the fastest log uses between writing a slot and publishing a floor above it.
+/// Twice what the fastest log uses between writing a slot and publishing a watermark above it.
 pub const RING: Ring = Ring::of(512);
 /// Each segment names this many of those before it.
 const WITNESSED: usize = 16;
 
 /// The longest that a sealer waits after seeing the newest segment.
-pub const PROOF_OUTLASTED: Duration = Duration::from_secs(2);
-/// The longest that the owner trusts a proof. The difference is for clocks that run at different rates.
-pub const PROOF_TRUSTED: Duration = Duration::from_millis(1800);
-/// A busy log has its next proof long before this, so it asks for less, and is sealed sooner.
-pub const PROOF_TRUSTED_WHEN_BUSY: Duration = Duration::from_millis(900);
+pub const READ_LEASE_OUTLASTED: Duration = Duration::from_secs(2);
+/// The longest read lease. The difference is for clocks that run at different rates.
+pub const READ_LEASE: Duration = Duration::from_millis(1800);
+/// A busy log has its next read lease long before this, so it asks for less, and is sealed sooner.
+pub const READ_LEASE_WHEN_BUSY: Duration = Duration::from_millis(900);
 
-/// A proof that has had this much of its trust is renewed by an empty segment, which no load can
+/// A read lease that has had this much of its time is renewed by an empty segment, which no load can
 /// make slow, and that is tried again at the interval.
 const HEARTBEAT_NINTHS: u32 = 4;
 const HEARTBEAT_RETRY: Duration = Duration::from_millis(250);
@@ -70,8 +70,8 @@ const HEALTH_GAP: Duration = Duration::from_millis(1500);
 /// `T` is the caller's tag on a record, handed back when the record is durable.
 pub struct Log<T> {
     ring: Ring,
-    /// The published floor, and when it was last published.
-    floor: (Slot, Instant),
+    /// The published watermark, and when it was last published.
+    watermark: (Slot, Instant),
     /// The latest slots that were the first to land some record.
     witnessed: VecDeque<Slot>,
     /// In order of appending.
@@ -85,11 +85,11 @@ pub struct Log<T> {
     /// A strict read waits until `landed_to` has come this far.
     wanted_to: Slot,
     /// When the newest segment that landed was first sent.
-    proof: Option<Instant>,
-    /// Until when that is trusted.
-    trusted_until: Instant,
+    read_lease: Option<Instant>,
+    /// When the read lease ends.
+    lease_expiry: Instant,
     /// The same for the newest segment that was sent.
-    trust_stated_until: Instant,
+    stated_expiry: Instant,
     last_sent: Option<Instant>,
     last_heartbeat: Option<Instant>,
     /// The first send since anything landed.
@@ -97,7 +97,7 @@ pub struct Log<T> {
     /// The first and the latest landing of the current spell of good health.
     health: Option<(Instant, Instant)>,
     bucket_is_slow: bool,
-    /// The bytes of copies in each slot from the floor on that has any, and their sum. A seal has to
+    /// The bytes of copies in each slot from the watermark on that has any, and their sum. A seal has to
     /// read them all, so the sum has a limit.
     tail_copies: VecDeque<(Slot, usize)>,
     tail_copy_bytes: usize,
@@ -113,7 +113,7 @@ struct Pending<T> {
     live_sends: u32,
     first_sent: Option<Instant>,
     resend_at: Instant,
-    /// It is in the bucket, but an earlier record of its entity is not.
+    /// It is in the bucket, but an earlier record of its database is not.
     landed: bool,
 }
 
@@ -146,11 +146,11 @@ impl<T> Log<T> {
     pub fn new(ring: Ring, now: Instant) -> Self {
         assert!(
             ring.cells() > WINDOW,
-            "a full ring must leave a landed slot for the floor to pass"
+            "a full ring must leave a landed slot for the watermark to pass"
         );
         Self {
             ring,
-            floor: (Slot(0), now),
+            watermark: (Slot(0), now),
             witnessed: VecDeque::new(),
             pending: Vec::new(),
             next_sequence: 0,
@@ -158,9 +158,9 @@ impl<T> Log<T> {
             next_slot: Slot(0),
             landed_to: Slot(0),
             wanted_to: Slot(0),
-            proof: None,
-            trusted_until: now,
-            trust_stated_until: now,
+            read_lease: None,
+            lease_expiry: now,
+            stated_expiry: now,
             last_sent: None,
             last_heartbeat: None,
             unanswered_since: None,
@@ -172,7 +172,7 @@ impl<T> Log<T> {
         }
     }
 
-    /// An entity's records must be appended in order.
+    /// A database's records must be appended in order.
     pub fn append(&mut self, record: LogRecord, tag: T) {
         self.pending.push(Pending {
             sequence: self.next_sequence,
@@ -200,8 +200,8 @@ impl<T> Log<T> {
     /// `gap` is the time between segments that the budget allows.
     pub fn poll(&mut self, now: Instant, gap: Duration) -> Step {
         let stalled_for = self.unanswered_since.map_or(Duration::ZERO, |since| now - since);
-        let (room, (_, published)) = (self.room(), self.floor);
-        // A floor that is late may be as late again, and the slots that are left must last.
+        let (room, (_, published)) = (self.room(), self.watermark);
+        // A watermark that is late may be as late again, and the slots that are left must last.
         let rationed = (now - published) / room.max(1) as u32;
         let gap = gap.max((stalled_for.saturating_sub(STALL) / 4).max(rationed).min(SLOWEST_GAP));
         let after = |last: Option<Instant>, wait| last.map_or(now, |last| last + wait);
@@ -214,7 +214,7 @@ impl<T> Log<T> {
             return Step::Pace(now + gap.max(HEARTBEAT_RETRY));
         }
         let heartbeat_gap = HEARTBEAT_RETRY.max(gap * 2);
-        let stale = self.proof.map_or(now, |sent| renewal_due(sent, self.trusted_until - sent));
+        let stale = self.read_lease.map_or(now, |sent| renewal_due(sent, self.lease_expiry - sent));
         let heartbeat = stale.max(after(self.last_heartbeat, heartbeat_gap));
         if now >= heartbeat {
             self.last_heartbeat = Some(now);
@@ -233,13 +233,13 @@ impl<T> Log<T> {
     }
 
     /// Returns the records that this makes durable, in order: those that have landed, as have all
-    /// earlier ones of their entity.
+    /// earlier ones of their database.
     pub fn handle_landed(&mut self, slot: Slot, now: Instant) -> Vec<(LogRecord, T)> {
         let Some(flight) = self.flights.remove(&slot) else { return Vec::new() };
         self.landed_to = self.landed_to.max(slot.next());
-        self.proof = self.proof.max(Some(flight.first_sent));
-        let trust = Duration::from_millis(flight.segment.trust_ms.into());
-        self.trusted_until = self.trusted_until.max(flight.first_sent + trust);
+        self.read_lease = self.read_lease.max(Some(flight.first_sent));
+        let duration = Duration::from_millis(flight.segment.read_lease_ms.into());
+        self.lease_expiry = self.lease_expiry.max(flight.first_sent + duration);
         self.unanswered_since = None;
         let spell = self.health.filter(|&(_, latest)| now - latest <= HEALTH_GAP);
         self.health = Some((spell.map_or(now, |(first, _)| first), now));
@@ -251,7 +251,7 @@ impl<T> Log<T> {
             }
             self.witnessed.push_back(slot);
         }
-        let mut held_up: FxHashSet<EntityName> = FxHashSet::default();
+        let mut held_up: FxHashSet<DatabaseName> = FxHashSet::default();
         let durable = self.pending.extract_if(.., |pending| {
             pending.landed |= flight.holds(pending);
             if !pending.landed && !broken!(DurableOutOfOrder) {
@@ -275,14 +275,14 @@ impl<T> Log<T> {
         self.forget_needless_flights();
     }
 
-    /// The term's record now has packs with all that was appended while `next_slot` was below `floor`.
-    pub fn handle_published(&mut self, floor: Slot, now: Instant) {
+    /// The term's record now has packs with all that was appended while `next_slot` was below `watermark`.
+    pub fn handle_published(&mut self, watermark: Slot, now: Instant) {
         assert!(
-            (self.floor.0..=self.landed_to).contains(&floor),
-            "the floor follows what has landed"
+            (self.watermark.0..=self.landed_to).contains(&watermark),
+            "the watermark follows what has landed"
         );
-        self.floor = (floor, now);
-        while let Some((_, bytes)) = self.tail_copies.pop_front_if(|(slot, _)| *slot < floor) {
+        self.watermark = (watermark, now);
+        while let Some((_, bytes)) = self.tail_copies.pop_front_if(|(slot, _)| *slot < watermark) {
             self.tail_copy_bytes -= bytes;
         }
     }
@@ -295,9 +295,9 @@ impl<T> Log<T> {
         };
     }
 
-    /// The slots that may be used before the floor has to move.
+    /// The slots that may be used before the watermark has to move.
     pub fn room(&self) -> u64 {
-        self.ring.end(self.floor.0).0 - self.next_slot.0
+        self.ring.end(self.watermark.0).0 - self.next_slot.0
     }
 
     pub fn next_slot(&self) -> Slot {
@@ -309,13 +309,13 @@ impl<T> Log<T> {
     }
 
     /// The term's seal was not complete at this time.
-    pub fn proof(&self) -> Option<Instant> {
-        self.proof
+    pub fn read_lease(&self) -> Option<Instant> {
+        self.read_lease
     }
 
     /// No seal can end before this time.
-    pub fn trusted_until(&self) -> Instant {
-        self.trusted_until
+    pub fn lease_expiry(&self) -> Instant {
+        self.lease_expiry
     }
 
     pub fn is_all_durable(&self) -> bool {
@@ -323,7 +323,7 @@ impl<T> Log<T> {
     }
 
     /// The oldest commit that has been sent and has not landed, or else the oldest segment that
-    /// would renew the proof.
+    /// would renew the read lease.
     pub fn oldest_wait(&self) -> Option<Wait> {
         let bytes_of =
             |records: &[LogRecord]| records.iter().map(|it| it.stored_bytes() as u64).sum();
@@ -401,7 +401,8 @@ impl<T> Log<T> {
         self.tail_copy_bytes += copy_bytes;
         let sequences = chosen.iter().map(|&index| self.pending[index].sequence).collect();
         let witnessed = self.witnessed.iter().copied().collect();
-        let segment = Segment { slot, witnessed, trust_ms: self.state_trust(now), records };
+        let segment =
+            Segment { slot, witnessed, read_lease_ms: self.state_read_lease(now), records };
         let flight = Flight {
             first_sent: now,
             last_sent: now,
@@ -416,18 +417,18 @@ impl<T> Log<T> {
 
     /// For a segment that is first sent now. A sealer goes by the newest segment alone, so none may
     /// run out before an earlier one does.
-    fn state_trust(&mut self, now: Instant) -> u16 {
-        let is_fresh = |sent| now < renewal_due(sent, PROOF_TRUSTED_WHEN_BUSY);
-        let is_busy = !self.bucket_is_slow && self.proof.is_some_and(is_fresh);
-        let wanted = if is_busy { PROOF_TRUSTED_WHEN_BUSY } else { PROOF_TRUSTED };
-        let trust = if broken!(TrustIsNotStretched) {
+    fn state_read_lease(&mut self, now: Instant) -> u16 {
+        let is_fresh = |sent| now < renewal_due(sent, READ_LEASE_WHEN_BUSY);
+        let is_busy = !self.bucket_is_slow && self.read_lease.is_some_and(is_fresh);
+        let wanted = if is_busy { READ_LEASE_WHEN_BUSY } else { READ_LEASE };
+        let duration = if broken!(TheLeaseIsNotStretched) {
             wanted
         } else {
-            wanted.max(self.trust_stated_until - now)
+            wanted.max(self.stated_expiry - now)
         };
-        let trust_ms = trust.as_nanos().div_ceil(1_000_000);
-        self.trust_stated_until = now + Duration::from_millis(trust_ms as u64);
-        trust_ms as u16
+        let read_lease_ms = duration.as_nanos().div_ceil(1_000_000);
+        self.stated_expiry = now + Duration::from_millis(read_lease_ms as u64);
+        read_lease_ms as u16
     }
 
     /// At the window's end, only a slot that was already used can move it on.
@@ -449,14 +450,15 @@ impl<T> Log<T> {
     }
 }
 
-fn renewal_due(sent: Instant, trust: Duration) -> Instant {
-    sent + trust * HEARTBEAT_NINTHS / 9
+fn renewal_due(sent: Instant, duration: Duration) -> Instant {
+    sent + duration * HEARTBEAT_NINTHS / 9
 }
 
-/// How long a sealer waits after seeing the newest segment, if that states this trust.
-pub fn outlasting(trust_ms: u16) -> Duration {
-    let trust_ms = if broken!(ShortWait) { trust_ms / 4 } else { trust_ms };
-    PROOF_OUTLASTED.min(PROOF_OUTLASTED * trust_ms.into() / PROOF_TRUSTED.as_millis() as u32)
+/// How long a sealer waits after seeing the newest segment, if that states this read lease.
+pub fn outlasting(read_lease_ms: u16) -> Duration {
+    let read_lease_ms = if broken!(ShortWait) { read_lease_ms / 4 } else { read_lease_ms };
+    READ_LEASE_OUTLASTED
+        .min(READ_LEASE_OUTLASTED * read_lease_ms.into() / READ_LEASE.as_millis() as u32)
 }
 
 #[cfg(test)]

@@ -24,7 +24,7 @@ pub struct Mending<'a> {
 
 impl<'a> Mending<'a> {
     pub fn new(sealed: &'a TermRecord) -> Self {
-        let tail = Tail::new(sealed.member.term, sealed.ring, sealed.floor, None);
+        let tail = Tail::new(sealed.member.term, sealed.ring, sealed.watermark, None);
         Self { sealed, tail, read: BTreeSet::new() }
     }
 
@@ -64,7 +64,7 @@ impl<'a> Mending<'a> {
             loss.version = None;
         }
         for &slot in &next.seals {
-            let removed = Loss { slot, entity: None, version: None };
+            let removed = Loss { slot, database: None, version: None };
             if self.tail.has_witnessed(slot) && !next.losses.contains(&removed) {
                 next.losses.push(removed);
             }
@@ -96,16 +96,16 @@ mod tests {
     }
 
     fn unreadable(slot: u64) -> Loss {
-        Loss { slot: Slot(slot), entity: None, version: Some("seen".into()) }
+        Loss { slot: Slot(slot), database: None, version: Some("seen".into()) }
     }
 
     fn removed(slot: u64) -> Loss {
-        Loss { slot: Slot(slot), entity: None, version: None }
+        Loss { slot: Slot(slot), database: None, version: None }
     }
 
     fn segment(slot: u64, witnessed: &[u64]) -> Bytes {
         let witnessed = witnessed.iter().copied().map(Slot).collect();
-        Segment { slot: Slot(slot), witnessed, trust_ms: 0, records: Vec::new() }.encode(TERM)
+        Segment { slot: Slot(slot), witnessed, read_lease_ms: 0, records: Vec::new() }.encode(TERM)
     }
 
     fn mend(sealed: &TermRecord, contents: &[(u64, Bytes)]) -> Option<(Vec<u64>, Vec<Loss>)> {

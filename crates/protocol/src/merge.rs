@@ -1,4 +1,4 @@
-//! Keeping packs, and each entity's layers, down to a handful.
+//! Keeping packs, and each database's layers, down to a handful.
 
 /// A new object absorbs older ones that are not much larger than itself, so sizes grow geometrically
 /// with age: there are few objects, and each byte is rewritten only a few times.

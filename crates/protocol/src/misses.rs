@@ -1,6 +1,6 @@
-//! When an entity's misses call for fetching the rest of it.
+//! When a database's misses call for fetching the rest of it.
 //!
-//! A write that misses holds the writer's turn for a round trip. That is nothing to an entity that
+//! A write that misses holds the writer's turn for a round trip. That is nothing to a database that
 //! commits once a second, and stops one that commits hundreds of times.
 
 use std::time::Duration;
@@ -9,7 +9,7 @@ use crate::Instant;
 
 /// One miss may be all that a wake ever has.
 const MISSES_FOR_LATER: u32 = 2;
-/// Misses this close together mean that the entity does little else.
+/// Misses this close together mean that the database does little else.
 const MISSES_FOR_NOW: u32 = 4;
 const RUN: Duration = Duration::from_secs(2);
 /// What was sent for should have come by then. If misses go on, the disk has lost it.
@@ -58,7 +58,7 @@ impl Misses {
     }
 }
 
-/// Whether an entity that made these commits in this time should not wait for its first misses.
+/// Whether a database that made these commits in this time should not wait for its first misses.
 pub fn is_busy(commits: usize, over: Duration) -> bool {
     commits >= BUSY_COMMITS && commits as f64 >= BUSY_COMMITS_PER_S * over.as_secs_f64()
 }

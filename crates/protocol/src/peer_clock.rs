@@ -2,11 +2,11 @@
 //!
 //! A forwarded request can sit in a socket, or in a frozen process, for any length of time. If it
 //! could still run then, it might do so after its client has looked and seen that it had not, or
-//! after its receipt has expired. So it bears a time on its receiver's clock after which it is void.
+//! after its idempotency record has expired. So it bears a time on its receiver's clock after which it is void.
 
 use crate::Instant;
 
-/// No clock is assumed to run slower than this against another, as for proofs.
+/// No clock is assumed to run slower than this against another, as for read leases.
 const SLOWEST_RATE: f64 = 0.9;
 
 /// The last reading that a peer sent of its clock, and ours when that arrived.

@@ -1,8 +1,8 @@
-//! Which node is an entity's home. Only a hint: the entity's record decides who owns it.
+//! Which node is a database's home. Only a hint: the database's record decides who owns it.
 
 use std::sync::OnceLock;
 
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const RANGES: u64 = 16_384;
@@ -27,15 +27,15 @@ impl Placement {
     }
 
     /// `None` only if there are no nodes.
-    pub fn home(&self, name: &EntityName) -> Option<usize> {
+    pub fn home(&self, name: &DatabaseName) -> Option<usize> {
         self.choices(name).map(|[home, _]| home)
     }
 
-    /// Like `home`, but where each node passes on `shed(node)` 256ths of its entities to the node
+    /// Like `home`, but where each node passes on `shed(node)` 256ths of its databases to the node
     /// that would follow it, unless that one is shedding as much.
     pub fn home_with_shedding(
         &self,
-        name: &EntityName,
+        name: &DatabaseName,
         shed: impl Fn(usize) -> u8,
     ) -> Option<usize> {
         let [home, next] = self.choices(name)?;
@@ -44,11 +44,11 @@ impl Placement {
     }
 
     /// The home that `name` would have without `node`.
-    pub fn heir(&self, name: &EntityName, node: usize) -> Option<usize> {
+    pub fn successor(&self, name: &DatabaseName, node: usize) -> Option<usize> {
         self.choices(name)?.into_iter().find(|&choice| choice != node)
     }
 
-    fn choices(&self, name: &EntityName) -> Option<[usize; 2]> {
+    fn choices(&self, name: &DatabaseName) -> Option<[usize; 2]> {
         self.seeds.first()?;
         let range = name.spread() % RANGES;
         Some(
@@ -76,16 +76,16 @@ fn best_two(seeds: &[u64], range: u64) -> [u16; 2] {
 mod tests {
     use super::*;
 
-    fn names() -> impl Iterator<Item = EntityName> {
+    fn names() -> impl Iterator<Item = DatabaseName> {
         (0..20_000).map(|n| format!("agent-{n}").parse().unwrap())
     }
 
     #[test]
-    fn a_node_that_leaves_moves_only_its_own_entities_and_to_their_heirs() {
+    fn a_node_that_leaves_moves_only_its_own_databases_and_to_their_successors() {
         let nodes: Vec<String> = (0..12).map(|n| format!("n{n}")).collect();
         let (before, after) = (Placement::new(&nodes), Placement::new(&nodes[..11]));
         for name in names() {
-            let expected = before.heir(&name, 11);
+            let expected = before.successor(&name, 11);
             assert_eq!(after.home(&name), expected);
         }
     }
@@ -93,7 +93,8 @@ mod tests {
     #[test]
     fn a_node_that_sheds_a_quarter_keeps_the_rest_and_moves_nobody_else() {
         let placement = Placement::new(&["a", "b", "c", "d"]);
-        let shedding = |name: &EntityName| placement.home_with_shedding(name, |n| [64, 0, 0, 0][n]);
+        let shedding =
+            |name: &DatabaseName| placement.home_with_shedding(name, |n| [64, 0, 0, 0][n]);
         let moved: Vec<_> = names().filter(|name| shedding(name) != placement.home(name)).collect();
         assert!(moved.iter().all(|name| placement.home(name) == Some(0)));
         assert!((1_100..1_400).contains(&moved.len()), "{}", moved.len());

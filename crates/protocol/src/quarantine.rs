@@ -24,7 +24,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use roost_format::{
-    Activity, Crash, CrashId, CrashState, EntityName, Evidence, Fingerprint, Sender, SenderSet,
+    Activity, Crash, CrashId, CrashState, DatabaseName, Evidence, Fingerprint, Sender, SenderSet,
     SqlPrint,
 };
 
@@ -74,13 +74,13 @@ impl Crashes {
     }
 
     /// The news that a database has been deleted or replaced, if it was held.
-    pub fn replacing(&self, name: &EntityName) -> Vec<Crash> {
+    pub fn replacing(&self, name: &DatabaseName) -> Vec<Crash> {
         let held = self.0.iter().filter(|crash| held_database(crash) == Some(name));
         held.map(|crash| Crash { state: CrashState::DatabaseGone, ..crash.clone() }).collect()
     }
 }
 
-fn held_database(crash: &Crash) -> Option<&EntityName> {
+fn held_database(crash: &Crash) -> Option<&DatabaseName> {
     let is_held =
         crash.state == CrashState::Standing && crash.evidence.activity == Activity::Opening;
     is_held.then_some(&crash.evidence.database)
@@ -162,7 +162,7 @@ pub struct Holds {
     /// With whether writers are refused too.
     histories: BTreeMap<Fingerprint, (CrashId, bool)>,
     senders: BTreeMap<Sender, CrashId>,
-    databases: BTreeMap<EntityName, CrashId>,
+    databases: BTreeMap<DatabaseName, CrashId>,
     isolated: SenderSet,
 }
 
@@ -224,7 +224,7 @@ impl Holds {
         refuse(Scope::Everyone, shared.map(|(crash, _)| crash))
     }
 
-    pub fn check_database(&self, name: &EntityName) -> Result<(), Hold> {
+    pub fn check_database(&self, name: &DatabaseName) -> Result<(), Hold> {
         self.databases
             .get(name)
             .map_or(Ok(()), |&crash| Err(Hold { scope: Scope::Database, crash }))

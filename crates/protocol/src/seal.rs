@@ -7,41 +7,41 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_breaks::broken;
 use roost_format::bundle::{Index, Label, Run};
-use roost_format::{Damage, EntityName, Epoch, LogRecord, Loss, Ring, Slot, TermId, TxId};
+use roost_format::{Damage, DatabaseName, Epoch, LogRecord, Loss, Ring, Slot, TermId, TxId};
 
-use crate::log::{PROOF_OUTLASTED, WINDOW, outlasting};
+use crate::log::{READ_LEASE_OUTLASTED, WINDOW, outlasting};
 
-/// A log from its floor on. Any sealer of the same term ends with the same records.
+/// A log from its watermark on. Any sealer of the same term ends with the same records.
 pub struct Tail {
     term: TermId,
     ring: Ring,
-    floor: Slot,
+    watermark: Slot,
     segments: BTreeSet<Slot>,
     seals: BTreeSet<Slot>,
     /// The slots that a later segment says have made commits durable.
     witnessed: BTreeSet<Slot>,
     /// One past the newest slot that holds a segment.
     used_to: Slot,
-    /// The newest segment whose index could be read, and the trust that it states.
-    trust_ms: Option<(Slot, u16)>,
-    records: BTreeMap<(EntityName, Epoch, TxId), LogRecord>,
+    /// The newest segment whose index could be read, and the read lease that it states.
+    read_lease_ms: Option<(Slot, u16)>,
+    records: BTreeMap<(DatabaseName, Epoch, TxId), LogRecord>,
     /// `None` where not even the segment's index could be read.
     damaged: Vec<(Slot, Damage, Option<Run>)>,
 }
 
 impl Tail {
-    /// `floor` is that of the term's record once it is *sealing*. A segment that was `sighted`
+    /// `watermark` is that of the term's record once it is *sealing*. A segment that was `sighted`
     /// beforehand only saves round trips.
-    pub fn new(term: TermId, ring: Ring, floor: Slot, sighted: Option<Slot>) -> Self {
+    pub fn new(term: TermId, ring: Ring, watermark: Slot, sighted: Option<Slot>) -> Self {
         Self {
             term,
             ring,
-            floor,
+            watermark,
             segments: BTreeSet::new(),
             seals: BTreeSet::new(),
             witnessed: BTreeSet::new(),
-            used_to: sighted.map_or(floor, Slot::next).max(floor),
-            trust_ms: None,
+            used_to: sighted.map_or(watermark, Slot::next).max(watermark),
+            read_lease_ms: None,
             records: BTreeMap::new(),
             damaged: Vec::new(),
         }
@@ -52,8 +52,8 @@ impl Tail {
     /// Gaps count too: a write to one may still be on its way, and its owner would take it as landed.
     pub fn open_slots(&self) -> Vec<Slot> {
         let window = if broken!(ShortSeal) { WINDOW - 1 } else { WINDOW };
-        let end = (self.used_to.0 + window).min(self.ring.end(self.floor).0);
-        let slots = (self.floor.0..end).map(Slot);
+        let end = (self.used_to.0 + window).min(self.ring.end(self.watermark).0);
+        let slots = (self.watermark.0..end).map(Slot);
         slots.filter(|slot| !self.segments.contains(slot) && !self.seals.contains(slot)).collect()
     }
 
@@ -72,7 +72,7 @@ impl Tail {
                 return self.damaged.push((slot, other.err().unwrap_or(Damage::Misplaced), None));
             }
         };
-        self.trust_ms = self.trust_ms.max(Some((slot, index.trust_ms)));
+        self.read_lease_ms = self.read_lease_ms.max(Some((slot, index.read_lease_ms)));
         self.witnessed.extend(index.witnessed);
         for (run, place) in index.runs {
             let clamp = |offset: u64| offset.min(content.len() as u64) as usize;
@@ -94,13 +94,13 @@ impl Tail {
         self.records.extend(records.into_iter().map(|r| ((r.name.clone(), r.epoch, r.txid), r)));
     }
 
-    /// How long after the newest segment was seen the owner's proofs have all run out.
-    pub fn proof_outlasted(&self) -> Duration {
-        let of_newest = self.trust_ms.filter(|(slot, _)| slot.next() == self.used_to);
-        of_newest.map_or(PROOF_OUTLASTED, |(_, trust_ms)| outlasting(trust_ms))
+    /// How long after the newest segment was seen the owner's read leases have all run out.
+    pub fn read_lease_outlasted(&self) -> Duration {
+        let of_newest = self.read_lease_ms.filter(|(slot, _)| slot.next() == self.used_to);
+        of_newest.map_or(READ_LEASE_OUTLASTED, |(_, read_lease_ms)| outlasting(read_lease_ms))
     }
 
-    /// The owner has no proof from this slot or a later one.
+    /// The owner has no read lease from this slot or a later one.
     pub fn used_to(&self) -> Slot {
         self.used_to
     }
@@ -114,12 +114,16 @@ impl Tail {
         self.seals.iter().copied().collect()
     }
 
-    /// One copy of each. Those after a gap in their entity were never durable, and heirs stop short of them.
+    /// One copy of each. Those after a gap in their database were never durable, and successors stop short of them.
     pub fn records(&self) -> impl Iterator<Item = &LogRecord> {
         self.records.values()
     }
 
-    pub fn records_of(&self, name: &EntityName, epoch: Epoch) -> impl Iterator<Item = &LogRecord> {
+    pub fn records_of(
+        &self,
+        name: &DatabaseName,
+        epoch: Epoch,
+    ) -> impl Iterator<Item = &LogRecord> {
         let key = |txid| (name.clone(), epoch, TxId(txid));
         self.records.range(key(0)..=key(u64::MAX)).map(|(_, record)| record)
     }
@@ -138,14 +142,14 @@ impl Tail {
         let lost = self.damaged.iter().filter(|(_, _, run)| !run.as_ref().is_some_and(is_whole));
         let lost = lost.map(|(slot, _, run)| (*slot, run.as_ref().map(|run| run.name.clone())));
         let removed = self.witnessed.intersection(&self.seals).map(|&slot| (slot, None));
-        lost.chain(removed).map(|(slot, entity)| Loss { slot, entity, version: None }).collect()
+        lost.chain(removed).map(|(slot, database)| Loss { slot, database, version: None }).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use roost_format::bundle::Segment;
-    use roost_format::{Age, Commit, Receipt, RequestKey, bundle};
+    use roost_format::{Age, Commit, IdempotencyRecord, RequestKey, bundle};
 
     use super::*;
     use crate::log::RING;
@@ -153,8 +157,9 @@ mod tests {
     const TERM: TermId = TermId(1);
 
     fn segment(slot: u64, name: &str) -> Bytes {
-        let receipt = Receipt { key: RequestKey([0; 16]), request: 0, reply: "".into() };
-        let commit = Commit { age: Age::default(), receipt, changes: "".into() };
+        let idempotency_record =
+            IdempotencyRecord { key: RequestKey([0; 16]), request: 0, reply: "".into() };
+        let commit = Commit { age: Age::default(), idempotency_record, changes: "".into() };
         let record = LogRecord::new(name.parse().unwrap(), Epoch(1), TxId(1), &commit);
         bundle::encode(Label::Segment(TERM, Slot(slot)), [record].iter())
     }
@@ -180,7 +185,7 @@ mod tests {
     }
 
     #[test]
-    fn the_seal_stops_where_the_ring_comes_round_to_the_floor() {
+    fn the_seal_stops_where_the_ring_comes_round_to_the_watermark() {
         let tail = Tail::new(TERM, Ring::of(40), Slot(100), Some(Slot(130)));
         assert_eq!(tail.open_slots(), (100..140).map(Slot).collect::<Vec<_>>());
     }
@@ -191,27 +196,27 @@ mod tests {
         let later = Segment {
             slot: Slot(7),
             witnessed: vec![Slot(4), Slot(6)],
-            trust_ms: 0,
+            read_lease_ms: 0,
             records: Vec::new(),
         };
         tail.handle_content(Slot(5), &bundle::seal());
         tail.handle_content(Slot(6), &bundle::seal());
         tail.handle_content(Slot(7), &later.encode(TERM));
-        assert_eq!(tail.losses(), [Loss { slot: Slot(6), entity: None, version: None }]);
+        assert_eq!(tail.losses(), [Loss { slot: Slot(6), database: None, version: None }]);
     }
 
     #[test]
-    fn only_the_newest_segment_can_shorten_the_wait_for_proofs() {
+    fn only_the_newest_segment_can_shorten_the_wait_for_read_leases() {
         let busy = |slot| {
             let (witnessed, records) = (Vec::new(), Vec::new());
-            Segment { slot: Slot(slot), witnessed, trust_ms: 900, records }.encode(TERM)
+            Segment { slot: Slot(slot), witnessed, read_lease_ms: 900, records }.encode(TERM)
         };
         let mut tail = Tail::new(TERM, RING, Slot(5), None);
-        assert_eq!(tail.proof_outlasted(), PROOF_OUTLASTED);
+        assert_eq!(tail.read_lease_outlasted(), READ_LEASE_OUTLASTED);
         tail.handle_content(Slot(5), &busy(5));
-        assert_eq!(tail.proof_outlasted(), Duration::from_secs(1));
+        assert_eq!(tail.read_lease_outlasted(), Duration::from_secs(1));
         tail.handle_content(Slot(6), &"nonsense".into());
-        assert_eq!(tail.proof_outlasted(), PROOF_OUTLASTED);
+        assert_eq!(tail.read_lease_outlasted(), READ_LEASE_OUTLASTED);
     }
 
     #[test]
@@ -223,7 +228,7 @@ mod tests {
         tail.handle_content(Slot(3), &"nonsense".into());
         let loss = |slot, name: Option<&str>| Loss {
             slot: Slot(slot),
-            entity: name.map(|name| name.parse().unwrap()),
+            database: name.map(|name| name.parse().unwrap()),
             version: None,
         };
         assert_eq!(tail.losses(), [loss(2, Some("b")), loss(3, None)]);

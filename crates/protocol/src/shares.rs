@@ -1,11 +1,11 @@
-//! Finding an entity's runs in a pack, and the piece of the pack that is worth reading with them.
+//! Finding a database's runs in a pack, and the piece of the pack that is worth reading with them.
 //!
-//! A pack is sorted by heir, and then by the names' spread. So wherever the spread falls, another
-//! heir's share begins, and a reader needs no picture of the fleet to see where.
+//! A pack is sorted by successor, and then by the names' spread. So wherever the spread falls, another
+//! successor's share begins, and a reader needs no picture of the fleet to see where.
 
 use std::ops::Range;
 
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_format::bundle::Run;
 
 /// Small shares are read together, for a node that inherits many of them.
@@ -22,7 +22,7 @@ pub struct Shares {
 pub struct Share<'a> {
     pub run: &'a Run,
     pub place: &'a Range<u64>,
-    /// Holds `place`, and the rest of what was laid out for the same heir.
+    /// Holds `place`, and the rest of what was laid out for the same successor.
     pub piece: Range<u64>,
 }
 
@@ -43,7 +43,7 @@ impl Shares {
         Self { runs, by_spread, bounds }
     }
 
-    pub fn of<'a>(&'a self, name: &'a EntityName) -> impl Iterator<Item = Share<'a>> {
+    pub fn of<'a>(&'a self, name: &'a DatabaseName) -> impl Iterator<Item = Share<'a>> {
         let spread = name.spread();
         let alike = &self.by_spread[self.by_spread.partition_point(|&(other, _)| other < spread)..];
         let alike = &alike[..alike.partition_point(|&(other, _)| other == spread)];
@@ -65,35 +65,36 @@ mod tests {
     use std::collections::BTreeSet;
 
     use roost_format::bundle::{self, Index, Label};
-    use roost_format::{Age, Commit, Epoch, LogRecord, Receipt, RequestKey, TxId};
+    use roost_format::{Age, Commit, Epoch, IdempotencyRecord, LogRecord, RequestKey, TxId};
 
     use super::*;
 
-    /// The pieces that each of four heirs reads, if each inherits this many entities.
-    fn pieces(entities: usize) -> Vec<BTreeSet<(u64, u64)>> {
-        let receipt = Receipt { key: RequestKey([0; 16]), request: 0, reply: "".into() };
-        let commit = Commit { age: Age::default(), receipt, changes: "".into() };
-        let heirs = ["a", "b", "c", "d"].map(|heir| {
-            let names = (0..entities).map(|n| format!("{heir}{n}").parse().unwrap());
+    /// The pieces that each of four successors reads, if each inherits this many databases.
+    fn pieces(databases: usize) -> Vec<BTreeSet<(u64, u64)>> {
+        let idempotency_record =
+            IdempotencyRecord { key: RequestKey([0; 16]), request: 0, reply: "".into() };
+        let commit = Commit { age: Age::default(), idempotency_record, changes: "".into() };
+        let successors = ["a", "b", "c", "d"].map(|successor| {
+            let names = (0..databases).map(|n| format!("{successor}{n}").parse().unwrap());
             let mut records: Vec<_> =
                 names.map(|name| LogRecord::new(name, Epoch(1), TxId(1), &commit)).collect();
             records.sort_by_key(|record| record.name.spread());
             records
         });
-        let pack = bundle::encode(Label::Seal, heirs.iter().flatten());
+        let pack = bundle::encode(Label::Seal, successors.iter().flatten());
         let shares = Shares::new(Index::decode(&pack).unwrap().runs);
         let piece = |record: &LogRecord| {
             let Share { place, piece, .. } = shares.of(&record.name).next().unwrap();
             assert!(piece.start <= place.start && place.end <= piece.end);
             (piece.start, piece.end)
         };
-        heirs.iter().map(|records| records.iter().map(piece).collect()).collect()
+        successors.iter().map(|records| records.iter().map(piece).collect()).collect()
     }
 
     #[test]
-    fn each_heir_reads_one_piece_and_nothing_of_the_others() {
+    fn each_successor_reads_one_piece_and_nothing_of_the_others() {
         let pieces = pieces(2000);
-        assert!(pieces.iter().all(|of_heir| of_heir.len() == 1));
+        assert!(pieces.iter().all(|of_successor| of_successor.len() == 1));
         assert_eq!(pieces.iter().collect::<BTreeSet<_>>().len(), 4);
     }
 

@@ -1,6 +1,6 @@
-//! What part of its entities a node that cannot keep up passes on to its peers.
+//! What part of its databases a node that cannot keep up passes on to its peers.
 //!
-//! Every second of overload leaves a backlog of retries that prolongs it, so entities go in large
+//! Every second of overload leaves a backlog of retries that prolongs it, so databases go in large
 //! steps. They come back in small ones, the last of which will be one too many.
 
 use std::time::Duration;
@@ -10,18 +10,18 @@ use crate::Instant;
 /// An overload that lasts this long is more than a burst, or has outlived the last step.
 const STANDING: Duration = Duration::from_secs(3);
 const CALM: Duration = Duration::from_secs(120);
-/// Each step passes on one in this many of the entities that are left.
+/// Each step passes on one in this many of the databases that are left.
 const STEP_DIVISOR: u32 = 4;
 const STEP_BACK: u8 = 16;
-/// A node keeps one entity in this many, or an even share if the fleet is smaller.
+/// A node keeps one database in this many, or an even share if the fleet is smaller.
 const KEPT_DIVISOR: usize = 4;
-/// A step is over when no more than one entity in this many has yet to leave.
+/// A step is over when no more than one database in this many has yet to leave.
 const STRAGGLER_DIVISOR: usize = 16;
 
 /// What a node knows of itself and its peers.
 #[derive(Clone, Copy, Debug)]
 pub struct Outlook {
-    pub entities: usize,
+    pub databases: usize,
     /// Those of them that are at home elsewhere.
     pub leaving: usize,
     pub peers: usize,
@@ -55,9 +55,9 @@ impl Shedding {
         (std::mem::replace(&mut self.shed, wanted) != wanted).then_some(wanted)
     }
 
-    fn more(&self, Outlook { entities, leaving, peers, peers_overloaded }: Outlook) -> u8 {
-        // Moving entities costs work, and gains nothing when there is nowhere better for them to go.
-        if peers_overloaded * 4 >= peers || leaving * STRAGGLER_DIVISOR > entities {
+    fn more(&self, Outlook { databases, leaving, peers, peers_overloaded }: Outlook) -> u8 {
+        // Moving databases costs work, and gains nothing when there is nowhere better for them to go.
+        if peers_overloaded * 4 >= peers || leaving * STRAGGLER_DIVISOR > databases {
             return self.shed;
         }
         let kept = 256 - u32::from(self.shed);
@@ -70,7 +70,7 @@ impl Shedding {
 mod tests {
     use super::*;
 
-    const ROOM: Outlook = Outlook { entities: 100, leaving: 0, peers: 9, peers_overloaded: 0 };
+    const ROOM: Outlook = Outlook { databases: 100, leaving: 0, peers: 9, peers_overloaded: 0 };
 
     /// The seconds at which something changed, in `all` of which the first `overloaded` are.
     fn steps(overloaded: u64, all: u64, outlook: Outlook) -> Vec<(u64, u8)> {
@@ -83,7 +83,7 @@ mod tests {
     }
 
     #[test]
-    fn entities_go_quickly_and_come_back_slowly() {
+    fn databases_go_quickly_and_come_back_slowly() {
         assert_eq!(steps(7, 300, ROOM), [(3, 64), (6, 112), (127, 96), (247, 80)]);
         assert_eq!(steps(3, 300, ROOM), []);
     }
@@ -95,7 +95,7 @@ mod tests {
     }
 
     #[test]
-    fn nothing_more_goes_while_entities_are_leaving_or_peers_have_no_room() {
+    fn nothing_more_goes_while_databases_are_leaving_or_peers_have_no_room() {
         assert_eq!(steps(60, 60, Outlook { leaving: 10, ..ROOM }), []);
         assert_eq!(steps(60, 60, Outlook { peers_overloaded: 3, ..ROOM }), []);
         assert_eq!(steps(60, 60, Outlook { peers: 0, ..ROOM }), []);

@@ -28,7 +28,7 @@ pub enum Probe {
     /// Or no worse off than its peers.
     Healthy,
     /// It answers, but its writes are not landing.
-    Unproven,
+    Unleased,
     /// The same, but the bucket does answer it, with 503s.
     Throttled,
     Unreachable,
@@ -118,7 +118,7 @@ impl Suspicion {
             Probe::Unreachable | Probe::Refused if is_silent => Some(Reason::Silent),
             Probe::Refused => Some(Reason::Refusing),
             Probe::Unreachable if self.unreachable.is_some_and(isolated) => Some(Reason::Isolated),
-            Probe::Unproven | Probe::Throttled if is_silent => Some(Reason::Unproven),
+            Probe::Unleased | Probe::Throttled if is_silent => Some(Reason::Unleased),
             _ => None,
         }
     }
@@ -126,7 +126,7 @@ impl Suspicion {
     fn silence_allowed(&self, lease: Duration) -> Duration {
         lease.min(match self.probe {
             Probe::Unreachable | Probe::Refused | Probe::Gone => SILENCE_IF_UNREACHABLE,
-            Probe::Unproven => SILENCE_IF_UNPROVEN,
+            Probe::Unleased => SILENCE_IF_UNPROVEN,
             Probe::Throttled | Probe::Healthy => lease,
         })
     }
@@ -181,7 +181,7 @@ mod tests {
 
     #[test]
     fn silence_during_a_stall_of_the_bucket_does_not_count() {
-        let mut suspicion = Suspicion::new(Probe::Unproven, at(1));
+        let mut suspicion = Suspicion::new(Probe::Unleased, at(1));
         for (now, healthy_since) in [(1, Some(0)), (15, None), (17, Some(16))] {
             look(&mut suspicion, 7, now, healthy_since);
             assert_eq!(suspicion.verdict(at(now), LEASE), None);

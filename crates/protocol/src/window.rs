@@ -1,7 +1,7 @@
-//! How many requests for one entity a node lets into the fleet at once.
+//! How many requests for one database a node lets into the fleet at once.
 //!
 //! Across a network, taking a call costs the owner a good part of serving it. If all the retries for
-//! a busy entity reached its owner, they alone would keep it overloaded, and its other entities with
+//! a busy database reached its owner, they alone would keep it overloaded, and its other databases with
 //! it. So they wait where they entered the fleet, which spreads that cost over all nodes.
 
 use std::ops::RangeInclusive;

@@ -12,7 +12,7 @@ use std::{fs, thread};
 use anyhow::{Context, Result};
 use roost_cli::Place;
 use roost_format::{CrashRecord, Evidence, Stored};
-use roost_host::{CloudBucket, Lanes, TcpNetwork};
+use roost_host::{CloudBucket, Handles, TcpNetwork};
 use roost_node::{CrashExit, Node};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
@@ -34,11 +34,11 @@ pub async fn prepare(node: &Node, place: &Place, network: &TcpNetwork, data: &Pa
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let exit = {
         let _entered = runtime.enter();
-        let lanes = Lanes::shared();
+        let handles = Handles::shared();
         let bucket =
-            CloudBucket::new(place.bucket.clone(), place.endpoint.as_deref(), lanes.clone());
-        let (bucket, network) = (Arc::new(bucket?), Arc::new(network.twin_on(&lanes)));
-        CrashExit { host: Arc::new(lanes), bucket, network }
+            CloudBucket::new(place.bucket.clone(), place.endpoint.as_deref(), handles.clone());
+        let (bucket, network) = (Arc::new(bucket?), Arc::new(network.twin_on(&handles)));
+        CrashExit { host: Arc::new(handles), bucket, network }
     };
     let (node, (ready, is_ready)) = (node.clone(), oneshot::channel());
     thread::Builder::new().name("crash".into()).spawn(move || {

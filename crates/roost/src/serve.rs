@@ -14,7 +14,8 @@ use roost_cli::Place;
 use roost_format::keys;
 use roost_host::settings::{Finding, Grade, Review, Survey, Witness};
 use roost_host::{
-    CloudBucket, Lanes, Location, OnProbation, PeerServer, Port, Runtimes, ScratchFile, TcpNetwork,
+    CloudBucket, Handles, Location, OnProbation, PeerServer, Port, Runtimes, ScratchFile,
+    TcpNetwork,
 };
 use roost_node::world::World;
 use roost_node::{Config, Node};
@@ -85,13 +86,13 @@ pub fn run(args: Args) -> Result<()> {
     args.check_addresses()?;
     let cores = available_parallelism().unwrap_or(NonZeroUsize::MIN);
     let runtimes = Runtimes::start(args.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS)))?;
-    let result = runtimes.block_on(serve(args, security, runtimes.lanes()));
+    let result = runtimes.block_on(serve(args, security, runtimes.handles()));
     // Nothing is left to save, and dropping them would wait for whatever SQL is still running.
     std::mem::forget(runtimes);
     result
 }
 
-async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
+async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
     let mut stop = StopSignals::catch()?;
     let max_clients = raise_file_limit();
     let bind = |address| Port::bind(address).with_context(|| format!("cannot listen on {address}"));
@@ -100,16 +101,16 @@ async fn serve(args: Args, security: Security, lanes: Lanes) -> Result<()> {
     let config = args.config(peer_address);
     let name = config.name.clone();
 
-    let network = Arc::new(TcpNetwork::new(args.peer_listen.ip(), &lanes));
+    let network = Arc::new(TcpNetwork::new(args.peer_listen.ip(), &handles));
     let disk = ScratchFile::open(&args.data)
         .await
         .with_context(|| format!("cannot use the directory {}", args.data.display()))?;
     let unusable = || format!("cannot use the bucket {}", args.place.bucket);
     let Place { bucket, endpoint } = &args.place;
-    let bucket = CloudBucket::new(bucket.clone(), endpoint.as_deref(), lanes.clone());
+    let bucket = CloudBucket::new(bucket.clone(), endpoint.as_deref(), handles.clone());
     let bucket = Arc::new(OnProbation::new(Arc::new(bucket.with_context(unusable)?)));
     let world = World {
-        host: Arc::new(lanes),
+        host: Arc::new(handles),
         bucket: bucket.clone(),
         network: network.clone(),
         disk: Arc::new(disk),

@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use roost_api::token::{Claims, KeyId, Scope, SigningKey, UnixTime};
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use serde_json::json;
 
 use crate::security::{parse_keys, read};
@@ -72,10 +72,10 @@ struct Create {
 struct ScopeArgs {
     /// For this one database
     #[arg(long, value_name = "NAME")]
-    db: Option<EntityName>,
+    db: Option<DatabaseName>,
     /// For every database whose name starts with this; end it with a separator, as in acme.
     #[arg(long)]
-    prefix: Option<EntityName>,
+    prefix: Option<DatabaseName>,
     /// For every database, and for /fleet, /metrics and the console
     #[arg(long)]
     admin: bool,

@@ -1,11 +1,11 @@
 //! One stream of random SQL, answered by a fleet and by stock SQLite. Between its requests the
-//! entity's owner is killed or drained, or the entity sleeps; and it all begins in a storm of faults.
+//! database's owner is killed or drained, or the database sleeps; and it all begins in a storm of faults.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use roost_format::{EntityName, seed};
+use roost_format::{DatabaseName, seed};
 use roost_oracle::{AutoVacuum, Script, Stock, outcome};
 use serde_json::{Value, json};
 
@@ -55,13 +55,13 @@ pub fn run_sql_seed(seed: u64, logs: Logs) -> Report {
 struct Stream {
     fleet: Arc<Fleet>,
     clients: Arc<Clients>,
-    name: EntityName,
+    name: DatabaseName,
     baton: Value,
     stock: Stock,
 }
 
 impl Stream {
-    /// SQL cannot turn auto-vacuum on in an entity, so it starts as a copy of the stock database.
+    /// SQL cannot turn auto-vacuum on in a database, so it starts as a copy of the stock database.
     fn new(fleet: &Arc<Fleet>) -> Self {
         let modes = [AutoVacuum::None, AutoVacuum::Full, AutoVacuum::Incremental];
         let mut stock = Stock::new(fleet.sim.dice().pick(&modes));
@@ -109,7 +109,7 @@ impl Stream {
     }
 }
 
-async fn interrupt(fleet: &Fleet, name: &EntityName, kind: Break) {
+async fn interrupt(fleet: &Fleet, name: &DatabaseName, kind: Break) {
     let Some(owner) = fleet.audit.owner(name) else { return };
     fleet.sim.log(Logs::Events, format_args!("{kind:?} at {owner:?}"));
     match kind {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use roost_node::world::Lane;
+use roost_node::world::Runtime;
 
 use crate::check::Moment;
 use crate::dice::Dice;
@@ -14,7 +14,7 @@ use crate::sim::Process;
 use crate::world::{BucketFault, Cut, DiskFault, Host, Machine, Refuser, Requests};
 use crate::{Fleet, Sim};
 
-/// A sealer waits ten ninths of a proof's trust, which is enough while rates are this close to true.
+/// A sealer waits ten ninths of a read lease's trust, which is enough while rates are this close to true.
 const MAX_DRIFT: f64 = 0.04;
 const MAX_MACHINES: usize = 9;
 const PREFIXES: [&str; 8] =
@@ -27,8 +27,8 @@ enum Kind {
     PowerOff,
     Drain,
     Freeze,
-    FreezeLane,
-    /// Its requests' threads are always behind, so it refuses work and sheds entities.
+    FreezeRuntime,
+    /// Its requests' threads are always behind, so it refuses work and sheds databases.
     Overload,
     /// It is frozen for most of the time, and runs for just long enough to seem alive.
     Stutter,
@@ -59,7 +59,7 @@ const WEIGHTS: [(Kind, f64); 22] = [
     (Kind::PowerOff, 2.0),
     (Kind::Drain, 2.0),
     (Kind::Freeze, 4.0),
-    (Kind::FreezeLane, 4.0),
+    (Kind::FreezeRuntime, 4.0),
     (Kind::CutFromBucket, 4.0),
     (Kind::Misled, 2.0),
     (Kind::CutFromPeers, 2.0),
@@ -207,16 +207,16 @@ impl Striker {
                 in_force.extend(host.as_ref().map(|host| host.freeze(None)));
                 in_force.extend(host.filter(|_| self.clocks_stop).map(|host| host.stop_clock()));
             }
-            Kind::FreezeLane => {
-                let lane = dice.pick(&[Lane::Log, Lane::Requests, Lane::Background]);
-                sim.log(Logs::Events, format_args!("the lane is {lane:?}"));
-                in_force.extend(host.map(|host| host.freeze(Some(lane))));
+            Kind::FreezeRuntime => {
+                let runtime = dice.pick(&[Runtime::Log, Runtime::Requests, Runtime::Background]);
+                sim.log(Logs::Events, format_args!("the runtime is {runtime:?}"));
+                in_force.extend(host.map(|host| host.freeze(Some(runtime))));
             }
             Kind::Overload => {
                 let end = sim.now() + lasts * 2;
                 while let Some(host) = host.as_ref().filter(|_| sim.now() < end) {
                     sim.sleep(dice.seconds(0.001..0.01)).await;
-                    let _behind = host.freeze(Some(Lane::Requests));
+                    let _behind = host.freeze(Some(Runtime::Requests));
                     sim.sleep(dice.seconds(0.1..0.3)).await;
                 }
             }
@@ -285,9 +285,16 @@ impl Striker {
                 let moment = dice.pick(&BAD_MOMENTS);
                 let victim = self.fleet.audit.next(moment).await;
                 sim.reach(&format!("fault: struck at {moment:?}"));
-                use Kind::{Crash, CutFromAll, Freeze, FreezeLane, Misled, Overtaken, SeemGone};
+                use Kind::{Crash, CutFromAll, Freeze, FreezeRuntime, Misled, Overtaken, SeemGone};
                 let kind = dice.pick(&[
-                    Crash, Crash, Freeze, FreezeLane, CutFromAll, SeemGone, Overtaken, Overtaken,
+                    Crash,
+                    Crash,
+                    Freeze,
+                    FreezeRuntime,
+                    CutFromAll,
+                    SeemGone,
+                    Overtaken,
+                    Overtaken,
                     Misled,
                 ]);
                 self.strike_boxed(kind, victim).await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use roost_node::world::{Lane, World};
+use roost_node::world::{Runtime, World};
 use roost_node::{Config, Damaged, Failure, Node, Request};
 
 use crate::Sim;
@@ -105,7 +105,7 @@ impl Fleet {
             let node = Node::start(config, world).await.expect("the fleet's record is intact");
             network.listen(machine, process, node);
         };
-        self.sim.spawn(process, Some(Lane::Requests), main.boxed());
+        self.sim.spawn(process, Some(Runtime::Requests), main.boxed());
         host
     }
 
@@ -114,7 +114,7 @@ impl Fleet {
         let (machine, process) = (Machine(self.machines().len()), self.sim.new_process("trial"));
         let world = self.world(machine, &Host::new(&self.sim, process));
         let start = Node::start(self.config.clone(), world).map(Result::err);
-        let refusal = self.sim.call(process, Some(Lane::Requests), start).await;
+        let refusal = self.sim.call(process, Some(Runtime::Requests), start).await;
         self.sim.kill(process);
         refusal.flatten()
     }
@@ -167,11 +167,13 @@ impl Fleet {
         self.disks.lock().insert(machine, Disk::new(&self.sim));
     }
 
-    /// Hands the node's entities over. The node goes on running.
+    /// Hands the node's databases over. The node goes on running.
     pub async fn drain(&self, machine: Machine) {
         if let Some((process, node)) = self.network.listener(machine) {
             self.draining.lock().insert(machine);
-            self.sim.call(process, Some(Lane::Requests), async move { node.drain().await }).await;
+            self.sim
+                .call(process, Some(Runtime::Requests), async move { node.drain().await })
+                .await;
         }
     }
 
@@ -196,7 +198,7 @@ impl Fleet {
         let (process, node) = self.network.listener(via).ok_or(Unanswered::Refused)?;
         let (work, hang_up) = futures::future::abortable(request(node));
         let _line = crate::world::InForce::until(move || hang_up.abort());
-        match self.sim.call(process, Some(Lane::Requests), work).await {
+        match self.sim.call(process, Some(Runtime::Requests), work).await {
             Some(Ok(answer)) => answer.map_err(Unanswered::Failed),
             _ => Err(Unanswered::Broken),
         }

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join_all};
-use roost_format::EntityName;
-use roost_node::world::Lane;
+use roost_format::DatabaseName;
+use roost_node::world::Runtime;
 
 use crate::check::require;
 use crate::clients::{Clients, Effect, Hostile, Manner};
@@ -46,7 +46,7 @@ enum NodeFault {
     Bucket(BucketFault),
     Disk(DiskFault),
     Stutter(Duration, Duration),
-    LaneStuck(Lane),
+    RuntimeStuck(Runtime),
     CannotDial(Cut),
 }
 
@@ -62,7 +62,7 @@ pub fn run_lasting_seed(seed: u64, logs: Logs) -> Report {
 
         let load = sim.new_process("clients");
         let writers = Writers { clients: clients.clone(), healthy, trouble: trouble.clone() };
-        for name in &plan.load.entities {
+        for name in &plan.load.databases {
             sim.spawn(load, None, writers.clone().write_to(sim.clone(), name.clone()).boxed());
         }
         sim.sleep(dice.seconds(3.0..40.0)).await;
@@ -73,7 +73,7 @@ pub fn run_lasting_seed(seed: u64, logs: Logs) -> Report {
         sim.log(Logs::Events, format_args!("healing"));
         drop(in_force);
 
-        all_are_served(&sim, &clients, &plan.load.entities).await;
+        all_are_served(&sim, &clients, &plan.load.databases).await;
         if let Trouble::LargeTail(_) = trouble {
             let are_back =
                 sim.eventually(LARGE_BACK_WITHIN, || sim.times_reached(LARGE_ARE_BACK) > 0).await;
@@ -104,14 +104,16 @@ impl Trouble {
         let victim = Machine(dice.among(0..plan.nodes));
         match dice.among(0..20) {
             0 => Self::LargeTail(LargeTail::draw(dice, victim, plan)),
-            1..3 => Self::Tenant(Hostile::draw(dice, &plan.load.entities, &mut plan.config)),
+            1..3 => Self::Tenant(Hostile::draw(dice, &plan.load.databases, &mut plan.config)),
             3..7 => Self::WholeBucket(lasting_bucket_fault(dice)),
             _ => {
                 let fault = NodeFault::draw(dice);
                 // Of two nodes that do not hear each other, neither can tell which is at fault. P5
                 // assumes a healthy majority.
-                if matches!(fault, NodeFault::CannotDial(_) | NodeFault::LaneStuck(Lane::Requests))
-                {
+                if matches!(
+                    fault,
+                    NodeFault::CannotDial(_) | NodeFault::RuntimeStuck(Runtime::Requests)
+                ) {
                     plan.nodes = plan.nodes.max(3);
                 }
                 Self::OneNode(victim, fault)
@@ -155,7 +157,14 @@ impl NodeFault {
             (Self::Bucket(lasting_bucket_fault(dice)), 12.0),
             (Self::Disk(dice.pick(&[Hung, Hung, Slow, Full, Unreadable, Corrupt])), 2.0),
             (Self::Stutter(stopped, running), 2.0),
-            (Self::LaneStuck(dice.pick(&[Lane::Log, Lane::Requests, Lane::Background])), 1.0),
+            (
+                Self::RuntimeStuck(dice.pick(&[
+                    Runtime::Log,
+                    Runtime::Requests,
+                    Runtime::Background,
+                ])),
+                1.0,
+            ),
             (Self::CannotDial(dice.pick(&[Cut::Silent, Cut::Refused, Cut::Unroutable])), 1.0),
         ])
     }
@@ -166,7 +175,7 @@ impl NodeFault {
             Self::Bucket(fault) => vec![fleet.bucket.inject(Some(victim), fault)],
             Self::Disk(fault) => vec![fleet.disk(victim).inject(fault)],
             Self::Stutter(stopped, running) => vec![host.stutter(stopped, running)],
-            Self::LaneStuck(lane) => vec![host.freeze(Some(lane))],
+            Self::RuntimeStuck(runtime) => vec![host.freeze(Some(runtime))],
             Self::CannotDial(how) => {
                 let peers = fleet.machines().into_iter().filter(|&peer| peer != victim);
                 peers.map(|peer| fleet.network.cut(victim, peer, how)).collect()
@@ -232,7 +241,7 @@ struct Writers {
 
 impl Writers {
     /// Some databases are busy, some sleep between their writes, and some are made in the trouble.
-    async fn write_to(self, sim: Sim, name: EntityName) {
+    async fn write_to(self, sim: Sim, name: DatabaseName) {
         let (dice, clients) = (sim.dice(), &self.clients);
         let (per_s, blobs) = (dice.magnitude(0.03..3.0), dice.pick(&[0.0, 0.0, 0.2]));
         loop {

@@ -40,7 +40,7 @@ impl Plan {
             }
         }
         if dice.chance(0.1) {
-            plan.hostile = Some(Hostile::draw(dice, &plan.load.entities, &mut plan.config));
+            plan.hostile = Some(Hostile::draw(dice, &plan.load.databases, &mut plan.config));
         }
         plan
     }
@@ -54,7 +54,7 @@ impl Plan {
         let sometimes = |range| if dice.chance(0.6) { dice.magnitude(range) } else { 0.0 };
         let nodes = dice.pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 6]);
         let faults = Faults::draw(dice);
-        // A few runs are long enough for receipts to expire.
+        // A few runs are long enough for idempotency records to expire.
         let storm =
             if dice.chance(0.02) { dice.seconds(700.0..1200.0) } else { dice.seconds(20.0..120.0) };
         let calm_climate = Climate {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use roost_format::{EntityName, TermId};
+use roost_format::{DatabaseName, TermId};
 
 use crate::check::require;
 use crate::clients::{Clients, Effect, Manner, Pair};
@@ -44,11 +44,11 @@ pub fn run_seed(seed: u64, logs: Logs) -> Report {
         storm(&plan, &fleet).await;
         sim.kill(load);
         heal(&plan, &fleet);
-        // Some runs ask for nothing at first, which leaves the dead terms' entities to the sweep.
+        // Some runs ask for nothing at first, which leaves the dead terms' databases to the sweep.
         if sim.dice().chance(0.15) {
             garbage_goes(&fleet).await;
         }
-        all_are_served(&sim, &clients, &plan.load.entities).await;
+        all_are_served(&sim, &clients, &plan.load.databases).await;
         // Others keep their garbage, so that the fresh nodes have long logs to inherit.
         if sim.dice().chance(0.4) {
             garbage_goes(&fleet).await;
@@ -89,14 +89,14 @@ pub(crate) fn heal(plan: &Plan, fleet: &Fleet) {
     }
 }
 
-pub(crate) async fn all_are_served(sim: &Sim, clients: &Clients, entities: &[EntityName]) {
-    let writes = entities.iter().map(async |name| {
+pub(crate) async fn all_are_served(sim: &Sim, clients: &Clients, databases: &[DatabaseName]) {
+    let writes = databases.iter().map(async |name| {
         // The writer's turn may be held by a transaction that its client has left.
         let write = async {
             while clients.write(name, Effect::Row { bytes: 10 }, Manner::DOGGED).await.is_none() {}
         };
         let is_served = sim.within(BACK_WITHIN, write).await.is_some();
-        sim.uphold("P5: every entity is back soon", require(is_served, || name.to_string()));
+        sim.uphold("P5: every database is back soon", require(is_served, || name.to_string()));
     });
     join_all(writes).await;
 }
@@ -124,5 +124,5 @@ pub(crate) async fn reckon(plan: &Plan, fleet: &Fleet, clients: &Clients) {
     for _ in 0..KEYS_REPEATED {
         clients.repeat_any(Manner::DOGGED).await;
     }
-    join_all(plan.load.entities.iter().map(|name| clients.read_back(name))).await;
+    join_all(plan.load.databases.iter().map(|name| clients.read_back(name))).await;
 }

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, Either, select};
 use parking_lot::{Mutex, MutexGuard};
-use roost_node::world::Lane;
+use roost_node::world::Runtime;
 
 use crate::dice::Dice;
 use crate::record::{Logs, NodeLogs, Report};
@@ -58,8 +58,8 @@ struct ProcessState {
     name: String,
     is_dead: bool,
     tasks: BTreeMap<u64, Arc<Task>>,
-    /// `None` freezes every lane.
-    freezes: BTreeMap<u64, Option<Lane>>,
+    /// `None` freezes every runtime.
+    freezes: BTreeMap<u64, Option<Runtime>>,
     frozen_tasks: Vec<Arc<Task>>,
 }
 
@@ -67,7 +67,7 @@ struct Task {
     id: u64,
     process: Process,
     /// Only a node's tasks have one.
-    lane: Option<Lane>,
+    runtime: Option<Runtime>,
     future: Mutex<Option<BoxFuture<'static, ()>>>,
     /// Ready, or held back from running.
     is_queued: AtomicBool,
@@ -161,11 +161,16 @@ impl Sim {
         Process(processes.len() - 1)
     }
 
-    pub fn spawn(&self, process: Process, lane: Option<Lane>, future: BoxFuture<'static, ()>) {
+    pub fn spawn(
+        &self,
+        process: Process,
+        runtime: Option<Runtime>,
+        future: BoxFuture<'static, ()>,
+    ) {
         let task = Arc::new(Task {
             id: self.new_id(),
             process,
-            lane,
+            runtime,
             future: Mutex::new(Some(future)),
             is_queued: AtomicBool::new(false),
             ready: Arc::downgrade(&self.0.ready),
@@ -181,11 +186,11 @@ impl Sim {
     pub fn call<T: Send + 'static>(
         &self,
         process: Process,
-        lane: Option<Lane>,
+        runtime: Option<Runtime>,
         work: impl Future<Output = T> + Send + 'static,
     ) -> BoxFuture<'static, Option<T>> {
         let (answer, answered) = oneshot::channel();
-        self.spawn(process, lane, work.map(|output| drop(answer.send(output))).boxed());
+        self.spawn(process, runtime, work.map(|output| drop(answer.send(output))).boxed());
         answered.map(Result::ok).boxed()
     }
 
@@ -203,10 +208,10 @@ impl Sim {
         }
     }
 
-    /// Stops one lane of a node, or with `None` all of it, at whatever each task is awaiting.
-    pub fn freeze(&self, process: Process, lane: Option<Lane>) -> InForce {
+    /// Stops one runtime of a node, or with `None` all of it, at whatever each task is awaiting.
+    pub fn freeze(&self, process: Process, runtime: Option<Runtime>) -> InForce {
         let (sim, id) = (self.clone(), self.new_id());
-        self.0.state.lock().processes[process.0].freezes.insert(id, lane);
+        self.0.state.lock().processes[process.0].freezes.insert(id, runtime);
         InForce::until(move || {
             let state = &mut sim.0.state.lock().processes[process.0];
             state.freezes.remove(&id);
@@ -272,9 +277,9 @@ impl Sim {
     fn poll(&self, task: Arc<Task>) {
         let mut state = self.0.state.lock();
         state.running = task.process;
-        let has_hiccup = task.lane.is_some() && self.dice().chance(state.hiccups);
+        let has_hiccup = task.runtime.is_some() && self.dice().chance(state.hiccups);
         let process = &mut state.processes[task.process.0];
-        if process.freezes.values().any(|lane| lane.is_none() || *lane == task.lane) {
+        if process.freezes.values().any(|runtime| runtime.is_none() || *runtime == task.runtime) {
             return process.frozen_tasks.push(task);
         }
         drop(state);

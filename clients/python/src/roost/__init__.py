@@ -1,4 +1,4 @@
-"""A client for Roost: a small, durable SQLite database for every entity."""
+"""A client for Roost: a small, durable SQLite database for every database."""
 
 from ._async import AsyncClient, AsyncDatabase, AsyncTransaction
 from ._errors import Error, NotExecuted, OutcomeUnknown, Rejected, SqlError, TransactionLost

@@ -16,7 +16,7 @@ from agents.memory import (
 )
 
 from ._async import AsyncClient
-from ._entities import Entities, inserts, or_empty
+from ._databases import Databases, inserts, or_empty
 from ._errors import SqlError
 from ._hrana import Row, Statement
 from ._sync import Client
@@ -66,8 +66,8 @@ class RoostSession(SessionABC):
         self.session_settings = (
             None if session_settings is None else coerce_session_settings(session_settings)
         )
-        self._entities = Entities(client, prefix, strict)
-        self._database = self._entities.database(session_id)
+        self._databases = Databases(client, prefix, strict)
+        self._database = self._databases.database(session_id)
         self.database_name = self._database.name
 
     async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
@@ -85,7 +85,7 @@ class RoostSession(SessionABC):
 
     async def clear_session(self) -> None:
         """Deletes the whole database, so that the conversation also leaves the bucket."""
-        await await_session_mutation(self._entities.arun(self._database.delete()))
+        await await_session_mutation(self._databases.arun(self._database.delete()))
 
     # The SDK's compaction looks for the next two by name. Without them it clears the session and
     # then refills it, and a worker that dies in between has lost the whole conversation.
@@ -140,8 +140,8 @@ class RoostSession(SessionABC):
     async def _change(self, first: list[Statement], then_add: list[TResponseInputItem]) -> None:
         rows = [[json.dumps(item, separators=(",", ":"))] for item in then_add]
         statements = [_SCHEMA, *first, *inserts("INSERT INTO items (item) VALUES {}", [], rows)]
-        await await_session_mutation(self._entities.arun(self._database.batch(statements)))
+        await await_session_mutation(self._databases.arun(self._database.batch(statements)))
 
     async def _rows(self, query: Statement) -> list[Row]:
-        result = await self._entities.arun(or_empty(self._database.execute(query), None))
+        result = await self._databases.arun(or_empty(self._database.execute(query), None))
         return [] if result is None else result.rows

@@ -17,7 +17,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, StatusCode};
 use http_body_util::{Either, Full};
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_hrana::socket::SUBPROTOCOLS;
 use sha1::{Digest, Sha1};
 use tokio_util::sync::CancellationToken;
@@ -35,7 +35,7 @@ const KEY_SUFFIX: &str = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 /// A handshake that has been accepted.
 pub struct Upgrade {
     connection: OnUpgrade,
-    name: EntityName,
+    name: DatabaseName,
     strict: bool,
     client: IpAddr,
 }
@@ -55,7 +55,7 @@ pub fn is_asked_for(head: &Parts) -> bool {
 }
 
 /// It needs no token, since a browser can send none here. Nothing is served before a hello that has one.
-pub fn accept(name: EntityName, mut head: Parts, activity: &Activity) -> Result<Reply, Problem> {
+pub fn accept(name: DatabaseName, mut head: Parts, activity: &Activity) -> Result<Reply, Problem> {
     let (headers, bad) = (&head.headers, Problem::BadHandshake);
     let key = headers.get(SEC_WEBSOCKET_KEY).ok_or(bad("it lacks a Sec-WebSocket-Key"))?;
     if !words(headers, &SEC_WEBSOCKET_VERSION).eq(["13"]) {

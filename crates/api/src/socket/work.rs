@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use bytes::Bytes;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_hrana::socket::{Call, Session, StreamId};
 use roost_node::{Caller, Failure, Request, baton_holds_connection};
 use tokio::task::JoinSet;
@@ -16,7 +16,7 @@ use crate::problem::Problem;
 
 pub struct Work<'a> {
     handler: &'a Handler,
-    name: EntityName,
+    name: DatabaseName,
     strict: bool,
     client: IpAddr,
     /// From the latest hello, once there has been one.
@@ -35,7 +35,7 @@ struct Ended {
 }
 
 impl<'a> Work<'a> {
-    pub fn new(handler: &'a Handler, name: EntityName, strict: bool, client: IpAddr) -> Self {
+    pub fn new(handler: &'a Handler, name: DatabaseName, strict: bool, client: IpAddr) -> Self {
         let (session, calls, holders) = Default::default();
         Self { handler, name, strict, client, token: None, session, calls, holders }
     }

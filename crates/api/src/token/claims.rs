@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -31,10 +31,10 @@ impl<'de> Deserialize<'de> for UnixTime {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Scope {
-    Database(EntityName),
+    Database(DatabaseName),
     /// Every database whose name starts with this. It is never empty, so a program that fails to
     /// fill in a tenant's prefix does not give away every tenant.
-    Prefix(EntityName),
+    Prefix(DatabaseName),
     /// Every database, and the routes about the fleet.
     Admin,
 }
@@ -87,9 +87,9 @@ impl Claims {
 #[derive(Serialize, Deserialize)]
 struct Wire {
     #[serde(skip_serializing_if = "Option::is_none")]
-    db: Option<EntityName>,
+    db: Option<DatabaseName>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    prefix: Option<EntityName>,
+    prefix: Option<DatabaseName>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     admin: bool,
     access: Mode,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use roost_host::probe::{ProbeError, persist, try_write};
 use roost_host::settings::Grade;
-use roost_node::world::{Bucket, Condition, Lane, Object, Version};
+use roost_node::world::{Bucket, Condition, Object, Runtime, Version};
 
 use super::{Check, Scratch};
 
@@ -94,7 +94,7 @@ impl Scratch {
     async fn deletes(&self) -> Outcome {
         let (key, missing) = (self.new_key(), self.new_key());
         let version = self.write(&key, "doomed", Condition::Absent).await?;
-        persist(|| self.bucket.delete(Lane::Log, vec![key.clone(), missing.clone()])).await?;
+        persist(|| self.bucket.delete(Runtime::Log, vec![key.clone(), missing.clone()])).await?;
         expect(self.read(&key, None).await?.is_none(), "a deleted key can still be read")?;
         expect(!self.list(None).await?.contains(&key), "a deleted key is still listed")?;
         expect(
@@ -127,10 +127,10 @@ impl Scratch {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Outcome<Option<Object>> {
-        Ok(persist(|| self.bucket.get(Lane::Log, key, range.clone())).await?)
+        Ok(persist(|| self.bucket.get(Runtime::Log, key, range.clone())).await?)
     }
 
     async fn list(&self, after: Option<&str>) -> Outcome<Vec<String>> {
-        Ok(persist(|| self.bucket.list(Lane::Log, &self.prefix, after)).await?)
+        Ok(persist(|| self.bucket.list(Runtime::Log, &self.prefix, after)).await?)
     }
 }

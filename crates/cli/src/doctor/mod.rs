@@ -11,7 +11,7 @@ use std::time::Duration;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use roost_host::settings::{Finding, Grade};
-use roost_node::world::{Bucket, Lane};
+use roost_node::world::{Bucket, Runtime};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -181,7 +181,7 @@ impl Scratch {
         let mut deadline = Instant::now() + DELETE_TIME;
         while !left.is_empty() && Instant::now() < deadline {
             let (batch, rest) = left.split_at(size.min(left.len()));
-            let deleted = self.bucket.delete(Lane::Background, batch.to_vec());
+            let deleted = self.bucket.delete(Runtime::Background, batch.to_vec());
             if matches!(timeout_at(deadline, deleted).await, Ok(Ok(()))) {
                 (left, size) = (rest, DELETES_AT_ONCE.min(size * 2));
                 deadline = Instant::now() + DELETE_TIME;

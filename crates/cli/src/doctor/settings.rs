@@ -6,7 +6,7 @@ use futures::future::join_all;
 use roost_format::keys;
 use roost_host::probe::persist;
 use roost_host::settings::{Review, Survey, Witness};
-use roost_node::world::{Bucket, Lane};
+use roost_node::world::{Bucket, Runtime};
 use tokio::time::timeout;
 
 use super::Scratch;
@@ -33,7 +33,7 @@ async fn witness(scratch: &Scratch, root: &str) -> Option<Witness> {
     if !root.ends_with('/') {
         return Some(Witness::Existing(root.into()));
     }
-    let listing = persist(|| scratch.bucket.list_page(Lane::Log, root, None, 1));
+    let listing = persist(|| scratch.bucket.list_page(Runtime::Log, root, None, 1));
     let listed = timeout(LISTING_TIME, listing).await.ok().and_then(Result::ok);
     match listed.and_then(|mut keys| keys.pop()) {
         Some(key) => Some(Witness::Existing(key)),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use rand::seq::IndexedRandom;
-use roost_node::world::{Bucket, Condition, Lane, Put};
+use roost_node::world::{Bucket, Condition, Put, Runtime};
 use serde::Serialize;
 use tokio::time::{Instant, timeout};
 
@@ -49,12 +49,12 @@ pub(super) async fn measure(scratch: &Scratch, samples: u32) -> Result<Timing> {
     let keys: Vec<_> = (0..samples).map(|_| scratch.new_key()).collect();
     let write = async |key: &str| {
         matches!(
-            scratch.bucket.put(Lane::Log, key, bytes.clone(), Condition::Absent).await,
+            scratch.bucket.put(Runtime::Log, key, bytes.clone(), Condition::Absent).await,
             Put::Won(_)
         )
     };
     let read =
-        async |key: &str| matches!(scratch.bucket.get(Lane::Log, key, None).await, Ok(Some(_)));
+        async |key: &str| matches!(scratch.bucket.get(Runtime::Log, key, None).await, Ok(Some(_)));
     let (written, writes): (Vec<_>, Vec<_>) = time(&keys, write).await.into_iter().unzip();
     let reads: Vec<_> = time(&written, read).await.into_iter().map(|(_, ms)| ms).collect();
     if reads.len() < keys.len() / 2 {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use futures::TryStreamExt;
 use indicatif::{HumanBytes, ProgressBar};
 use reqwest::{Method, RequestBuilder};
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_node::{Damaged, Failure, Inspector, StoredState};
 use serde_json::json;
 
@@ -32,7 +32,7 @@ Examples:
 )]
 pub struct Args {
     /// The database
-    db: EntityName,
+    db: DatabaseName,
     /// The file to write or to replace
     file: PathBuf,
     #[command(flatten)]
@@ -102,7 +102,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
 
 impl Draft<'_> {
     /// Returns the file's last transaction.
-    async fn fill_from_node(&self, client: &Client, db: &EntityName) -> Result<u64> {
+    async fn fill_from_node(&self, client: &Client, db: &DatabaseName) -> Result<u64> {
         let attempt = async |request: RequestBuilder| {
             let mut response = client.in_time(client.send(request)).await??;
             let txid = response

@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use indicatif::HumanBytes;
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Method, RequestBuilder};
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use serde::de::IgnoredAny;
 use serde_json::json;
 use tokio::fs::{self, File};
@@ -26,7 +26,7 @@ Example:
   roost import notes notes.sqlite")]
 pub struct Args {
     /// The database
-    db: EntityName,
+    db: DatabaseName,
     /// A SQLite file that nothing is writing to
     file: PathBuf,
     /// Do not ask before replacing a database. It asks only on a terminal

@@ -6,7 +6,7 @@ pub mod import;
 use std::path::{Path, PathBuf};
 
 use reqwest::Method;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use serde_json::{Value, json};
 
 use crate::client::{Client, Connection};
@@ -22,9 +22,9 @@ Example:
   roost fork agent-7 agent-7-retry")]
 pub struct Fork {
     /// The database to copy
-    from: EntityName,
+    from: DatabaseName,
     /// A name that no database has
-    to: EntityName,
+    to: DatabaseName,
     #[command(flatten)]
     connection: Connection,
 }
@@ -36,7 +36,7 @@ Example:
   roost export agent-7 agent-7.sqlite && roost delete agent-7 --yes")]
 pub struct Delete {
     /// The database
-    db: EntityName,
+    db: DatabaseName,
     /// Do not ask first. It asks only on a terminal
     #[arg(long, short)]
     yes: bool,
@@ -64,7 +64,12 @@ pub async fn delete(Delete { db, yes, connection }: Delete, output: Output) -> R
     output.show(&reply, || format!("Deleted {db}."))
 }
 
-async fn confirm_loss(client: &Client, db: &EntityName, verb: &str, output: Output) -> Result<()> {
+async fn confirm_loss(
+    client: &Client,
+    db: &DatabaseName,
+    verb: &str,
+    output: Output,
+) -> Result<()> {
     if !output.is_attended() {
         return Ok(());
     }

@@ -5,7 +5,7 @@ pub mod shell;
 mod split;
 mod stream;
 
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 
 use self::stream::Stream;
 use crate::client::Connection;
@@ -22,7 +22,7 @@ Examples:
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     /// The database. Its first use creates it
-    db: EntityName,
+    db: DatabaseName,
     /// One statement, or several with semicolons between
     #[arg(allow_hyphen_values = true)]
     sql: String,

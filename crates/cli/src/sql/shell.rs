@@ -3,7 +3,7 @@
 use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use rustyline::error::ReadlineError;
 use rustyline::{Config, DefaultEditor};
 use tokio::time::Instant;
@@ -38,7 +38,7 @@ const HISTORY_ENTRIES: usize = 1000;
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     /// The database. Its first use creates it
-    db: EntityName,
+    db: DatabaseName,
     /// Where what you type is kept [default: ~/.roost_history]
     #[arg(long, env = "ROOST_HISTORY", value_name = "FILE")]
     history: Option<PathBuf>,
@@ -81,7 +81,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
 }
 
 impl Shell<'_> {
-    async fn converse(&mut self, db: &EntityName, history: Option<PathBuf>) -> Result<()> {
+    async fn converse(&mut self, db: &DatabaseName, history: Option<PathBuf>) -> Result<()> {
         let unusable =
             |error: ReadlineError| Error::failed(format!("cannot use the terminal: {error}"));
         let config = Config::builder().max_history_size(HISTORY_ENTRIES).map_err(unusable)?.build();

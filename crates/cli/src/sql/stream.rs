@@ -1,7 +1,7 @@
 //! A Hrana stream: what SQLite calls a connection.
 
 use reqwest::Method;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -47,7 +47,7 @@ struct Steps {
 }
 
 impl<'a> Stream<'a> {
-    pub fn new(client: &'a Client, name: &EntityName) -> Self {
+    pub fn new(client: &'a Client, name: &DatabaseName) -> Self {
         Self {
             client,
             path: format!("db/{name}/v3/pipeline"),

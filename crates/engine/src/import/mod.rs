@@ -1,4 +1,4 @@
-//! Making a stranger's SQLite file fit to be an entity, or refusing it.
+//! Making a stranger's SQLite file fit to be a database, or refusing it.
 //!
 //! The file is judged by a connection like any other, with the same functions, modules and limits.
 //! It passes if its header is sound, a client could have made its schema with SQL, and SQLite's
@@ -35,7 +35,7 @@ pub enum ImportError {
     Unavailable,
 }
 
-/// A database that an entity can have as it is. It may end before its spool does.
+/// A database that a database can have as it is. It may end before its spool does.
 pub struct Imported<S> {
     pub spool: S,
     pub page_count: u32,
@@ -60,7 +60,7 @@ impl Engine {
         let allowance = self.0.allowances.of_nobody(&self.0.limits);
         let work = move || {
             let _noted = vfs::note(evidence);
-            vfs::go_aside();
+            vfs::offload();
             (examine(&engine, (&mut file, &mut spare), &header), file, spare)
         };
         let (examined, file, spare) =

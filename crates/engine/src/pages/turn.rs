@@ -23,7 +23,7 @@ impl Turn {
         shared.turn.clone().try_acquire_owned().ok().map(|permit| Self { _permit: permit })
     }
 
-    /// Waiters evict a holder whose client has gone quiet, so no entity needs a timer of its own.
+    /// Waiters evict a holder whose client has gone quiet, so no database needs a timer of its own.
     pub async fn wait_for(shared: &Shared) -> Result<Self, ExecuteError> {
         let Common { env, limits, .. } = &*shared.engine;
         let deadline = env.now() + limits.turn_wait;

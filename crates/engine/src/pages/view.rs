@@ -265,7 +265,7 @@ impl View {
         &mut self,
         mut future: impl Future<Output = T> + Send + Unpin,
     ) -> Result<T, Refusal> {
-        if vfs::is_aside()
+        if vfs::is_offloaded()
             && !vfs::is_cancelled()
             && self.failure.is_none()
             && let Some(output) = (&mut future).now_or_never()

@@ -4,7 +4,7 @@
 //! in its virtual machine, inside a function such as `LIKE`, in a full-text search or in the compiler.
 //! That does not depend on knowing which loops are slow, since all of those parts' loops count their laps.
 //! What is not counted, such as a copy, takes time in proportion to the size of a value. So the time
-//! between two ticks is short while values are small, and a request that has a large one goes aside at once.
+//! between two ticks is short while values are small, and a request that has a large one is offloaded at once.
 
 use std::ffi::c_int;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use crate::{ExecuteError, vfs};
 
 const SLICE: Duration = Duration::from_micros(750);
 /// Aside, a request pauses only to let the next of its database run, or to be cancelled.
-const SLICE_ASIDE: Duration = Duration::from_millis(20);
+const OFFLOADED_SLICE: Duration = Duration::from_millis(20);
 /// Few ticks are this short. Counting each as at least this makes SQL yield and end, always at the
 /// same steps, where the clock stands still while code runs, as it does in a simulation.
 const SHORTEST_TICK: Duration = Duration::from_micros(2);
@@ -55,12 +55,12 @@ impl Pace {
         // One long tick is likelier to mean a machine that is short of processors.
         self.request_spent += spent.min(Self::ON_SHARED_THREAD / 4);
         if self.request_spent >= Self::ON_SHARED_THREAD {
-            vfs::go_aside();
+            vfs::offload();
         }
         if vfs::is_cancelled() {
             view.fail(ExecuteError::Closed);
         }
-        if self.slice_spent >= if vfs::is_aside() { SLICE_ASIDE } else { SLICE } {
+        if self.slice_spent >= if vfs::is_offloaded() { OFFLOADED_SLICE } else { SLICE } {
             self.slice_spent = Duration::ZERO;
             share_thread(view);
         }

@@ -210,7 +210,7 @@ fn take_care(connection: &Connection, statement: &Statement<'_>) -> Result<(), F
         context.has_vectors |= connection.has_vector_table();
     }
     if statement.is_large() || context.has_vectors {
-        vfs::go_aside();
+        vfs::offload();
     }
     if context.has_vectors {
         vfs::allow_overdraft();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use roost_format::{EntityName, Epoch};
+use roost_format::{DatabaseName, Epoch};
 use roost_hrana::skim_baton;
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +63,7 @@ impl BatonKey {
         Self(key)
     }
 
-    pub fn sign(&self, name: &EntityName, caller: Caller, baton: &Baton) -> String {
+    pub fn sign(&self, name: &DatabaseName, caller: Caller, baton: &Baton) -> String {
         let mut bytes = Vec::with_capacity(64);
         bytes.push(FORMAT_VERSION);
         let mut bytes = postcard::to_extend(baton, bytes).expect("plain data, written to memory");
@@ -73,7 +73,7 @@ impl BatonKey {
 
     pub fn verify(
         &self,
-        name: &EntityName,
+        name: &DatabaseName,
         caller: Caller,
         text: &str,
     ) -> Result<Baton, BadRequest> {
@@ -93,7 +93,7 @@ impl BatonKey {
         })
     }
 
-    fn mac(&self, name: &EntityName, caller: Caller, signed: &[u8]) -> u128 {
+    fn mac(&self, name: &DatabaseName, caller: Caller, signed: &[u8]) -> u128 {
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
         // No name has a slash, so no other name and baton give these bytes.
         hasher.update(name.as_str().as_bytes()).update(b"/");

@@ -1,7 +1,7 @@
 //! Runs blocking code on a stack of its own, so that it can await from inside SQLite.
 //!
 //! A fiber begins on the thread of the task that runs it, which other requests need too. Before work
-//! that may not yield in time it [goes aside](go_aside), to a thread that the system can preempt.
+//! that may not yield in time it [is offloaded](offload), to a thread that the system can preempt.
 //!
 //! So a fiber may be resumed on another thread, and code that runs on one holds nothing that is tied
 //! to a thread (no lock guard, no reference to a thread-local) across [`wait`] or a call into SQLite.
@@ -41,7 +41,7 @@ pub(super) struct Fiber<'a> {
     /// When it was first asked since the fiber last paused.
     running_since: Cell<Option<Duration>>,
     yielder: &'a Yielder<Resume, Pause>,
-    stays_aside: Cell<bool>,
+    stays_offloaded: Cell<bool>,
     waited: Cell<Duration>,
     pub cancelled: Cell<bool>,
 }
@@ -66,7 +66,7 @@ unsafe impl Send for Awaited {}
 
 /// Runs `body`, which may [`wait`]. Fails only if there is no stack or thread to be had.
 ///
-/// If this is dropped while the fiber is aside, `body` goes on to its next pause or its end.
+/// If this is dropped while the fiber is offloaded, `body` goes on to its next pause or its end.
 pub async fn run<T: Send + 'static>(
     engine: &Arc<Common>,
     allowance: &Arc<Allowance>,
@@ -78,7 +78,7 @@ pub async fn run<T: Send + 'static>(
         // A flood of slow requests queues behind its first two, and not in front of other databases'.
         let outcome = if slow.is_some() || allowance.is_flooded(&engine.limits) {
             let outcome;
-            (suspended, outcome) = Box::pin(suspended.resume_aside(engine, allowance)).await?;
+            (suspended, outcome) = Box::pin(suspended.resume_offloaded(engine, allowance)).await?;
             outcome
         } else {
             suspended.resume(Ok(()))
@@ -108,9 +108,9 @@ pub fn wait<T: Send>(future: impl Future<Output = T> + Send) -> Result<T, Cancel
 }
 
 /// Leaves the shared threads for the rest of the request.
-pub fn go_aside() {
+pub fn offload() {
     with_current(|fiber| {
-        if !fiber.stays_aside.replace(true) {
+        if !fiber.stays_offloaded.replace(true) {
             fiber.pause(Pause::GoAside);
         }
     });
@@ -121,8 +121,8 @@ pub fn waited() -> Duration {
     with_current(|fiber| fiber.waited.get()).unwrap_or_default()
 }
 
-pub fn is_aside() -> bool {
-    with_current(|fiber| fiber.stays_aside.get()).unwrap_or(false)
+pub fn is_offloaded() -> bool {
+    with_current(|fiber| fiber.stays_offloaded.get()).unwrap_or(false)
 }
 
 /// If so it may be on a shared thread, wherever it was before, and must begin nothing slow.
@@ -196,7 +196,7 @@ impl<T: Send + 'static> Suspended<T> {
                 guard: Cell::new(ptr::null_mut()),
                 running_since: Cell::new(None),
                 yielder,
-                stays_aside: Cell::new(false),
+                stays_offloaded: Cell::new(false),
                 waited: Cell::new(Duration::ZERO),
                 cancelled: Cell::new(resume.is_err()),
             };
@@ -208,14 +208,14 @@ impl<T: Send + 'static> Suspended<T> {
         Ok(Self(Some(Coroutine::with_stack(stack, enter))))
     }
 
-    async fn resume_aside(
+    async fn resume_offloaded(
         mut self,
         engine: &Common,
         allowance: &Allowance,
     ) -> io::Result<(Self, CoroutineResult<Pause, T>)> {
         let thread = allowance.thread().await;
         let (hand_back, handed_back) = oneshot::channel();
-        engine.env.run_aside(Box::new(move || {
+        engine.env.offload(Box::new(move || {
             let outcome = self.resume(Ok(()));
             // If nobody is waiting any more, the fiber is cancelled here.
             drop(hand_back.send((self, outcome)));

@@ -4,7 +4,7 @@
 //! does survive the failure of any allocation, so that is how one greedy statement is stopped.
 //!
 //! It also sees each large value, and most long work that burns no fuel, as in `sqlite-vec` or much
-//! of the compiler. So it sends a request aside, and backs up the progress handler in stopping one.
+//! of the compiler. So it offloads a request, and backs up the progress handler in stopping one.
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{c_int, c_void};
@@ -145,7 +145,7 @@ fn may_go_on(fiber: &Fiber<'_>, block_bytes: usize) -> bool {
     if !is_large && unpaused < Pace::ON_SHARED_THREAD {
         return true;
     }
-    fiber::go_aside();
+    fiber::offload();
     !fiber::is_cancelled() && unpaused < fiber.engine.limits.statement_time
 }
 

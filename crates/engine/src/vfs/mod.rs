@@ -21,7 +21,7 @@ use std::sync::Once;
 
 pub use connection::{Connection, SqliteError};
 pub use crash::{note, note_activity, report_crash_with};
-pub use fiber::{go_aside, is_aside, is_cancelled, run, wait, waited};
+pub use fiber::{is_cancelled, is_offloaded, offload, run, wait, waited};
 pub use heap::{allow_overdraft, is_overdrawn, reserve, return_grants, take_growth};
 pub use recycler::Recycler;
 pub use rusqlite::ffi as codes;

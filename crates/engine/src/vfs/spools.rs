@@ -1,4 +1,4 @@
-//! A second VFS, for a file that is not an entity yet. It has two files of any page size, one to
+//! A second VFS, for a file that is not a database yet. It has two files of any page size, one to
 //! read and one to write, and no locks, since it serves one connection.
 
 use std::cell::RefCell;

@@ -10,34 +10,33 @@ use roost_hrana::Endpoint;
 use serde_json::json;
 use tokio::time::sleep;
 
-use crate::harness::{Entity, execute, name, outcome};
+use crate::harness::{TestDatabase, execute, name, outcome};
 
 const LOST: &str = "TRANSACTION_LOST";
 
 #[tokio::test(start_paused = true)]
 async fn a_stream_outside_a_transaction_survives_a_failover_whole() {
-    let entity = Entity::with_table().await;
-    let mut client = entity.client();
+    let db = TestDatabase::with_table().await;
+    let mut client = db.client();
     client.all_ok(&["PRAGMA foreign_keys = OFF", "INSERT INTO t VALUES (5), (6)"]).await;
     let probe = "SELECT last_insert_rowid(), changes(), total_changes(), roost_epoch()";
     client.send(&[json!({"type": "store_sql", "sql_id": 1, "sql": probe})]).await;
 
-    client.entity = entity.fail_over();
+    client.db = db.fail_over();
     let stored = json!({"type": "execute", "stmt": {"sql_id": 1}});
     let results = client.send(&[stored, execute("PRAGMA foreign_keys")]).await;
     assert_eq!([outcome(&results[0]), outcome(&results[1])], ["3,2,2,2", "0"]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_baton_that_is_altered_or_for_another_entity_is_refused() {
-    let entity = Entity::new();
-    let mut client = entity.client();
+async fn a_baton_that_is_altered_or_for_another_database_is_refused() {
+    let db = TestDatabase::new();
+    let mut client = db.client();
     client.all_ok(&["SELECT 1"]).await;
     let baton = client.baton.as_str().unwrap();
     let parse = |name, baton: &str| {
         let body = json!({"baton": baton, "requests": []}).to_string().into();
-        entity
-            .engine
+        db.engine
             .parse(&name, Caller::ANY_WRITER, Endpoint::PipelineV2, &body)
             .map(drop)
             .map_err(|bad| bad.code)
@@ -56,11 +55,11 @@ async fn a_baton_that_is_altered_or_for_another_entity_is_refused() {
 #[tokio::test(start_paused = true)]
 async fn a_lost_transaction_stays_lost_until_the_client_ends_it() {
     for (ending, ended) in [("/* undo */ rollback", ""), ("COMMIT", LOST)] {
-        let entity = Entity::with_table().await;
-        let mut client = entity.client();
+        let db = TestDatabase::with_table().await;
+        let mut client = db.client();
         client.all_ok(&["BEGIN", "SAVEPOINT a", "INSERT INTO t VALUES (2)"]).await;
         assert!(client.request(&[]).in_transaction());
-        client.entity = entity.fail_over();
+        client.db = db.fail_over();
 
         for sql in ["INSERT INTO t VALUES (4)", "ROLLBACK TO a", "BEGIN", "SELECT 1"] {
             assert_eq!(client.sql(sql).await, LOST, "{sql}");
@@ -70,29 +69,29 @@ async fn a_lost_transaction_stays_lost_until_the_client_ends_it() {
         assert_eq!(results[0]["response"]["is_autocommit"], false);
 
         assert_eq!(client.sql(ending).await, ended);
-        assert_eq!(client.entity.db.txid(), TxId(1));
+        assert_eq!(client.db.opened.txid(), TxId(1));
         assert_eq!(client.sql("SELECT sum(x) FROM t").await, "1");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_idle_transaction_that_blocks_nobody_lasts_longer_and_then_expires() {
-    let entity = Entity::with_table().await;
-    let mut client = entity.client();
+    let db = TestDatabase::with_table().await;
+    let mut client = db.client();
     client.all_ok(&["BEGIN", "DELETE FROM t"]).await;
     let limit = Limits::default().transaction_idle;
     for (idle, expected) in [(limit - Duration::from_secs(1), "0"), (limit, LOST)] {
         sleep(idle).await;
-        entity.db.expire_streams();
-        assert_eq!(entity.db.has_open_transactions(), expected != LOST);
+        db.opened.expire_streams();
+        assert_eq!(db.opened.has_open_transactions(), expected != LOST);
         assert_eq!(client.sql("SELECT count(*) FROM t").await, expected);
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn each_request_of_a_transaction_can_be_repeated_and_runs_once() {
-    let entity = Entity::with_table().await;
-    let mut client = entity.client();
+    let db = TestDatabase::with_table().await;
+    let mut client = db.client();
     for (key, sql) in (100..).zip(["BEGIN IMMEDIATE", "UPDATE t SET x = x + 1", "COMMIT"]) {
         let retrier = client.clone();
         let first = client.attempt(&[sql], key).await.unwrap();
@@ -108,8 +107,8 @@ async fn each_request_of_a_transaction_can_be_repeated_and_runs_once() {
 
 #[tokio::test(start_paused = true)]
 async fn a_repeat_waits_for_the_first_and_runs_only_if_that_is_given_up() {
-    let entity = Entity::with_table().await;
-    let client = entity.client();
+    let db = TestDatabase::with_table().await;
+    let client = db.client();
     let sql = ["UPDATE t SET x = x + 1 RETURNING x"];
     for (key, publish_first) in [(100, true), (101, false)] {
         let first = client.attempt(&sql, key).await.unwrap();
@@ -117,21 +116,21 @@ async fn a_repeat_waits_for_the_first_and_runs_only_if_that_is_given_up() {
         let mut repeat = pin!(client.attempt(&sql, key));
         assert!(poll!(&mut repeat).is_pending());
         if publish_first {
-            entity.publish(first);
+            db.publish(first);
         } else {
             drop(first);
         }
         let repeat = repeat.await.unwrap();
         assert_eq!((repeat.write.is_none(), repeat.saw), (publish_first, Some(TxId(2))));
-        assert_eq!(entity.publish(repeat), reply);
+        assert_eq!(db.publish(repeat), reply);
     }
-    assert_eq!(entity.client().sql("SELECT x FROM t").await, "3");
+    assert_eq!(db.client().sql("SELECT x FROM t").await, "3");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_used_baton_is_refused_and_harms_nothing() {
-    let entity = Entity::with_table().await;
-    let mut client = entity.client();
+    let db = TestDatabase::with_table().await;
+    let mut client = db.client();
     client.all_ok(&["BEGIN"]).await;
     let stale = client.clone();
     for sql in ["DELETE FROM t", "COMMIT"] {
@@ -145,25 +144,25 @@ async fn a_used_baton_is_refused_and_harms_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn temp_objects_stay_with_their_stream_and_their_loss_is_reported() {
-    let entity = Entity::with_table().await;
-    let mut client = entity.client();
+    let db = TestDatabase::with_table().await;
+    let mut client = db.client();
     client.all_ok(&["CREATE TABLE temp.scratch AS SELECT 7"]).await;
-    assert!(!entity.db.has_open_transactions());
-    assert_eq!(entity.client().sql("SELECT * FROM scratch").await, "SQLITE_ERROR");
+    assert!(!db.opened.has_open_transactions());
+    assert_eq!(db.client().sql("SELECT * FROM scratch").await, "SQLITE_ERROR");
     assert_eq!(client.sql("SELECT * FROM scratch").await, "7");
 
     sleep(Limits::default().temp_idle).await;
-    entity.db.expire_streams();
+    db.opened.expire_streams();
     assert_eq!(client.sql("SELECT x FROM t").await, "STREAM_EXPIRED");
     assert_eq!(client.sql("SELECT x FROM t").await, "1");
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_owner_never_calls_its_heirs_transaction_lost() {
+async fn an_old_owner_never_calls_its_successors_transaction_lost() {
     // It has not heard of the failover, and so is still open.
-    let old_owner = Entity::with_table().await;
-    let mut client = Entity::with_table().await.fail_over().client();
+    let old_owner = TestDatabase::with_table().await;
+    let mut client = TestDatabase::with_table().await.fail_over().client();
     client.all_ok(&["BEGIN", "DELETE FROM t"]).await;
-    client.entity = old_owner;
+    client.db = old_owner;
     assert_eq!(client.attempt(&["COMMIT"], 100).await.unwrap_err(), ExecuteError::Closed);
 }

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use roost_oracle::{AutoVacuum, Script, Stock};
 
-use crate::harness::{Access, Client, Entity};
+use crate::harness::{Access, Client, TestDatabase};
 
 const SEEDS: u64 = 24;
 const REQUESTS: usize = 250;
@@ -21,23 +21,23 @@ async fn compare(client: &mut Client, stock: &mut Stock, sql: &[String], seed: u
 
 async fn run_seed(seed: u64) {
     let (mut rng, mut script) = (StdRng::seed_from_u64(seed), Script::new(seed));
-    let mut client = Entity::new().client();
+    let mut client = TestDatabase::new().client();
     let mut stock = Stock::new(AutoVacuum::None);
     compare(&mut client, &mut stock, &["PRAGMA user_version = 1".to_owned()], seed).await;
     for _ in 0..REQUESTS {
         compare(&mut client, &mut stock, &script.next_request(), seed).await;
 
-        let entity = Arc::clone(&client.entity);
+        let db = Arc::clone(&client.db);
         match rng.random_range(0..20) {
             0..=1 => {
-                let replayed = entity.recover();
-                entity.checkpoint();
-                assert!(replayed == entity.base().pages, "seed {seed}: the log and the cut differ");
+                let replayed = db.recover();
+                db.checkpoint();
+                assert!(replayed == db.base().pages, "seed {seed}: the log and the cut differ");
             }
-            2 => drop(entity.db.cut()),
+            2 => drop(db.opened.cut()),
             3..=4 if !stock.in_transaction() => {
-                client.entity = entity.fail_over();
-                client.entity.base().set([Access::Cached, Access::Yielding][seed as usize % 2]);
+                client.db = db.fail_over();
+                client.db.base().set([Access::Cached, Access::Yielding][seed as usize % 2]);
                 compare(&mut client, &mut stock, &Script::inspection(), seed).await;
             }
             _ => {}

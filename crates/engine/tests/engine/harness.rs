@@ -13,7 +13,7 @@ use roost_engine::{
     Caller, Database, Engine, Environment, ExecuteError, Executed, Limits, PageReader, PageSource,
     Request, SourceError,
 };
-use roost_format::{Changes, EntityName, Epoch, Page, PageNo, TxId};
+use roost_format::{Changes, DatabaseName, Epoch, Page, PageNo, TxId};
 use roost_hrana::Endpoint;
 pub use roost_oracle::outcome;
 use serde_json::{Value, json};
@@ -22,12 +22,12 @@ use tokio::time::Instant;
 pub const FETCH_TIME: Duration = Duration::from_millis(100);
 
 thread_local! {
-    static RUNS_ASIDE: Cell<usize> = const { Cell::new(0) };
+    static RUNS_OFFLOADED: Cell<usize> = const { Cell::new(0) };
 }
 
 /// How often this test's requests would have been given a thread of their own.
-pub fn runs_aside() -> usize {
-    RUNS_ASIDE.get()
+pub fn offloaded_runs() -> usize {
+    RUNS_OFFLOADED.get()
 }
 
 pub struct TestEnvironment {
@@ -52,8 +52,8 @@ impl Environment for TestEnvironment {
         tokio::task::yield_now().boxed()
     }
 
-    fn run_aside(&self, work: Box<dyn FnOnce() + Send>) {
-        RUNS_ASIDE.set(RUNS_ASIDE.get() + 1);
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        RUNS_OFFLOADED.set(RUNS_OFFLOADED.get() + 1);
         work();
     }
 
@@ -111,10 +111,10 @@ impl PageReader for BaseReader {
     }
 }
 
-pub struct Entity {
+pub struct TestDatabase {
     pub engine: Engine,
-    pub db: Database,
-    name: EntityName,
+    pub opened: Database,
+    name: DatabaseName,
     epoch: Epoch,
     base: Mutex<Arc<Base>>,
     /// The commits since the base.
@@ -122,11 +122,11 @@ pub struct Entity {
     keys: AtomicU64,
 }
 
-pub fn name() -> EntityName {
-    "entity".parse().unwrap()
+pub fn name() -> DatabaseName {
+    "database".parse().unwrap()
 }
 
-impl Entity {
+impl TestDatabase {
     pub fn new() -> Arc<Self> {
         Self::with_limits(Limits::default())
     }
@@ -144,12 +144,12 @@ impl Entity {
 
     /// With a table `t(x)` that holds the row 1.
     pub async fn with_table() -> Arc<Self> {
-        let entity = Self::new();
-        entity.client().all_ok(&["CREATE TABLE t(x UNIQUE)", "INSERT INTO t VALUES (1)"]).await;
-        entity
+        let db = Self::new();
+        db.client().all_ok(&["CREATE TABLE t(x UNIQUE)", "INSERT INTO t VALUES (1)"]).await;
+        db
     }
 
-    /// Another entity, still empty, on the same node.
+    /// Another database, still empty, on the same node.
     pub fn neighbour(&self, name: &str) -> Arc<Self> {
         Self::open(self.engine.clone(), name.parse().unwrap(), Epoch(1), TxId(0), Arc::default())
     }
@@ -163,18 +163,18 @@ impl Entity {
 
     fn open(
         engine: Engine,
-        name: EntityName,
+        name: DatabaseName,
         epoch: Epoch,
         txid: TxId,
         base: Arc<Base>,
     ) -> Arc<Self> {
-        let db = engine.open(name.clone(), epoch, txid, base.pages.len() as u32, base.clone());
+        let opened = engine.open(name.clone(), epoch, txid, base.pages.len() as u32, base.clone());
         let (base, log, keys) = (Mutex::new(base), Mutex::default(), AtomicU64::new(0));
-        Arc::new(Self { engine, db, name, epoch, base, log, keys })
+        Arc::new(Self { engine, opened, name, epoch, base, log, keys })
     }
 
     pub fn client(self: &Arc<Self>) -> Client {
-        Client { entity: self.clone(), baton: Value::Null, caller: Caller::ANY_WRITER }
+        Client { db: self.clone(), baton: Value::Null, caller: Caller::ANY_WRITER }
     }
 
     /// A stream whose token may only read.
@@ -186,7 +186,7 @@ impl Entity {
         self.base.lock().unwrap().clone()
     }
 
-    /// Every page, as an heir would rebuild them: the log is replayed with no page of the base.
+    /// Every page, as a successor would rebuild them: the log is replayed with no page of the base.
     pub fn recover(&self) -> BTreeMap<PageNo, Page> {
         let mut pages = self.base().pages.clone();
         let (mut changed, mut page_count) = (BTreeMap::new(), pages.len() as u32);
@@ -201,14 +201,14 @@ impl Entity {
 
     /// Makes a new base from a cut.
     pub fn checkpoint(&self) {
-        let cut = self.db.cut();
+        let cut = self.opened.cut();
         let mut pages = self.base().pages.clone();
         pages.extend(cut.pages.into_iter().map(|(number, _, page)| (number, page)));
         pages.retain(|number, _| number.0 <= cut.page_count);
         let base = Arc::new(Base { pages, ..Base::default() });
         base.set(*self.base().access.lock().unwrap());
         self.log.lock().unwrap().retain(|(txid, _)| *txid > cut.txid);
-        self.db.rebase(cut.txid, base.clone());
+        self.opened.rebase(cut.txid, base.clone());
         *self.base.lock().unwrap() = base;
     }
 
@@ -222,9 +222,9 @@ impl Entity {
     }
 
     fn move_to(&self, engine: Engine) -> Arc<Self> {
-        self.db.close();
+        self.opened.close();
         let base = Arc::new(Base { pages: self.recover(), ..Base::default() });
-        Self::open(engine, self.name.clone(), self.epoch.next(), self.db.txid(), base)
+        Self::open(engine, self.name.clone(), self.epoch.next(), self.opened.txid(), base)
     }
 
     pub fn parse(&self, endpoint: Endpoint, body: &Value) -> Request {
@@ -248,7 +248,7 @@ impl Entity {
 /// One stream.
 #[derive(Clone)]
 pub struct Client {
-    pub entity: Arc<Entity>,
+    pub db: Arc<TestDatabase>,
     pub baton: Value,
     caller: Caller,
 }
@@ -263,7 +263,7 @@ pub fn describe(sql: &str) -> Value {
 
 impl Client {
     pub fn request(&self, requests: &[Value]) -> Request {
-        let Entity { engine, name, .. } = &*self.entity;
+        let TestDatabase { engine, name, .. } = &*self.db;
         let body = json!({"baton": self.baton, "requests": requests}).to_string().into();
         engine.parse(name, self.caller, Endpoint::PipelineV3, &body).unwrap()
     }
@@ -271,12 +271,12 @@ impl Client {
     /// Neither publishes nor takes the new baton.
     pub async fn attempt(&self, sql: &[&str], key: u128) -> Result<Executed, ExecuteError> {
         let request = self.request(&Vec::from_iter(sql.iter().map(|sql| execute(sql))));
-        self.entity.db.execute(&request, key).await
+        self.db.opened.execute(&request, key).await
     }
 
     /// Publishes, takes the new baton, and returns the results.
     pub fn accept(&mut self, executed: Executed) -> Vec<Value> {
-        let reply = String::from_utf8(self.entity.publish(executed).into()).unwrap();
+        let reply = String::from_utf8(self.db.publish(executed).into()).unwrap();
         // That is how infinity is written, and serde_json refuses it.
         let reply: Value =
             serde_json::from_str(&reply.replace(":1e999", ":1e99").replace(":-1e999", ":-1e99"))
@@ -286,18 +286,18 @@ impl Client {
     }
 
     pub async fn send(&mut self, requests: &[Value]) -> Vec<Value> {
-        let executed = self.entity.db.execute(&self.request(requests), self.entity.new_key()).await;
+        let executed = self.db.opened.execute(&self.request(requests), self.db.new_key()).await;
         self.accept(executed.unwrap())
     }
 
     /// One request; each statement's outcome is in the form of [`outcome`].
     pub async fn all(&mut self, sql: &[&str]) -> Vec<String> {
-        let executed = self.attempt(sql, self.entity.new_key()).await.unwrap();
+        let executed = self.attempt(sql, self.db.new_key()).await.unwrap();
         self.accept(executed).iter().map(outcome).collect()
     }
 
     pub async fn all_ok(&mut self, sql: &[&str]) {
-        let executed = self.attempt(sql, self.entity.new_key()).await.unwrap();
+        let executed = self.attempt(sql, self.db.new_key()).await.unwrap();
         for (sql, result) in sql.iter().zip(self.accept(executed)) {
             assert_eq!(result["type"], "ok", "{sql}: {result}");
         }

@@ -14,7 +14,7 @@ use roost_engine::Limits;
 use roost_oracle::{AutoVacuum, Hostile, Stock};
 use serde_json::{Value, json};
 
-use crate::harness::{Access, Client, Entity, execute};
+use crate::harness::{Access, Client, TestDatabase, execute};
 
 const USUAL_CASES: u64 = 30;
 const ROUNDS: usize = 40;
@@ -24,14 +24,14 @@ struct Case {
     rng: StdRng,
     sql: Hostile,
     schema: Vec<String>,
-    victim: Arc<Entity>,
+    victim: Arc<TestDatabase>,
     memory_is_scarce: bool,
 }
 
 impl Case {
     fn new(seed: u64) -> Self {
         let memory_is_scarce = seed.is_multiple_of(3);
-        let victim = Entity::with_limits(Limits {
+        let victim = TestDatabase::with_limits(Limits {
             memory_bytes: if memory_is_scarce { SCARCE_BYTES } else { 16 << 20 },
             transaction_bytes: 1 << 20,
             value_bytes: 1 << 20,
@@ -79,8 +79,8 @@ impl Case {
             );
             requests.insert(self.rng.random_range(0..requests.len()), execute(&ballast));
         }
-        let (entity, request) = (attacker.entity.clone(), attacker.request(&requests));
-        let mut running = Box::pin(entity.db.execute(&request, entity.new_key()));
+        let (db, request) = (attacker.db.clone(), attacker.request(&requests));
+        let mut running = Box::pin(db.opened.execute(&request, db.new_key()));
         let patience =
             if self.rng.random_ratio(1, 8) { self.rng.random_range(1..20) } else { 9999 };
         for _ in 0..patience {
@@ -131,8 +131,8 @@ impl Case {
 
             match self.rng.random_range(0..12) {
                 0..=3 => twin = self.twin().await,
-                4 => stranger = stranger.entity.fail_over().client(),
-                5 => stranger.entity.base().set(Access::Yielding),
+                4 => stranger = stranger.db.fail_over().client(),
+                5 => stranger.db.base().set(Access::Yielding),
                 _ => {}
             }
         }

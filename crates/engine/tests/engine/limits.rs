@@ -8,26 +8,26 @@ use futures::poll;
 use roost_engine::{ExecuteError, Limits};
 use serde_json::json;
 
-use crate::harness::Entity;
+use crate::harness::TestDatabase;
 
 const ENDLESS: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)";
 
-async fn entity_with(limits: Limits) -> Arc<Entity> {
-    let entity = Entity::with_limits(limits);
-    entity.client().all_ok(&["CREATE TABLE t(x)"]).await;
-    entity
+async fn database_with(limits: Limits) -> Arc<TestDatabase> {
+    let db = TestDatabase::with_limits(limits);
+    db.client().all_ok(&["CREATE TABLE t(x)"]).await;
+    db
 }
 
 /// In autocommit the statement leaves nothing; in a transaction, nothing commits behind the client's back.
 async fn assert_stopped(limits: Limits, sql: &str, code: &str) {
-    let mut client = entity_with(limits).await.client();
+    let mut client = database_with(limits).await.client();
     assert_eq!(client.all(&[sql, "SELECT count(*) FROM t"]).await, [code, "0"]);
     let transaction = ["BEGIN", "INSERT INTO t VALUES (1)", sql, "INSERT INTO t VALUES (2)"];
     assert_eq!(client.all(&transaction).await[2], code);
     let checks = ["ROLLBACK", "SELECT count(*) FROM t", "PRAGMA integrity_check"];
     assert_eq!(client.all(&checks).await, ["", "0", "ok"]);
     client.all_ok(&["INSERT INTO t VALUES (3)"]).await;
-    assert_eq!(client.entity.fail_over().client().sql("SELECT x FROM t").await, "3");
+    assert_eq!(client.db.fail_over().client().sql("SELECT x FROM t").await, "3");
 }
 
 #[tokio::test(start_paused = true)]
@@ -40,7 +40,7 @@ async fn an_endless_statement_is_stopped_even_if_the_clock_stands_still() {
 #[tokio::test(start_paused = true)]
 async fn a_statement_at_the_edge_of_its_time_commits_only_if_it_succeeds() {
     let limits = Limits { statement_time: Duration::from_micros(20), ..Limits::default() };
-    let mut client = entity_with(limits).await.client();
+    let mut client = database_with(limits).await.client();
     let (mut expected, mut stopped) = (0, 0);
     // The padding moves the statement's last step across the step at which its time runs out.
     for (padding, rows) in (0..16).flat_map(|padding| (1..200).map(move |rows| (padding, rows))) {
@@ -57,12 +57,12 @@ async fn a_statement_at_the_edge_of_its_time_commits_only_if_it_succeeds() {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_statement_shares_its_thread() {
-    let entity = entity_with(Limits::default()).await;
-    let (mut client, sql) = (entity.client(), format!("{ENDLESS} SELECT count(*) FROM n"));
+    let db = database_with(Limits::default()).await;
+    let (mut client, sql) = (db.client(), format!("{ENDLESS} SELECT count(*) FROM n"));
     let mut long = pin!(client.sql(&sql));
     for _ in 0..3 {
         assert!(poll!(&mut long).is_pending());
-        entity.client().all_ok(&["INSERT INTO t VALUES (1)"]).await;
+        db.client().all_ok(&["INSERT INTO t VALUES (1)"]).await;
     }
 }
 
@@ -84,8 +84,8 @@ async fn transactions_databases_and_values_have_a_largest_size() {
 
 #[tokio::test(start_paused = true)]
 async fn a_rollback_that_is_itself_too_large_still_undoes_everything() {
-    let entity = entity_with(Limits { transaction_bytes: 1 << 20, ..Limits::default() }).await;
-    let mut client = entity.client();
+    let db = database_with(Limits { transaction_bytes: 1 << 20, ..Limits::default() }).await;
+    let mut client = db.client();
     for _ in 0..4 {
         client
             .all_ok(&[&format!("{ENDLESS} INSERT INTO t SELECT zeroblob(3000) FROM n LIMIT 200")])
@@ -107,7 +107,7 @@ async fn a_greedy_sort_runs_out_of_its_own_memory() {
 
 #[tokio::test(start_paused = true)]
 async fn deep_nesting_fails_or_works_but_never_overflows_the_stack() {
-    let mut client = Entity::new().client();
+    let mut client = TestDatabase::new().client();
     let search = ["CREATE VIRTUAL TABLE f USING fts5(a)", "CREATE VIRTUAL TABLE old USING fts4(a)"];
     client.all_ok(&search).await;
     for depth in [20, 100, 900, 2000, 20_000, 100_000] {
@@ -139,7 +139,7 @@ async fn deep_nesting_fails_or_works_but_never_overflows_the_stack() {
 
 #[tokio::test(start_paused = true)]
 async fn subqueries_that_merge_into_one_deep_expression_never_overflow_the_stack() {
-    let mut client = Entity::with_table().await.client();
+    let mut client = TestDatabase::with_table().await.client();
     for (before, after) in [("", "+1"), ("abs(", ")"), ("CASE WHEN ", " THEN 1 END")] {
         let term = format!("{}x{}", before.repeat(100), after.repeat(100));
         for depth in [10, 30, 40, 50, 70] {
@@ -155,7 +155,7 @@ async fn subqueries_that_merge_into_one_deep_expression_never_overflow_the_stack
 #[tokio::test(start_paused = true)]
 async fn the_names_of_a_results_columns_are_bounded_like_its_rows() {
     let mut client =
-        Entity::with_limits(Limits { reply_bytes: 64 << 10, ..Limits::default() }).client();
+        TestDatabase::with_limits(Limits { reply_bytes: 64 << 10, ..Limits::default() }).client();
     client.all_ok(&[&format!("CREATE TABLE t([{}])", "\x01".repeat(1000))]).await;
     let wide = format!("INSERT INTO t VALUES (1) RETURNING *{}", ", *".repeat(99));
     let refused = client.attempt(&[&wide], 99).await.unwrap_err();
@@ -165,7 +165,7 @@ async fn the_names_of_a_results_columns_are_bounded_like_its_rows() {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_chain_of_cascades_never_overflows_the_stack() {
-    let mut client = Entity::new().client();
+    let mut client = TestDatabase::new().client();
     let link =
         |n| format!("CREATE TABLE t{n}(x PRIMARY KEY REFERENCES t{} ON DELETE CASCADE);", n - 1);
     let links = String::from_iter((1..2500).map(link));
@@ -178,8 +178,8 @@ async fn a_long_chain_of_cascades_never_overflows_the_stack() {
 async fn held_streams_and_waiting_requests_are_bounded_but_a_holder_can_always_finish() {
     let limits =
         Limits { held_streams_per_database: 1, requests_per_database: 1, ..Limits::default() };
-    let entity = entity_with(limits).await;
-    let (mut holder, other) = (entity.client(), entity.client());
+    let db = database_with(limits).await;
+    let (mut holder, other) = (db.client(), db.client());
     holder.all_ok(&["BEGIN IMMEDIATE"]).await;
     assert_eq!(other.attempt(&["BEGIN"], 100).await.unwrap_err(), ExecuteError::Busy);
 
@@ -193,7 +193,7 @@ async fn held_streams_and_waiting_requests_are_bounded_but_a_holder_can_always_f
 #[tokio::test(start_paused = true)]
 async fn stored_sql_is_bounded() {
     let mut client =
-        Entity::with_limits(Limits { stored_sql_bytes: 1000, ..Limits::default() }).client();
+        TestDatabase::with_limits(Limits { stored_sql_bytes: 1000, ..Limits::default() }).client();
     let store = |id| json!({"type": "store_sql", "sql_id": id, "sql": " ".repeat(600)});
     let close = json!({"type": "close_sql", "sql_id": 1});
     let results = client.send(&[store(1), store(1), store(2), close, store(2)]).await;
@@ -204,7 +204,7 @@ async fn stored_sql_is_bounded() {
 #[tokio::test(start_paused = true)]
 async fn the_length_of_a_statement_is_bounded_but_not_that_of_a_script() {
     let mut client =
-        entity_with(Limits { statement_bytes: 200, ..Limits::default() }).await.client();
+        database_with(Limits { statement_bytes: 200, ..Limits::default() }).await.client();
     assert_eq!(client.sql(&format!("SELECT '{}'", "a".repeat(200))).await, "SQLITE_TOOBIG");
     let script = "INSERT INTO t VALUES (1);".repeat(99) + "INSERT INTO t VALUES (1) -- the last";
     assert_eq!(client.send(&[json!({"type": "sequence", "sql": script})]).await[0]["type"], "ok");
@@ -213,7 +213,7 @@ async fn the_length_of_a_statement_is_bounded_but_not_that_of_a_script() {
 
 #[tokio::test(start_paused = true)]
 async fn a_request_whose_errors_overflow_the_reply_commits_nothing() {
-    let client = entity_with(Limits { reply_bytes: 2000, ..Limits::default() }).await.client();
+    let client = database_with(Limits { reply_bytes: 2000, ..Limits::default() }).await.client();
     // Its error quotes it, in six bytes of JSON for each of these.
     let sql = format!("SELECT * FROM [{}]", "\u{1}".repeat(1000));
     let mut requests = vec![
@@ -221,24 +221,24 @@ async fn a_request_whose_errors_overflow_the_reply_commits_nothing() {
         json!({"type": "store_sql", "sql_id": 1, "sql": sql}),
     ];
     requests.resize(2000, json!({"type": "sequence", "sql_id": 1}));
-    let refused = client.entity.db.execute(&client.request(&requests), u128::MAX).await;
+    let refused = client.db.opened.execute(&client.request(&requests), u128::MAX).await;
     assert!(
         matches!(refused, Err(ExecuteError::BadRequest(bad)) if bad.code == "RESPONSE_TOO_LARGE")
     );
-    assert_eq!(client.entity.client().sql("SELECT count(*) FROM t").await, "0");
+    assert_eq!(client.db.client().sql("SELECT count(*) FROM t").await, "0");
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_streams_of_a_database_share_one_allowance_of_memory() {
     let limits = Limits { memory_bytes_per_database: 7 << 20, ..Limits::default() };
-    let entity = entity_with(limits).await;
+    let db = database_with(limits).await;
     let fill = "CREATE TEMP TABLE big AS WITH n(i) AS (VALUES (1), (2), (3)) SELECT zeroblob(900000) FROM n";
     let scan = format!("{ENDLESS} SELECT zeroblob(1000) FROM n LIMIT 4500");
-    let mut hoarder = entity.client();
+    let mut hoarder = db.client();
     hoarder.all_ok(&[fill]).await;
-    assert_eq!(entity.client().sql(&scan).await, "SQLITE_NOMEM");
+    assert_eq!(db.client().sql(&scan).await, "SQLITE_NOMEM");
     hoarder.send(&[json!({"type": "close"})]).await;
-    assert_ne!(entity.client().sql(&scan).await, "SQLITE_NOMEM");
+    assert_ne!(db.client().sql(&scan).await, "SQLITE_NOMEM");
 }
 
 /// Wherever memory runs out inside the extension, the statement fails and the process goes on.
@@ -248,7 +248,7 @@ async fn a_vector_search_survives_any_shortage_of_memory() {
     for pieces in 1..24 {
         let limits =
             Limits { memory_bytes: pieces << 19, allows_vectors: true, ..Limits::default() };
-        let (mut client, mut key) = (Entity::with_limits(limits).client(), 100..);
+        let (mut client, mut key) = (TestDatabase::with_limits(limits).client(), 100..);
         let vector = "vec_f32(randomblob(2048))";
         for sql in [
             "CREATE VIRTUAL TABLE v USING vec0(a float[512], kind text, +note text)".to_owned(),
@@ -276,7 +276,7 @@ async fn whatever_a_stream_keeps_between_requests_counts_as_its_databases_memory
     }];
     for hoard in hoards {
         let limits = Limits { memory_bytes_per_database: 2 << 20, ..Limits::default() };
-        let mut client = entity_with(limits).await.client();
+        let mut client = database_with(limits).await.client();
         client.all_ok(&[&view, "BEGIN"]).await;
         let mut steps = 100..132;
         while let Ok(executed) = {
@@ -290,8 +290,8 @@ async fn whatever_a_stream_keeps_between_requests_counts_as_its_databases_memory
 
 #[tokio::test(start_paused = true)]
 async fn a_long_transaction_of_small_requests_keeps_no_more_with_each() {
-    let entity = entity_with(Limits { memory_bytes_per_database: 0, ..Limits::default() }).await;
-    let mut client = entity.client();
+    let db = database_with(Limits { memory_bytes_per_database: 0, ..Limits::default() }).await;
+    let mut client = db.client();
     client.all_ok(&["CREATE TABLE rows(x)", "BEGIN"]).await;
     for step in 0..3000 {
         let update = format!("REPLACE INTO rows(rowid, x) VALUES (1, {step})");
@@ -302,14 +302,14 @@ async fn a_long_transaction_of_small_requests_keeps_no_more_with_each() {
 #[tokio::test(start_paused = true)]
 async fn the_oldest_readers_are_ended_when_snapshots_keep_too_much() {
     let limits = Limits { snapshot_bytes_per_database: 2 << 20, ..Limits::default() };
-    let (entity, mut readers) = (entity_with(limits).await, Vec::new());
-    entity.client().all_ok(&["CREATE TABLE big AS SELECT 0 AS x"]).await;
+    let (db, mut readers) = (database_with(limits).await, Vec::new());
+    db.client().all_ok(&["CREATE TABLE big AS SELECT 0 AS x"]).await;
     for _ in 0..5 {
-        entity.client().all_ok(&["UPDATE big SET x = randomblob(900000)"]).await;
-        readers.push(entity.client());
+        db.client().all_ok(&["UPDATE big SET x = randomblob(900000)"]).await;
+        readers.push(db.client());
         readers.last_mut().unwrap().all_ok(&["BEGIN", "SELECT count(*) FROM big"]).await;
     }
-    entity.db.expire_streams();
+    db.opened.expire_streams();
     let mut outcomes = Vec::new();
     for reader in &mut readers {
         outcomes.push(reader.sql("SELECT count(*) FROM big").await);
@@ -319,22 +319,22 @@ async fn the_oldest_readers_are_ended_when_snapshots_keep_too_much() {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_pipeline_with_no_statement_shares_its_thread() {
-    let client = Entity::with_table().await.client();
+    let client = TestDatabase::with_table().await.client();
     let store = |id| json!({"type": "store_sql", "sql_id": id, "sql": ""});
     let request = client.request(&Vec::from_iter((0..2000).map(store)));
-    assert!(futures::FutureExt::now_or_never(client.entity.db.execute(&request, 99)).is_none());
+    assert!(futures::FutureExt::now_or_never(client.db.opened.execute(&request, 99)).is_none());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_transaction_cannot_build_a_schema_that_is_too_large_to_open() {
-    let entity = entity_with(Limits { memory_bytes: 8 << 20, ..Limits::default() }).await;
+    let db = database_with(Limits { memory_bytes: 8 << 20, ..Limits::default() }).await;
     let any = Vec::from_iter((0..900).map(|n| format!("x = {n}"))).join(" OR ");
     for opening in ["BEGIN", "SELECT 1"] {
-        let (mut client, mut refusal) = (entity.client(), None);
+        let (mut client, mut refusal) = (db.client(), None);
         client.all_ok(&[opening]).await;
         for index in 0..100 {
             let create = format!("CREATE INDEX i{index} ON t(x) WHERE {any}");
-            match client.attempt(&[&create], entity.new_key()).await {
+            match client.attempt(&[&create], db.new_key()).await {
                 Ok(executed) => drop(client.accept(executed)),
                 Err(error) => {
                     refusal = Some(error);
@@ -346,5 +346,5 @@ async fn a_transaction_cannot_build_a_schema_that_is_too_large_to_open() {
             matches!(refusal, Some(ExecuteError::BadRequest(bad)) if bad.code == "SCHEMA_TOO_LARGE")
         );
     }
-    entity.fail_over().client().all_ok(&["DROP TABLE t"]).await;
+    db.fail_over().client().all_ok(&["DROP TABLE t"]).await;
 }

@@ -5,7 +5,7 @@ use roost_engine::Caller;
 use roost_hrana::Endpoint;
 use serde_json::{Value, json};
 
-use crate::harness::{Entity, name, outcome};
+use crate::harness::{TestDatabase, name, outcome};
 
 fn integer(value: i64) -> Value {
     json!({"type": "integer", "value": value.to_string()})
@@ -23,14 +23,15 @@ async fn every_kind_of_value_comes_back_as_it_was_sent() {
         {"type": "blob", "base64": ""},
     ]);
     let stmt = json!({"sql": "SELECT ?, ?, ?, ?, ?, ?, ?", "args": args});
-    let results = Entity::new().client().send(&[json!({"type": "execute", "stmt": stmt})]).await;
+    let results =
+        TestDatabase::new().client().send(&[json!({"type": "execute", "stmt": stmt})]).await;
     assert_eq!(results[0]["response"]["result"]["rows"], json!([args]));
 }
 
 #[tokio::test(start_paused = true)]
 async fn infinity_is_a_number_and_broken_text_is_mended() {
     let sql = ["SELECT 9e999, -9e999, CAST(x'61ff' AS TEXT)"];
-    let reply = Entity::new().client().attempt(&sql, 0).await.unwrap().reply;
+    let reply = TestDatabase::new().client().attempt(&sql, 0).await.unwrap().reply;
     let reply = str::from_utf8(&reply).unwrap();
     for expected in [r#""value":1e999}"#, r#""value":-1e999}"#, "\"value\":\"a\u{fffd}\""] {
         assert!(reply.contains(expected), "{reply}");
@@ -39,7 +40,7 @@ async fn infinity_is_a_number_and_broken_text_is_mended() {
 
 #[tokio::test(start_paused = true)]
 async fn arguments_must_match_parameters() {
-    let mut client = Entity::new().client();
+    let mut client = TestDatabase::new().client();
     let named = |name: &str, value| json!({"name": name, "value": integer(value)});
     for (sql, args, named_args, expected) in [
         ("SELECT :a, @b, $c", vec![], vec![named("c", 3), named(":a", 1), named("b", 2)], "1,2,3"),
@@ -76,7 +77,7 @@ fn conflict() -> Value {
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_lists_a_result_and_an_error_for_each_step() {
-    let mut client = Entity::with_table().await.client();
+    let mut client = TestDatabase::with_table().await.client();
     let results = client.send(&[json!({"type": "batch", "batch": batch()})]).await;
     let cols = json!([{"name": "x", "decltype": null}]);
     let result = json!({
@@ -91,9 +92,9 @@ async fn a_batch_lists_a_result_and_an_error_for_each_step() {
     assert_eq!(results, [json!({"type": "ok", "response": {"type": "batch", "result": result}})]);
 }
 
-async fn cursor(entity: &Entity, batch: Value) -> Vec<Value> {
-    let request = entity.parse(Endpoint::Cursor, &json!({"baton": null, "batch": batch}));
-    let reply = entity.publish(entity.db.execute(&request, 100).await.unwrap());
+async fn cursor(db: &TestDatabase, batch: Value) -> Vec<Value> {
+    let request = db.parse(Endpoint::Cursor, &json!({"baton": null, "batch": batch}));
+    let reply = db.publish(db.opened.execute(&request, 100).await.unwrap());
     let lines = str::from_utf8(&reply).unwrap().lines();
     let mut entries =
         Vec::from_iter(lines.map(|line| serde_json::from_str::<Value>(line).unwrap()));
@@ -105,7 +106,7 @@ async fn cursor(entity: &Entity, batch: Value) -> Vec<Value> {
 async fn a_cursor_has_one_entry_on_each_line() {
     let cols = json!([{"name": "x", "decltype": null}]);
     assert_eq!(
-        cursor(&*Entity::with_table().await, batch()).await,
+        cursor(&*TestDatabase::with_table().await, batch()).await,
         [
             json!({"type": "step_begin", "step": 0, "cols": cols}),
             json!({"type": "row", "row": [integer(2)]}),
@@ -119,17 +120,17 @@ async fn a_cursor_has_one_entry_on_each_line() {
 
 #[tokio::test(start_paused = true)]
 async fn a_write_that_fails_at_its_commit_shows_no_row() {
-    let entity = Entity::with_table().await;
+    let db = TestDatabase::with_table().await;
     let child = "CREATE TABLE child(x REFERENCES t(x) DEFERRABLE INITIALLY DEFERRED)";
-    entity.client().all_ok(&[child]).await;
+    db.client().all_ok(&[child]).await;
     let batch = json!({"steps": [{"stmt": {"sql": "INSERT INTO child VALUES (9) RETURNING x"}}]});
-    let entries = cursor(&entity, batch).await;
+    let entries = cursor(&db, batch).await;
     assert_eq!(Vec::from_iter(entries.iter().map(|entry| &entry["type"])), ["step_error"]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_sequence_stops_at_its_first_error_and_describe_runs_nothing() {
-    let mut client = Entity::new().client();
+    let mut client = TestDatabase::new().client();
     let script = "CREATE TABLE t(x TEXT); PRAGMA journal_mode = WAL;; INSERT INTO t VALUES ('a;b'); \
         SELECT nothing_here; INSERT INTO t VALUES ('c')";
     let describe =
@@ -150,7 +151,7 @@ async fn a_sequence_stops_at_its_first_error_and_describe_runs_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn malformed_requests_are_refused() {
-    let entity = Entity::new();
+    let db = TestDatabase::new();
     let with_request = |request: &str| format!(r#"{{"requests":[{request}]}}"#);
     let with_arg = |arg: &str| {
         with_request(&format!(r#"{{"type":"execute","stmt":{{"sql":"","args":[{arg}]}}}}"#))
@@ -167,12 +168,8 @@ async fn malformed_requests_are_refused() {
         with_arg(r#"{"type":"text"}"#),
         with_arg(r#"{"type":"blob","base64":"!"}"#),
     ] {
-        let parsed = entity.engine.parse(
-            &name(),
-            Caller::ANY_WRITER,
-            Endpoint::PipelineV3,
-            &Bytes::from(body),
-        );
+        let parsed =
+            db.engine.parse(&name(), Caller::ANY_WRITER, Endpoint::PipelineV3, &Bytes::from(body));
         assert_eq!(parsed.unwrap_err().code, "BAD_REQUEST");
     }
 }

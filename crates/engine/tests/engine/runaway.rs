@@ -11,7 +11,7 @@ use roost_engine::Limits;
 use roost_oracle::loops::{self, QUERIES, SETUP, STOCK_DIGEST};
 use serde_json::json;
 
-use crate::harness::{Client, Entity, outcome, runs_aside};
+use crate::harness::{Client, TestDatabase, offloaded_runs, outcome};
 
 /// 250 calls of the progress handler.
 const SHORT: Duration = Duration::from_micros(500);
@@ -27,7 +27,7 @@ fn list(count: usize, separator: &str, item: impl Fn(usize) -> String) -> String
 
 /// A client with `statement_time`, of a database that was prepared at leisure.
 async fn hurried(prepare: &[&str], statement_time: Duration) -> Client {
-    let prepared = Entity::new();
+    let prepared = TestDatabase::new();
     prepared.client().all_ok(prepare).await;
     prepared.fail_over_to(Limits { statement_time, ..Limits::default() }).client()
 }
@@ -170,7 +170,7 @@ async fn the_compiler_is_stopped() {
 
 #[tokio::test(start_paused = true)]
 async fn quick_sql_stays_on_its_thread_whatever_words_it_has() {
-    let mut client = Entity::new().client();
+    let mut client = TestDatabase::new().client();
     client
         .all_ok(&[
             "CREATE TABLE players(rank, name CHECK (trim(name) != ''))",
@@ -178,14 +178,14 @@ async fn quick_sql_stays_on_its_thread_whatever_words_it_has() {
             "SELECT rank FROM players WHERE name LIKE '%match'",
         ])
         .await;
-    assert_eq!(runs_aside(), 0);
+    assert_eq!(offloaded_runs(), 0);
     client.all_ok(&["SELECT length(randomblob(100000) || '')"]).await;
-    assert_ne!(runs_aside(), 0);
+    assert_ne!(offloaded_runs(), 0);
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_patched_loops_give_stock_sqlites_results_and_plans() {
-    let mut client = Entity::new().client();
+    let mut client = TestDatabase::new().client();
     client.all_ok(SETUP).await;
     assert_eq!(loops::digest(&client.all(QUERIES).await), STOCK_DIGEST);
     let plan = client.sql("EXPLAIN QUERY PLAN SELECT word FROM words WHERE word LIKE 'ab%'").await;
@@ -195,19 +195,18 @@ async fn the_patched_loops_give_stock_sqlites_results_and_plans() {
 /// The padding moves the moment at which its time runs out through the query.
 #[tokio::test(start_paused = true)]
 async fn a_query_that_is_cut_short_anywhere_never_gives_a_wrong_answer() {
-    let mut at_leisure = Entity::new().client();
+    let mut at_leisure = TestDatabase::new().client();
     at_leisure.all_ok(SETUP).await;
     let expected = at_leisure.all(QUERIES).await;
     let (mut stopped, mut finished) = (0, 0);
     for ticks in [2, 3, 5, 9, 17, 65] {
         let statement_time = Duration::from_micros(2 * ticks);
         let limits = Limits { statement_time, ..Limits::default() };
-        let mut client = at_leisure.entity.fail_over_to(limits).client();
+        let mut client = at_leisure.db.fail_over_to(limits).client();
         for padding in (0..64_000).step_by(1500) {
             let padding = format!("SELECT length(printf('%.*c', {padding}, 'a'))");
             for (query, expected) in QUERIES.iter().zip(&expected) {
-                let Ok(executed) =
-                    client.attempt(&[&padding, query], client.entity.new_key()).await
+                let Ok(executed) = client.attempt(&[&padding, query], client.db.new_key()).await
                 else {
                     continue;
                 };
@@ -236,11 +235,11 @@ async fn a_loop_that_burns_no_fuel_leaves_the_shared_thread_even_on_a_warm_conne
     let [create, insert] = many_prefixes();
     let mut client = hurried(&[&create], Duration::from_millis(20)).await;
     client.all_ok(&["SELECT * FROM f"]).await;
-    let before = runs_aside();
+    let before = offloaded_runs();
     let statements = [insert.as_str()];
-    let mut slow = pin!(client.attempt(&statements, client.entity.new_key()));
+    let mut slow = pin!(client.attempt(&statements, client.db.new_key()));
     let mut pauses = 0;
-    while runs_aside() == before {
+    while offloaded_runs() == before {
         assert!(poll!(&mut slow).is_pending());
         pauses += 1;
     }
@@ -249,7 +248,7 @@ async fn a_loop_that_burns_no_fuel_leaves_the_shared_thread_even_on_a_warm_conne
 
 /// To the client, `attack` must look like any other statement that has run out of time.
 async fn assert_abandoned(prepare: &[&str], attack: &str) {
-    let prepared = Entity::new();
+    let prepared = TestDatabase::new();
     prepared.client().all_ok(&[&["CREATE TABLE t(x)"], prepare].concat()).await;
     let limits = Limits { statement_time: 20 * SHORT, time_to_stop: SHORT, ..Limits::default() };
     let mut client = prepared.fail_over_to(limits).client();
@@ -272,7 +271,7 @@ async fn assert_abandoned(prepare: &[&str], attack: &str) {
     // TEMP objects go with the connection, and the client must not reach `main.t` unawares.
     client.all_ok(&["CREATE TEMP TABLE t(x)"]).await;
     assert_eq!(client.sql(attack).await, "STREAM_EXPIRED");
-    assert_eq!(client.entity.fail_over().client().sql(count).await, "4");
+    assert_eq!(client.db.fail_over().client().sql(count).await, "4");
 }
 
 #[tokio::test(start_paused = true)]
@@ -299,7 +298,7 @@ async fn a_write_under_many_savepoints_is_stopped() {
 /// The limit moves the moment of the jump through the statement.
 #[tokio::test(start_paused = true)]
 async fn a_write_that_is_stopped_or_abandoned_anywhere_is_applied_whole_or_not_at_all() {
-    let mut at_leisure = Entity::new().client();
+    let mut at_leisure = TestDatabase::new().client();
     let tables = [
         "CREATE VIRTUAL TABLE new USING fts5(body, prefix='1 2 3')",
         "CREATE VIRTUAL TABLE old USING fts4(body, prefix='1,2,3')",
@@ -310,27 +309,27 @@ async fn a_write_that_is_stopped_or_abandoned_anywhere_is_applied_whole_or_not_a
     at_leisure.all_ok(&tables).await;
     let insert = format!("INSERT INTO both_ VALUES ('{}')", list(1000, " ", |n| format!("w{n}")));
     let (mut applied, mut stopped) = (0, 0);
-    let mut entity = at_leisure.entity;
+    let mut db = at_leisure.db;
     for ticks in (4..).step_by(3) {
         let statement_time = Duration::from_micros(2 * ticks);
         let time_to_stop = Duration::from_micros(ticks % 2 * 1000);
-        entity = entity.fail_over_to(Limits { statement_time, time_to_stop, ..Limits::default() });
-        let mut client = entity.client();
+        db = db.fail_over_to(Limits { statement_time, time_to_stop, ..Limits::default() });
+        let mut client = db.client();
         // The shortest limits leave no time to open the database.
-        if let Ok(executed) = client.attempt(&[&insert], entity.new_key()).await {
+        if let Ok(executed) = client.attempt(&[&insert], db.new_key()).await {
             match outcome(&client.accept(executed)[0]).as_str() {
                 "SQLITE_INTERRUPT" => stopped += 1,
                 _ => applied += 1,
             }
         }
-        entity = entity.fail_over_to(Limits::default());
+        db = db.fail_over_to(Limits::default());
         let checks = [
             "SELECT count(*) FROM new('w999')",
             "SELECT count(*) FROM old WHERE old MATCH 'w999'",
             "PRAGMA integrity_check",
         ];
         let count = applied.to_string();
-        assert_eq!(entity.client().all(&checks).await, [&count, &count, "ok"]);
+        assert_eq!(db.client().all(&checks).await, [&count, &count, "ok"]);
         if applied == 3 {
             break;
         }

@@ -3,11 +3,11 @@
 use roost_engine::Limits;
 use serde_json::json;
 
-use crate::harness::Entity;
+use crate::harness::TestDatabase;
 
 #[tokio::test(start_paused = true)]
 async fn files_and_unsafe_pragmas_are_out_of_reach() {
-    let mut client = Entity::with_table().await.client();
+    let mut client = TestDatabase::with_table().await.client();
     for sql in [
         "ATTACH '/tmp/other' AS other",
         "ATTACH '' AS other",
@@ -35,15 +35,15 @@ async fn sql_cannot_learn_an_address_in_the_process() {
     let args = [json!({"type": "text", "value": "simple"})];
     let statement = json!({"sql": "SELECT FTS3_Tokenizer(?)", "args": args});
     let request = json!({"type": "execute", "stmt": statement});
-    let results = Entity::new().client().send(&[request]).await;
+    let results = TestDatabase::new().client().send(&[request]).await;
     assert_eq!(results[0]["type"], "error", "{}", results[0]);
-    let program = Entity::new().client().sql("EXPLAIN SELECT * FROM json_each('[]')").await;
+    let program = TestDatabase::new().client().sql("EXPLAIN SELECT * FROM json_each('[]')").await;
     assert!(program.contains(",vtab,"), "{program}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn pragmas_of_habit_succeed_and_do_nothing() {
-    let mut client = Entity::with_table().await.client();
+    let mut client = TestDatabase::with_table().await.client();
     assert_eq!(client.sql("PRAGMA journal_mode=WAL").await, "wal");
     client
         .all_ok(&[
@@ -57,14 +57,14 @@ async fn pragmas_of_habit_succeed_and_do_nothing() {
         ])
         .await;
     assert_eq!(client.sql("PRAGMA read_uncommitted").await, "0");
-    assert_eq!(client.entity.db.txid().0, 1);
+    assert_eq!(client.db.opened.txid().0, 1);
     client.all_ok(&["BEGIN", "DELETE FROM t", "ROLLBACK"]).await;
     assert_eq!(client.sql("SELECT x FROM t").await, "1");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_pooled_connection_keeps_nothing_of_its_last_stream() {
-    let entity = Entity::with_table().await;
+    let db = TestDatabase::with_table().await;
     let probe = "SELECT last_insert_rowid(), changes(), total_changes(), 'a' LIKE 'A', \
         (SELECT count(*) FROM sqlite_temp_schema), * FROM pragma_foreign_keys, \
         pragma_recursive_triggers, pragma_query_only, pragma_defer_foreign_keys";
@@ -82,18 +82,18 @@ async fn a_pooled_connection_keeps_nothing_of_its_last_stream() {
         execute("CREATE TRIGGER temp.g AFTER INSERT ON t BEGIN SELECT 1; END"),
         execute("CREATE VIRTUAL TABLE temp.f USING fts5(a)"),
     ] {
-        let results = entity.client().send(&[request.clone(), json!({"type": "close"})]).await;
+        let results = db.client().send(&[request.clone(), json!({"type": "close"})]).await;
         assert_eq!(results[0]["type"], "ok", "{request}");
-        assert_eq!(entity.client().sql(probe).await, "0,0,0,1,0,1,0,0,0", "{request}");
+        assert_eq!(db.client().sql(probe).await, "0,0,0,1,0,1,0,0,0", "{request}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn no_connection_answers_from_an_old_schema() {
-    let entity = Entity::with_table().await;
-    let mut early = entity.client();
+    let db = TestDatabase::with_table().await;
+    let mut early = db.client();
     early.all_ok(&["BEGIN", "SELECT * FROM t"]).await;
-    entity.client().all_ok(&["ALTER TABLE t ADD y"]).await;
+    db.client().all_ok(&["ALTER TABLE t ADD y"]).await;
     early.all_ok(&["COMMIT"]).await;
 
     let results = early.send(&[json!({"type": "describe", "sql": "SELECT * FROM t"})]).await;
@@ -103,14 +103,14 @@ async fn no_connection_answers_from_an_old_schema() {
 #[tokio::test(start_paused = true)]
 async fn time_and_chance_come_from_the_environment() {
     let sql = "SELECT datetime('now'), random(), hex(randomblob(40)), random() = random()";
-    let first = Entity::new().client().sql(sql).await;
+    let first = TestDatabase::new().client().sql(sql).await;
     assert!(first.starts_with("2001-09-09 01:46:40,") && first.ends_with(",0"), "{first}");
-    assert_eq!(Entity::new().client().sql(sql).await, first);
+    assert_eq!(TestDatabase::new().client().sql(sql).await, first);
 }
 
 #[tokio::test(start_paused = true)]
 async fn search_and_math_are_built_in() {
-    let mut client = Entity::new().client();
+    let mut client = TestDatabase::new().client();
     client
         .all_ok(&["CREATE VIRTUAL TABLE f USING fts5(a)", "INSERT INTO f VALUES ('a hen')"])
         .await;
@@ -119,10 +119,10 @@ async fn search_and_math_are_built_in() {
 
 #[tokio::test(start_paused = true)]
 async fn vectors_can_be_searched_after_a_failover_and_read_no_file() {
-    let entity = Entity::with_limits(Limits { allows_vectors: true, ..Limits::default() });
+    let db = TestDatabase::with_limits(Limits { allows_vectors: true, ..Limits::default() });
     let fill = "INSERT INTO v(rowid, a) VALUES (1, '[0, 0]'), (2, '[3, 4]'), (3, '[9, 9]')";
-    entity.client().all_ok(&["CREATE VIRTUAL TABLE v USING vec0(a float[2])", fill]).await;
-    let mut client = entity.fail_over().client();
+    db.client().all_ok(&["CREATE VIRTUAL TABLE v USING vec0(a float[2])", fill]).await;
+    let mut client = db.fail_over().client();
     assert_eq!(
         client.sql("SELECT rowid, distance FROM v WHERE a MATCH '[3, 3]' AND k = 1").await,
         "2,1.0"

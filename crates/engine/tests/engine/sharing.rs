@@ -4,21 +4,21 @@ use std::sync::Arc;
 
 use serde_json::json;
 
-use crate::harness::{Entity, describe, execute, outcome};
+use crate::harness::{TestDatabase, describe, execute, outcome};
 
-/// Two entities on one node. They differ only in `$`, so even SQLite's change counters agree.
-async fn twins(setup: &[&str]) -> [Arc<Entity>; 2] {
-    let first = Entity::new();
+/// Two databases on one node. They differ only in `$`, so even SQLite's change counters agree.
+async fn twins(setup: &[&str]) -> [Arc<TestDatabase>; 2] {
+    let first = TestDatabase::new();
     let twins = [first.neighbour("twin"), first];
-    for (entity, letter) in twins.iter().zip(["a", "b"]) {
+    for (db, letter) in twins.iter().zip(["a", "b"]) {
         for sql in setup {
-            entity.client().all_ok(&[&sql.replace('$', letter)]).await;
+            db.client().all_ok(&[&sql.replace('$', letter)]).await;
         }
     }
     twins
 }
 
-async fn answers(twins: &[Arc<Entity>; 2], sql: &str) -> [String; 2] {
+async fn answers(twins: &[Arc<TestDatabase>; 2], sql: &str) -> [String; 2] {
     [twins[0].client().sql(sql).await, twins[1].client().sql(sql).await]
 }
 
@@ -29,7 +29,7 @@ async fn twins_each_read_and_write_their_own_rows() {
         answers(&twins, "UPDATE t SET x = x || substr(x, 1, 1)").await;
     }
     assert_eq!(answers(&twins, "SELECT x FROM t").await, ["aaaa", "bbbb"]);
-    let twins = twins.map(|entity| entity.fail_over());
+    let twins = twins.map(|db| db.fail_over());
     assert_eq!(answers(&twins, "SELECT x FROM t").await, ["aaaa", "bbbb"]);
     assert_eq!(answers(&twins, "PRAGMA integrity_check").await, ["ok", "ok"]);
 }
@@ -43,7 +43,7 @@ async fn schemas_that_differ_by_a_letter_are_kept_apart() {
 }
 
 #[tokio::test]
-async fn a_change_of_schema_stays_with_its_entity() {
+async fn a_change_of_schema_stays_with_its_database() {
     let twins = twins(&["CREATE TABLE t(x)", "INSERT INTO t VALUES ('$')"]).await;
     assert_eq!(answers(&twins, "SELECT * FROM t").await, ["a", "b"]);
     twins[0].client().all_ok(&["ALTER TABLE t ADD y DEFAULT 1", "SELECT * FROM t"]).await;
@@ -84,7 +84,7 @@ async fn a_compiled_statement_runs_only_with_the_arguments_of_its_request() {
 }
 
 #[tokio::test]
-async fn a_virtual_table_answers_from_its_own_entity() {
+async fn a_virtual_table_answers_from_its_own_database() {
     let setup = ["CREATE VIRTUAL TABLE f USING fts5(x)", "INSERT INTO f VALUES ('$')"];
     let twins = twins(&setup).await;
     twins[1].client().all_ok(&["INSERT INTO f VALUES ('b')"]).await;
@@ -94,7 +94,7 @@ async fn a_virtual_table_answers_from_its_own_entity() {
 }
 
 #[tokio::test]
-async fn data_version_moves_only_when_another_stream_changes_the_same_entity() {
+async fn data_version_moves_only_when_another_stream_changes_the_same_database() {
     let [ours, twin] = twins(&["CREATE TABLE t(x)"]).await;
     let mut stream = ours.client();
     let first = stream.sql("PRAGMA data_version").await;
@@ -102,10 +102,10 @@ async fn data_version_moves_only_when_another_stream_changes_the_same_entity() {
     ours.client().all_ok(&["DELETE FROM t WHERE 0", "BEGIN", "DROP TABLE t", "ROLLBACK"]).await;
     stream.all_ok(&["INSERT INTO t VALUES (1)", "VACUUM"]).await;
     assert_eq!(stream.sql("PRAGMA main.data_version").await, first);
-    stream.entity = ours.fail_over();
+    stream.db = ours.fail_over();
     assert_eq!(stream.all(&["BEGIN", "PRAGMA data_version"]).await[1], first);
 
-    stream.entity.client().all_ok(&["INSERT INTO t VALUES (2)"]).await;
+    stream.db.client().all_ok(&["INSERT INTO t VALUES (2)"]).await;
     assert_eq!(stream.sql("PRAGMA data_version").await, first, "a snapshot stays as it is");
     assert_ne!(stream.all(&["COMMIT", "PRAGMA data_version"]).await[1], first);
     assert_eq!(stream.sql("SELECT * FROM pragma_data_version").await, "SQLITE_AUTH");
@@ -113,14 +113,14 @@ async fn data_version_moves_only_when_another_stream_changes_the_same_entity() {
 
 #[tokio::test]
 async fn data_version_stays_through_a_streams_own_first_write() {
-    for entity in &twins(&[]).await {
+    for db in &twins(&[]).await {
         let sql = ["PRAGMA data_version", "PRAGMA user_version = 1", "PRAGMA data_version"];
-        assert_eq!(entity.client().all(&sql).await, ["0", "", "0"]);
+        assert_eq!(db.client().all(&sql).await, ["0", "", "0"]);
     }
 }
 
 #[tokio::test]
-async fn a_statement_that_was_compiled_without_its_checks_is_not_run_for_another_entity() {
+async fn a_statement_that_was_compiled_without_its_checks_is_not_run_for_another_database() {
     let twins = twins(&["CREATE TABLE t(x CHECK (x > 0))"]).await;
     answers(&twins, "SELECT * FROM t").await;
     let insert = "INSERT INTO t VALUES (0)";
@@ -141,16 +141,16 @@ async fn the_header_of_the_temp_database_belongs_to_its_stream() {
 
 #[tokio::test]
 async fn a_reader_cannot_switch_off_a_writers_checks_however_it_spells_the_pragma() {
-    let entity = Entity::new();
-    entity.client().all_ok(&["CREATE TABLE t(x CHECK (x > 0))"]).await;
+    let db = TestDatabase::new();
+    db.client().all_ok(&["CREATE TABLE t(x CHECK (x > 0))"]).await;
     let insert = "INSERT INTO t VALUES (0)";
     for space in ["", " \x0b", "\u{feff}", ";/**/\x0c"] {
         let ignore_checks =
             |on| describe(&format!("{space}PRAGMA ignore_check_constraints = {on}"));
         let automatic_index = execute("PRAGMA automatic_index = ON");
         let requests = [automatic_index, ignore_checks(1), execute(insert), ignore_checks(0)];
-        entity.reader().send(&requests).await;
-        assert_eq!(entity.client().sql(insert).await, "SQLITE_CONSTRAINT", "{space:?}");
+        db.reader().send(&requests).await;
+        assert_eq!(db.client().sql(insert).await, "SQLITE_CONSTRAINT", "{space:?}");
     }
 }
 
@@ -165,17 +165,17 @@ async fn a_migration_that_fails_leaves_nothing_of_its_column() {
 
 #[tokio::test]
 async fn a_readers_setting_does_not_change_what_a_writer_may_index() {
-    let entity = Entity::with_table().await;
-    let mut reader = entity.reader();
+    let db = TestDatabase::with_table().await;
+    let mut reader = db.reader();
     reader.all_ok(&["PRAGMA case_sensitive_like = ON"]).await;
     assert_eq!(reader.sql("SELECT 'a' LIKE 'A'").await, "0");
-    entity.client().all_ok(&["CREATE INDEX some ON t(x) WHERE x LIKE 'a%'"]).await;
+    db.client().all_ok(&["CREATE INDEX some ON t(x) WHERE x LIKE 'a%'"]).await;
 }
 
 #[tokio::test]
 async fn only_a_connection_that_has_seen_plain_reads_and_writes_is_used_again() {
-    let entity = Entity::with_table().await;
-    entity.client().all_ok(&["CREATE VIRTUAL TABLE f USING fts5(x)"]).await;
+    let db = TestDatabase::with_table().await;
+    db.client().all_ok(&["CREATE VIRTUAL TABLE f USING fts5(x)"]).await;
     for (sql, is_plain) in [
         ("INSERT INTO t SELECT value FROM json_each('[1]')", true),
         ("INSERT INTO f VALUES ('a')", true),
@@ -189,8 +189,8 @@ async fn only_a_connection_that_has_seen_plain_reads_and_writes_is_used_again() 
         ("SELECT zeroblob(1 << 30)", false),
     ] {
         // A pragma that is read as a table joins the list of modules, which marks the connection.
-        entity.client().all(&["SELECT * FROM pragma_collation_list", sql]).await;
-        let modules = entity.client().sql("PRAGMA module_list").await;
+        db.client().all(&["SELECT * FROM pragma_collation_list", sql]).await;
+        let modules = db.client().sql("PRAGMA module_list").await;
         assert_eq!(modules.contains("pragma_collation_list"), is_plain, "{sql}");
     }
 }

@@ -10,31 +10,31 @@ use roost_format::TxId;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use crate::harness::{Access, Entity, FETCH_TIME, execute};
+use crate::harness::{Access, FETCH_TIME, TestDatabase, execute};
 
 #[tokio::test(start_paused = true)]
 async fn all_that_a_request_commits_is_one_transaction_and_private_until_published() {
-    let entity = Entity::with_table().await;
-    let mut writer = entity.client();
+    let db = TestDatabase::with_table().await;
+    let mut writer = db.client();
     let sql = ["INSERT INTO t VALUES (2)", "INSERT INTO t VALUES (3)", "SELECT sum(x) FROM t"];
     let executed = writer.attempt(&sql, 100).await.unwrap();
-    assert_eq!(entity.client().sql("SELECT sum(x) FROM t").await, "1");
+    assert_eq!(db.client().sql("SELECT sum(x) FROM t").await, "1");
 
     assert_eq!(crate::harness::outcome(&writer.accept(executed)[2]), "6");
-    assert_eq!(entity.db.txid(), TxId(2));
-    assert_eq!(entity.client().sql("SELECT sum(x) FROM t").await, "6");
+    assert_eq!(db.opened.txid(), TxId(2));
+    assert_eq!(db.client().sql("SELECT sum(x) FROM t").await, "6");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_dropped_write_leaves_nothing_even_in_a_cache() {
-    let entity = Entity::with_table().await;
-    let mut bystander = entity.client();
+    let db = TestDatabase::with_table().await;
+    let mut bystander = db.client();
     bystander.all_ok(&["BEGIN"]).await;
-    drop(entity.client().attempt(&["UPDATE t SET x = 2"], 100).await.unwrap());
+    drop(db.client().attempt(&["UPDATE t SET x = 2"], 100).await.unwrap());
     // This gives the file the change counter that the dropped write had given it.
     bystander.all_ok(&["UPDATE t SET x = x + 10", "COMMIT"]).await;
 
-    let mut readers = [entity.client(), entity.client()];
+    let mut readers = [db.client(), db.client()];
     for reader in &mut readers {
         assert_eq!(reader.all(&["BEGIN", "SELECT x FROM t"]).await, ["", "11"]);
     }
@@ -42,13 +42,13 @@ async fn a_dropped_write_leaves_nothing_even_in_a_cache() {
 
 #[tokio::test(start_paused = true)]
 async fn a_reader_keeps_its_snapshot_and_cannot_write_from_it() {
-    let entity = Entity::with_table().await;
-    let (mut reader, mut writer) = (entity.client(), entity.client());
+    let db = TestDatabase::with_table().await;
+    let (mut reader, mut writer) = (db.client(), db.client());
     reader.all_ok(&["BEGIN", "SELECT x FROM t"]).await;
     writer.all_ok(&["BEGIN", "UPDATE t SET x = 2"]).await;
-    assert_eq!(entity.client().sql("SELECT x FROM t").await, "1");
+    assert_eq!(db.client().sql("SELECT x FROM t").await, "1");
     writer.all_ok(&["COMMIT", "VACUUM"]).await;
-    entity.checkpoint();
+    db.checkpoint();
 
     assert_eq!(reader.sql("SELECT x FROM t").await, "1");
     assert_eq!(reader.sql("UPDATE t SET x = 3").await, "SQLITE_BUSY_SNAPSHOT");
@@ -58,20 +58,20 @@ async fn a_reader_keeps_its_snapshot_and_cannot_write_from_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_write_that_changed_nothing_makes_no_snapshot_stale() {
-    let entity = Entity::with_table().await;
-    let mut client = entity.client();
+    let db = TestDatabase::with_table().await;
+    let mut client = db.client();
     client.all_ok(&["BEGIN", "SELECT x FROM t"]).await;
-    assert_eq!(entity.client().sql("INSERT INTO t VALUES (1)").await, "SQLITE_CONSTRAINT");
+    assert_eq!(db.client().sql("INSERT INTO t VALUES (1)").await, "SQLITE_CONSTRAINT");
     client.all_ok(&["UPDATE t SET x = 2", "COMMIT"]).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn writers_take_their_turns_in_order() {
-    let entity = Entity::with_table().await;
-    let mut holder = entity.client();
+    let db = TestDatabase::with_table().await;
+    let mut holder = db.client();
     holder.all_ok(&["BEGIN IMMEDIATE"]).await;
     let waiters = join_all((2..=5).map(|digit| {
-        let mut client = entity.client();
+        let mut client = db.client();
         async move { client.all_ok(&[&format!("UPDATE t SET x = x * 10 + {digit}")]).await }
     }));
     tokio::join!(biased; waiters, async {
@@ -83,8 +83,8 @@ async fn writers_take_their_turns_in_order() {
 
 #[tokio::test(start_paused = true)]
 async fn a_transaction_within_one_request_is_run_again_if_overtaken() {
-    let entity = Entity::with_table().await;
-    let (mut holder, mut client) = (entity.client(), entity.client());
+    let db = TestDatabase::with_table().await;
+    let (mut holder, mut client) = (db.client(), db.client());
     holder.all_ok(&["BEGIN", "UPDATE t SET x = 5"]).await;
     let (outcomes, ()) = tokio::join!(biased;
         client.all(&["BEGIN", "SELECT x FROM t", "UPDATE t SET x = x + 1 RETURNING x", "COMMIT"]),
@@ -95,8 +95,8 @@ async fn a_transaction_within_one_request_is_run_again_if_overtaken() {
 
 #[tokio::test(start_paused = true)]
 async fn a_request_that_ends_in_a_new_transaction_publishes_and_keeps_the_turn() {
-    let entity = Entity::with_table().await;
-    let (mut client, mut other) = (entity.client(), entity.client());
+    let db = TestDatabase::with_table().await;
+    let (mut client, mut other) = (db.client(), db.client());
     client.all_ok(&["INSERT INTO t VALUES (2)", "BEGIN", "INSERT INTO t VALUES (4)"]).await;
     assert_eq!(other.sql("SELECT sum(x) FROM t").await, "3");
 
@@ -108,8 +108,8 @@ async fn a_request_that_ends_in_a_new_transaction_publishes_and_keeps_the_turn()
 
 #[tokio::test(start_paused = true)]
 async fn an_interactive_transaction_has_one_write_and_each_reply_says_what_it_saw() {
-    let entity = Entity::with_table().await;
-    let mut client = entity.client();
+    let db = TestDatabase::with_table().await;
+    let mut client = db.client();
     for (sql, saw, writes) in [
         ("BEGIN IMMEDIATE", None, false),
         ("INSERT INTO t VALUES (2)", Some(1), false),
@@ -122,21 +122,21 @@ async fn an_interactive_transaction_has_one_write_and_each_reply_says_what_it_sa
         ("INSERT INTO", Some(4), false),
         ("SELECT * FROM t", Some(5), false),
     ] {
-        let executed = client.attempt(&[sql], entity.new_key()).await.unwrap();
+        let executed = client.attempt(&[sql], db.new_key()).await.unwrap();
         assert_eq!((executed.saw, executed.write.is_some()), (saw.map(TxId), writes), "{sql}");
         client.accept(executed);
     }
-    let empty = Vec::from_iter(entity.log.lock().unwrap().iter().map(|(_, it)| it.is_empty()));
+    let empty = Vec::from_iter(db.log.lock().unwrap().iter().map(|(_, it)| it.is_empty()));
     assert_eq!(empty, [false, false, true, true, true]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_waiting_writer_evicts_an_idle_holder() {
-    let entity = Entity::with_table().await;
-    let mut holder = entity.client();
+    let db = TestDatabase::with_table().await;
+    let mut holder = db.client();
     holder.all_ok(&["BEGIN", "INSERT INTO t VALUES (2)"]).await;
     let began = Instant::now();
-    entity.client().all_ok(&["INSERT INTO t VALUES (4)"]).await;
+    db.client().all_ok(&["INSERT INTO t VALUES (4)"]).await;
     assert_eq!(began.elapsed(), Limits::default().blocking_transaction_idle);
 
     assert_eq!(holder.all(&["COMMIT", "SELECT sum(x) FROM t"]).await, ["TRANSACTION_LOST", "5"]);
@@ -144,12 +144,12 @@ async fn a_waiting_writer_evicts_an_idle_holder() {
 
 #[tokio::test(start_paused = true)]
 async fn the_wait_for_the_turn_is_bounded() {
-    let entity = Entity::with_table().await;
-    let mut interactive = entity.client();
+    let db = TestDatabase::with_table().await;
+    let mut interactive = db.client();
     interactive.all_ok(&["BEGIN"]).await;
-    let unpublished = entity.client().attempt(&["DELETE FROM t"], 100).await.unwrap();
+    let unpublished = db.client().attempt(&["DELETE FROM t"], 100).await.unwrap();
 
-    let refused = entity.client().attempt(&["INSERT INTO t VALUES (2)"], 101).await;
+    let refused = db.client().attempt(&["INSERT INTO t VALUES (2)"], 101).await;
     assert_eq!(refused.unwrap_err(), ExecuteError::Busy);
     assert_eq!(interactive.sql("INSERT INTO t VALUES (2)").await, "SQLITE_BUSY");
     drop(unpublished);
@@ -158,13 +158,13 @@ async fn the_wait_for_the_turn_is_bounded() {
 
 #[tokio::test(start_paused = true)]
 async fn closing_a_stream_rolls_back_and_passes_the_turn_on() {
-    let entity = Entity::with_table().await;
-    let mut client = entity.client();
+    let db = TestDatabase::with_table().await;
+    let mut client = db.client();
     client.all_ok(&["BEGIN", "DELETE FROM t"]).await;
-    assert!(entity.db.has_open_transactions());
+    assert!(db.opened.has_open_transactions());
     let results = client.send(&[json!({"type": "close"}), execute("SELECT 1")]).await;
     assert_eq!(results[1]["error"]["code"], "STREAM_CLOSED");
-    assert!(client.baton.is_null() && !entity.db.has_open_transactions());
+    assert!(client.baton.is_null() && !db.opened.has_open_transactions());
 
     let began = Instant::now();
     assert_eq!(client.sql("UPDATE t SET x = x + 1 RETURNING x").await, "2");
@@ -173,42 +173,42 @@ async fn closing_a_stream_rolls_back_and_passes_the_turn_on() {
 
 #[tokio::test(start_paused = true)]
 async fn a_query_plan_has_seen_the_statistics_that_it_rests_on() {
-    let entity = Entity::with_table().await;
-    let mut client = entity.client();
+    let db = TestDatabase::with_table().await;
+    let mut client = db.client();
     for sql in ["ANALYZE", "INSERT INTO t VALUES (2)", "ANALYZE"] {
         client.all_ok(&[sql]).await;
     }
-    let plan = client.attempt(&["EXPLAIN QUERY PLAN SELECT * FROM t"], entity.new_key()).await;
-    assert_eq!(plan.unwrap().saw, Some(entity.db.txid()));
+    let plan = client.attempt(&["EXPLAIN QUERY PLAN SELECT * FROM t"], db.new_key()).await;
+    assert_eq!(plan.unwrap().saw, Some(db.opened.txid()));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_closed_database_executes_and_publishes_nothing_but_can_be_cut() {
-    let entity = Entity::with_table().await;
-    let client = entity.client();
+    let db = TestDatabase::with_table().await;
+    let client = db.client();
     let unpublished = client.attempt(&["DELETE FROM t"], 100).await.unwrap();
     let mut waiting = pin!(client.attempt(&["DELETE FROM t"], 101));
     assert!(poll!(&mut waiting).is_pending());
-    entity.db.close();
+    db.opened.close();
 
     assert_eq!(waiting.await.unwrap_err(), ExecuteError::Closed);
     assert_eq!(unpublished.write.unwrap().publish(|_, _| unreachable!()), Err(Closed));
     assert_eq!(client.attempt(&["SELECT 1"], 102).await.unwrap_err(), ExecuteError::Closed);
-    assert_eq!(entity.db.cut().txid, TxId(1));
+    assert_eq!(db.opened.cut().txid, TxId(1));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn transfers_on_many_threads_keep_their_sum() {
-    let entity = Entity::new();
+    let db = TestDatabase::new();
     let rows = "WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 49) \
         INSERT INTO account SELECT i, 0, zeroblob(900) FROM n";
-    entity.client().all_ok(&["CREATE TABLE account(id INTEGER PRIMARY KEY, n, pad)", rows]).await;
-    entity.checkpoint();
+    db.client().all_ok(&["CREATE TABLE account(id INTEGER PRIMARY KEY, n, pad)", rows]).await;
+    db.checkpoint();
     // Fibers then move between threads in the middle of statements.
-    entity.base().set(Access::Yielding);
+    db.base().set(Access::Yielding);
 
     let workers = (0..12).map(|worker| {
-        let mut client = entity.client();
+        let mut client = db.client();
         tokio::spawn(async move {
             for round in 0..200 {
                 let take = format!("UPDATE account SET n = n - 1 WHERE id = {}", round % 49 + 1);
@@ -223,7 +223,7 @@ async fn transfers_on_many_threads_keep_their_sum() {
                 }
                 assert_eq!(client.sql(sum).await, "0");
                 if worker == 0 && round % 10 == 0 {
-                    client.entity.checkpoint();
+                    client.db.checkpoint();
                 }
             }
         })
@@ -231,19 +231,19 @@ async fn transfers_on_many_threads_keep_their_sum() {
     for worker in join_all(workers).await {
         worker.unwrap();
     }
-    let mut heir = entity.fail_over().client();
-    assert_eq!(heir.sql("SELECT n FROM account WHERE id = 0").await, "2400");
-    assert_eq!(heir.sql("PRAGMA integrity_check").await, "ok");
+    let mut successor = db.fail_over().client();
+    assert_eq!(successor.sql("SELECT n FROM account WHERE id = 0").await, "2400");
+    assert_eq!(successor.sql("PRAGMA integrity_check").await, "ok");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_writer_that_waits_for_a_page_holds_up_no_reader() {
-    let entity = Entity::with_table().await;
-    entity.client().all_ok(&["CREATE TABLE cold(x)"]).await;
-    let entity = entity.fail_over();
-    let (mut reader, mut writer) = (entity.client(), entity.client());
+    let db = TestDatabase::with_table().await;
+    db.client().all_ok(&["CREATE TABLE cold(x)"]).await;
+    let db = db.fail_over();
+    let (mut reader, mut writer) = (db.client(), db.client());
     reader.all_ok(&["UPDATE t SET x = 2"]).await;
-    entity.base().set(Access::Slow);
+    db.base().set(Access::Slow);
 
     let began = Instant::now();
     let mut cold = pin!(writer.all_ok(&["INSERT INTO cold VALUES (1)"]));
@@ -256,8 +256,8 @@ async fn a_writer_that_waits_for_a_page_holds_up_no_reader() {
 
 #[tokio::test(start_paused = true)]
 async fn a_read_only_transaction_refuses_writes_until_it_ends() {
-    let entity = Entity::with_table().await;
-    let (mut reader, mut writer) = (entity.client(), entity.client());
+    let db = TestDatabase::with_table().await;
+    let (mut reader, mut writer) = (db.client(), db.client());
     reader.all_ok(&["BEGIN TRANSACTION READONLY"]).await;
     writer.all_ok(&["BEGIN IMMEDIATE"]).await;
     for sql in ["INSERT INTO t VALUES (2)", "DROP TABLE t", "PRAGMA user_version = 1"] {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use roost_node::world::{self, BoxFuture, BucketError, Condition, Lane, Object, Put, Version};
+use roost_node::world::{self, BoxFuture, BucketError, Condition, Object, Put, Runtime, Version};
 use roost_sim::Sim;
 
 const LATENCY: Duration = Duration::from_millis(50);
@@ -46,7 +46,7 @@ fn object(bytes: &Bytes) -> Object {
 impl world::Bucket for Bucket {
     fn download(
         &self,
-        _: Lane,
+        _: Runtime,
         key: &str,
         range: Option<Range<u64>>,
         _: world::Progress,
@@ -54,7 +54,7 @@ impl world::Bucket for Bucket {
         self.answer(|objects| Ok(objects.get(key).map(|whole| object(whole).cut(range))))
     }
 
-    fn put(&self, _: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
+    fn put(&self, _: Runtime, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
         self.answer(|objects| {
             if !when.holds_for(objects.get(key).map(object).as_ref()) {
                 return Put::Lost;
@@ -66,7 +66,7 @@ impl world::Bucket for Bucket {
 
     fn list_page(
         &self,
-        _: Lane,
+        _: Runtime,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
@@ -75,7 +75,7 @@ impl world::Bucket for Bucket {
         self.answer(|objects| Ok(objects.keys().filter(is_listed).take(limit).cloned().collect()))
     }
 
-    fn delete(&self, _: Lane, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {
+    fn delete(&self, _: Runtime, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {
         self.answer(|objects| {
             objects.retain(|key, _| !keys.contains(key));
             Ok(())

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_hrana::Endpoint;
-use roost_node::world::{Lane, World};
+use roost_node::world::{Runtime, World};
 use roost_node::{Caller, Config, Damaged, Failure, Node, Request};
 use roost_sim::world::{Disk, Host};
 use roost_sim::{Logs, Sim};
@@ -64,7 +64,7 @@ impl Rig {
             disk: Arc::new(Disk::new(&self.sim)),
         };
         let config = Config { sleep_after: SLEEP_AFTER, ..Config::new(name, name) };
-        let started = self.sim.call(process, Some(Lane::Requests), Node::start(config, world));
+        let started = self.sim.call(process, Some(Runtime::Requests), Node::start(config, world));
         let node = started.await.expect("nothing kills it")?;
         self.network.listen(name, node.clone());
         Ok(node)

@@ -9,8 +9,8 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use roost_format::bundle::{self, Index, Label};
 use roost_format::{
-    Age, Changes, Damage, EntityRecord, FleetRecord, LayerRef, LogRecord, MAX_CHANGES_BYTES,
-    MAX_REPLY_BYTES, PackedPage, Page, PageNo, ReceiptBlock, Stored, TermRecord, keys,
+    Age, Changes, Damage, DatabaseRecord, FleetRecord, IdempotencyBlock, LayerRef, LogRecord,
+    MAX_CHANGES_BYTES, MAX_REPLY_BYTES, PackedPage, Page, PageNo, Stored, TermRecord, keys,
 };
 use roost_fuzz::bytes::{awkward_number, mutate};
 use roost_fuzz::rig::Objects;
@@ -49,16 +49,16 @@ fn fleet_records() {
 
 #[test]
 fn term_records() {
-    fuzz_record(1, "terms/", |term: TermRecord| drop((term.revised(), term.floor.next())));
+    fuzz_record(1, "terms/", |term: TermRecord| drop((term.revised(), term.watermark.next())));
 }
 
 #[test]
-fn entity_records() {
-    fuzz_record(4, "entities/", |entity: EntityRecord| {
-        assert!(entity.epoch.next() > entity.epoch && entity.txid.next() > entity.txid);
-        assert!(entity.page_count < u32::MAX);
-        entity.pages.iter().for_each(|(_, page)| drop(page.unpack()));
-        entity.receipts.iter().for_each(|block| drop(block.unpack()));
+fn database_records() {
+    fuzz_record(4, "entities/", |database: DatabaseRecord| {
+        assert!(database.epoch.next() > database.epoch && database.txid.next() > database.txid);
+        assert!(database.page_count < u32::MAX);
+        database.pages.iter().for_each(|(_, page)| drop(page.unpack()));
+        database.idempotency_records.iter().for_each(|block| drop(block.unpack()));
     });
 }
 
@@ -107,13 +107,19 @@ fn layers() {
         let objects = objects(dice);
         let (_, layer, key) = any_layer(dice, objects);
         let stored = &objects[&key];
-        let (pages, receipts) = (read_layer(&layer, stored), layer.receipts(stored).unwrap());
+        let (pages, idempotency_records) =
+            (read_layer(&layer, stored), layer.idempotency_records(stored).unwrap());
         let damaged = mutate(dice, stored).into();
         let (forged_layer, forged) = forge::layer(dice, &layer, stored);
         within_memory(MEMORY_BYTES, || {
             assert!(read_layer(&layer, &damaged).iter().all(|page| pages.contains(page)));
-            assert!(layer.receipts(&damaged).ok().is_none_or(|found| found == receipts));
-            drop((read_layer(&forged_layer, &forged), forged_layer.receipts(&forged)));
+            assert!(
+                layer
+                    .idempotency_records(&damaged)
+                    .ok()
+                    .is_none_or(|found| found == idempotency_records)
+            );
+            drop((read_layer(&forged_layer, &forged), forged_layer.idempotency_records(&forged)));
         });
     });
 }
@@ -159,13 +165,15 @@ where
 }
 
 #[test]
-fn compressed_receipts_and_pages() {
+fn compressed_idempotency_records_and_pages() {
     fuzz(4, |dice| {
-        let key = keys::entity(&"small".parse().unwrap());
-        let entity = EntityRecord::decode(&objects(dice)[&key]).unwrap();
-        let block: ReceiptBlock =
-            with_field(&entity.receipts[0], "/packed", |frame| forge_frame(dice, &frame));
-        let page = with_field(&entity.pages[0].1, "", |frame| forge_frame(dice, &frame));
+        let key = keys::database(&"small".parse().unwrap());
+        let database = DatabaseRecord::decode(&objects(dice)[&key]).unwrap();
+        let block: IdempotencyBlock =
+            with_field(&database.idempotency_records[0], "/packed", |frame| {
+                forge_frame(dice, &frame)
+            });
+        let page = with_field(&database.pages[0].1, "", |frame| forge_frame(dice, &frame));
         within_memory(MEMORY_BYTES, || drop((block.unpack(), page.unpack())));
     });
 }
@@ -173,27 +181,30 @@ fn compressed_receipts_and_pages() {
 #[test]
 fn a_frame_that_expands_beyond_what_its_place_holds_is_not_expanded() {
     let bomb = |bytes| zstd::bulk::compress(&vec![0; bytes], 1).unwrap();
-    let block = ReceiptBlock::pack(&[], Age::default());
+    let block = IdempotencyBlock::pack(&[], Age::default());
     let block = with_field(&block, "/packed", |_| bomb(MAX_REPLY_BYTES + (1 << 20)));
     let record = with_body(&commits()[0], &bomb(MAX_CHANGES_BYTES + MAX_REPLY_BYTES + 1000));
     within_memory(1000, || assert!(block.unpack().is_err() && record.commit().is_err()));
 }
 
 #[test]
-fn the_largest_commit_and_the_largest_receipt_can_be_read() {
+fn the_largest_commit_and_the_largest_idempotency_record_can_be_read() {
     let record = &commits()[0];
     let mut commit = record.commit().unwrap();
-    let small = commit.receipt.clone();
-    (commit.age, commit.receipt.request) = (Age(Duration::MAX), u64::MAX);
+    let small = commit.idempotency_record.clone();
+    (commit.age, commit.idempotency_record.request) = (Age(Duration::MAX), u64::MAX);
     commit.changes = vec![0; MAX_CHANGES_BYTES].into();
-    commit.receipt.reply = vec![0; MAX_REPLY_BYTES].into();
+    commit.idempotency_record.reply = vec![0; MAX_REPLY_BYTES].into();
     let largest = LogRecord::new(record.name.clone(), record.epoch, record.txid, &commit);
     assert!(largest.commit().unwrap() == commit);
-    let receipts = [small, commit.receipt];
-    assert!(ReceiptBlock::pack(&receipts, commit.age).unpack().unwrap() == receipts);
+    let idempotency_records = [small, commit.idempotency_record];
+    assert!(
+        IdempotencyBlock::pack(&idempotency_records, commit.age).unpack().unwrap()
+            == idempotency_records
+    );
 }
 
-/// Commits of one entity, from the first after a checkpoint.
+/// Commits of one database, from the first after a checkpoint.
 fn commits() -> Vec<LogRecord> {
     let packs = SPECIMEN.buckets[1].iter().filter(|(key, _)| key.starts_with("packs/"));
     let records = packs.flat_map(|(_, stored)| read_bundle(stored).unwrap().1);

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use roost_fuzz::bytes::mutate;
 use roost_fuzz::{Dice, fuzz, within_memory};
-use roost_host::{Lanes, PeerKey, PeerServer, Port, TcpNetwork};
+use roost_host::{Handles, PeerKey, PeerServer, Port, TcpNetwork};
 use roost_node::world::{CallError, Network};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -81,7 +81,7 @@ fn exchange(dice: &mut Dice, vandal: Vandal) -> (Vec<Bytes>, Vec<Result<Bytes, C
             });
         let wire = TcpListener::bind((host, 0)).await.unwrap();
         let address = wire.local_addr().unwrap().to_string();
-        let network = TcpNetwork::new(host.into(), &Lanes::shared());
+        let network = TcpNetwork::new(host.into(), &Handles::shared());
         network.set_key(SEED);
 
         // The hello and three reads of frames, and on the wire two of the handshake before them.

@@ -118,7 +118,7 @@ fn forge_one(dice: &mut Dice, objects: &mut Objects) {
     let forged = match kind {
         "fleet" => forge::record::<FleetRecord>(dice, &stored),
         "terms/" => forge::record::<TermRecord>(dice, &stored),
-        "entities/" => forge::entity(dice, &stored),
+        "entities/" => forge::database(dice, &stored),
         "log/" => forge::bundle(dice, &stored),
         "packs/" => {
             let forged = forge::bundle(dice, &stored);
@@ -129,7 +129,7 @@ fn forge_one(dice: &mut Dice, objects: &mut Objects) {
             let (mut record, layer, layer_key) = any_layer(dice, objects);
             let (layer, forged) = forge::layer(dice, &layer, &objects[&layer_key]);
             (record.layers[0], key) = (layer, layer_key);
-            objects.insert(keys::entity(&record.name), record.encode());
+            objects.insert(keys::database(&record.name), record.encode());
             forged
         }
     };

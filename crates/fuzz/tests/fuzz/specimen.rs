@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
-use roost_format::{EntityRecord, LayerRef, Stored, keys};
+use roost_format::{DatabaseRecord, LayerRef, Stored, keys};
 use roost_fuzz::Dice;
 use roost_fuzz::rig::{Objects, Rig, rows};
 use serde_json::Value;
@@ -12,7 +12,7 @@ use serde_json::Value;
 /// Small and large, asleep and with commits in the log.
 pub const NAMES: [&str; 4] = ["small", "large", "small-awake", "large-awake"];
 pub const READ: &str = "SELECT id, hex(substr(body, 1, 9)), hex(substr(body, -9)) FROM t";
-/// It has been run once, so a repeat must find its receipt.
+/// It has been run once, so a repeat must find its idempotency record.
 pub const FIRST_WRITE: &str = "INSERT INTO t (body) VALUES (randomblob(20)) RETURNING id";
 
 pub struct Specimen {
@@ -66,9 +66,9 @@ pub fn any<'a>(dice: &mut Dice, objects: &'a Objects, kind: &str) -> (&'a String
 }
 
 /// A layer: the record that names it, its reference there, and its key.
-pub fn any_layer(dice: &mut Dice, objects: &Objects) -> (EntityRecord, LayerRef, String) {
+pub fn any_layer(dice: &mut Dice, objects: &Objects) -> (DatabaseRecord, LayerRef, String) {
     let name = NAMES.iter().filter(|name| name.starts_with("large")).choose(dice).unwrap();
-    let record = EntityRecord::decode(&objects[&keys::entity(&name.parse().unwrap())]).unwrap();
+    let record = DatabaseRecord::decode(&objects[&keys::database(&name.parse().unwrap())]).unwrap();
     let layer = record.layers[0];
     let key = keys::layer(&record.name, layer.id);
     (record, layer, key)

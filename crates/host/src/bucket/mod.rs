@@ -20,7 +20,7 @@ use object_store::{
     GetOptions, GetRange, ObjectMeta, ObjectStore, PutMode, UpdateVersion, collect_bytes,
 };
 use roost_node::world::{
-    BoxFuture, Bucket, BucketError, Condition, Lane, Object, Progress, Put, Version,
+    BoxFuture, Bucket, BucketError, Condition, Object, Progress, Put, Runtime, Version,
 };
 
 use self::location::Cloud;
@@ -29,12 +29,12 @@ use self::outcome::{Request, Verdict};
 pub use self::probation::OnProbation;
 pub use self::probe::{ProbeError, probe};
 use self::vetting::{failure, verdict};
-use crate::Lanes;
+use crate::Handles;
 
-/// The real [`Bucket`]. Each lane has a client, and so connections, of its own.
+/// The real [`Bucket`]. Each runtime has a client, and so connections, of its own.
 pub struct CloudBucket {
     location: Location,
-    lanes: Lanes,
+    handles: Handles,
     log: Arc<dyn ObjectStore>,
     requests: Arc<dyn ObjectStore>,
     background: Arc<dyn ObjectStore>,
@@ -45,17 +45,17 @@ impl CloudBucket {
     pub fn new(
         location: Location,
         endpoint: Option<&str>,
-        lanes: Lanes,
+        handles: Handles,
     ) -> object_store::Result<Self> {
         let [log, requests, background] = client::build(&location, endpoint)?;
-        Ok(Self { location, lanes, log, requests, background })
+        Ok(Self { location, handles, log, requests, background })
     }
 
-    fn store(&self, lane: Lane) -> Arc<dyn ObjectStore> {
-        match lane {
-            Lane::Log => self.log.clone(),
-            Lane::Requests => self.requests.clone(),
-            Lane::Background => self.background.clone(),
+    fn store(&self, runtime: Runtime) -> Arc<dyn ObjectStore> {
+        match runtime {
+            Runtime::Log => self.log.clone(),
+            Runtime::Requests => self.requests.clone(),
+            Runtime::Background => self.background.clone(),
         }
     }
 
@@ -68,13 +68,13 @@ impl CloudBucket {
 impl Bucket for CloudBucket {
     fn download(
         &self,
-        lane: Lane,
+        runtime: Runtime,
         key: &str,
         range: Option<Range<u64>>,
         progress: Progress,
     ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
-        let (store, path, cloud) = (self.store(lane), self.path(key), self.location.cloud);
-        self.lanes.within(lane, async move {
+        let (store, path, cloud) = (self.store(runtime), self.path(key), self.location.cloud);
+        self.handles.within(runtime, async move {
             let Some((meta, bytes)) = read(&*store, &path, range, &progress).await? else {
                 return Ok(None);
             };
@@ -82,8 +82,14 @@ impl Bucket for CloudBucket {
         })
     }
 
-    fn put(&self, lane: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
-        let (store, path, cloud) = (self.store(lane), self.path(key), self.location.cloud);
+    fn put(
+        &self,
+        runtime: Runtime,
+        key: &str,
+        bytes: Bytes,
+        when: Condition,
+    ) -> BoxFuture<'static, Put> {
+        let (store, path, cloud) = (self.store(runtime), self.path(key), self.location.cloud);
         let mode = match when.clone() {
             Condition::Absent => PutMode::Create,
             Condition::Matches(Version(version)) => PutMode::Update(match cloud {
@@ -93,7 +99,7 @@ impl Bucket for CloudBucket {
                 }
             }),
         };
-        self.lanes.within(lane, async move {
+        self.handles.within(runtime, async move {
             match store.put_opts(&path, bytes.into(), mode.into()).await {
                 Ok(put) => {
                     version(cloud, put.e_tag, put.version).map_or_else(Put::Unknown, Put::Won)
@@ -107,15 +113,15 @@ impl Bucket for CloudBucket {
 
     fn list_page(
         &self,
-        lane: Lane,
+        runtime: Runtime,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
     ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
-        let (store, prefix) = (self.store(lane), self.path(prefix));
+        let (store, prefix) = (self.store(runtime), self.path(prefix));
         let after = after.map(|key| self.path(key));
         let fleet_prefix_bytes = self.location.prefix.len();
-        self.lanes.within(lane, async move {
+        self.handles.within(runtime, async move {
             let listing = match &after {
                 Some(after) => store.list_with_offset(Some(&prefix), after),
                 None => store.list(Some(&prefix)),
@@ -144,10 +150,14 @@ impl Bucket for CloudBucket {
         })
     }
 
-    fn delete(&self, lane: Lane, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {
-        let store = self.store(lane);
+    fn delete(
+        &self,
+        runtime: Runtime,
+        keys: Vec<String>,
+    ) -> BoxFuture<'static, Result<(), BucketError>> {
+        let store = self.store(runtime);
         let paths: Vec<_> = keys.iter().map(|key| Ok(self.path(key))).collect();
-        self.lanes.within(lane, async move {
+        self.handles.within(runtime, async move {
             let mut results = store.delete_stream(stream::iter(paths).boxed());
             while let Some(result) = results.next().await {
                 if let Err(error) = result

@@ -1,13 +1,15 @@
 //! A bucket that may be read while its [probe](super::probe) is still running.
 //!
-//! A node that restarts must look at its last log, and then wait out its proofs, before anything can
+//! A node that restarts must look at its last log, and then wait out its read leases, before anything can
 //! be served. This way the probe's round trips are not added to that.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_node::world::{BoxFuture, Bucket, BucketError, Condition, Lane, Object, Progress, Put};
+use roost_node::world::{
+    BoxFuture, Bucket, BucketError, Condition, Object, Progress, Put, Runtime,
+};
 use tokio::sync::SetOnce;
 
 use super::probe::{ProbeError, probe};
@@ -44,29 +46,39 @@ impl OnProbation {
 impl Bucket for OnProbation {
     fn download(
         &self,
-        lane: Lane,
+        runtime: Runtime,
         key: &str,
         range: Option<Range<u64>>,
         progress: Progress,
     ) -> BoxFuture<'static, Result<Option<Object>, BucketError>> {
-        self.bucket.download(lane, key, range, progress)
+        self.bucket.download(runtime, key, range, progress)
     }
 
     fn list_page(
         &self,
-        lane: Lane,
+        runtime: Runtime,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
     ) -> BoxFuture<'static, Result<Vec<String>, BucketError>> {
-        self.bucket.list_page(lane, prefix, after, limit)
+        self.bucket.list_page(runtime, prefix, after, limit)
     }
 
-    fn put(&self, lane: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
-        self.once_passed(self.bucket.put(lane, key, bytes, when))
+    fn put(
+        &self,
+        runtime: Runtime,
+        key: &str,
+        bytes: Bytes,
+        when: Condition,
+    ) -> BoxFuture<'static, Put> {
+        self.once_passed(self.bucket.put(runtime, key, bytes, when))
     }
 
-    fn delete(&self, lane: Lane, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {
-        self.once_passed(self.bucket.delete(lane, keys))
+    fn delete(
+        &self,
+        runtime: Runtime,
+        keys: Vec<String>,
+    ) -> BoxFuture<'static, Result<(), BucketError>> {
+        self.once_passed(self.bucket.delete(runtime, keys))
     }
 }

@@ -1,7 +1,7 @@
 //! The start-up check that the bucket's conditional writes really are conditional.
 //!
 //! Some stores accept the headers and ignore them; on one of those, two nodes would own the same
-//! entity. The probe holds two races on a fresh key: writers race to create it, and then to swap
+//! database. The probe holds two races on a fresh key: writers race to create it, and then to swap
 //! the version that won. A race with exactly one winner shows that the condition can hold, and that
 //! it stops holding once used. That is two round trips. It cannot prove a store atomic, only catch
 //! one that is not.
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use roost_node::world::{Bucket, BucketError, Condition, Lane, Put, Version};
+use roost_node::world::{Bucket, BucketError, Condition, Put, Runtime, Version};
 use tokio::time::{Instant, sleep, timeout};
 
 const RACERS: usize = 3;
@@ -43,7 +43,7 @@ pub async fn probe(bucket: Arc<dyn Bucket>) -> Result<(), ProbeError> {
 
     // A few bytes left behind harm nothing, so a node that may start does not wait for this.
     let clean_up = tokio::spawn(async move {
-        persist(|| bucket.delete(Lane::Requests, vec![key.clone()])).await.ok();
+        persist(|| bucket.delete(Runtime::Requests, vec![key.clone()])).await.ok();
     });
     if verdict.is_err() {
         timeout(FIRST_TIMEOUT, clean_up).await.ok();
@@ -66,7 +66,7 @@ pub async fn race(
         (Some(version), None) => Ok(version),
         (Some(_), Some(_)) => Err(ProbeError::SeveralWinners(goal)),
         // The winner's reply may have gone missing, so that it then lost to its own write.
-        (None, _) => match persist(|| bucket.get(Lane::Log, key, None)).await? {
+        (None, _) => match persist(|| bucket.get(Runtime::Log, key, None)).await? {
             Some(object) if entries.contains(&object.bytes) => Ok(object.version),
             _ => Err(ProbeError::NoWinner(goal)),
         },
@@ -81,7 +81,7 @@ pub async fn try_write(
     when: &Condition,
 ) -> Result<Option<Version>, ProbeError> {
     let attempt = || async {
-        match bucket.put(Lane::Log, key, bytes.clone(), when.clone()).await {
+        match bucket.put(Runtime::Log, key, bytes.clone(), when.clone()).await {
             Put::Won(version) => Ok(Some(version)),
             Put::Lost => Ok(None),
             Put::TryAgain(error) | Put::Unknown(error) => Err(error),

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
-use roost_node::world::{BoxFuture, CallError, Lane, Network};
+use roost_node::world::{BoxFuture, CallError, Network, Runtime};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -29,7 +29,7 @@ use self::connection::Connection;
 pub use self::frame::MAX_MESSAGE_BYTES;
 pub use self::key::{PeerKey, PeerStream};
 pub use self::server::PeerServer;
-use crate::Lanes;
+use crate::Handles;
 
 const TICK: Duration = Duration::from_millis(500);
 const MAX_PEERS: usize = 4096;
@@ -53,15 +53,15 @@ pub struct TcpNetwork {
 
 impl TcpNetwork {
     /// Connections come from the address `source`, unless that is unspecified.
-    pub fn new(source: IpAddr, lanes: &Lanes) -> Self {
-        let (peers, runtime) = (Arc::default(), lanes.handle(Lane::Requests).clone());
+    pub fn new(source: IpAddr, handles: &Handles) -> Self {
+        let (peers, runtime) = (Arc::default(), handles.handle(Runtime::Requests).clone());
         runtime.spawn(watch(Arc::downgrade(&peers)));
         Self { peers, source, key: OnceLock::new(), runtime }
     }
 
     /// A network with this one's address and key, and none of its connections or threads.
-    pub fn twin_on(&self, lanes: &Lanes) -> Self {
-        Self { key: self.key.clone(), ..Self::new(self.source, lanes) }
+    pub fn twin_on(&self, handles: &Handles) -> Self {
+        Self { key: self.key.clone(), ..Self::new(self.source, handles) }
     }
 
     /// Until there is one, nothing is sent.

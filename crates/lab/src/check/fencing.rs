@@ -70,8 +70,8 @@ fn check_isolation(
     findings: &mut Findings,
 ) {
     let (cut, healed) = (Time::from(hit.in_force), hit.ended.map_or(Time::NEVER, Time::from));
-    let mut heirs = tenures.iter().filter(|tenure| tenure.epoch > old.epoch);
-    let replaced = heirs.any(|tenure| tenure.first_seen < healed);
+    let mut successors = tenures.iter().filter(|tenure| tenure.epoch > old.epoch);
+    let replaced = successors.any(|tenure| tenure.first_seen < healed);
     // If the epoch had begun before the fault, then all earlier ones were over, whoever owned them.
     let lowest = if old.first_seen <= hit.began.into() { 0 } else { old.epoch };
 

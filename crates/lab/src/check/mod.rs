@@ -1,7 +1,7 @@
 //! Checks the promises P1 to P5 against the record of a run, and against nothing else.
 //!
-//! Each entity's final ledger gives the order of its writes, so nothing has to be searched for:
-//! every rule is a pass over one entity's history, and entities are checked side by side.
+//! Each database's final ledger gives the order of its writes, so nothing has to be searched for:
+//! every rule is a pass over one database's history, and databases are checked side by side.
 
 mod fencing;
 mod ledger;
@@ -20,7 +20,7 @@ use rayon::prelude::*;
 pub use violation::{Rule, Violation};
 
 use crate::data::Recipe;
-use crate::history::{EntityHistory, History};
+use crate::history::{DatabaseHistory, History};
 use crate::timeline::Timeline;
 use crate::workload::Workload;
 use owners::Homes;
@@ -33,9 +33,9 @@ const EXAMPLES_PER_RULE: usize = 10;
 pub struct Verdict {
     pub violations: u64,
     pub by_rule: BTreeMap<Rule, u64>,
-    /// The first breach of a rule in an entity, for a few entities of each rule.
+    /// The first breach of a rule in a database, for a few databases of each rule.
     pub examples: Vec<Violation>,
-    /// For each entity of the history, in order: whether a fault hit its owner.
+    /// For each database of the history, in order: whether a fault hit its owner.
     pub moved: Vec<bool>,
 }
 
@@ -47,8 +47,8 @@ pub fn check(
     timeline: &Timeline,
 ) -> Verdict {
     let homes = Homes::new(nodes, workload.fleet.nodes, timeline);
-    let check_one = |entity| check_entity(workload, &homes, timeline, entity);
-    let checked: Vec<(Findings, bool)> = history.entities.par_iter().map(check_one).collect();
+    let check_one = |database| check_database(workload, &homes, timeline, database);
+    let checked: Vec<(Findings, bool)> = history.databases.par_iter().map(check_one).collect();
 
     let mut verdict = Verdict::default();
     for (findings, moved) in checked {
@@ -66,16 +66,16 @@ pub fn check(
     verdict
 }
 
-fn check_entity(
+fn check_database(
     workload: &Workload,
     homes: &Homes,
     timeline: &Timeline,
-    entity: &EntityHistory,
+    database: &DatabaseHistory,
 ) -> (Findings, bool) {
-    let subject = Subject::new(entity);
+    let subject = Subject::new(database);
     let ownership = homes.ownership(&subject, timeline);
-    let mut findings = Findings::new(entity.name.clone());
-    ledger::check(&subject, Recipe::new(workload, entity.id), &mut findings);
+    let mut findings = Findings::new(database.name.clone());
+    ledger::check(&subject, Recipe::new(workload, database.id), &mut findings);
     order::check(&subject, &mut findings);
     fencing::check(&subject, &ownership.tenures, timeline, workload.fleet.lease_s, &mut findings);
     recovery::check(&subject, &ownership, timeline, &mut findings);

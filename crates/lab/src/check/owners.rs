@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_protocol::placement::Placement;
 
 use super::recovery::{FAILOVER_LIMIT, degraded_until};
@@ -48,7 +48,7 @@ pub struct Tenure {
     pub first_seen: Time,
 }
 
-/// A fault that touched the entity.
+/// A fault that touched the database.
 pub struct Blow<'a> {
     pub hit: &'a Hit,
     pub victim: Victim,
@@ -128,7 +128,7 @@ impl Homes {
     }
 
     /// Every node that some peer may have taken for the database's home just before `to`.
-    pub fn at(&self, name: &EntityName, timeline: &Timeline, to: Time) -> BTreeSet<usize> {
+    pub fn at(&self, name: &DatabaseName, timeline: &Timeline, to: Time) -> BTreeSet<usize> {
         let from = to.saturating_sub(SETTLING);
         let last = self.eras[1..].partition_point(|era| era.from < to);
         let first = self.eras[1..].partition_point(|era| era.from <= from).min(last);
@@ -142,7 +142,7 @@ impl Era {
     /// home if it was the other way round. No amounts in between give a third.
     fn homes(
         &self,
-        name: &EntityName,
+        name: &DatabaseName,
         shed: impl Fn(usize) -> RangeInclusive<u8>,
     ) -> Option<[usize; 2]> {
         let first = self.placement.home(name)?;

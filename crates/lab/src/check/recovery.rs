@@ -1,4 +1,4 @@
-//! P5: an entity is back within 20 s of the latest fault to hit its owner or its heir.
+//! P5: a database is back within 20 s of the latest fault to hit its owner or its successor.
 //!
 //! An owner that is degraded may serve one request and fail the next, so a write that it
 //! acknowledges proves nothing about the rest. For as long as such a fault lasts, no request may
@@ -46,7 +46,7 @@ pub fn degraded_until(hit: &Hit) -> Time {
     if hit.kind.degrades() { hit.ended.map_or(Time::NEVER, Time::from) } else { Time::START }
 }
 
-/// The time from one fault to the next, for one entity.
+/// The time from one fault to the next, for one database.
 struct Failover<'a> {
     subject: &'a Subject<'a>,
     timeline: &'a Timeline,
@@ -67,7 +67,7 @@ impl<'a> Failover<'a> {
         Self { subject, timeline, began, until, deadline: limit_from(began, timeline), back }
     }
 
-    /// A request from before the deadline that a healthy node failed after it, the entity not being back.
+    /// A request from before the deadline that a healthy node failed after it, the database not being back.
     fn refused_past_the_limit(&self) -> Option<RequestNo> {
         if self.back <= self.deadline {
             return None;

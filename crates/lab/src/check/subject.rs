@@ -1,17 +1,17 @@
-//! One entity's history, with what several rules need worked out once.
+//! One database's history, with what several rules need worked out once.
 
 use std::fmt::Write;
 
 use crate::history::{
-    EntityHistory, FailedAttempt, Failure, LedgerEntry, Op, Outcome, ReadBack, Request, RequestNo,
-    Seen, Time,
+    DatabaseHistory, FailedAttempt, Failure, LedgerEntry, Op, Outcome, ReadBack, Request,
+    RequestNo, Seen, Time,
 };
 
 /// How many of a request's failed attempts a description lists.
 const DESCRIBED_ATTEMPTS: usize = 12;
 
 pub struct Subject<'a> {
-    pub history: &'a EntityHistory,
+    pub history: &'a DatabaseHistory,
     /// Empty if it could not be read back.
     pub ledger: &'a [LedgerEntry],
     /// By request.
@@ -19,7 +19,7 @@ pub struct Subject<'a> {
 }
 
 impl<'a> Subject<'a> {
-    pub fn new(history: &'a EntityHistory) -> Self {
+    pub fn new(history: &'a DatabaseHistory) -> Self {
         let mut earliest = vec![Time::NEVER; history.requests.len()];
         for attempt in history.failed_attempts.iter().filter(|attempt| attempt.commits) {
             let time = &mut earliest[attempt.request as usize];

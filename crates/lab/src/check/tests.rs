@@ -50,7 +50,7 @@ fn an_acknowledged_write_whose_place_was_taken_fails() {
 }
 
 #[test]
-fn an_entity_that_is_missing_or_damaged_at_the_end_fails() {
+fn a_database_that_is_missing_or_damaged_at_the_end_fails() {
     let story = Story::new();
     for missing in [ReadBack::NotTried, ReadBack::Empty, ReadBack::Failed("500".into())] {
         assert_eq!(story.broken_with(missing), [Rule::Unreadable]);
@@ -276,7 +276,7 @@ fn a_stall_excuses_only_an_attempt_that_it_left_under_a_second_and_never_a_long_
         story.now = killed + 19.9;
         let write = story.begin(Op::Append);
         story.fail(write, Failure::TimedOut);
-        story.entity.failed_attempts[0].ended = Time::from_secs(killed + 22.9);
+        story.database.failed_attempts[0].ended = Time::from_secs(killed + 22.9);
         (story.now, story.epoch) = (killed + answered_s, 2);
         story.finish(write);
         assert_eq!(story.broken(), broken, "{stall_s:?}, {answered_s}");
@@ -284,11 +284,12 @@ fn a_stall_excuses_only_an_attempt_that_it_left_under_a_second_and_never_a_long_
 }
 
 #[test]
-fn only_a_fault_on_the_heir_starts_the_20_seconds_again() {
-    let name = Story::new().entity.name;
-    let heir = roost_protocol::placement::Placement::new(&nodes()).heir(&name, 0).unwrap();
-    let other = (1..12).find(|&node| node != heir && node != 5).unwrap();
+fn only_a_fault_on_the_successor_starts_the_20_seconds_again() {
+    let name = Story::new().database.name;
+    let successor =
+        roost_protocol::placement::Placement::new(&nodes()).successor(&name, 0).unwrap();
+    let other = (1..12).find(|&node| node != successor && node != 5).unwrap();
     let kill = |node| move |story: &mut Story| story.fault(FaultKind::Kill, &[node], None);
-    assert_eq!(failover(27.0, kill(heir)), []);
+    assert_eq!(failover(27.0, kill(successor)), []);
     assert_eq!(failover(27.0, kill(other)), [Rule::SlowFailover]);
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use serde::Serialize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -10,7 +10,7 @@ use serde::Serialize;
 pub enum Rule {
     /// An acknowledged write is not where its reply said, or not there at all.
     LostWrite,
-    /// The fresh fleet could not show the entity.
+    /// The fresh fleet could not show the database.
     Unreadable,
     /// `PRAGMA integrity_check` found fault with it.
     Corrupt,
@@ -58,33 +58,33 @@ impl Rule {
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Violation {
     pub rule: Rule,
-    pub entity: EntityName,
+    pub database: DatabaseName,
     pub detail: String,
 }
 
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { rule, entity, detail } = self;
-        write!(f, "{} {rule:?} in {entity}: {detail}", rule.promise())
+        let Self { rule, database, detail } = self;
+        write!(f, "{} {rule:?} in {database}: {detail}", rule.promise())
     }
 }
 
-/// One entity's breaches. One fault often causes thousands, so only the first of each rule is described.
+/// One database's breaches. One fault often causes thousands, so only the first of each rule is described.
 pub struct Findings {
-    entity: EntityName,
+    database: DatabaseName,
     breaches: Vec<(Violation, u64)>,
 }
 
 impl Findings {
-    pub fn new(entity: EntityName) -> Self {
-        Self { entity, breaches: Vec::new() }
+    pub fn new(database: DatabaseName) -> Self {
+        Self { database, breaches: Vec::new() }
     }
 
     pub fn add(&mut self, rule: Rule, detail: impl FnOnce() -> String) {
         if let Some((_, count)) = self.breaches.iter_mut().find(|(first, _)| first.rule == rule) {
             *count += 1;
         } else {
-            let first = Violation { rule, entity: self.entity.clone(), detail: detail() };
+            let first = Violation { rule, database: self.database.clone(), detail: detail() };
             self.breaches.push((first, 1));
         }
     }

@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::options::{ReportArgs, WorkloadArgs};
 use super::progress::{Step, apply_load};
-use super::steps::{HEAD_START, check_history, load_nodes, read_entities_back, seed_bucket};
+use super::steps::{HEAD_START, check_history, load_nodes, read_databases_back, seed_bucket};
 use crate::history::History;
 use crate::load::{self, Part};
 use crate::report::{Evidence, Report};
@@ -26,7 +26,7 @@ use crate::{inflicted, seed};
 /// A term that is lost at the very end takes this long to be reported.
 const WATCH_TRAIL: Duration = Duration::from_secs(2);
 
-/// Write a workload's entities straight to a bucket
+/// Write a workload's databases straight to a bucket
 #[derive(clap::Args)]
 pub struct Seed {
     #[command(flatten)]
@@ -37,7 +37,7 @@ pub struct Seed {
     /// The S3 server, if it is not Amazon's
     #[arg(long, value_name = "URL")]
     endpoint: Option<String>,
-    /// This machine's share of the entities
+    /// This machine's share of the databases
     #[arg(long, value_name = "I/N", default_value = "1/1")]
     part: Part,
     #[command(flatten)]
@@ -57,7 +57,7 @@ pub struct Load {
     /// Where the history goes
     #[arg(long, value_name = "FILE")]
     history: PathBuf,
-    /// This machine's share of the entities
+    /// This machine's share of the databases
     #[arg(long, value_name = "I/N", default_value = "1/1")]
     part: Part,
     /// When warm-up begins, so that several machines begin together [default: at once]
@@ -121,7 +121,7 @@ pub struct Check {
 
 #[derive(clap::Args)]
 struct Names {
-    /// The nodes' names, which decide where entities live [default: n0,n1,...]
+    /// The nodes' names, which decide where databases live [default: n0,n1,...]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     names: Vec<String>,
 }
@@ -217,7 +217,7 @@ impl Check {
             watched.observations.stored_bytes = Some(stored_bytes);
         }
         if !self.nodes.is_empty() {
-            read_entities_back(&workload, &mut history, &self.nodes)?;
+            read_databases_back(&workload, &mut history, &self.nodes)?;
         }
         if let Some(bucket) = &bucket {
             troubles.note(runtime.block_on(sample::ensure_bucket_never_failed(bucket)));
@@ -256,8 +256,8 @@ impl Check {
         }
         // Otherwise the check would compare the clocks of two machines.
         let mut seen = HashSet::new();
-        let is_disjoint = history.entities.iter().all(|entity| seen.insert(entity.id));
-        ensure!(is_disjoint, "the histories share an entity, so they are not parts of one load");
+        let is_disjoint = history.databases.iter().all(|database| seen.insert(database.id));
+        ensure!(is_disjoint, "the histories share a database, so they are not parts of one load");
         Ok(history)
     }
 }

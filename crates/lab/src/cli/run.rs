@@ -172,7 +172,7 @@ impl Run<'_> {
         step.done(format_args!("{} nodes on empty disks", fleet.nodes.len()));
 
         let read =
-            steps::read_entities_back(workload, &mut record.history, &fleet.client_addresses());
+            steps::read_databases_back(workload, &mut record.history, &fleet.client_addresses());
         for node in &fleet.nodes {
             troubles.note(node.ensure_no_crash());
         }

@@ -28,18 +28,18 @@ pub fn seed_bucket(
     let step = Step::counted("Seed");
     let seeded = seed::seed(workload, names, part, destination, &step.bar)?;
     let mb = seeded.database_bytes / 1_000_000;
-    step.done(format_args!("{} entities of {mb} MB", seeded.entities));
+    step.done(format_args!("{} databases of {mb} MB", seeded.databases));
     Ok(())
 }
 
-pub fn read_entities_back(
+pub fn read_databases_back(
     workload: &Workload,
     history: &mut History,
     nodes: &[SocketAddr],
 ) -> Result<()> {
     let step = Step::counted("Read back");
     read_back::run(workload, history, nodes, &step.bar)?;
-    step.done(format_args!("{} entities", history.entities.len()));
+    step.done(format_args!("{} databases", history.databases.len()));
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! A seeded entity's SQLite file.
+//! A seeded database's SQLite file.
 
 use rusqlite::types::{Assign, Null};
 use rusqlite::{Connection, MAIN_DB, ToSql, params_from_iter};
@@ -41,7 +41,7 @@ mod tests {
 
     use super::*;
     use crate::data::Model;
-    use crate::history::{EntityId, Op};
+    use crate::history::{DatabaseId, Op};
     use crate::wire::{self, Rows};
     use crate::workload::{Sizes, Workload};
 
@@ -70,7 +70,7 @@ mod tests {
         let workload = smoke();
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
         for number in 295..305 {
-            let recipe = Recipe::new(&workload, EntityId { group: 0, number });
+            let recipe = Recipe::new(&workload, DatabaseId { group: 0, number });
             let seeded = recipe.is_seeded();
             let connection =
                 if seeded { open_seeded(&recipe) } else { Connection::open_in_memory() }.unwrap();
@@ -104,7 +104,7 @@ mod tests {
         for (asked_kb, sizes_kb) in [(16.0, 20..=20), (48.0, 44..=56), (3_000.0, 2_940..=3_060)] {
             workload.groups[0].size_kb = Sizes { min: asked_kb, median: asked_kb, max: asked_kb };
             for number in 0..10 {
-                let recipe = Recipe::new(&workload, EntityId { group: 0, number });
+                let recipe = Recipe::new(&workload, DatabaseId { group: 0, number });
                 let size_kb = database_file(&recipe).unwrap().len() / 1024;
                 assert!(sizes_kb.contains(&size_kb), "asked for {asked_kb} KB, got {size_kb}");
             }

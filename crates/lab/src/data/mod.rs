@@ -1,4 +1,4 @@
-//! What the entities are called and what they hold.
+//! What the databases are called and what they hold.
 //!
 //! All of it follows from the workload's seed, so the seeder, the clients and the checker agree
 //! on it without keeping any of it.
@@ -9,17 +9,17 @@ mod recipe;
 pub mod sql;
 mod text;
 
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_protocol::placement::Placement;
 
 pub use database::database_file;
 pub use model::{Digest, Model};
 pub use recipe::{Recipe, checksum};
 
-use crate::history::EntityId;
+use crate::history::DatabaseId;
 use crate::workload::Workload;
 
-/// The names of a workload's entities.
+/// The names of a workload's databases.
 pub struct Names<'a> {
     workload: &'a Workload,
     first_fleet: Placement,
@@ -33,7 +33,7 @@ impl<'a> Names<'a> {
         Ok(Self { workload, first_fleet: Placement::new(&nodes[..wanted]) })
     }
 
-    pub fn of(&self, id: EntityId) -> EntityName {
+    pub fn of(&self, id: DatabaseId) -> DatabaseName {
         let group = &self.workload.groups[usize::from(id.group)];
         let plain = format!("{}-{}", group.name, id.number);
         let valid = |name: String| name.parse().expect("a group's name is valid and short");
@@ -44,8 +44,8 @@ impl<'a> Names<'a> {
             .expect("every node is home to some names")
     }
 
-    /// The entity's home before any fault.
-    pub fn first_home(&self, name: &EntityName) -> usize {
+    /// The database's home before any fault.
+    pub fn first_home(&self, name: &DatabaseName) -> usize {
         self.first_fleet.home(name).expect("a fleet has a node")
     }
 }
@@ -60,7 +60,7 @@ mod tests {
         let nodes: Vec<String> = (0..12).map(|node| format!("n{node}")).collect();
         let names = Names::new(&workload, &nodes).unwrap();
         for number in 0..100 {
-            assert_eq!(names.first_home(&names.of(EntityId { group: 0, number })), 0);
+            assert_eq!(names.first_home(&names.of(DatabaseId { group: 0, number })), 0);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Everything random about one entity.
+//! Everything random about one database.
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -7,7 +7,7 @@ use roost_format::PAGE_BYTES;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::text;
-use crate::history::{EntityId, RequestNo};
+use crate::history::{DatabaseId, RequestNo};
 use crate::workload::{Group, Workload};
 
 pub const ACCOUNTS: usize = 8;
@@ -46,7 +46,7 @@ enum Purpose {
 }
 
 impl<'a> Recipe<'a> {
-    pub fn new(workload: &'a Workload, id: EntityId) -> Self {
+    pub fn new(workload: &'a Workload, id: DatabaseId) -> Self {
         let group = &workload.groups[usize::from(id.group)];
         let place = u64::from(id.group) << 32 | u64::from(id.number);
         let key = xxh3_64_with_seed(&place.to_le_bytes(), workload.seed);
@@ -57,7 +57,7 @@ impl<'a> Recipe<'a> {
         self.seeded
     }
 
-    /// Where the hash chain starts, so that one entity's state is never taken for another's.
+    /// Where the hash chain starts, so that one database's state is never taken for another's.
     pub fn first_chain(&self) -> u32 {
         (self.key >> 33) as u32
     }
@@ -122,7 +122,7 @@ pub fn checksum(stamp: u32, body: &str) -> u32 {
 }
 
 /// Predicts the pages that appended events take, by the rules of SQLite's file format. It lets the
-/// checker know a seeded entity's events without building its database.
+/// checker know a seeded database's events without building its database.
 #[derive(Default)]
 struct Filling {
     events: usize,

@@ -1,6 +1,6 @@
-//! An entity's schema, and the statements of each kind of request.
+//! A database's schema, and the statements of each kind of request.
 //!
-//! The newest row of `ledger` is the entity's head: its counter, its hash chain, and the epoch of
+//! The newest row of `ledger` is the database's head: its counter, its hash chain, and the epoch of
 //! its last write. Keeping the older rows costs a write no more pages than updating one row would,
 //! and tells the checker where each write landed even if no reply ever came.
 
@@ -113,7 +113,7 @@ pub fn statements(recipe: &Recipe, op: Op, request: RequestNo) -> Vec<Statement>
     }
 }
 
-/// Makes the tables of an entity that has had no write.
+/// Makes the tables of a database that has had no write.
 pub fn schema(recipe: &Recipe) -> impl Iterator<Item = Statement> {
     let ledger = Statement::with(OPEN_LEDGER, [recipe.first_chain().into()]);
     let account = |account| Statement::with(OPEN_ACCOUNT, [id_of(account), FIRST_BALANCE]);

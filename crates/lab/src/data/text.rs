@@ -72,7 +72,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_text_of_many_entities_compresses_about_three_to_one() {
+    fn the_text_of_many_databases_compresses_about_three_to_one() {
         for bodies in [16, 1_000] {
             let text: String = (0..bodies).map(|seed| generate(seed, 1_000)).collect();
             let packed = zstd::bulk::compress(text.as_bytes(), 3).unwrap();

@@ -18,7 +18,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::{select_ok, try_join_all};
 use parking_lot::Mutex;
 use roost_bucket::{BucketConfig, Control};
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use rustix::process::Signal;
 use serde::Deserialize;
 use tokio::net::TcpListener;
@@ -226,7 +226,7 @@ impl Fleet {
     }
 
     /// The index of the node that owns `database`, according to the first node that can say.
-    pub async fn owner_of(&self, database: &EntityName) -> Result<usize> {
+    pub async fn owner_of(&self, database: &DatabaseName) -> Result<usize> {
         let ask = async |node: &Node| {
             let reply = self.http.get(node.addresses.client, &format!("/db/{database}")).await?;
             let Description { owner } = serde_json::from_slice(&reply)?;

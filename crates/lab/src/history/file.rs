@@ -1,4 +1,4 @@
-//! A history on disk: a header, then one length-prefixed postcard value for each entity.
+//! A history on disk: a header, then one length-prefixed postcard value for each database.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Read, Write};
@@ -23,9 +23,9 @@ impl History {
 
     fn write_to(&self, mut file: impl Write) -> Result<()> {
         file.write_all(HEADER)?;
-        file.write_all(&(self.entities.len() as u64).to_le_bytes())?;
-        for entity in &self.entities {
-            let bytes = postcard::to_stdvec(entity)?;
+        file.write_all(&(self.databases.len() as u64).to_le_bytes())?;
+        for database in &self.databases {
+            let bytes = postcard::to_stdvec(database)?;
             file.write_all(&(bytes.len() as u64).to_le_bytes())?;
             file.write_all(&bytes)?;
         }
@@ -40,7 +40,7 @@ impl History {
             let length = u64::from_le_bytes(read_array(&mut file)?);
             bytes.clear();
             file.by_ref().take(length).read_to_end(&mut bytes)?;
-            history.entities.push(postcard::from_bytes(&bytes)?);
+            history.databases.push(postcard::from_bytes(&bytes)?);
         }
         Ok(history)
     }
@@ -58,9 +58,9 @@ mod tests {
 
     #[test]
     fn a_saved_history_loads_whole_or_not_at_all() {
-        let mut entity =
-            EntityHistory::new(EntityId { group: 1, number: 7 }, "a-7".parse().unwrap());
-        entity.requests.push(Request {
+        let mut database =
+            DatabaseHistory::new(DatabaseId { group: 1, number: 7 }, "a-7".parse().unwrap());
+        database.requests.push(Request {
             op: Op::Append,
             role: Role::Load,
             due: Time::from_secs(1.0),
@@ -68,7 +68,7 @@ mod tests {
             done: Time::from_secs(61.0),
             outcome: Outcome::Unanswered,
         });
-        let history = History { entities: vec![entity; 2] };
+        let history = History { databases: vec![database; 2] };
         let mut bytes = Vec::new();
         history.write_to(&mut bytes).unwrap();
 

@@ -1,6 +1,6 @@
 //! The record of a run: every request, what became of each attempt, and what was there at the end.
 //!
-//! It is kept by entity, because every promise is about one entity: the check needs no global
+//! It is kept by database, because every promise is about one database: the check needs no global
 //! order, and the histories of several machines join without comparing their clocks.
 
 mod file;
@@ -9,7 +9,7 @@ mod time;
 
 use std::time::Duration;
 
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use serde::{Deserialize, Serialize};
 
 pub use request::{
@@ -19,14 +19,14 @@ pub use time::Time;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct History {
-    /// Every entity that was sent a request.
-    pub entities: Vec<EntityHistory>,
+    /// Every database that was sent a request.
+    pub databases: Vec<DatabaseHistory>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct EntityHistory {
-    pub id: EntityId,
-    pub name: EntityName,
+pub struct DatabaseHistory {
+    pub id: DatabaseId,
+    pub name: DatabaseName,
     /// Indexed by [`RequestNo`].
     pub requests: Vec<Request>,
     /// In the order in which they ended.
@@ -36,14 +36,14 @@ pub struct EntityHistory {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct EntityId {
+pub struct DatabaseId {
     /// An index into the workload's groups.
     pub group: u8,
-    /// Below the group's `stored` if the entity was seeded.
+    /// Below the group's `stored` if the database was seeded.
     pub number: u32,
 }
 
-/// What a fresh fleet showed of an entity after the run.
+/// What a fresh fleet showed of a database after the run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ReadBack {
     NotTried,
@@ -82,21 +82,21 @@ pub struct Wake {
 impl History {
     /// Adds the history of another part of the same load.
     pub fn join(&mut self, other: Self) {
-        self.entities.extend(other.entities);
+        self.databases.extend(other.databases);
     }
 
     /// The sizes at the end of all the databases that were touched.
     pub fn live_bytes(&self) -> u64 {
-        let size = |entity: &EntityHistory| match &entity.read_back {
+        let size = |database: &DatabaseHistory| match &database.read_back {
             ReadBack::Found(state) => state.size_bytes,
             _ => 0,
         };
-        self.entities.iter().map(size).sum()
+        self.databases.iter().map(size).sum()
     }
 }
 
-impl EntityHistory {
-    pub fn new(id: EntityId, name: EntityName) -> Self {
+impl DatabaseHistory {
+    pub fn new(id: DatabaseId, name: DatabaseName) -> Self {
         Self {
             id,
             name,

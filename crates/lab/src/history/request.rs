@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Time;
 
-/// A request's place in its entity's history. Everything it sends follows from this number, and a
-/// write leaves it in the entity's ledger.
+/// A request's place in its database's history. Everything it sends follows from this number, and a
+/// write leaves it in the database's ledger.
 pub type RequestNo = u32;
 
 /// A node's index in the fleet.
@@ -45,11 +45,11 @@ pub enum Op {
 /// Why a request was sent, which decides the figures it counts in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
-    /// The steady load on an active entity.
+    /// The steady load on an active database.
     Load,
     /// A sleeper's first read, or the commit that follows it.
     Wake,
-    /// A new entity's first commit.
+    /// A new database's first commit.
     Create,
     /// Sent once, with no key, through a node that is frozen or cut off. Never timed.
     Probe,
@@ -64,14 +64,14 @@ pub enum Outcome {
     Answered { node: NodeNo, sent: Time, seen: Seen, owner: NodeNo },
     /// No attempt succeeded in time. Those that were made say whether it may have committed.
     Unanswered,
-    /// The reply was one that a correct fleet never gives. The entity has a [`Complaint`] about it.
+    /// The reply was one that a correct fleet never gives. The database has a [`Complaint`] about it.
     Invalid,
 }
 
-/// The state of an entity as one reply showed it.
+/// The state of a database as one reply showed it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seen {
-    /// How many writes the entity has had.
+    /// How many writes the database has had.
     pub counter: u32,
     /// A hash of all those writes, in order.
     pub chain: u32,

@@ -10,11 +10,11 @@ use rand_distr::weighted::WeightedAliasIndex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::roster::{Roster, Seat, Share};
-use crate::history::{EntityId, Op, Time};
+use crate::history::{DatabaseId, Op, Time};
 use crate::timeline::FaultKind;
 use crate::workload::{Group, ReadMix, Workload, WriteMix};
 
-/// The part of warm-up over which entities are brought in. The rest lets their wakes finish.
+/// The part of warm-up over which databases are brought in. The rest lets their wakes finish.
 const RAMP: f64 = 0.8;
 
 /// The work that one arrival starts.
@@ -33,7 +33,7 @@ pub enum Job {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Arrival {
     pub due: Time,
-    pub entity: EntityId,
+    pub database: DatabaseId,
     pub job: Job,
 }
 
@@ -116,16 +116,16 @@ impl Arrivals {
             self.advance();
             drawn?
         };
-        Some(Arrival { due, entity: self.id(number), job })
+        Some(Arrival { due, database: self.id(number), job })
     }
 
-    /// Gives an entity whose wake is done its seat.
-    pub fn sit(&mut self, seat: Seat, entity: EntityId) {
-        self.roster.sit(seat, entity.number);
+    /// Gives a database whose wake is done its seat.
+    pub fn sit(&mut self, seat: Seat, database: DatabaseId) {
+        self.roster.sit(seat, database.number);
     }
 
-    /// An active entity, the busy ones more often.
-    pub fn any_active(&self, rng: &mut Xoshiro256PlusPlus) -> Option<EntityId> {
+    /// An active database, the busy ones more often.
+    pub fn any_active(&self, rng: &mut Xoshiro256PlusPlus) -> Option<DatabaseId> {
         self.roster.occupant(rng.sample(&self.popularity)).map(|number| self.id(number))
     }
 
@@ -169,8 +169,8 @@ impl Arrivals {
         self.ramp_s * (opened as f64 + 0.5) / seats as f64
     }
 
-    fn id(&self, number: u32) -> EntityId {
-        EntityId { group: self.group_index, number }
+    fn id(&self, number: u32) -> DatabaseId {
+        DatabaseId { group: self.group_index, number }
     }
 }
 
@@ -232,7 +232,7 @@ mod tests {
             while arrivals.next_due() != Time::NEVER {
                 let Some(arrival) = arrivals.pop() else { continue };
                 if let Job::Wake(seat) | Job::Create(seat) = arrival.job {
-                    arrivals.sit(seat, arrival.entity);
+                    arrivals.sit(seat, arrival.database);
                 }
                 all.push(arrival);
             }

@@ -5,14 +5,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::HeaderValue;
 use rand::RngExt;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use tokio::time::sleep_until;
 
 use super::lane::Lane;
 use crate::data::Recipe;
 use crate::data::sql::{self, Statement};
 use crate::history::{
-    Complaint, EntityHistory, EntityId, FailedAttempt, Failure, NodeNo, Op, Outcome, RequestNo,
+    Complaint, DatabaseHistory, DatabaseId, FailedAttempt, Failure, NodeNo, Op, Outcome, RequestNo,
     Role, Seen, Time,
 };
 use crate::wire::{self, Error, Link, Message, Reply, Stream};
@@ -25,13 +25,13 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
 const PAUSE_SHARE: u32 = 8;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
 
-/// Of the invalid replies of one entity, this many are quoted. The rest are only counted.
+/// Of the invalid replies of one database, this many are quoted. The rest are only counted.
 const MAX_COMPLAINTS: usize = 8;
 
 pub struct Call<'a> {
     lane: &'a Lane<'a>,
-    id: EntityId,
-    name: EntityName,
+    id: DatabaseId,
+    name: DatabaseName,
     number: RequestNo,
     op: Op,
     due: Time,
@@ -54,10 +54,10 @@ enum Stop {
 }
 
 impl<'a> Call<'a> {
-    pub fn new(lane: &'a Lane<'a>, entity: &EntityHistory, number: RequestNo) -> Self {
-        let request = &entity.requests[number as usize];
+    pub fn new(lane: &'a Lane<'a>, database: &DatabaseHistory, number: RequestNo) -> Self {
+        let request = &database.requests[number as usize];
         let (op, due) = (request.op, request.due);
-        Self { lane, id: entity.id, name: entity.name.clone(), number, op, due, keys: 0 }
+        Self { lane, id: database.id, name: database.name.clone(), number, op, due, keys: 0 }
     }
 
     /// Tries until it is answered or too late, and says when it was answered.
@@ -162,12 +162,12 @@ impl<'a> Call<'a> {
     ) -> Result<Answer, Error> {
         let Attempt { node, link, commits, key } = how;
         let sent = self.lane.now();
-        let message = Message { entity: &self.name, key, body };
+        let message = Message { database: &self.name, key, body };
         let result = link.send(message, self.lane.instant(deadline)).await;
         if let Err(Error::Failed(failure)) = result {
             let (request, ended) = (self.number, self.lane.now());
             let failed = FailedAttempt { request, node, commits, failure, sent, ended };
-            self.lane.entity(self.id).failed_attempts.push(failed);
+            self.lane.database(self.id).failed_attempts.push(failed);
         }
         result.map(|reply| Answer { node, sent, reply })
     }
@@ -197,15 +197,15 @@ impl<'a> Call<'a> {
     }
 
     fn finish(self, outcome: Result<Outcome, Stop>) -> Option<Time> {
-        let mut entity = self.lane.entity(self.id);
+        let mut database = self.lane.database(self.id);
         let outcome = outcome.unwrap_or_else(|stop| {
             let Stop::Invalid { node, text } = stop else { return Outcome::Unanswered };
-            if entity.complaints.len() < MAX_COMPLAINTS {
-                entity.complaints.push(Complaint { request: self.number, node, text });
+            if database.complaints.len() < MAX_COMPLAINTS {
+                database.complaints.push(Complaint { request: self.number, node, text });
             }
             Outcome::Invalid
         });
-        let request = &mut entity.requests[self.number as usize];
+        let request = &mut database.requests[self.number as usize];
         (request.done, request.outcome) = (self.lane.now(), outcome);
         request.seen().map(|_| request.done)
     }
@@ -221,7 +221,7 @@ impl<'a> Call<'a> {
     /// As long as a UUID.
     fn new_key(&mut self) -> HeaderValue {
         self.keys += 1;
-        let (nonce, EntityId { group, number }) = (self.lane.shared.nonce, self.id);
+        let (nonce, DatabaseId { group, number }) = (self.lane.shared.nonce, self.id);
         let key =
             format!("{nonce:08x}-{group:02x}{number:08x}-{:08x}-{:07x}", self.number, self.keys);
         key.try_into().expect("hex digits are fit for a header")

@@ -18,7 +18,7 @@ use super::arrivals::{Arrival, Arrivals, Job, write_op};
 use super::client::Call;
 use super::probes::Probes;
 use super::roster::{Seat, Share};
-use crate::history::{EntityHistory, EntityId, NodeNo, Op, Outcome, Request, Role, Time};
+use crate::history::{DatabaseHistory, DatabaseId, NodeNo, Op, Outcome, Request, Role, Time};
 use crate::wire::Link;
 
 /// How soon an idle lane notices that the load was stopped.
@@ -32,14 +32,14 @@ pub struct Lane<'a> {
     pub probe_links: Vec<Link>,
     /// By group.
     arrivals: RefCell<Vec<Option<Arrivals>>>,
-    entities: RefCell<FxHashMap<EntityId, EntityHistory>>,
+    databases: RefCell<FxHashMap<DatabaseId, DatabaseHistory>>,
     /// For the choices that depend on what the fleet does.
     pub rng: RefCell<Xoshiro256PlusPlus>,
 }
 
 enum Task {
     Client(Arrival),
-    Probe { due: Time, entity: EntityId, op: Op, node: NodeNo },
+    Probe { due: Time, database: DatabaseId, op: Op, node: NodeNo },
 }
 
 impl<'a> Lane<'a> {
@@ -53,12 +53,12 @@ impl<'a> Lane<'a> {
             links: links(),
             probe_links: links(),
             arrivals: RefCell::new(arrivals.collect()),
-            entities: RefCell::default(),
+            databases: RefCell::default(),
             rng: RefCell::new(Xoshiro256PlusPlus::from_rng(&mut rand::rng())),
         }
     }
 
-    pub async fn run(self, max_in_flight: usize) -> Vec<EntityHistory> {
+    pub async fn run(self, max_in_flight: usize) -> Vec<DatabaseHistory> {
         let mut probes = Probes::planned(self.shared.workload, &self.shared.names, self.share);
         // A job ends at most a minute or so after it was due, which bounds this queue.
         let mut waiting = VecDeque::new();
@@ -89,7 +89,7 @@ impl<'a> Lane<'a> {
             }
         }
         drop(in_flight);
-        self.entities.take().into_values().collect()
+        self.databases.take().into_values().collect()
     }
 
     /// Queues the arrivals that are due, and says when the next one is.
@@ -112,23 +112,23 @@ impl<'a> Lane<'a> {
         for probes in all {
             while probes.next_due() <= now {
                 let (due, op, node) = (probes.next_due(), probes.pop(), probes.node);
-                let entity = self.entity_to_probe(node);
-                waiting.extend(entity.map(|entity| Task::Probe { due, entity, op, node }));
+                let database = self.database_to_probe(node);
+                waiting.extend(database.map(|database| Task::Probe { due, database, op, node }));
             }
             next_due = next_due.min(probes.next_due());
         }
         next_due
     }
 
-    /// An active entity whose home is `node`, or failing that any active one.
-    fn entity_to_probe(&self, node: NodeNo) -> Option<EntityId> {
+    /// An active database whose home is `node`, or failing that any active one.
+    fn database_to_probe(&self, node: NodeNo) -> Option<DatabaseId> {
         let (arrivals, rng) = (self.arrivals.borrow(), &mut *self.rng.borrow_mut());
         let mut found = None;
         for _ in 0..4 * self.links.len() * arrivals.len() {
             let group = arrivals.choose(rng)?;
             let Some(id) = group.as_ref().and_then(|group| group.any_active(rng)) else { continue };
             found = Some(id);
-            if self.shared.names.first_home(&self.entity(id).name) == usize::from(node) {
+            if self.shared.names.first_home(&self.database(id).name) == usize::from(node) {
                 break;
             }
         }
@@ -136,10 +136,10 @@ impl<'a> Lane<'a> {
     }
 
     async fn perform(&self, task: Task) {
-        let Arrival { mut due, entity, job } = match task {
+        let Arrival { mut due, database, job } = match task {
             Task::Client(arrival) => arrival,
-            Task::Probe { due, entity, op, node } => {
-                return self.call(entity, op, Role::Probe, due).probe(node).await;
+            Task::Probe { due, database, op, node } => {
+                return self.call(database, op, Role::Probe, due).probe(node).await;
             }
         };
         let (mut op, role, mut more) = match job {
@@ -149,38 +149,40 @@ impl<'a> Lane<'a> {
             Job::Create(_) => (Op::Create, Role::Create, 0),
         };
         let answered = loop {
-            let answered_at = self.call(entity, op, role, due).complete().await;
+            let answered_at = self.call(database, op, role, due).complete().await;
             self.shared.progress.count_end(answered_at.is_some());
             match answered_at {
                 Some(done) if more > 0 => (due, more) = (done, more - 1),
                 _ => break answered_at.is_some(),
             }
-            op = if role == Role::Wake { Op::Append } else { self.another_write(entity) };
+            op = if role == Role::Wake { Op::Append } else { self.another_write(database) };
             self.shared.progress.count_due();
         };
         match job {
             // Even if the wake failed, so that a failing fleet is not spared its load.
-            Job::Wake(seat) => self.sit(seat, entity),
+            Job::Wake(seat) => self.sit(seat, database),
             // Only if it worked, for otherwise there may be no tables.
-            Job::Create(seat) if answered => self.sit(seat, entity),
+            Job::Create(seat) if answered => self.sit(seat, database),
             _ => {}
         }
     }
 
     /// Enters a request in the history, as unanswered until it is known to be otherwise.
-    pub fn call(&self, id: EntityId, op: Op, role: Role, due: Time) -> Call<'_> {
+    pub fn call(&self, id: DatabaseId, op: Op, role: Role, due: Time) -> Call<'_> {
         let now = self.now();
         let lag_us = now.since(due).as_micros().try_into().unwrap_or(u32::MAX);
-        let mut entity = self.entity(id);
-        let number = entity.requests.len().try_into().expect("an entity has fewer requests");
+        let mut database = self.database(id);
+        let number = database.requests.len().try_into().expect("a database has fewer requests");
         let outcome = Outcome::Unanswered;
-        entity.requests.push(Request { op, role, due, lag_us, done: now, outcome });
-        Call::new(self, &entity, number)
+        database.requests.push(Request { op, role, due, lag_us, done: now, outcome });
+        Call::new(self, &database, number)
     }
 
-    pub fn entity(&self, id: EntityId) -> RefMut<'_, EntityHistory> {
-        let new = || EntityHistory::new(id, self.shared.names.of(id));
-        RefMut::map(self.entities.borrow_mut(), |entities| entities.entry(id).or_insert_with(new))
+    pub fn database(&self, id: DatabaseId) -> RefMut<'_, DatabaseHistory> {
+        let new = || DatabaseHistory::new(id, self.shared.names.of(id));
+        RefMut::map(self.databases.borrow_mut(), |databases| {
+            databases.entry(id).or_insert_with(new)
+        })
     }
 
     pub fn now(&self) -> Time {
@@ -191,13 +193,16 @@ impl<'a> Lane<'a> {
         (self.shared.options.start + Duration::from(time)).into()
     }
 
-    fn another_write(&self, entity: EntityId) -> Op {
-        let group = &self.shared.workload.groups[usize::from(entity.group)];
+    fn another_write(&self, database: DatabaseId) -> Op {
+        let group = &self.shared.workload.groups[usize::from(database.group)];
         write_op(&mut self.rng.borrow_mut(), group.write_mix)
     }
 
-    fn sit(&self, seat: Seat, entity: EntityId) {
+    fn sit(&self, seat: Seat, database: DatabaseId) {
         let mut arrivals = self.arrivals.borrow_mut();
-        arrivals[usize::from(entity.group)].as_mut().expect("it came from there").sit(seat, entity);
+        arrivals[usize::from(database.group)]
+            .as_mut()
+            .expect("it came from there")
+            .sit(seat, database);
     }
 }

@@ -1,7 +1,7 @@
 //! The open-loop clients.
 //!
 //! The load is split into *lanes*, one for each thread of each machine that sends it. A lane owns
-//! its entities outright: it draws their arrivals, sends their requests and writes their history,
+//! its databases outright: it draws their arrivals, sends their requests and writes their history,
 //! so lanes share nothing but the balancer and some counters.
 
 mod arrivals;
@@ -53,7 +53,7 @@ pub struct Node {
     pub address: SocketAddr,
 }
 
-/// One machine's share of the work, written `1/3`, `2/3`, `3/3`. Parts have no entity in common.
+/// One machine's share of the work, written `1/3`, `2/3`, `3/3`. Parts have no database in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Part {
     index: usize,
@@ -115,9 +115,9 @@ pub fn run(workload: &Workload, options: &Options, progress: &Progress) -> Resul
         })
     })?;
     ensure!(!progress.is_stopped(), "the load was stopped");
-    let mut entities: Vec<_> = histories.into_iter().flatten().collect();
-    entities.sort_unstable_by_key(|entity| entity.id);
-    Ok(History { entities })
+    let mut databases: Vec<_> = histories.into_iter().flatten().collect();
+    databases.sort_unstable_by_key(|database| database.id);
+    Ok(History { databases })
 }
 
 fn lanes_for(workload: &Workload, part: Part) -> usize {

@@ -1,6 +1,6 @@
-//! Which of a group's entities are active, for one lane.
+//! Which of a group's databases are active, for one lane.
 //!
-//! A group has `active` *seats*. The rank of a seat fixes its share of the load, and entities come
+//! A group has `active` *seats*. The rank of a seat fixes its share of the load, and databases come
 //! and go on it. The old occupant keeps its seat until the newcomer's wake is done, so a slow wake
 //! does not lower the load.
 
@@ -53,7 +53,7 @@ pub struct Roster {
 }
 
 impl Roster {
-    /// Entity `n` belongs to the lane that has rank `n % active`, be it stored or new.
+    /// Database `n` belongs to the lane that has rank `n % active`, be it stored or new.
     pub fn new(group: &Group, group_index: usize, share: Share, rng: &mut impl Rng) -> Self {
         let is_ours = |number: &u32| share.has(number % group.active, group_index);
         let mut ranks: Vec<u32> = (0..group.active).filter(is_ours).collect();
@@ -82,7 +82,7 @@ impl Roster {
         self.occupants[seat]
     }
 
-    /// The next seat that warm-up fills, and its first entity.
+    /// The next seat that warm-up fills, and its first database.
     pub fn open_seat(&mut self) -> (Seat, u32) {
         self.opened += 1;
         (self.opened - 1, self.ranks[self.opened - 1])
@@ -94,7 +94,7 @@ impl Roster {
         Some((self.oldest_seat(), sleeper))
     }
 
-    /// A number that no entity has had, and the seat it will get.
+    /// A number that no database has had, and the seat it will get.
     pub fn create(&mut self) -> (Seat, u32) {
         let seats = self.ranks.len() as u32;
         let round = self.stored.div_ceil(self.active) + self.created / seats;
@@ -124,7 +124,7 @@ mod tests {
     }
 
     #[test]
-    fn every_entity_belongs_to_exactly_one_lane_of_one_machine() {
+    fn every_database_belongs_to_exactly_one_lane_of_one_machine() {
         let (mut stored, mut created) = (Vec::<u32>::new(), Vec::new());
         for (part, lanes) in [("1/2", 3), ("2/2", 2)] {
             for lane in 0..lanes {
@@ -141,7 +141,7 @@ mod tests {
     }
 
     #[test]
-    fn an_entity_goes_quiet_once_its_successor_is_awake_and_wakes_last() {
+    fn a_database_goes_quiet_once_its_successor_is_awake_and_wakes_last() {
         let share = Share { part: Part::WHOLE, lane: 0, lanes: 1 };
         let mut roster = Roster::new(&agents(), 0, share, &mut rand::rng());
         let (seat, first) = roster.open_seat();

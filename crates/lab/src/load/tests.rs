@@ -21,7 +21,7 @@ type Script = fn(&[Received]) -> (u16, Value);
 
 type Log = Arc<Mutex<Vec<Received>>>;
 
-/// Sends a second of writes to one entity, which wakes first.
+/// Sends a second of writes to one database, which wakes first.
 fn run_against(write: &str, script: Script) -> (History, Vec<Received>) {
     let workload = Workload::parse(&format!(
         "name = 'test'\nseed = 1\nwarmup_s = 0\nduration_s = 1\nfleet.nodes = 2\n\
@@ -100,12 +100,12 @@ fn a_write_is_sent_again_to_another_node_with_the_same_key_and_bytes() {
         1 if log.last().unwrap().key.is_some() => (504, Value::Null),
         _ => success(log),
     });
-    let entity = &history.entities[0];
-    let writes = entity.requests.iter().filter(|request| request.op.is_write()).count();
+    let database = &history.databases[0];
+    let writes = database.requests.iter().filter(|request| request.op.is_write()).count();
     assert_eq!(log.iter().filter(|received| received.key.is_some()).count(), 2 * writes);
-    assert_eq!(entity.failed_attempts.len(), writes);
-    for failed in &entity.failed_attempts {
-        let outcome = entity.requests[failed.request as usize].outcome;
+    assert_eq!(database.failed_attempts.len(), writes);
+    for failed in &database.failed_attempts {
+        let outcome = database.requests[failed.request as usize].outcome;
         assert!(matches!(outcome, Outcome::Answered { node, owner: 1, .. } if node != failed.node));
         assert_eq!((failed.failure, failed.commits), (Failure::OutcomeUnknown, true));
     }
@@ -121,10 +121,10 @@ fn a_lost_transaction_starts_over_under_new_keys() {
         }
         success(log)
     });
-    let entity = &history.entities[0];
-    let count = |op| entity.requests.iter().filter(|request| request.op == op).count();
-    assert_eq!(count(Op::Head), count(Op::Interactive) + entity.failed_attempts.len());
-    assert!(entity.requests.iter().all(|request| request.seen().is_some()));
+    let database = &history.databases[0];
+    let count = |op| database.requests.iter().filter(|request| request.op == op).count();
+    assert_eq!(count(Op::Head), count(Op::Interactive) + database.failed_attempts.len());
+    assert!(database.requests.iter().all(|request| request.seen().is_some()));
     let keys: Vec<_> = log.iter().filter_map(|received| received.key.as_ref()).collect();
     assert_eq!(keys.iter().collect::<std::collections::BTreeSet<_>>().len(), keys.len());
 }
@@ -132,17 +132,17 @@ fn a_lost_transaction_starts_over_under_new_keys() {
 #[test]
 fn a_reply_from_an_unknown_owner_is_invalid() {
     let (history, _) = run_against("append", |log| success_from("stranger", log));
-    let entity = &history.entities[0];
-    assert!(entity.requests.iter().all(|request| request.outcome == Outcome::Invalid));
-    assert!(entity.complaints[0].text.contains("stranger"));
+    let database = &history.databases[0];
+    assert!(database.requests.iter().all(|request| request.outcome == Outcome::Invalid));
+    assert!(database.complaints[0].text.contains("stranger"));
 }
 
 #[test]
 fn a_server_error_is_recorded_and_not_tried_again() {
     let (history, log) = run_against("append", |_| (500, Value::Null));
-    let entity = &history.entities[0];
-    assert_eq!(log.len(), entity.requests.len());
-    assert!(entity.requests.iter().all(|request| request.outcome == Outcome::Invalid));
-    assert_eq!(entity.requests[0].role, Role::Wake);
-    assert!(entity.complaints[0].text.starts_with("500"));
+    let database = &history.databases[0];
+    assert_eq!(log.len(), database.requests.len());
+    assert!(database.requests.iter().all(|request| request.outcome == Outcome::Invalid));
+    assert_eq!(database.requests[0].role, Role::Wake);
+    assert!(database.complaints[0].text.starts_with("500"));
 }

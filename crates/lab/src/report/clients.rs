@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::figures::Figures;
 use super::waits::{Waits, millis};
-use crate::history::{EntityHistory, Failure, History, Op, ReadBack, Request, Role, Time};
+use crate::history::{DatabaseHistory, Failure, History, Op, ReadBack, Request, Role, Time};
 use crate::workload::Workload;
 
 const SMALL_BYTES: u64 = 2_000_000;
@@ -37,7 +37,7 @@ pub struct Tally {
 
 pub struct LongWait {
     pub ms: f64,
-    pub entity: String,
+    pub database: String,
     pub what: String,
     pub due: Time,
     pub moved: bool,
@@ -89,7 +89,7 @@ impl Tally {
 }
 
 impl Clients {
-    /// `moved` tells, for each entity of the history, whether a fault hit its owner.
+    /// `moved` tells, for each database of the history, whether a fault hit its owner.
     pub fn new(workload: &Workload, history: &History, moved: &[bool]) -> Self {
         let length_s = workload.length().as_secs_f64();
         let step_s = (length_s / STEPS).ceil();
@@ -102,12 +102,12 @@ impl Clients {
             groups: vec![Tally::default(); workload.groups.len()],
             ..Self::default()
         };
-        for (entity, &moved) in history.entities.iter().zip(moved) {
-            for request in entity.requests.iter().filter(|request| request.role.is_timed()) {
-                clients.add_request(entity, request, moved);
+        for (database, &moved) in history.databases.iter().zip(moved) {
+            for request in database.requests.iter().filter(|request| request.role.is_timed()) {
+                clients.add_request(database, request, moved);
             }
-            clients.add_wakes(entity, moved);
-            clients.add_failures(entity);
+            clients.add_wakes(database, moved);
+            clients.add_failures(database);
         }
         clients
     }
@@ -116,8 +116,8 @@ impl Clients {
         self.steps.get_mut((time.as_secs() / self.step_s) as usize)
     }
 
-    fn add_request(&mut self, entity: &EntityHistory, request: &Request, moved: bool) {
-        let group = usize::from(entity.id.group);
+    fn add_request(&mut self, database: &DatabaseHistory, request: &Request, moved: bool) {
+        let group = usize::from(database.id.group);
         if request.seen().is_none() {
             self.unanswered += 1;
         } else if request.done < self.timed_to {
@@ -151,30 +151,30 @@ impl Clients {
             self.bystander_commits.add(request.wait());
         }
         let what = || format!("{:?}", request.op).to_lowercase();
-        self.rank(entity, request.due, request.wait(), moved, what);
+        self.rank(database, request.due, request.wait(), moved, what);
     }
 
-    fn add_wakes(&mut self, entity: &EntityHistory, moved: bool) {
-        for wake in entity.wakes() {
+    fn add_wakes(&mut self, database: &DatabaseHistory, moved: bool) {
+        for wake in database.wakes() {
             self.step(wake.due).into_iter().for_each(|step| step.wake_waits.add(wake.wait));
             if wake.due < self.timed_from {
                 continue;
             }
-            self.groups[usize::from(entity.id.group)].wake_waits.add(wake.wait);
-            if let ReadBack::Found(state) = &entity.read_back {
+            self.groups[usize::from(database.id.group)].wake_waits.add(wake.wait);
+            if let ReadBack::Found(state) = &database.read_back {
                 match state.size_bytes {
                     ..SMALL_BYTES => self.small_wakes.add(wake.wait),
                     LARGE_BYTES.. => self.large_wakes.add(wake.wait),
                     _ => {}
                 }
             }
-            self.rank(entity, wake.due, wake.wait, moved, || "wake".to_owned());
+            self.rank(database, wake.due, wake.wait, moved, || "wake".to_owned());
         }
     }
 
-    fn add_failures(&mut self, entity: &EntityHistory) {
-        for attempt in &entity.failed_attempts {
-            if entity.requests[attempt.request as usize].role.is_timed() {
+    fn add_failures(&mut self, database: &DatabaseHistory) {
+        for attempt in &database.failed_attempts {
+            if database.requests[attempt.request as usize].role.is_timed() {
                 self.step(attempt.ended).into_iter().for_each(|step| step.failed_attempts += 1);
                 if attempt.ended >= self.timed_from {
                     *self.failures.entry(attempt.failure).or_default() += 1;
@@ -185,7 +185,7 @@ impl Clients {
 
     fn rank(
         &mut self,
-        entity: &EntityHistory,
+        database: &DatabaseHistory,
         due: Time,
         wait: Option<Duration>,
         moved: bool,
@@ -197,8 +197,8 @@ impl Clients {
         }
         let place = self.longest.partition_point(|longer| longer.ms >= ms);
         if place < LONGEST_KEPT {
-            let entity = entity.name.to_string();
-            self.longest.insert(place, LongWait { ms, entity, what: what(), due, moved });
+            let database = database.name.to_string();
+            self.longest.insert(place, LongWait { ms, database, what: what(), due, moved });
             self.longest.truncate(LONGEST_KEPT);
         }
     }
@@ -253,7 +253,7 @@ pub fn add_percentiles(name: &str, waits: &mut Waits, figures: &mut Figures) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::history::{EntityId, Outcome, Seen};
+    use crate::history::{DatabaseId, Outcome, Seen};
 
     /// Its warm-up ends at 3 s, and its load at 48 s.
     const SMOKE: &str = include_str!("../../../../workloads/smoke.toml");
@@ -264,15 +264,15 @@ mod tests {
         Request { op, role, due, lag_us: 0, done, outcome }
     }
 
-    /// Each entity comes with whether it moved.
-    fn figures(entities: Vec<(bool, Vec<Request>)>) -> impl Fn(&str) -> f64 {
+    /// Each database comes with whether it moved.
+    fn figures(databases: Vec<(bool, Vec<Request>)>) -> impl Fn(&str) -> f64 {
         let workload = Workload::parse(SMOKE).unwrap();
-        let (moved, requests): (Vec<_>, Vec<_>) = entities.into_iter().unzip();
-        let entity = |requests| EntityHistory {
+        let (moved, requests): (Vec<_>, Vec<_>) = databases.into_iter().unzip();
+        let database = |requests| DatabaseHistory {
             requests,
-            ..EntityHistory::new(EntityId { group: 0, number: 0 }, "agent".parse().unwrap())
+            ..DatabaseHistory::new(DatabaseId { group: 0, number: 0 }, "agent".parse().unwrap())
         };
-        let history = History { entities: requests.into_iter().map(entity).collect() };
+        let history = History { databases: requests.into_iter().map(database).collect() };
         let mut figures = Figures::default();
         Clients::new(&workload, &history, &moved).add_figures(&workload, &mut figures);
         move |name| figures.get(name).0
@@ -310,7 +310,7 @@ mod tests {
     }
 
     #[test]
-    fn moved_entities_and_bystanders_are_kept_apart() {
+    fn moved_databases_and_bystanders_are_kept_apart() {
         let lost =
             Request { outcome: Outcome::Unanswered, ..request(Op::Append, Role::Load, 5.0, 65.0) };
         let figure = figures(vec![

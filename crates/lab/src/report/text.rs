@@ -64,15 +64,15 @@ impl Display for LongestWaits<'_> {
         let Self(report) = self;
         writeln!(
             f,
-            "{:>8} {:>10} {:>11}  {:12} entity",
+            "{:>8} {:>10} {:>11}  {:12} database",
             "wait_ms", "due_s", "from_start", "request"
         )?;
-        for LongWait { ms, entity, what, due, moved } in &report.clients.longest {
+        for LongWait { ms, database, what, due, moved } in &report.clients.longest {
             let from_start_s = due.as_secs();
             let due_s = from_start_s - report.evidence.workload.warmup_s;
             let moved = if *moved { " (a fault hit its owner)" } else { "" };
             write!(f, "{:>8} {due_s:>10.3} {from_start_s:>11.3}", Figure(*ms))?;
-            writeln!(f, "  {what:12} {entity}{moved}")?;
+            writeln!(f, "  {what:12} {database}{moved}")?;
         }
         Ok(())
     }

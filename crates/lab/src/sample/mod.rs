@@ -67,7 +67,7 @@ pub struct Observations {
     pub disks: Vec<DiskSample>,
     pub bare_puts: Vec<BarePut>,
     pub peer_traffic: Vec<PeerTraffic>,
-    /// What the bucket held at the end, without the entities that were never touched.
+    /// What the bucket held at the end, without the databases that were never touched.
     pub stored_bytes: Option<u64>,
 }
 

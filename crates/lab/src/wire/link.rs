@@ -11,7 +11,7 @@ use h2::client::{ResponseFuture, SendRequest};
 use http::header::CONTENT_TYPE;
 use http::uri::Authority;
 use http::{HeaderName, HeaderValue, Method, StatusCode, Uri};
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
@@ -43,9 +43,9 @@ enum State {
     Up(SendRequest<Bytes>),
 }
 
-/// A pipeline for one entity.
+/// A pipeline for one database.
 pub struct Message<'a> {
-    pub entity: &'a EntityName,
+    pub database: &'a DatabaseName,
     pub key: Option<&'a HeaderValue>,
     pub body: Bytes,
 }
@@ -79,7 +79,7 @@ impl Link {
         sender: &mut SendRequest<Bytes>,
         message: Message,
     ) -> Result<ResponseFuture, h2::Error> {
-        let path = ["/db/", message.entity.as_str(), "/v3/pipeline"].concat();
+        let path = ["/db/", message.database.as_str(), "/v3/pipeline"].concat();
         let mut request = self.request(Method::POST, path);
         request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         if let Some(key) = message.key {

@@ -1,12 +1,12 @@
-//! A group: entities that are alike, and the load on them.
+//! A group: databases that are alike, and the load on them.
 
 use anyhow::{Result, ensure};
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use serde::Deserialize;
 
 use super::{Fleet, is_amount, is_positive};
 
-/// Leaves room in an entity's name for its number.
+/// Leaves room in a database's name for its number.
 const MAX_NAME_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -84,7 +84,7 @@ impl Sizes {
 
 impl Group {
     pub(super) fn validate(&self, fleet: &Fleet) -> Result<()> {
-        self.name.parse::<EntityName>()?;
+        self.name.parse::<DatabaseName>()?;
         ensure!(self.name.len() <= MAX_NAME_BYTES, "the name is over {MAX_NAME_BYTES} bytes");
         ensure!((1..=self.stored).contains(&self.active), "active must be from 1 to stored");
         ensure!(self.size_kb.is_valid(), "size_kb needs 0 < min <= median <= max");

@@ -16,7 +16,7 @@ use serde::Deserialize;
 pub use fault::Fault;
 pub use group::{Group, ReadMix, Sizes, WriteMix};
 
-use crate::history::EntityId;
+use crate::history::DatabaseId;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -106,9 +106,9 @@ impl Workload {
     }
 
     /// The database whose owner a fault with `owner_of` strikes.
-    pub fn first_database_of(&self, group: &str) -> Option<EntityId> {
+    pub fn first_database_of(&self, group: &str) -> Option<DatabaseId> {
         let group = self.groups.iter().position(|known| known.name == group)?;
-        Some(EntityId { group: group.try_into().ok()?, number: 0 })
+        Some(DatabaseId { group: group.try_into().ok()?, number: 0 })
     }
 
     fn validate(&self) -> Result<()> {

@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use super::Workload;
 use crate::timeline::FaultKind;
 
-/// Nodes that a shrunken fleet keeps besides those the workload names, so that there are heirs.
+/// Nodes that a shrunken fleet keeps besides those the workload names, so that there are successors.
 const SPARE_NODES: usize = 2;
 
 /// The marks that are totals of the load, and so shrink with it.
@@ -54,7 +54,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn scaling_shrinks_counts_and_rates_but_keeps_every_group_and_some_heirs() {
+    fn scaling_shrinks_counts_and_rates_but_keeps_every_group_and_some_successors() {
         let freeze = include_str!("../../../../workloads/freeze.toml");
         let small = Workload::parse(freeze).unwrap().scaled(0.1).unwrap();
         assert_eq!(small.fleet.nodes, 3);

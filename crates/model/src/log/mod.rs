@@ -1,4 +1,4 @@
-//! One term's log: the window, carried segments, the floor, the ring, the seal and the sweep.
+//! One term's log: the window, carried segments, the watermark, the ring, the seal and the sweep.
 //!
 //! No clock appears. A segment that was ever sent may land whenever its slot is free, even for a
 //! second time after it was swept, and its owner may hear of that at any later time or never.
@@ -39,11 +39,11 @@ pub enum Flaw {
     AcknowledgeWhenSent,
     AcknowledgePastAGap,
     PackOnlyWhatIsDurable,
-    ReuseBeforeFloorIsPublished,
+    ReuseBeforeWatermarkIsPublished,
     ReuseWithNoCondition,
     SealOnlyEmptyCells,
     SealPastTheEndOfTheRing,
-    FloorMovesWhileSealing,
+    WatermarkMovesWhileSealing,
     SealOnlyTheNextSlot,
     LeaveGapsOpen,
     SweepDeletesSeals,
@@ -82,14 +82,14 @@ pub struct State {
     /// The slots to which a write of the owner's has succeeded.
     won: Set,
     /// What the owner's next renewal will say.
-    rolled: Floor,
-    published: Floor,
+    rolled: Watermark,
+    published: Watermark,
     phase: Phase,
     sealers: [Sealer; 2],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Floor {
+struct Watermark {
     slot: u8,
     packed: Set,
 }
@@ -99,7 +99,7 @@ enum Phase {
     #[default]
     Open,
     Sealing,
-    /// Fenced too. The wait between the two changes nothing in the log, and is in `proofs`.
+    /// Fenced too. The wait between the two changes nothing in the log, and is in `read_leases`.
     Sealed(Findings),
     Swept(Findings),
 }
@@ -152,9 +152,12 @@ impl Log {
 
     fn write(&self, now: &State, next: &mut Next<'_, Self>) {
         let owner = &now.owner;
-        let floor =
-            if self.has(Flaw::ReuseBeforeFloorIsPublished) { now.rolled } else { now.published };
-        let end = self.slots.min(usize::from(floor.slot) + RING);
+        let watermark = if self.has(Flaw::ReuseBeforeWatermarkIsPublished) {
+            now.rolled
+        } else {
+            now.published
+        };
+        let end = self.slots.min(usize::from(watermark.slot) + RING);
         if owner.next_slot() < end && (owner.is_within(WINDOW) || self.has(Flaw::NoWindow)) {
             for commits in (Set::below(self.commits) - owner.landed).subsets() {
                 next.step(Step::Send(commits), |s| s.owner.send(commits));
@@ -179,15 +182,15 @@ impl Log {
     fn collect(&self, now: &State, next: &mut Next<'_, Self>) {
         let owner = &now.owner;
         if now.phase == Phase::Open
-            || now.phase == Phase::Sealing && self.has(Flaw::FloorMovesWhileSealing)
+            || now.phase == Phase::Sealing && self.has(Flaw::WatermarkMovesWhileSealing)
         {
             let packed = if self.has(Flaw::PackOnlyWhatIsDurable) {
                 owner.durable()
             } else {
                 owner.packable()
             };
-            let floor = Floor { slot: owner.landed_to() as u8, packed };
-            next.step(Step::Roll, |s| s.rolled = floor);
+            let watermark = Watermark { slot: owner.landed_to() as u8, packed };
+            next.step(Step::Roll, |s| s.rolled = watermark);
             next.step(Step::Publish, |s| s.published = s.rolled);
         }
         if let Phase::Swept(sealed) = now.phase {
@@ -205,11 +208,11 @@ impl Log {
     fn seal(&self, sealer: usize, now: &State, next: &mut Next<'_, Self>) {
         // Sealers are alike, so the second need not begin before the first.
         if now.sealers[sealer] == Sealer::Idle && !now.sealers[..sealer].contains(&Sealer::Idle) {
-            let Floor { slot: floor, packed } = now.published;
+            let Watermark { slot: watermark, packed } = now.published;
             for sighted in
-                now.bucket.sightings().filter(|slot| slot.is_none_or(|slot| slot >= floor))
+                now.bucket.sightings().filter(|slot| slot.is_none_or(|slot| slot >= watermark))
             {
-                let mut scan = Scan::new(floor, sighted);
+                let mut scan = Scan::new(watermark, sighted);
                 scan.ring *= if self.has(Flaw::SealPastTheEndOfTheRing) { 2 } else { 1 };
                 next.step(Step::Look { sealer, sighted }, |s| {
                     s.sealers[sealer] = Sealer::Scanning { scan, packed }
@@ -249,7 +252,7 @@ impl Protocol for Log {
             next.step(Step::Freeze, |s| {
                 s.phase = Phase::Sealing;
                 // What was rolled matters no more, and forgetting it saves states.
-                if !self.has(Flaw::ReuseBeforeFloorIsPublished) {
+                if !self.has(Flaw::ReuseBeforeWatermarkIsPublished) {
                     s.rolled = s.published;
                 }
             });
@@ -359,11 +362,11 @@ mod tests {
             (ONE_SEALER, Flaw::AcknowledgeWhenSent, DURABLE),
             (ONE_SEALER, Flaw::AcknowledgePastAGap, DURABLE),
             (ONE_SEALER, Flaw::PackOnlyWhatIsDurable, DURABLE),
-            (ONE_SEALER, Flaw::ReuseBeforeFloorIsPublished, DURABLE),
+            (ONE_SEALER, Flaw::ReuseBeforeWatermarkIsPublished, DURABLE),
             (ONE_SEALER, Flaw::ReuseWithNoCondition, DURABLE),
             (ONE_SEALER, Flaw::SealOnlyEmptyCells, DURABLE),
             (ONE_SEALER, Flaw::SealPastTheEndOfTheRing, DURABLE),
-            (ONE_SEALER, Flaw::FloorMovesWhileSealing, DURABLE),
+            (ONE_SEALER, Flaw::WatermarkMovesWhileSealing, DURABLE),
             (ONE_SEALER, Flaw::SealOnlyTheNextSlot, DURABLE),
             (ONE_SEALER, Flaw::LeaveGapsOpen, DURABLE),
             (ONE_SEALER, Flaw::SweepDeletesSeals, FENCED),

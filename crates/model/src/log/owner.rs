@@ -2,7 +2,7 @@
 
 use crate::set::Set;
 
-/// The commits are those of one entity, numbered from zero.
+/// The commits are those of one database, numbered from zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Owner<const SLOTS: usize> {
     segments: [Set; SLOTS],
@@ -50,7 +50,7 @@ impl<const SLOTS: usize> Owner<SLOTS> {
         self.landed.before_gap()
     }
 
-    /// The least that the next pack holds: what was sent below its floor, landed or not.
+    /// The least that the next pack holds: what was sent below its watermark, landed or not.
     pub fn packable(&self) -> Set {
         self.segments[..self.landed_to()].iter().flat_map(|commits| commits.iter()).collect()
     }

@@ -8,8 +8,10 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use roost_format::bundle::{self, Segment};
-use roost_format::{Age, Commit, Epoch, LogRecord, Receipt, RequestKey, Ring, Slot, TermId, TxId};
-use roost_protocol::log::{PROOF_TRUSTED, PROOF_TRUSTED_WHEN_BUSY};
+use roost_format::{
+    Age, Commit, Epoch, IdempotencyRecord, LogRecord, RequestKey, Ring, Slot, TermId, TxId,
+};
+use roost_protocol::log::{READ_LEASE, READ_LEASE_WHEN_BUSY};
 use roost_protocol::seal::Tail;
 
 use super::cells::{Cells, Content};
@@ -23,7 +25,7 @@ const TERM: TermId = TermId(1);
 pub struct Scan {
     /// How many cells the sealer takes the ring to have.
     pub ring: u8,
-    pub floor: u8,
+    pub watermark: u8,
     pub sighted: Option<u8>,
     pub seen: [Option<Content>; SLOTS + WINDOW],
     /// The segments that state the shorter trust of a busy log.
@@ -41,8 +43,14 @@ pub struct Findings {
 }
 
 impl Scan {
-    pub fn new(floor: u8, sighted: Option<u8>) -> Self {
-        Self { ring: super::RING as u8, floor, sighted, seen: Default::default(), busy: Set::EMPTY }
+    pub fn new(watermark: u8, sighted: Option<u8>) -> Self {
+        Self {
+            ring: super::RING as u8,
+            watermark,
+            sighted,
+            seen: Default::default(),
+            busy: Set::EMPTY,
+        }
     }
 
     /// Puts a seal in the slot, or else reads what is there.
@@ -62,7 +70,7 @@ impl Scan {
         let last_of = |block: u64| Slot((block + 1) * BLOCK - 1);
         let sighted = self.sighted.map(|block| last_of(block.into()));
         let ring = Ring::of(u16::from(self.ring) * BLOCK as u16);
-        let mut tail = Tail::new(TERM, ring, Slot(u64::from(self.floor) * BLOCK), sighted);
+        let mut tail = Tail::new(TERM, ring, Slot(u64::from(self.watermark) * BLOCK), sighted);
         for (block, content) in (0..).zip(self.seen) {
             let Some(content) = content else { continue };
             let last = last_of(block);
@@ -73,7 +81,7 @@ impl Scan {
                     let segment = Segment {
                         slot: last_of(its_block.into()),
                         witnessed: Vec::new(),
-                        trust_ms: trust(self.busy, its_block.into()).as_millis() as u16,
+                        read_lease_ms: trust(self.busy, its_block.into()).as_millis() as u16,
                         records: commits.iter().map(|n| record(n, Vec::new())).collect(),
                     };
                     segment.encode(TERM)
@@ -94,21 +102,22 @@ impl Scan {
             seals: blocks(tail.seals()),
             used_to: block_of(tail.used_to()) as u8,
             commits: tail.records().map(number_of).collect(),
-            wait_ms: tail.proof_outlasted().as_millis() as u16,
+            wait_ms: tail.read_lease_outlasted().as_millis() as u16,
         }
     }
 }
 
 /// What a segment states, and so how long its owner trusts it.
 pub fn trust(busy: Set, slot: usize) -> Duration {
-    if busy.contains(slot) { PROOF_TRUSTED_WHEN_BUSY } else { PROOF_TRUSTED }
+    if busy.contains(slot) { READ_LEASE_WHEN_BUSY } else { READ_LEASE }
 }
 
 /// The real record for a model's commit.
 pub fn record(number: usize, changes: Vec<u8>) -> LogRecord {
-    let receipt = Receipt { key: RequestKey([0; 16]), request: 0, reply: "".into() };
-    let commit = Commit { age: Age::default(), receipt, changes: changes.into() };
-    let name = "entity".parse().expect("a valid name");
+    let idempotency_record =
+        IdempotencyRecord { key: RequestKey([0; 16]), request: 0, reply: "".into() };
+    let commit = Commit { age: Age::default(), idempotency_record, changes: changes.into() };
+    let name = "database".parse().expect("a valid name");
     LogRecord::new(name, Epoch(1), TxId(number as u64 + 1), &commit)
 }
 

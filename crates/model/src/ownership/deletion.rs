@@ -1,14 +1,20 @@
-//! A deletion is a commit that is in no log: its owner releases the entity with one more in the
-//! record. Any commit after it re-creates the entity. An import and a fork are the same step.
+//! A deletion is a commit that is in no log: its owner releases the database with one more in the
+//! record. Any commit after it re-creates the database. An import and a fork are the same step.
 
-use super::state::{Commit, Record, Resident, Seat, State};
+use super::state::{Commit, OpenDatabase, Record, Seat, State};
 use super::{Flaw, Ownership, Step};
 use crate::check::Next;
 use crate::set::Set;
 use crate::swap::Swap;
 
 impl Ownership {
-    pub(super) fn delete(&self, me: usize, held: Resident, now: &State, next: &mut Next<'_, Self>) {
+    pub(super) fn delete(
+        &self,
+        me: usize,
+        held: OpenDatabase,
+        now: &State,
+        next: &mut Next<'_, Self>,
+    ) {
         let number = now.commits.iter().flatten().count();
         let has_passed_the_gate = held.pending.is_empty() || self.has(Flaw::DeletionBeforeTheGate);
         if !self.deletes
@@ -25,7 +31,7 @@ impl Ownership {
             s.commits[number] =
                 Some(Commit { term: me as u8, epoch: base.epoch, database, is_deletion: true });
             s.terms[me].seat =
-                Seat::Held(Resident { checkpoint: Some(Swap::new(base, deleted)), ..held });
+                Seat::Held(OpenDatabase { checkpoint: Some(Swap::new(base, deleted)), ..held });
         });
     }
 }

@@ -1,4 +1,4 @@
-//! One entity among several terms: claims, checkpoints, releases, deletions and the sweep.
+//! One database among several terms: claims, checkpoints, releases, deletions and the sweep.
 //!
 //! A log is the set of commits that have landed in it, and sealing it fixes that set in one step. Any
 //! term may be sealed at any time, and never finds out: it goes on claiming, committing and
@@ -9,7 +9,7 @@ mod state;
 
 use stateright::Property;
 
-use self::state::{Commit, Phase, Record, Resident, Seat, State, Sweep};
+use self::state::{Commit, OpenDatabase, Phase, Record, Seat, State, Sweep};
 use crate::check::{Checked, Next, Protocol};
 use crate::set::Set;
 use crate::swap::{Swap, Written};
@@ -17,7 +17,7 @@ use crate::swap::{Swap, Written};
 const DURABLE: &str = "every acknowledged commit can be recovered";
 const SERIAL: &str = "what can be recovered is one history";
 const CURRENT: &str =
-    "an open term that serves the entity is its owner and has all that was acknowledged";
+    "an open term that serves the database is its owner and has all that was acknowledged";
 const UNDISTURBED: &str = "an open term never finds its record changed by another";
 const GATED: &str = "a record holds only commits that have been in a log, and deletions";
 
@@ -92,7 +92,7 @@ impl Ownership {
 
     fn wake(&self, me: usize, now: &State, next: &mut Next<'_, Self>) {
         match now.terms[me].seat {
-            // An heir also reads while the seal is under way. If the record is the same afterwards it
+            // A successor also reads while the seal is under way. If the record is the same afterwards it
             // might as well have read then, and if not its claim is lost.
             Seat::Empty => {
                 let is_claimable = |owner: u8| {
@@ -126,10 +126,14 @@ impl Ownership {
             }
             Seat::Claiming(mut swap, database) => {
                 for written in swap.outcomes(now.record) {
-                    let resident =
-                        Resident { base: swap.to, database, pending: Set::EMPTY, checkpoint: None };
+                    let held = OpenDatabase {
+                        base: swap.to,
+                        database,
+                        pending: Set::EMPTY,
+                        checkpoint: None,
+                    };
                     let serves = written == Written::Won || self.has(Flaw::LostClaimIsServed);
-                    let seat = if serves { Seat::Held(resident) } else { Seat::Empty };
+                    let seat = if serves { Seat::Held(held) } else { Seat::Empty };
                     next.step(Step::Hear(me, written), |s| s.terms[me].seat = seat);
                 }
                 if swap.can_land_on(now.record) {
@@ -143,15 +147,15 @@ impl Ownership {
         }
     }
 
-    fn serves(&self, resident: &Resident) -> bool {
+    fn serves(&self, held: &OpenDatabase) -> bool {
         let is_deleting =
-            resident.checkpoint.is_some_and(|swap| !resident.database.includes(swap.to.database));
-        !resident.is_releasing()
+            held.checkpoint.is_some_and(|swap| !held.database.includes(swap.to.database));
+        !held.is_releasing()
             || self.has(Flaw::ResumeAfterAnUnknownRelease)
             || (is_deleting && self.has(Flaw::DeletionKeepsTheEpochOpen))
     }
 
-    fn commit(&self, me: usize, held: Resident, now: &State, next: &mut Next<'_, Self>) {
+    fn commit(&self, me: usize, held: OpenDatabase, now: &State, next: &mut Next<'_, Self>) {
         let number = now.commits.iter().flatten().count();
         if number < self.commits && self.serves(&held) {
             next.step(Step::Commit(me), |s| {
@@ -163,13 +167,13 @@ impl Ownership {
                     database,
                     is_deletion: false,
                 });
-                s.terms[me].seat = Seat::Held(Resident { database, pending, ..held });
+                s.terms[me].seat = Seat::Held(OpenDatabase { database, pending, ..held });
             });
         }
         if now.terms[me].phase == Phase::Open {
             for commit in held.pending.iter().map(Set::of) {
                 next.step(Step::LandCommit(me, commit), |s| {
-                    let held = Resident { pending: held.pending - commit, ..held };
+                    let held = OpenDatabase { pending: held.pending - commit, ..held };
                     s.terms[me].log |= commit;
                     s.logged |= commit;
                     s.terms[me].seat = Seat::Held(held);
@@ -179,14 +183,14 @@ impl Ownership {
         }
     }
 
-    fn checkpoint(&self, me: usize, held: Resident, now: &State, next: &mut Next<'_, Self>) {
+    fn checkpoint(&self, me: usize, held: OpenDatabase, now: &State, next: &mut Next<'_, Self>) {
         let Some(mut swap) = held.checkpoint else {
             let mut send = |step, owner, database| {
                 let record =
                     Record { revision: held.base.revision + 1, owner, database, ..held.base };
                 next.step(step, |s| {
                     let checkpoint = Some(Swap::new(held.base, record));
-                    s.terms[me].seat = Seat::Held(Resident { checkpoint, ..held });
+                    s.terms[me].seat = Seat::Held(OpenDatabase { checkpoint, ..held });
                     if self.has(Flaw::PackBeforeTheCheckpointWins) {
                         s.terms[me].checkpointed |= database & s.terms[me].log;
                     }
@@ -222,14 +226,14 @@ impl Ownership {
                 if term.phase == Phase::Open {
                     term.checkpointed |= swap.to.database & term.log;
                 }
-                let rebased = Resident { base: swap.to, checkpoint: None, ..held };
+                let rebased = OpenDatabase { base: swap.to, checkpoint: None, ..held };
                 term.seat = if held.is_releasing() { Seat::Empty } else { Seat::Held(rebased) };
             });
         }
         if swap.can_land_on(now.record) {
             next.step(Step::LandSwap(me), |s| {
                 swap.land_on(&mut s.record);
-                s.terms[me].seat = Seat::Held(Resident { checkpoint: Some(swap), ..held });
+                s.terms[me].seat = Seat::Held(OpenDatabase { checkpoint: Some(swap), ..held });
             });
         }
     }
@@ -311,14 +315,15 @@ impl Protocol for Ownership {
             s.record.owner.map(usize::from).map(|owner| (owner, s.terms[owner].phase))
         }
         fn checkpoints(s: &State) -> impl Iterator<Item = (Phase, Swap<Record>)> {
-            (0..s.terms.len()).filter_map(|t| Some((s.terms[t].phase, s.resident(t)?.checkpoint?)))
+            (0..s.terms.len())
+                .filter_map(|t| Some((s.terms[t].phase, s.open_database(t)?.checkpoint?)))
         }
         vec![
             P::always(DURABLE, |_, s| s.recoverable().includes(s.acknowledged)),
             P::always(SERIAL, |_, s| s.is_one_history(s.recoverable())),
             P::always(CURRENT, |m, s| {
                 (0..s.terms.len()).filter(|&t| s.terms[t].phase == Phase::Open).all(|t| {
-                    s.resident(t).filter(|held| m.protocol.serves(held)).is_none_or(|held| {
+                    s.open_database(t).filter(|held| m.protocol.serves(held)).is_none_or(|held| {
                         s.record.owner == Some(t as u8) && held.database.includes(s.acknowledged)
                     })
                 })
@@ -332,7 +337,7 @@ impl Protocol for Ownership {
                     let is_inherited =
                         |log: Set| !log.is_empty() && s.record.database.includes(log);
                     let never_swapped =
-                        |t| s.resident(t).is_some_and(|held| held.base.revision == 0);
+                        |t| s.open_database(t).is_some_and(|held| held.base.revision == 0);
                     logs.into_iter().all(is_inherited)
                         && (0..3).all(never_swapped)
                         && checkpoints(s).next().is_none()
@@ -366,11 +371,11 @@ impl Protocol for Ownership {
             P::sometimes("a commit is in the record and in no log", |_, s| {
                 !s.terms.iter().fold(s.acknowledged, |rest, term| rest - term.log).is_empty()
             }),
-            P::sometimes("an heir's claim beats the sweep's", |_, s| {
+            P::sometimes("a successor's claim beats the sweep's", |_, s| {
                 matches!(s.sweep, Sweep::Settling(_, swap)
                     if !swap.landed && s.record.epoch == swap.to.epoch && s.record != swap.to)
             }),
-            P::sometimes("a deleted entity is written again by another term", |_, s| {
+            P::sometimes("a deleted database is written again by another term", |_, s| {
                 s.commits_in(s.acknowledged).any(|(_, commit)| {
                     let mut earlier = s.commits_in(commit.database & s.deletions());
                     earlier.any(|(_, it)| it.term != commit.term && it.database.len() > 1)

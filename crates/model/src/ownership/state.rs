@@ -1,4 +1,4 @@
-//! One entity's record, and what each term knows and has logged of the entity.
+//! One database's record, and what each term knows and has logged of the database.
 
 use crate::set::Set;
 use crate::swap::Swap;
@@ -17,7 +17,7 @@ pub struct State {
     /// The commits whose replies may have left.
     pub acknowledged: Set,
     pub logged: Set,
-    /// A term that is open has found its entity's record changed by another.
+    /// A term that is open has found its database's record changed by another.
     pub contradicted: bool,
 }
 
@@ -65,12 +65,12 @@ pub enum Seat {
     Read(Record),
     /// With the database that it will serve.
     Claiming(Swap<Record>, Set),
-    Held(Resident),
+    Held(OpenDatabase),
     Resigned,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Resident {
+pub struct OpenDatabase {
     /// The record as this term last wrote it.
     pub base: Record,
     pub database: Set,
@@ -79,7 +79,7 @@ pub struct Resident {
     pub checkpoint: Option<Swap<Record>>,
 }
 
-impl Resident {
+impl OpenDatabase {
     pub fn is_releasing(&self) -> bool {
         self.checkpoint.is_some_and(|swap| swap.to.owner.is_none())
     }
@@ -98,9 +98,9 @@ pub enum Sweep {
 }
 
 impl State {
-    pub fn resident(&self, term: usize) -> Option<&Resident> {
+    pub fn open_database(&self, term: usize) -> Option<&OpenDatabase> {
         match &self.terms[term].seat {
-            Seat::Held(resident) => Some(resident),
+            Seat::Held(open_database) => Some(open_database),
             _ => None,
         }
     }

@@ -23,22 +23,22 @@ const DELETING: Ownership = Ownership { deletes: true, checkpoints: 1, ..TWO_TER
 
 const NEEDS_THREE_TERMS: &str = "a third term serves the commits of two that never checkpointed";
 const NEED_DELETIONS: [&str; 2] = [
-    "a deleted entity is written again by another term",
+    "a deleted database is written again by another term",
     "a sealed term's deletion loses to a claim",
 ];
 
 #[test]
-fn an_entity_keeps_one_history_through_checkpoints_and_releases() {
+fn a_database_keeps_one_history_through_checkpoints_and_releases() {
     assert_holds(TWO_TERMS, &[&[NEEDS_THREE_TERMS][..], &NEED_DELETIONS].concat());
 }
 
 #[test]
-fn an_entity_keeps_one_history_when_its_heirs_die_too() {
+fn a_database_keeps_one_history_when_its_successors_die_too() {
     assert_holds(
         THREE_TERMS,
         &[
             "a swept term's claim lands, over another's commits",
-            "an heir's claim beats the sweep's",
+            "a successor's claim beats the sweep's",
             NEED_DELETIONS[0],
             NEED_DELETIONS[1],
         ],
@@ -47,7 +47,7 @@ fn an_entity_keeps_one_history_when_its_heirs_die_too() {
 
 #[test]
 #[ignore = "slow"]
-fn an_entity_keeps_one_history_while_three_terms_are_swept() {
+fn a_database_keeps_one_history_while_three_terms_are_swept() {
     assert_holds(Ownership { sweeps: true, ..THREE_TERMS }, &NEED_DELETIONS);
 }
 
@@ -70,7 +70,7 @@ fn every_flaw_is_caught() {
 }
 
 #[test]
-fn an_entity_keeps_one_history_through_deletion_and_re_creation() {
+fn a_database_keeps_one_history_through_deletion_and_re_creation() {
     assert_holds(DELETING, &[NEEDS_THREE_TERMS]);
 }
 

@@ -1,6 +1,6 @@
-//! One term's packs, from their rolling to the sweep, while an heir reads them.
+//! One term's packs, from their rolling to the sweep, while a successor reads them.
 //!
-//! The commits are those of one entity. Whatever is not below the published floor is in segments,
+//! The commits are those of one database. Whatever is not below the published watermark is in segments,
 //! and a sealer finds it there.
 
 use stateright::Property;
@@ -15,7 +15,7 @@ const SEALERS: usize = 2;
 
 const DURABLE: &str = "every durable commit can be recovered";
 const PRESENT: &str = "every pack that the term's record names is there";
-const NO_ALARM: &str = "an heir never takes a deleted pack for damage";
+const NO_ALARM: &str = "a successor never takes a deleted pack for damage";
 
 #[derive(Clone, Copy, Debug)]
 pub struct Packs {
@@ -32,8 +32,8 @@ pub enum Flaw {
     DeleteAfterALostRenewal,
     FencedBeforeTheLastPackIsWritten,
     SweepDeletesBeforeItsSwap,
-    HeirReadsBeforeTheFence,
-    HeirClaimsWithoutACondition,
+    SuccessorReadsBeforeTheFence,
+    SuccessorClaimsWithoutACondition,
     MissingPackIsDamage,
 }
 
@@ -55,41 +55,41 @@ pub enum Step {
     Settle,
     DropPacks,
     ReadTerm,
-    ReadEntity,
+    ReadDatabase,
     ReadPack(usize),
     Claim,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    entity: Entity,
+    database: Database,
     term: Term,
     stored: Set,
     contents: [Set; OWN_PACKS + SEALERS],
     /// The packs that somebody has decided to delete.
     doomed: Set,
     durable: Set,
-    checkpoint: Option<Swap<Entity>>,
+    checkpoint: Option<Swap<Database>>,
     checkpointed: Set,
     packer: Packer,
     packs_written: u8,
     /// The sealers that have written a last pack.
     sealers: Set,
-    heir: Heir,
+    successor: Successor,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Entity {
-    /// By the heir or the sweep, so that the term's log counts no more.
+struct Database {
+    /// By the successor or the sweep, so that the term's log counts no more.
     is_claimed: bool,
-    database: Set,
+    commits: Set,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Term {
     phase: Phase,
     packs: Set,
-    below_floor: Set,
+    below_watermark: Set,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -97,10 +97,10 @@ enum Phase {
     #[default]
     Open,
     Sealing,
-    /// The packs hold the whole log. Heirs may read them, and may not claim yet.
+    /// The packs hold the whole log. Successors may read them, and may not claim yet.
     Fenced,
     Sealed,
-    /// Still sealed, as far as its record says. The sweep has seen to the entity.
+    /// Still sealed, as far as its record says. The sweep has seen to the database.
     Settled,
     Swept,
 }
@@ -118,13 +118,13 @@ enum Packer {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-enum Heir {
+enum Successor {
     #[default]
     Idle,
     /// The roster's copy of the term's record may be of any age.
     Knows(Set),
     Reading {
-        entity: Entity,
+        database: Database,
         packs: Set,
         unread: Set,
         found: Set,
@@ -140,12 +140,12 @@ impl State {
 
     /// What would be left if every node died now.
     fn recoverable(&self) -> Set {
-        if self.entity.is_claimed {
-            return self.entity.database;
+        if self.database.is_claimed {
+            return self.database.commits;
         }
         let has_segments = self.term.phase < Phase::Fenced;
-        let tail = if has_segments { self.durable - self.term.below_floor } else { Set::EMPTY };
-        (self.entity.database | self.commits_in(self.term.packs & self.stored) | tail).before_gap()
+        let tail = if has_segments { self.durable - self.term.below_watermark } else { Set::EMPTY };
+        (self.database.commits | self.commits_in(self.term.packs & self.stored) | tail).before_gap()
     }
 }
 
@@ -162,10 +162,10 @@ impl Packs {
             next.step(Step::Commit, |s| s.durable |= Set::of(s.durable.len()));
         }
         let Some(mut swap) = now.checkpoint else {
-            if now.durable != now.checkpointed && !now.entity.is_claimed {
+            if now.durable != now.checkpointed && !now.database.is_claimed {
                 next.step(Step::Checkpoint, |s| {
-                    let entity = Entity { is_claimed: false, database: s.durable };
-                    s.checkpoint = Some(Swap::new(s.entity, entity));
+                    let database = Database { is_claimed: false, commits: s.durable };
+                    s.checkpoint = Some(Swap::new(s.database, database));
                     if self.has(Flaw::LeaveOutBeforeTheCheckpointWins) {
                         s.checkpointed = s.durable;
                     }
@@ -174,14 +174,14 @@ impl Packs {
             return;
         };
         // A lost one counts too, as it does for a release.
-        for written in swap.outcomes(now.entity) {
+        for written in swap.outcomes(now.database) {
             next.step(Step::HearCheckpoint(written), |s| {
-                (s.checkpointed, s.checkpoint) = (swap.to.database, None);
+                (s.checkpointed, s.checkpoint) = (swap.to.commits, None);
             });
         }
-        if swap.can_land_on(now.entity) {
+        if swap.can_land_on(now.database) {
             next.step(Step::LandCheckpoint, |s| {
-                swap.land_on(&mut s.entity);
+                swap.land_on(&mut s.database);
                 s.checkpoint = Some(swap);
             });
         }
@@ -194,12 +194,12 @@ impl Packs {
         let needed = |commits: Set| commits - now.checkpointed;
         let live: Set =
             known.packs.iter().filter(|&p| !needed(now.contents[p]).is_empty()).collect();
-        let fresh = needed(now.durable - known.below_floor);
+        let fresh = needed(now.durable - known.below_watermark);
         let number = usize::from(now.packs_written);
         let new = if fresh.is_empty() { Set::EMPTY } else { Set::of(number) };
         for absorbing in live.suffixes().filter(|packs| packs.is_empty() || !new.is_empty()) {
             let packs = (live - absorbing) | new;
-            let swap = Swap::new(known, Term { packs, below_floor: now.durable, ..known });
+            let swap = Swap::new(known, Term { packs, below_watermark: now.durable, ..known });
             next.step(Step::Roll { absorbing }, |s| {
                 if swap.to == known {
                     return;
@@ -242,7 +242,7 @@ impl Packs {
     }
 
     fn seal_and_sweep(&self, now: &State, next: &mut Next<'_, Self>) {
-        let tail = now.durable - now.term.below_floor;
+        let tail = now.durable - now.term.below_watermark;
         for sealer in (0..SEALERS).filter(|_| now.term.phase != Phase::Open) {
             let pack = OWN_PACKS + sealer;
             if !now.sealers.contains(sealer) {
@@ -271,8 +271,8 @@ impl Packs {
             // The races of this swap are in the model of ownership.
             Phase::Sealed => next.step(Step::Settle, |s| {
                 s.term.phase = Phase::Settled;
-                if now.recoverable() != now.entity.database {
-                    s.entity = Entity { is_claimed: true, database: now.recoverable() };
+                if now.recoverable() != now.database.commits {
+                    s.database = Database { is_claimed: true, commits: now.recoverable() };
                 }
                 if self.has(Flaw::SweepDeletesBeforeItsSwap) {
                     s.doomed = all;
@@ -285,41 +285,52 @@ impl Packs {
     }
 
     fn inherit(&self, now: &State, next: &mut Next<'_, Self>) {
-        let first =
-            if self.has(Flaw::HeirReadsBeforeTheFence) { Phase::Sealing } else { Phase::Fenced };
-        match now.heir {
-            Heir::Idle if now.term.phase >= first => {
-                next.step(Step::ReadTerm, |s| s.heir = Heir::Knows(s.term.packs));
+        let first = if self.has(Flaw::SuccessorReadsBeforeTheFence) {
+            Phase::Sealing
+        } else {
+            Phase::Fenced
+        };
+        match now.successor {
+            Successor::Idle if now.term.phase >= first => {
+                next.step(Step::ReadTerm, |s| s.successor = Successor::Knows(s.term.packs));
             }
-            Heir::Knows(packs) if !now.entity.is_claimed => next.step(Step::ReadEntity, |s| {
-                s.heir =
-                    Heir::Reading { entity: s.entity, packs, unread: packs, found: Set::EMPTY };
-            }),
-            Heir::Reading { entity, packs, unread, found } => {
+            Successor::Knows(packs) if !now.database.is_claimed => {
+                next.step(Step::ReadDatabase, |s| {
+                    s.successor = Successor::Reading {
+                        database: s.database,
+                        packs,
+                        unread: packs,
+                        found: Set::EMPTY,
+                    };
+                })
+            }
+            Successor::Reading { database, packs, unread, found } => {
                 // The record may have been read before the term's, and the sweep have come between.
                 if packs != now.term.packs && now.term.phase == Phase::Swept {
                     let none = Set::EMPTY;
-                    let heir = Heir::Reading { entity, packs: none, unread: none, found: none };
-                    next.step(Step::ReadTerm, |s| s.heir = heir);
+                    let successor =
+                        Successor::Reading { database, packs: none, unread: none, found: none };
+                    next.step(Step::ReadTerm, |s| s.successor = successor);
                 }
                 for pack in unread.iter() {
-                    let heir = if now.stored.contains(pack) {
+                    let successor = if now.stored.contains(pack) {
                         let (unread, found) = (unread - Set::of(pack), found | now.contents[pack]);
-                        Heir::Reading { entity, packs, unread, found }
+                        Successor::Reading { database, packs, unread, found }
                     } else if packs != now.term.packs && !self.has(Flaw::MissingPackIsDamage) {
-                        Heir::Idle
+                        Successor::Idle
                     } else {
-                        Heir::Damaged
+                        Successor::Damaged
                     };
-                    next.step(Step::ReadPack(pack), |s| s.heir = heir);
+                    next.step(Step::ReadPack(pack), |s| s.successor = successor);
                 }
                 if unread.is_empty() && now.term.phase >= Phase::Sealed {
-                    let database = (entity.database | found).before_gap();
-                    let wins = now.entity == entity || self.has(Flaw::HeirClaimsWithoutACondition);
+                    let commits = (database.commits | found).before_gap();
+                    let wins = now.database == database
+                        || self.has(Flaw::SuccessorClaimsWithoutACondition);
                     next.step(Step::Claim, |s| {
-                        s.heir = if wins { Heir::Done } else { Heir::Idle };
+                        s.successor = if wins { Successor::Done } else { Successor::Idle };
                         if wins {
-                            s.entity = Entity { is_claimed: true, database };
+                            s.database = Database { is_claimed: true, commits };
                         }
                     });
                 }
@@ -352,7 +363,7 @@ impl Protocol for Packs {
         vec![
             P::always(DURABLE, |_, s| s.recoverable().includes(s.durable)),
             P::always(PRESENT, |_, s| s.stored.includes(s.term.packs)),
-            P::always(NO_ALARM, |_, s| s.heir != Heir::Damaged),
+            P::always(NO_ALARM, |_, s| s.successor != Successor::Damaged),
             P::sometimes("a merged pack leaves out what a checkpoint covers", |_, s| {
                 s.term.packs == Set::of(1)
                     && s.contents[1] == Set::below(3) - Set::of(0)
@@ -363,21 +374,25 @@ impl Protocol for Packs {
             }),
             P::sometimes("a renewal lands, and passes for lost", |_, s| {
                 s.packer == Packer::Ended
-                    && s.term.below_floor == s.durable
+                    && s.term.below_watermark == s.durable
                     && s.term.packs.contains(0)
                     && s.doomed.is_empty()
                     && s.packs_written == 1
             }),
             P::sometimes(
-                "a pack goes while an heir is reading",
-                |_, s| matches!(s.heir, Heir::Reading { unread, .. } if !s.stored.includes(unread)),
+                "a pack goes while a successor is reading",
+                |_, s| matches!(s.successor, Successor::Reading { unread, .. } if !s.stored.includes(unread)),
             ),
-            P::sometimes("a checkpoint lands between an heir's reading and the seal", |_, s| {
-                let is_outdated = |entity| s.term.phase == Phase::Fenced && entity != s.entity;
-                matches!(s.heir, Heir::Reading { entity, unread, .. } if unread.is_empty() && is_outdated(entity))
-            }),
-            P::sometimes("an heir claims from three packs", |_, s| {
-                s.heir == Heir::Done && s.term.packs.len() >= 3
+            P::sometimes(
+                "a checkpoint lands between a successor's reading and the seal",
+                |_, s| {
+                    let is_outdated =
+                        |database| s.term.phase == Phase::Fenced && database != s.database;
+                    matches!(s.successor, Successor::Reading { database, unread, .. } if unread.is_empty() && is_outdated(database))
+                },
+            ),
+            P::sometimes("a successor claims from three packs", |_, s| {
+                s.successor == Successor::Done && s.term.packs.len() >= 3
             }),
         ]
     }

@@ -17,8 +17,8 @@ fn every_flaw_is_caught() {
         (Flaw::DeleteAfterALostRenewal, PRESENT),
         (Flaw::FencedBeforeTheLastPackIsWritten, DURABLE),
         (Flaw::SweepDeletesBeforeItsSwap, NO_ALARM),
-        (Flaw::HeirReadsBeforeTheFence, DURABLE),
-        (Flaw::HeirClaimsWithoutACondition, DURABLE),
+        (Flaw::SuccessorReadsBeforeTheFence, DURABLE),
+        (Flaw::SuccessorClaimsWithoutACondition, DURABLE),
         (Flaw::MissingPackIsDamage, NO_ALARM),
     ] {
         assert_breaks(Packs { flaw: Some(flaw), ..SIZE }, promise);

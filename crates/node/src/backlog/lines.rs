@@ -12,7 +12,7 @@ use roost_protocol::overload::{MARKER_EVERY, Overload};
 use super::Places;
 use crate::node::Shared;
 use crate::tasks::Tasks;
-use crate::world::Lane;
+use crate::world::Runtime;
 
 /// A line's places come back in this many parts.
 const PARTS: usize = 4;
@@ -59,7 +59,7 @@ impl Line {
         self.places.take(tasks).await.keep();
         if (self.passed.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(self.part) {
             let (places, part, owned) = (self.places.clone(), self.part, tasks.clone());
-            tasks.spawn(Lane::Log, async move {
+            tasks.spawn(Runtime::Log, async move {
                 after_a_round(&owned, move |tasks| places.add(part, tasks));
             });
         }
@@ -82,11 +82,11 @@ pub(crate) async fn send_markers(node: Arc<Shared>) {
     }
 }
 
-/// Call it from another lane. A runtime may keep tasks from other threads and its own in different
+/// Call it from another runtime. A runtime may keep tasks from other threads and its own in different
 /// queues, and this goes through both.
 fn after_a_round(tasks: &Tasks, then: impl FnOnce(&Tasks) + Send + 'static) {
     let owned = tasks.clone();
-    tasks.spawn(Lane::Requests, async move {
+    tasks.spawn(Runtime::Requests, async move {
         owned.yield_now().await;
         then(&owned);
     });

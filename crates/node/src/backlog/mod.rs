@@ -6,14 +6,14 @@
 //!
 //! | at the node that took it | at the owner | so that |
 //! |---|---|---|
-//! | its entity's [window](Windows) | its entity's room | one entity's backlog does not delay others |
+//! | its database's [window](Windows) | its database's room | one database's backlog does not delay others |
 //! | the [line](Lines) to be sent | the line to be run | the threads' own queue stays short |
 
 mod lines;
 mod places;
 mod windows;
 
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 
 pub(crate) use self::lines::{Lines, send_markers};
 use self::places::Place;
@@ -27,7 +27,7 @@ use crate::world::Instant;
 /// For a request of this node's own clients. The result is kept until it has ended.
 pub(crate) async fn wait_to_send<'a>(
     node: &'a Shared,
-    name: &EntityName,
+    name: &DatabaseName,
     is_in_a_crowd: bool,
 ) -> Result<Option<Member<'a>>, Failure> {
     let wait = async {

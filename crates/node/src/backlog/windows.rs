@@ -1,9 +1,9 @@
-//! A [`Window`] for each entity that has a crowd of requests at this node.
+//! A [`Window`] for each database that has a crowd of requests at this node.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_protocol::window::{Change, End, Window};
 use rustc_hash::FxHashMap;
 
@@ -12,7 +12,7 @@ use crate::node::Shared;
 use crate::world::Instant;
 
 #[derive(Default)]
-pub(crate) struct Windows(Mutex<FxHashMap<EntityName, Counted>>);
+pub(crate) struct Windows(Mutex<FxHashMap<DatabaseName, Counted>>);
 
 struct Counted {
     crowd: Arc<Crowd>,
@@ -20,7 +20,7 @@ struct Counted {
 }
 
 struct Crowd {
-    name: EntityName,
+    name: DatabaseName,
     places: Places,
     window: Mutex<Window>,
 }
@@ -34,7 +34,7 @@ pub(crate) struct Member<'a> {
 }
 
 impl Windows {
-    pub async fn enter<'a>(&self, node: &'a Shared, name: &EntityName) -> Member<'a> {
+    pub async fn enter<'a>(&self, node: &'a Shared, name: &DatabaseName) -> Member<'a> {
         let gather = || {
             let window = Window::new(node.roster.view().peers.len());
             let places = Places::new(window.size());

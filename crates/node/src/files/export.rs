@@ -1,4 +1,4 @@
-//! Reading one state of an entity out of the bucket, as a SQLite file.
+//! Reading one state of a database out of the bucket, as a SQLite file.
 //!
 //! Layers never change, and the record names each by a hash. So whatever becomes of the owner, a
 //! read gives the right bytes or none: at worst a later owner merges a layer away, and the file breaks off.
@@ -9,17 +9,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use roost_format::{Damage, EntityName, EntityRecord, PAGE_BYTES, PackedPage, TxId, keys};
+use roost_format::{Damage, DatabaseName, DatabaseRecord, PAGE_BYTES, PackedPage, TxId, keys};
 use tokio::sync::mpsc;
 
 use super::pages::{StoredPages, unpack_all};
 use super::{ask, refused, stay, take_turn};
-use crate::fleet::whole::{Answer, Visit, Whole};
+use crate::fleet::admin::{AdminOp, Answer, Pin};
 use crate::node::{Node, Shared};
 use crate::request::{Damaged, Failure};
 use crate::store::Purpose;
 use crate::tasks::unless;
-use crate::world::Lane;
+use crate::world::Runtime;
 
 /// A transfer is given up when the bucket, or its client, has not moved one stretch in this time.
 const STALLED: Duration = Duration::from_secs(60);
@@ -37,19 +37,19 @@ pub struct Export {
 /// A durable state, whose layers its owner keeps for as long as someone stays.
 pub(super) struct Snapshot {
     node: Arc<Shared>,
-    pub record: EntityRecord,
+    pub record: DatabaseRecord,
     pub pages: Arc<StoredPages>,
 }
 
 impl Node {
-    pub async fn export(&self, name: &EntityName) -> Result<Export, Failure> {
+    pub async fn export(&self, name: &DatabaseName) -> Result<Export, Failure> {
         let node = &self.0;
         let turn = take_turn(node, &node.transfers.exports, name).await?;
         let snapshot = Snapshot::take(node, name).await?;
         let txid = snapshot.record.txid;
         let len_bytes = u64::from(snapshot.pages.page_count()) * PAGE_BYTES as u64;
         let (sender, receiver) = mpsc::channel(4);
-        node.tasks.spawn(Lane::Background, async move {
+        node.tasks.spawn(Runtime::Background, async move {
             let sent = snapshot.while_staying(snapshot.send_to(&sender));
             if let Some(Err(failure)) = unless(sender.closed(), Box::pin(sent)).await {
                 let _ = sender.try_send(Err(failure));
@@ -69,8 +69,8 @@ impl Node {
 }
 
 impl Snapshot {
-    pub async fn take(node: &Arc<Shared>, name: &EntityName) -> Result<Self, Failure> {
-        let record = match ask(node, name, Whole::Snapshot).await? {
+    pub async fn take(node: &Arc<Shared>, name: &DatabaseName) -> Result<Self, Failure> {
+        let record = match ask(node, name, AdminOp::Snapshot).await? {
             Answer::Snapshot(record) => record,
             other => return Err(refused(name, &other)),
         };
@@ -84,7 +84,7 @@ impl Snapshot {
 
     pub async fn while_staying<T>(&self, work: impl Future<Output = T>) -> T {
         let staying = async {
-            stay(&self.node, &self.record.name, Visit::to(&self.record)).await;
+            stay(&self.node, &self.record.name, Pin::to(&self.record)).await;
             // The layers may well outlast their owner.
             std::future::pending::<()>().await;
         };
@@ -109,7 +109,7 @@ impl Snapshot {
     }
 
     async fn send_to(&self, sender: &mpsc::Sender<Result<Bytes, Failure>>) -> Result<(), Failure> {
-        let (tasks, key) = (&self.node.tasks, keys::entity(&self.record.name));
+        let (tasks, key) = (&self.node.tasks, keys::database(&self.record.name));
         let mut stretches = self.stretches();
         while let Some(stretch) = stretches.try_next().await? {
             for pages in stretch.chunks(PAGES_PER_CHUNK) {
@@ -127,13 +127,13 @@ fn stalled() -> Failure {
     Failure::retry("Reading the database stalled")
 }
 
-/// A layer that is missing is damage only if the entity's record still names it.
-async fn explain(node: Arc<Shared>, name: EntityName, damaged: Damaged) -> Failure {
+/// A layer that is missing is damage only if the database's record still names it.
+async fn explain(node: Arc<Shared>, name: DatabaseName, damaged: Damaged) -> Failure {
     if damaged.damage != Damage::Missing {
         return damaged.into();
     }
-    let key = keys::entity(&name);
-    let reread = node.store.read::<EntityRecord>(Purpose::Upkeep, &key);
+    let key = keys::database(&name);
+    let reread = node.store.read::<DatabaseRecord>(Purpose::Upkeep, &key);
     match node.tasks.within(node.config.patience, reread).await {
         Some(Ok(Some((now, _)))) if now.names_key(&damaged.key) => damaged.into(),
         _ => Failure::retry("The database moved or was deleted while it was being read"),

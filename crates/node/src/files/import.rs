@@ -1,4 +1,4 @@
-//! Giving an entity other contents: those of a file, or of another entity.
+//! Giving a database other contents: those of a file, or of another database.
 
 use std::sync::Arc;
 
@@ -6,14 +6,14 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_engine::{Caller, ImportError, Imported, Spool as _};
-use roost_format::{Activity, EntityName, Fingerprint, PAGE_BYTES, PackedPage};
+use roost_format::{Activity, DatabaseName, Fingerprint, PAGE_BYTES, PackedPage};
 use tokio::sync::Mutex;
 
 use super::export::Snapshot;
 use super::spool::Spool;
 use super::stage::{Stretches, replace};
 use super::{in_background, take_turn};
-use crate::fleet::whole::{Intent, Purport};
+use crate::fleet::admin::{AdminKind, Replacement};
 use crate::node::{Node, Shared};
 use crate::quarantine::release_database;
 use crate::request::Failure;
@@ -27,10 +27,10 @@ impl Node {
         self.0.config.limits.database_bytes
     }
 
-    /// Replaces the entity, if there is one. Nothing changes until the whole file has been checked.
+    /// Replaces the database, if there is one. Nothing changes until the whole file has been checked.
     pub async fn import<E: From<Failure>>(
         &self,
-        name: &EntityName,
+        name: &DatabaseName,
         caller: Caller,
         key: Option<&str>,
         mut file: impl Stream<Item = Result<Bytes, E>> + Unpin,
@@ -46,7 +46,8 @@ impl Node {
             spool.write(spool.len_bytes(), &chunk).await.map_err(|_| disk_failed())?;
         }
         let hash = hash.finalize();
-        let intent = Intent::new(node.request_key(key), Purport::Import, hash.as_bytes());
+        let replacement =
+            Replacement::new(node.request_key(key), AdminKind::Import, hash.as_bytes());
         let print =
             Fingerprint(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")));
         let evidence = caller.evidence(name.clone(), Activity::Import(print));
@@ -58,7 +59,7 @@ impl Node {
             let Imported { spool, page_count } = checked.map_err(|error| failure(&node, error))?;
             let spool = Arc::new(Mutex::new(spool));
             let read = || std::future::ready(Ok(pack(&node, &spool, page_count)));
-            replace(&node, &name, intent, read).await?;
+            replace(&node, &name, replacement, read).await?;
             release_database(&node, &name).await;
             Ok(())
         };
@@ -68,23 +69,24 @@ impl Node {
     /// Copies one state of `from` to `to`, which must not exist. The key belongs to `to`.
     pub async fn fork(
         &self,
-        from: &EntityName,
-        to: &EntityName,
+        from: &DatabaseName,
+        to: &DatabaseName,
         key: Option<&str>,
     ) -> Result<(), Failure> {
         let (node, from, to) = (self.0.clone(), from.clone(), to.clone());
         let turn = take_turn(&node, &node.transfers.copies, &from).await?;
-        let intent = Intent::new(node.request_key(key), Purport::Fork, from.as_str().as_bytes());
+        let replacement =
+            Replacement::new(node.request_key(key), AdminKind::Fork, from.as_str().as_bytes());
         let work = async move {
             let _turn = turn;
-            replace(&node, &to, intent, || copy(&node, &from)).await
+            replace(&node, &to, replacement, || copy(&node, &from)).await
         };
         in_background(&self.0, work).await
     }
 }
 
-/// The pages are copied as they are packed, and no layer is shared, so each entity's are its own to delete.
-async fn copy(node: &Arc<Shared>, from: &EntityName) -> Result<Stretches, Failure> {
+/// The pages are copied as they are packed, and no layer is shared, so each database's are its own to delete.
+async fn copy(node: &Arc<Shared>, from: &DatabaseName) -> Result<Stretches, Failure> {
     // The copy would crash a node too.
     node.quarantine.holds().check_database(from)?;
     let snapshot = Snapshot::take(node, from).await?;

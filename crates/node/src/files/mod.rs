@@ -14,19 +14,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 
 pub use self::export::Export;
 pub(crate) use self::pages::{StoredPages, unpack_all};
 use self::turns::{Turn, Turns};
+use crate::fleet::admin::{AdminKind, AdminOp, Answer, Pin, Replacement};
 use crate::fleet::messages::{Outcome, Work};
 use crate::fleet::router;
-use crate::fleet::whole::{Answer, Intent, Purport, Visit, Whole};
 use crate::node::{Node, Shared};
 use crate::quarantine::release_database;
 use crate::request::Failure;
 use crate::tasks::unless;
-use crate::world::Lane;
+use crate::world::Runtime;
 
 /// Each holds a few stretches of pages.
 const EXPORTS_AT_ONCE: usize = 32;
@@ -58,24 +58,24 @@ impl Default for Transfers {
 }
 
 impl Node {
-    pub async fn delete(&self, name: &EntityName, key: Option<&str>) -> Result<(), Failure> {
-        let intent = Intent::new(self.0.request_key(key), Purport::Delete, b"");
-        let answer = ask(&self.0, name, Whole::Replace(intent, Arc::default())).await?;
+    pub async fn delete(&self, name: &DatabaseName, key: Option<&str>) -> Result<(), Failure> {
+        let replacement = Replacement::new(self.0.request_key(key), AdminKind::Delete, b"");
+        let answer = ask(&self.0, name, AdminOp::Replace(replacement, Arc::default())).await?;
         conclude(name, &answer)?;
         release_database(&self.0, name).await;
         Ok(())
     }
 }
 
-async fn take_turn(node: &Shared, turns: &Turns, name: &EntityName) -> Result<Turn, Failure> {
+async fn take_turn(node: &Shared, turns: &Turns, name: &DatabaseName) -> Result<Turn, Failure> {
     let turn = node.tasks.within(TURN_WAIT, turns.take(name)).await;
     turn.ok_or_else(|| Failure::overloaded("The node is moving as many files as it can"))
 }
 
-async fn ask(node: &Arc<Shared>, name: &EntityName, what: Whole) -> Result<Answer, Failure> {
-    let changes = matches!(what, Whole::Replace(..));
-    match router::route(node, name.clone(), Work::Whole(Box::new(what)), node.tasks.now()).await {
-        Ok(Outcome::Whole(answer)) => Ok(*answer),
+async fn ask(node: &Arc<Shared>, name: &DatabaseName, what: AdminOp) -> Result<Answer, Failure> {
+    let changes = matches!(what, AdminOp::Replace(..));
+    match router::route(node, name.clone(), Work::Admin(Box::new(what)), node.tasks.now()).await {
+        Ok(Outcome::Admin(answer)) => Ok(*answer),
         Ok(_) | Err(Failure::OutcomeUnknown(_)) if !changes => {
             Err(Failure::retry("The database's owner did not answer"))
         }
@@ -85,14 +85,14 @@ async fn ask(node: &Arc<Shared>, name: &EntityName, what: Whole) -> Result<Answe
 }
 
 /// What an answer that ends a request means to its client.
-fn conclude(name: &EntityName, answer: &Answer) -> Result<(), Failure> {
+fn conclude(name: &DatabaseName, answer: &Answer) -> Result<(), Failure> {
     match answer {
         Answer::Done => Ok(()),
         refusal => Err(refused(name, refusal)),
     }
 }
 
-fn refused(name: &EntityName, answer: &Answer) -> Failure {
+fn refused(name: &DatabaseName, answer: &Answer) -> Failure {
     match answer {
         Answer::Missing => Failure::no_database(name),
         Answer::Exists => Failure::database_exists(name),
@@ -101,11 +101,11 @@ fn refused(name: &EntityName, answer: &Answer) -> Failure {
     }
 }
 
-/// Returns once the visit is known to be over. While the owner cannot be asked, it may not be.
-async fn stay(node: &Arc<Shared>, name: &EntityName, visit: Visit) {
+/// Returns once the pin is known to be over. While the owner cannot be asked, it may not be.
+async fn stay(node: &Arc<Shared>, name: &DatabaseName, pin: Pin) {
     loop {
-        node.tasks.sleep(Visit::LASTS / 4).await;
-        if let Ok(Answer::EpochOver) = ask(node, name, Whole::Stay(visit)).await {
+        node.tasks.sleep(Pin::LASTS / 4).await;
+        if let Ok(Answer::EpochOver) = ask(node, name, AdminOp::Stay(pin)).await {
             return;
         }
     }
@@ -117,7 +117,7 @@ async fn in_background<T: Send + 'static>(
     work: impl Future<Output = Result<T, Failure>> + Send + 'static,
 ) -> Result<T, Failure> {
     let (mut send, sent) = oneshot::channel();
-    node.tasks.spawn(Lane::Background, async move {
+    node.tasks.spawn(Runtime::Background, async move {
         if let Some(output) = unless(send.cancellation(), Box::pin(work)).await {
             let _ = send.send(output);
         }

@@ -1,4 +1,4 @@
-//! An entity's state as a stream of pages. It needs a record and a way to read the bucket, and no node.
+//! A database's state as a stream of pages. It needs a record and a way to read the bucket, and no node.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_format::{
-    Damage, EntityName, EntityRecord, LayerIndex, LayerRef, PAGE_BYTES, PackedPage, PageNo,
+    Damage, DatabaseName, DatabaseRecord, LayerIndex, LayerRef, PAGE_BYTES, PackedPage, PageNo,
     empty_database, keys,
 };
 use rustc_hash::FxHashMap;
@@ -31,7 +31,7 @@ pub fn unpack_all(pages: &[PackedPage]) -> Result<Bytes, Damage> {
 /// What a record holds, with its layers. Commits that are still only in a log are no part of it.
 pub struct StoredPages {
     page_count: u32,
-    name: EntityName,
+    name: DatabaseName,
     inline: FxHashMap<PageNo, PackedPage>,
     /// Newest first.
     layers: Vec<(LayerRef, LayerIndex)>,
@@ -40,9 +40,9 @@ pub struct StoredPages {
 }
 
 impl StoredPages {
-    /// Reads the layers' indexes. An entity that has no pages yet is given an empty database's one.
+    /// Reads the layers' indexes. A database that has no pages yet is given an empty database's one.
     pub(crate) async fn open(
-        record: &EntityRecord,
+        record: &DatabaseRecord,
         store: Arc<Store>,
         why: Purpose,
     ) -> Result<Self, Damaged> {
@@ -116,6 +116,6 @@ impl StoredPages {
             wanted.into_iter().zip(intact).for_each(|((_, page), intact)| *page = Some(intact));
         }
         let whole: Option<_> = pages.into_iter().map(|(_, page)| page).collect();
-        whole.ok_or_else(|| Damaged::at(&keys::entity(&self.name))(Damage::Malformed))
+        whole.ok_or_else(|| Damaged::at(&keys::database(&self.name))(Damage::Malformed))
     }
 }

@@ -1,4 +1,4 @@
-//! Writing an entity's next contents to layers, and then having its owner swap them in.
+//! Writing a database's next contents to layers, and then having its owner swap them in.
 //!
 //! The layers bear the owner's present epoch, and only that epoch can name them. So they are orphans
 //! by the usual rule once it is over, and may be gone: if it ends too soon they are written again.
@@ -9,17 +9,17 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use roost_format::{
-    EntityName, EntityRecord, LayerId, LayerRef, NewLayer, PAGE_BYTES, PackedPage, PageNo, keys,
+    DatabaseName, DatabaseRecord, LayerId, LayerRef, NewLayer, PAGE_BYTES, PackedPage, PageNo, keys,
 };
 use roost_protocol::budget::Priority;
 
 use super::{ask, conclude, stay};
-use crate::fleet::whole::{Answer, Contents, Intent, Visit, Whole};
+use crate::fleet::admin::{AdminOp, Answer, Contents, Pin, Replacement};
 use crate::node::Shared;
 use crate::request::Failure;
 use crate::store::{LayerWritten, Purpose};
 use crate::tasks::unless;
-use crate::world::{BoxFuture, Lane};
+use crate::world::{BoxFuture, Runtime};
 
 /// Each costs a failover or a move of the target at just the wrong time.
 const MAX_TRIES: usize = 3;
@@ -39,25 +39,25 @@ pub(super) struct Stretches {
 /// `read` is not called for a repeat, whose source may be gone by now.
 pub(super) async fn replace<F: Future<Output = Result<Stretches, Failure>>>(
     node: &Arc<Shared>,
-    name: &EntityName,
-    intent: Intent,
+    name: &DatabaseName,
+    replacement: Replacement,
     read: impl Fn() -> F,
 ) -> Result<(), Failure> {
     for _ in 0..MAX_TRIES {
-        let visit = match ask(node, name, Whole::Prepare(intent)).await? {
-            Answer::Ready(visit) => visit,
+        let pin = match ask(node, name, AdminOp::Prepare(replacement)).await? {
+            Answer::Ready(pin) => pin,
             ended => return conclude(name, &ended),
         };
-        let mut stage = Stage::new(node, name, visit);
+        let mut stage = Stage::new(node, name, pin);
         let write = async { stage.write(read().await?).await };
-        let contents = match unless(stay(node, name, visit), write).await {
+        let contents = match unless(stay(node, name, pin), write).await {
             Some(Ok(contents)) => contents,
             Some(Err(Halt::Failed(failure))) => return Err(failure),
             Some(Err(Halt::EpochOver)) | None => continue,
         };
         // From here on the layers may be named, and are not this node's to delete.
         let written = std::mem::take(&mut stage.unoffered);
-        match ask(node, name, Whole::Replace(intent, contents.into())).await? {
+        match ask(node, name, AdminOp::Replace(replacement, contents.into())).await? {
             Answer::EpochOver => stage.unoffered = written,
             ended => return conclude(name, &ended),
         }
@@ -78,8 +78,8 @@ impl From<Failure> for Halt {
 
 struct Stage<'a> {
     node: &'a Arc<Shared>,
-    name: &'a EntityName,
-    visit: Visit,
+    name: &'a DatabaseName,
+    pin: Pin,
     was_written_once: bool,
     next: LayerId,
     /// The keys of layers that no record can ever name. They are deleted when this is dropped, since
@@ -88,9 +88,9 @@ struct Stage<'a> {
 }
 
 impl<'a> Stage<'a> {
-    fn new(node: &'a Arc<Shared>, name: &'a EntityName, visit: Visit) -> Self {
-        let next = LayerId::drawn(visit.epoch, node.tasks.random());
-        Self { node, name, visit, was_written_once: true, next, unoffered: Vec::new() }
+    fn new(node: &'a Arc<Shared>, name: &'a DatabaseName, pin: Pin) -> Self {
+        let next = LayerId::drawn(pin.epoch, node.tasks.random());
+        Self { node, name, pin, was_written_once: true, next, unoffered: Vec::new() }
     }
 
     async fn write(&mut self, source: Stretches) -> Result<Contents, Halt> {
@@ -106,7 +106,7 @@ impl<'a> Stage<'a> {
     ) -> Result<Contents, Halt> {
         let least_bytes = page_count as usize * PAGE_BYTES / MAX_SLICES;
         let slice_bytes = self.node.config.slice_bytes.max(least_bytes);
-        let mut record = EntityRecord::unused(self.name.clone());
+        let mut record = DatabaseRecord::unused(self.name.clone());
         let (mut numbers, mut slice, mut bytes) = ((1..).map(PageNo), Vec::new(), 0);
         while let Some(stretch) = stretches.try_next().await? {
             for (page, number) in stretch.into_iter().zip(&mut numbers) {
@@ -126,15 +126,15 @@ impl<'a> Stage<'a> {
         if let Some(cold) = record.spill() {
             record.layers.insert(0, self.write_layer(cold).await?);
         }
-        let EntityRecord { layers, pages, .. } = record;
-        let (epoch, was_written_once) = (Some(self.visit.epoch), self.was_written_once);
+        let DatabaseRecord { layers, pages, .. } = record;
+        let (epoch, was_written_once) = (Some(self.pin.epoch), self.was_written_once);
         Ok(Contents { epoch, page_count, layers, pages, was_written_once })
     }
 
     async fn write_layer(&mut self, pages: Vec<(PageNo, PackedPage)>) -> Result<LayerRef, Halt> {
         if self.unoffered.is_empty()
             && !matches!(
-                ask(self.node, self.name, Whole::Announce(self.visit)).await?,
+                ask(self.node, self.name, AdminOp::Announce(self.pin)).await?,
                 Answer::Ready(_)
             )
         {
@@ -169,6 +169,6 @@ impl Drop for Stage<'_> {
     fn drop(&mut self) {
         let (node, keys) = (self.node.clone(), std::mem::take(&mut self.unoffered));
         let delete = async move { node.store.delete(Purpose::Cleanup, &keys).await };
-        self.node.tasks.spawn(Lane::Background, delete);
+        self.node.tasks.spawn(Runtime::Background, delete);
     }
 }

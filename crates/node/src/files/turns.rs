@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub(super) struct Turns {
     all: Arc<Semaphore>,
     per_database: usize,
-    by_name: Mutex<BTreeMap<EntityName, Weak<Semaphore>>>,
+    by_name: Mutex<BTreeMap<DatabaseName, Weak<Semaphore>>>,
 }
 
 /// Given back when dropped.
@@ -24,13 +24,13 @@ impl Turns {
     }
 
     /// The database's comes first, so that those who wait for it are not in the node's line.
-    pub async fn take(&self, name: &EntityName) -> Turn {
+    pub async fn take(&self, name: &DatabaseName) -> Turn {
         let own = self.of(name).acquire_owned().await;
         let nodes = self.all.clone().acquire_owned().await;
         Turn { _permits: [own, nodes].map(|permit| permit.expect("it is never closed")) }
     }
 
-    fn of(&self, name: &EntityName) -> Arc<Semaphore> {
+    fn of(&self, name: &DatabaseName) -> Arc<Semaphore> {
         let mut by_name = self.by_name.lock();
         by_name.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
             by_name.retain(|_, turns| turns.strong_count() > 0);

@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 use crate::node::Shared;
 use crate::store::Purpose;
 use crate::tasks::until;
-use crate::world::Lane;
+use crate::world::Runtime;
 
 /// A node is told of its term's seal, so it answers to its last few terms and not only the newest.
 const OWN_TERMS_KEPT: usize = 4;
@@ -76,7 +76,7 @@ pub(super) fn standing(node: &Arc<Shared>, term: TermId) -> Standing {
     if is_in_roster {
         others.handle_present(term);
     } else if others.begin_look_up(term, now) {
-        node.tasks.spawn(Lane::Log, look_up(node.clone(), term));
+        node.tasks.spawn(Runtime::Log, look_up(node.clone(), term));
     }
     others.standing(term, now)
 }

@@ -15,7 +15,7 @@ use super::probe::ping;
 use crate::node::Shared;
 use crate::store::Purpose;
 use crate::takeover::Sweeps;
-use crate::world::{CallError, Lane};
+use crate::world::{CallError, Runtime};
 
 /// Changes are announced. The listing is for when an announcement was missed.
 const LIST_EVERY: Duration = Duration::from_secs(5);
@@ -67,9 +67,9 @@ pub(crate) fn announce(node: &Arc<Shared>, term: TermId) {
     tell_all(node, Message::News(Box::new((*record).clone())), Some(record.member.clone()));
 }
 
-/// Lets heirs read a term's last pack while the seal that will name it is finished.
+/// Lets successors read a term's last pack while the seal that will name it is finished.
 pub(crate) fn foretell(node: &Arc<Shared>, pack: PackRef) {
-    node.estates.expect(pack);
+    node.recovery_logs.expect(pack);
     tell_all(node, Message::LastPack(pack), None);
 }
 
@@ -82,7 +82,7 @@ pub(crate) fn say_still_sealing(node: &Arc<Shared>, term: TermId) {
 /// Those who join in the next seconds are told too, for they may have looked just too soon.
 fn tell_all(node: &Arc<Shared>, message: Message, also: Option<Member>) {
     let sender = node.clone();
-    node.tasks.spawn(Lane::Requests, async move {
+    node.tasks.spawn(Runtime::Requests, async move {
         sender.identities.until_adopted().await;
         let tell = async |to: Member| ask::<()>(&sender, &to, None, &message).await;
         let mut told = BTreeSet::new();
@@ -113,7 +113,7 @@ pub(crate) async fn handle_news(node: &Shared, news: TermRecord) {
 }
 
 /// Returns once most of the living nodes can reach this one. A node that is cut off would otherwise
-/// join, take entities, and be sealed, over and over.
+/// join, take databases, and be sealed, over and over.
 ///
 /// A process that has just started gives the benefit of the doubt to addresses that refuse it. They
 /// are far likelier to be the dead of a fleet that is restarting, or the nodes of a fleet whose
@@ -152,7 +152,7 @@ pub(crate) async fn wait_until_reachable(node: &Arc<Shared>, us: &Member, just_s
             node.tasks.within(LISTENING_EXPECTED, until_listening(node, us)).await;
             continue;
         }
-        tracing::warn!("most of the fleet cannot reach this node, so it takes no entities");
+        tracing::warn!("most of the fleet cannot reach this node, so it takes no databases");
         node.tasks.sleep_about(ANSWER_LIMIT / 2).await;
         join_all(peers.iter().map(|peer| node.read_term(peer.member.term))).await;
         refresh(node).await;

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_engine::Caller;
-use roost_format::{Crash, EntityName, PackRef, PartId, RequestKey, Slot, TermId, TermRecord};
+use roost_format::{Crash, DatabaseName, PackRef, PartId, RequestKey, Slot, TermId, TermRecord};
 use roost_hrana::Endpoint;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::whole::{Answer, Whole};
+use super::admin::{AdminOp, Answer};
 use crate::observe::Question;
 use crate::request::{Description, Failure};
 use crate::store::{Excerpt, Trial};
@@ -23,8 +23,8 @@ pub(crate) enum Message {
     News(Box<TermRecord>),
     /// A sealer has written this pack, and will probably name it.
     LastPack(PackRef),
-    /// The record of this entity of yours does not name these layers. Answered with whether you hold it.
-    Strays { name: EntityName, parts: Vec<PartId> },
+    /// The record of this database of yours does not name these layers. Answered with whether you hold it.
+    Strays { name: DatabaseName, parts: Vec<PartId> },
     /// Answered with whether you are well, and pass each of these in the time allowed.
     SecondOpinion { trials: Vec<Trial>, allowed: Duration },
     /// My seal of this term is slow for the bytes that it moves. A second sealer would slow it more.
@@ -46,7 +46,7 @@ pub(crate) enum Message {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Pong {
     pub term: Option<TermId>,
-    pub proven: bool,
+    pub has_read_lease: bool,
     /// Where a sealer should begin to look, should this be the last answer.
     pub landed_to: Slot,
     pub throttled: bool,
@@ -54,10 +54,10 @@ pub(crate) struct Pong {
     pub excused: bool,
 }
 
-/// A client's request, on its way to the entity's owner.
+/// A client's request, on its way to the database's owner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Call {
-    pub name: EntityName,
+    pub name: DatabaseName,
     pub work: Work,
     pub addressee: Addressee,
     /// On the receiver's clock. Nothing of the call is published after it.
@@ -68,7 +68,7 @@ pub(crate) struct Call {
 pub(crate) enum Work {
     Sql(Sql),
     Describe,
-    Whole(Box<Whole>),
+    Admin(Box<AdminOp>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,7 +85,7 @@ pub(crate) struct Sql {
 /// What the caller takes the node for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Addressee {
-    /// The entity's home, which claims it if it is free. `not` turned out not to own it.
+    /// The database's home, which claims it if it is free. `not` turned out not to own it.
     Home { not: Option<TermId> },
     /// Its owner, on the home's word.
     Owner,
@@ -105,7 +105,7 @@ pub(crate) struct Ending {
 pub(crate) enum Outcome {
     Reply(Bytes),
     Described(Option<Description>),
-    Whole(Box<Answer>),
+    Admin(Box<Answer>),
     Failed(Failure),
     /// Not executed: ask this term.
     OwnedBy(TermId),

@@ -33,9 +33,9 @@ pub(crate) async fn probe(node: &Arc<Shared>, peer: &Peer) -> Probe {
     let pong = find_way(node, peer).await;
     let probe = match &pong {
         Ok(pong) if pong.term != Some(peer.member.term) => Probe::Gone,
-        Ok(pong) if pong.proven || pong.excused => Probe::Healthy,
+        Ok(pong) if pong.has_read_lease || pong.excused => Probe::Healthy,
         Ok(pong) if pong.throttled => Probe::Throttled,
-        Ok(_) => Probe::Unproven,
+        Ok(_) => Probe::Unleased,
         Err(CallError::Replaced) => Probe::Gone,
         Err(CallError::Refused) => Probe::Refused,
         Err(_) => Probe::Unreachable,

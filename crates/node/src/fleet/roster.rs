@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 
 use parking_lot::Mutex;
-use roost_format::{EntityName, Member, SealNote, Slot, TermId, TermRecord, TermState};
+use roost_format::{DatabaseName, Member, SealNote, Slot, TermId, TermRecord, TermState};
 use roost_protocol::peer_clock::PeerClock;
 use roost_protocol::placement::Placement;
 use tokio::sync::Notify;
@@ -109,16 +109,16 @@ impl View {
         Self { placement: Placement::new(&names), peers }
     }
 
-    pub fn home(&self, name: &EntityName) -> Option<&Arc<Peer>> {
+    pub fn home(&self, name: &DatabaseName) -> Option<&Arc<Peer>> {
         let shed = |index: usize| self.peers[index].shed.load(Ordering::Relaxed);
         self.placement.home_with_shedding(name, shed).map(|index| &self.peers[index])
     }
 
-    /// A number for the node that would be the entity's home without `term`.
-    pub fn heir(&self, name: &EntityName, term: TermId) -> Option<usize> {
+    /// A number for the node that would be the database's home without `term`.
+    pub fn successor(&self, name: &DatabaseName, term: TermId) -> Option<usize> {
         let home = self.placement.home(name)?;
         if self.peers[home].member.term == term {
-            self.placement.heir(name, home)
+            self.placement.successor(name, home)
         } else {
             Some(home)
         }

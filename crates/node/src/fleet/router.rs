@@ -1,4 +1,4 @@
-//! Takes a client's request to the entity's owner, and holds on to it through a failover.
+//! Takes a client's request to the database's owner, and holds on to it through a failover.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use roost_breaks::broken;
-use roost_format::{EntityName, TermId, TermState};
+use roost_format::{DatabaseName, TermId, TermState};
 
 use super::envelope::ask;
 use super::messages::{Addressee, Call, Ending, Message, Outcome, Work};
@@ -52,7 +52,7 @@ impl Hop {
 /// One request's way through the fleet.
 struct Journey<'a> {
     node: &'a Arc<Shared>,
-    name: EntityName,
+    name: DatabaseName,
     work: Work,
     void_at: Instant,
     next: Hop,
@@ -67,7 +67,7 @@ struct Journey<'a> {
 /// It is no `async fn`, whose task would hold the work both as its argument and in the journey.
 pub(crate) fn route(
     node: &Arc<Shared>,
-    name: EntityName,
+    name: DatabaseName,
     work: Work,
     arrived: Instant,
 ) -> impl Future<Output = Result<Outcome, Failure>> {
@@ -159,7 +159,7 @@ impl Journey<'_> {
                     Outcome::Failed(failure) => return Err(failure),
                     Outcome::OwnedBy(_) | Outcome::NotOwner | Outcome::TermOver | Outcome::Late => {
                     }
-                    done @ (Outcome::Reply(_) | Outcome::Described(_) | Outcome::Whole(_)) => {
+                    done @ (Outcome::Reply(_) | Outcome::Described(_) | Outcome::Admin(_)) => {
                         return Ok(done);
                     }
                 }
@@ -206,7 +206,7 @@ impl Journey<'_> {
 }
 
 /// An owner is waited for until its term is over. A guess is given up as soon as it is found to be
-/// out of reach, since the entity may be free all the while.
+/// out of reach, since the database may be free all the while.
 async fn forward(node: &Arc<Shared>, peer: &Peer, call: Call) -> Outcome {
     let route = peer.route();
     if route.abandoned.is_cancelled() {

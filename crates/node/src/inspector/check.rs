@@ -5,12 +5,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_format::{
-    Damage, EntityName, EntityRecord, FleetRecord, LayerRef, PackRef, ReceiptBlock, TermId, keys,
+    Damage, DatabaseName, DatabaseRecord, FleetRecord, IdempotencyBlock, LayerRef, PackRef, TermId,
+    keys,
 };
 use roost_protocol::custody::{Custody, Logged, Newest};
 
 use super::{Inspector, StoredState, WHY};
-use crate::entity::{is_marked, read_record};
+use crate::database::{is_marked, read_record};
 use crate::request::Damaged;
 use crate::takeover::index_of;
 use crate::world::Condition;
@@ -43,7 +44,7 @@ impl Inspector {
         }
     }
 
-    /// The term's record, its packs, its segments from the floor on, and that each database with
+    /// The term's record, its packs, its segments from the watermark on, and that each database with
     /// commits in those has a record which is no older than they are.
     pub async fn check_term(&self, term: TermId) -> TermVerdict {
         let unreadable = |its_record| TermVerdict { wakes: 0, damaged: vec![its_record] };
@@ -74,14 +75,14 @@ impl Inspector {
 
     async fn check_custody(
         &self,
-        name: &EntityName,
+        name: &DatabaseName,
         logged: Logged,
         term: TermId,
     ) -> Option<Damaged> {
         // A record that cannot be read is reported with its database.
         let (record, when) = read_record(&self.store, WHY, name).await.ok()?;
         let custody = Custody::of(logged, term, (when != Condition::Absent).then_some(&record));
-        custody.map_err(Damaged::at(&keys::entity(name))).err()
+        custody.map_err(Damaged::at(&keys::database(name))).err()
     }
 
     async fn check_pack(&self, pack: &PackRef, newest: &mut Newest) -> Result<(), Damaged> {
@@ -101,8 +102,8 @@ impl Inspector {
         Ok(())
     }
 
-    /// The entity's record, its birth mark, its layers, and its commits in its owner's log.
-    pub async fn check_entity(&self, name: &EntityName) -> Verdict {
+    /// The database's record, its creation marker, its layers, and its commits in its owner's log.
+    pub async fn check_database(&self, name: &DatabaseName) -> Verdict {
         let (state, mut damaged) = match self.state(name).await {
             Ok(None) => return Verdict { state: None, damaged: Vec::new() },
             Ok(state) => (state, Vec::new()),
@@ -119,14 +120,16 @@ impl Inspector {
         Verdict { state, damaged }
     }
 
-    async fn check_parts(&self, record: &EntityRecord) -> Vec<Damaged> {
+    async fn check_parts(&self, record: &DatabaseRecord) -> Vec<Damaged> {
         let name = &record.name;
         let mut found = Vec::new();
         found.extend(
-            check_receipts(&record.receipts).map_err(Damaged::at(&keys::entity(name))).err(),
+            check_idempotency_records(&record.idempotency_records)
+                .map_err(Damaged::at(&keys::database(name)))
+                .err(),
         );
-        if record.has_birth_mark && !is_marked(&self.store, WHY, name).await {
-            found.push(Damaged::at(&keys::birth(name))(Damage::Missing));
+        if record.has_marker && !is_marked(&self.store, WHY, name).await {
+            found.push(Damaged::at(&keys::creation_marker(name))(Damage::Missing));
         }
         for layer in &record.layers {
             if let Err(damaged) = self.check_layer(name, layer).await
@@ -138,11 +141,14 @@ impl Inspector {
         found
     }
 
-    async fn check_layer(&self, name: &EntityName, layer: &LayerRef) -> Result<(), Damaged> {
+    async fn check_layer(&self, name: &DatabaseName, layer: &LayerRef) -> Result<(), Damaged> {
         let key = keys::layer(name, layer.id);
         let head = self.store.layer_range(WHY, name, layer, 0..layer.head_bytes()).await?;
         let index = layer.index(&head).map_err(Damaged::at(&key))?;
-        layer.receipts(&head).and_then(|it| check_receipts(&it)).map_err(Damaged::at(&key))?;
+        layer
+            .idempotency_records(&head)
+            .and_then(|it| check_idempotency_records(&it))
+            .map_err(Damaged::at(&key))?;
         let check = async |first: usize| {
             let positions = first..index.page_count().min(first + PAGES_PER_READ);
             let span = index.place(positions.clone());
@@ -176,6 +182,6 @@ impl Inspector {
     }
 }
 
-fn check_receipts(blocks: &[ReceiptBlock]) -> Result<(), Damage> {
+fn check_idempotency_records(blocks: &[IdempotencyBlock]) -> Result<(), Damage> {
     blocks.iter().try_for_each(|block| block.unpack().map(drop))
 }

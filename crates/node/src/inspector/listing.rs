@@ -1,10 +1,10 @@
-//! The names of the entities. Keys begin with a hash, so they come in no useful order, and finding
+//! The names of the databases. Keys begin with a hash, so they come in no useful order, and finding
 //! those with a prefix means going through them all.
 
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use roost_format::{EntityName, RecordHead, TermId, keys};
+use roost_format::{DatabaseName, RecordHead, TermId, keys};
 use serde::{Deserialize, Serialize};
 
 use super::{Inspector, WHY};
@@ -21,7 +21,7 @@ const HEADS_AT_ONCE: usize = 64;
 pub struct ListingQuery {
     pub prefix: String,
     /// The `next` of the listing before.
-    pub after: Option<EntityName>,
+    pub after: Option<DatabaseName>,
     pub limit: usize,
     /// With those that are deleted, which saves a read for each name.
     pub deleted: bool,
@@ -39,14 +39,14 @@ impl Default for ListingQuery {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Listing {
-    pub databases: Vec<EntityName>,
+    pub databases: Vec<DatabaseName>,
     /// The last name that was looked at, unless there are no more.
-    pub next: Option<EntityName>,
+    pub next: Option<DatabaseName>,
 }
 
-/// Some of the names that have a record or a birth mark.
+/// Some of the names that have a record or a creation marker.
 pub struct Names {
-    pub names: Vec<EntityName>,
+    pub names: Vec<DatabaseName>,
     pub is_last: bool,
 }
 
@@ -66,19 +66,19 @@ impl Inspector {
         list(&self.store, &self.tasks, query, exists).await
     }
 
-    /// Birth marks are listed too, since one may be all that is left of a record.
-    pub async fn names(&self, after: Option<&EntityName>) -> Names {
+    /// Creation markers are listed too, since one may be all that is left of a record.
+    pub async fn names(&self, after: Option<&DatabaseName>) -> Names {
         let (records, marks) = futures::future::join(
-            page(&self.store, keys::ENTITIES, after.map(keys::entity)),
-            page(&self.store, keys::BIRTHS, after.map(keys::birth)),
+            page(&self.store, keys::DATABASES, after.map(keys::database)),
+            page(&self.store, keys::CREATION_MARKERS, after.map(keys::creation_marker)),
         )
         .await;
-        let end_of = |page: &Names| page.names.last().filter(|_| !page.is_last).map(keys::entity);
+        let end_of = |page: &Names| page.names.last().filter(|_| !page.is_last).map(keys::database);
         let end = [&records, &marks].into_iter().filter_map(end_of).min();
         let mut names = [records.names, marks.names].concat();
-        names.sort_by_cached_key(keys::entity);
+        names.sort_by_cached_key(keys::database);
         names.dedup();
-        names.retain(|name| end.as_ref().is_none_or(|end| keys::entity(name) <= *end));
+        names.retain(|name| end.as_ref().is_none_or(|end| keys::database(name) <= *end));
         Names { names, is_last: end.is_none() }
     }
 
@@ -90,17 +90,17 @@ impl Inspector {
     }
 }
 
-/// `exists` is asked about an entity that was deleted, and may have been made again in its owner's log.
+/// `exists` is asked about a database that was deleted, and may have been made again in its owner's log.
 async fn list<F: Future<Output = bool>>(
     store: &Store,
     tasks: &Tasks,
     query: &ListingQuery,
-    exists: impl Fn(EntityName) -> F,
+    exists: impl Fn(DatabaseName) -> F,
 ) -> Result<Listing, Failure> {
     let exists = &exists;
-    let judge = |name: EntityName| async move {
+    let judge = |name: DatabaseName| async move {
         let is_listed = query.deleted || {
-            let head = store.get(WHY, &keys::entity(&name), Some(0..RecordHead::BYTES)).await;
+            let head = store.get(WHY, &keys::database(&name), Some(0..RecordHead::BYTES)).await;
             match head.and_then(|head| RecordHead::of(&head.bytes)) {
                 Some(head) if head.is_void() => head.owner.is_some() && exists(name.clone()).await,
                 _ => true,
@@ -111,8 +111,8 @@ async fn list<F: Future<Output = bool>>(
     let mut listing = Listing { databases: Vec::new(), next: query.after.clone() };
     let fill = async {
         loop {
-            let after = listing.next.as_ref().map(keys::entity);
-            let Names { mut names, is_last } = page(store, keys::ENTITIES, after).await;
+            let after = listing.next.as_ref().map(keys::database);
+            let Names { mut names, is_last } = page(store, keys::DATABASES, after).await;
             let end = names.last().filter(|_| !is_last).cloned();
             names.retain(|name| name.as_str().starts_with(&query.prefix));
             let at_once = HEADS_AT_ONCE.min(query.limit);

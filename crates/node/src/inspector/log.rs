@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use roost_format::{
-    Damage, EntityRecord, LogRecord, Slot, TermId, TermRecord, TermState, bundle, keys,
+    Damage, DatabaseRecord, LogRecord, Slot, TermId, TermRecord, TermState, bundle, keys,
 };
 use roost_protocol::seal::Tail;
 
@@ -30,8 +30,8 @@ impl Log {
         if record.state >= TermState::Fenced {
             return Some(Self { record, tail: None });
         }
-        // Meanwhile the ring may have come round over the old floor.
-        let is_reusable = |slot: &Slot| *slot < record.floor;
+        // Meanwhile the ring may have come round over the old watermark.
+        let is_reusable = |slot: &Slot| *slot < record.watermark;
         (!self.damage().keys().any(is_reusable)).then(|| Self {
             record: TermRecord { losses: self.record.losses.clone(), ..record },
             tail: self.tail.clone(),
@@ -47,19 +47,20 @@ impl Log {
 }
 
 impl Inspector {
-    /// The commits that follow `entity` in its owner's log. `None` if some have moved since.
+    /// The commits that follow `database` in its owner's log. `None` if some have moved since.
     pub(super) async fn commits(
         &self,
         log: &Log,
-        entity: &EntityRecord,
+        database: &DatabaseRecord,
     ) -> Result<Option<Vec<LogRecord>>, Damaged> {
-        match self.estates.packed(&self.store, None, WHY, &log.record, entity).await {
+        match self.recovery_logs.packed(&self.store, None, WHY, &log.record, database).await {
             Ok(mut records) => {
                 if let Some(tail) = &log.tail {
-                    records.extend(tail.records_of(&entity.name, entity.epoch).cloned());
+                    records.extend(tail.records_of(&database.name, database.epoch).cloned());
                 }
                 let term = log.record.member.term;
-                match self.estates.following(&self.store, WHY, term, entity, records).await {
+                match self.recovery_logs.following(&self.store, WHY, term, database, records).await
+                {
                     Ok(commits) => Ok(Some(commits)),
                     Err(Unreadable::Stale) => Ok(None),
                     Err(Unreadable::Damaged(damaged)) => Err(damaged),
@@ -67,7 +68,7 @@ impl Inspector {
             }
             Err(damaged) if self.is_stale(log, &damaged).await? => Ok(None),
             Err(damaged) => {
-                // An estate knows only that a segment is lost, and the tail knows how.
+                // A recovery log knows only that a segment is lost, and the tail knows how.
                 let is_it = |(slot, _): &(Slot, _)| log.record.key_of(*slot) == damaged.key;
                 let damage = log.damage().into_iter().find(is_it).map(|(_, damage)| damage);
                 Err(Damaged { damage: damage.unwrap_or(damaged.damage), ..damaged })
@@ -138,7 +139,7 @@ impl Inspector {
         };
         let (mut contents, mut read_twice) = (BTreeMap::new(), BTreeSet::new());
         loop {
-            let mut tail = Tail::new(term, record.ring, record.floor, None);
+            let mut tail = Tail::new(term, record.ring, record.watermark, None);
             contents.iter().for_each(|(&slot, content)| tail.handle_content(slot, content));
             while let open @ [_, ..] = &tail.open_slots()[..] {
                 let mut reads =

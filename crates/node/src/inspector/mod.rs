@@ -1,5 +1,5 @@
-//! Looking at what the bucket holds, and changing none of it: listings, outlines, checks, and an
-//! entity's state as its heir would find it. An [`Inspector`] needs no node.
+//! Looking at what the bucket holds, and changing none of it: listings, outlines, checks, and a
+//! database's state as its successor would find it. An [`Inspector`] needs no node.
 //!
 //! A fleet may be running meanwhile. Objects then come and go, but only after a swap of the record
 //! that names them. So whatever seems wrong counts only if that record still says the same afterwards.
@@ -16,7 +16,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use quick_cache::UnitWeighter;
 use roost_format::{
-    Damage, EntityName, EntityRecord, LayerId, PAGE_BYTES, PackedPage, TermId, keys,
+    Damage, DatabaseName, DatabaseRecord, LayerId, PAGE_BYTES, PackedPage, TermId, keys,
 };
 
 pub use self::check::{TermVerdict, Verdict};
@@ -25,12 +25,12 @@ use self::log::Log;
 pub use self::outline::{Holder, LayerOutline, Outline};
 use crate::cache;
 use crate::config::Config;
-use crate::entity::{read_record, replay};
+use crate::database::{read_record, replay};
 use crate::files::{StoredPages, unpack_all};
 use crate::observe::Metrics;
 use crate::request::Damaged;
 use crate::store::{Purpose, Store};
-use crate::takeover::Estates;
+use crate::takeover::RecoveryLogs;
 use crate::tasks::Tasks;
 use crate::world::{Bucket, Condition, Host};
 
@@ -43,14 +43,14 @@ const LOGS_KEPT: usize = 512;
 pub struct Inspector {
     tasks: Tasks,
     store: Arc<Store>,
-    estates: Estates,
+    recovery_logs: RecoveryLogs,
     logs: cache::Memory<TermId, Arc<Log>, UnitWeighter>,
 }
 
-/// An entity at one transaction.
+/// A database at one transaction.
 pub struct StoredState {
     /// With the commits of its owner's log replayed into it. It is never written.
-    pub record: EntityRecord,
+    pub record: DatabaseRecord,
     /// How many those were.
     pub commits_in_log: usize,
     /// The owner's log says that a newer record has been written, and may have dropped commits since.
@@ -78,16 +78,16 @@ impl Inspector {
         Self {
             store: Arc::new(Store::new(bucket, tasks.clone(), Arc::new(Metrics::new()), &config)),
             tasks,
-            estates: Estates::default(),
+            recovery_logs: RecoveryLogs::default(),
             logs: cache::new(LOGS_KEPT, LOGS_KEPT as u64, UnitWeighter),
         }
     }
 
     /// `None` if the name has never been used.
-    pub async fn state(&self, name: &EntityName) -> Result<Option<StoredState>, Damaged> {
+    pub async fn state(&self, name: &DatabaseName) -> Result<Option<StoredState>, Damaged> {
         match self.state_however_old(name).await? {
             Some(state) if state.is_superseded => {
-                Err(Damaged::at(&keys::entity(name))(Damage::Older))
+                Err(Damaged::at(&keys::database(name))(Damage::Older))
             }
             state => Ok(state),
         }
@@ -96,7 +96,7 @@ impl Inspector {
     /// The same, but if the record is known to be an older copy, the state that the database once had.
     pub async fn state_however_old(
         &self,
-        name: &EntityName,
+        name: &DatabaseName,
     ) -> Result<Option<StoredState>, Damaged> {
         // A log drops what a checkpoint has taken, so the record must be the newer of the two.
         let mut older_log: Option<Arc<Log>> = None;
@@ -128,13 +128,13 @@ impl Inspector {
         &self,
         state: &StoredState,
     ) -> Result<BoxStream<'static, Result<Bytes, Damaged>>, Damaged> {
-        let key = keys::entity(&state.record.name);
+        let key = keys::database(&state.record.name);
         let unpack = move |pages: Vec<PackedPage>| unpack_all(&pages).map_err(Damaged::at(&key));
         let pages = Arc::new(StoredPages::open(&state.record, self.store.clone(), WHY).await?);
         Ok(pages.stretches().and_then(move |pages| std::future::ready(unpack(pages))).boxed())
     }
 
-    /// Whether `damaged` is only a layer that the entity has dropped since it was in `state`.
+    /// Whether `damaged` is only a layer that the database has dropped since it was in `state`.
     pub async fn has_moved_on(&self, state: &StoredState, damaged: &Damaged) -> bool {
         let name = &state.record.name;
         match keys::part_of(name, &damaged.key) {
@@ -143,7 +143,7 @@ impl Inspector {
         }
     }
 
-    async fn has_dropped(&self, name: &EntityName, layer: LayerId) -> bool {
+    async fn has_dropped(&self, name: &DatabaseName, layer: LayerId) -> bool {
         read_record(&self.store, WHY, name).await.is_ok_and(|(now, _)| !now.names(layer))
     }
 }

@@ -1,12 +1,12 @@
-//! An entity's record, its owner and its layers, for a person to read.
+//! A database's record, its owner and its layers, for a person to read.
 
 use futures::{StreamExt, stream};
-use roost_format::{EntityName, Epoch, LayerRef, PAGE_BYTES, TxId, keys};
+use roost_format::{DatabaseName, Epoch, LayerRef, PAGE_BYTES, TxId, keys};
 use serde::{Deserialize, Serialize};
 
 use super::log::read_term;
 use super::{Inspector, WHY};
-use crate::entity::read_record;
+use crate::database::read_record;
 use crate::node::Node;
 use crate::request::{Damaged, Failure};
 use crate::store::Store;
@@ -17,7 +17,7 @@ const LAYERS_AT_ONCE: usize = 16;
 /// All of it is as of the last checkpoint. Later commits are in the owner's log.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Outline {
-    pub name: EntityName,
+    pub name: DatabaseName,
     pub key: String,
     pub deleted: bool,
     pub owner: Option<Holder>,
@@ -28,9 +28,9 @@ pub struct Outline {
     pub replaced: TxId,
     pub awake_s: u64,
     pub size_bytes: u64,
-    pub has_birth_mark: bool,
+    pub has_marker: bool,
     pub inline_pages: usize,
-    pub inline_receipts: usize,
+    pub inline_idempotency_records: usize,
     pub inline_bytes: usize,
     /// Newest first.
     pub layers: Vec<LayerOutline>,
@@ -57,19 +57,19 @@ pub struct LayerOutline {
 
 impl Node {
     /// It asks no owner and wakes nothing.
-    pub async fn outline(&self, name: &EntityName) -> Result<Outline, Failure> {
+    pub async fn outline(&self, name: &DatabaseName) -> Result<Outline, Failure> {
         let found = self.0.tasks.within(self.0.config.patience, outline(&self.0.store, name));
         found.await.ok_or_else(|| Failure::retry("The bucket did not answer"))?
     }
 }
 
 impl Inspector {
-    pub async fn outline(&self, name: &EntityName) -> Result<Outline, Failure> {
+    pub async fn outline(&self, name: &DatabaseName) -> Result<Outline, Failure> {
         outline(&self.store, name).await
     }
 }
 
-async fn outline(store: &Store, name: &EntityName) -> Result<Outline, Failure> {
+async fn outline(store: &Store, name: &DatabaseName) -> Result<Outline, Failure> {
     let (mut record, mut when) = read_record(store, WHY, name).await?;
     if when == Condition::Absent {
         return Err(Failure::no_database(name));
@@ -95,7 +95,7 @@ async fn outline(store: &Store, name: &EntityName) -> Result<Outline, Failure> {
     }
     Ok(Outline {
         name: name.clone(),
-        key: keys::entity(name),
+        key: keys::database(name),
         deleted: !record.exists_with(record.page_count),
         owner,
         epoch: record.epoch,
@@ -104,15 +104,19 @@ async fn outline(store: &Store, name: &EntityName) -> Result<Outline, Failure> {
         replaced: record.replaced,
         awake_s: record.age.0.as_secs(),
         size_bytes: u64::from(record.page_count) * PAGE_BYTES as u64,
-        has_birth_mark: record.has_birth_mark,
+        has_marker: record.has_marker,
         inline_pages: record.pages.len(),
-        inline_receipts: record.receipts.iter().map(|block| block.fingerprints.len()).sum(),
+        inline_idempotency_records: record
+            .idempotency_records
+            .iter()
+            .map(|block| block.fingerprints.len())
+            .sum(),
         inline_bytes: record.inline_bytes(),
         layers,
     })
 }
 
-async fn layer(store: &Store, name: &EntityName, layer: LayerRef) -> LayerOutline {
+async fn layer(store: &Store, name: &DatabaseName, layer: LayerRef) -> LayerOutline {
     let key = keys::layer(name, layer.id);
     let head = store.layer_range(WHY, name, &layer, 0..layer.index_bytes.into()).await;
     let index = head.and_then(|head| layer.index(&head).map_err(Damaged::at(&key)));

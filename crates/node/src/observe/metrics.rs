@@ -22,7 +22,7 @@ const BUCKET_WAITS: [f64; 10] = [0.01, 0.025, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6, 5.0
 const OUTCOMES: [&str; 7] =
     ["answered", "bad", "retry", "overloaded", "unknown", "damaged", "quarantined"];
 /// Those of [`Purpose`], and then the log's.
-const PURPOSES: [&str; 7] = ["lease", "seal", "claim", "estate", "upkeep", "cleanup", "log"];
+const PURPOSES: [&str; 7] = ["lease", "seal", "claim", "recovery", "upkeep", "cleanup", "log"];
 const VERBS: [&str; 4] = ["get", "put", "list", "delete"];
 const ANSWERS: [&str; 4] = ["answered", "throttled", "failed", "abandoned"];
 
@@ -56,7 +56,7 @@ pub(crate) struct Metrics {
     pub commit_waits: Histogram,
     pub read_waits: Histogram,
     pub wakes: Histogram,
-    pub entities: IntGauge,
+    pub databases: IntGauge,
     pub uncheckpointed_bytes: IntGauge,
     pub page_misses: IntCounter,
     pub peer_bytes: IntCounter,
@@ -117,9 +117,9 @@ impl Metrics {
             ),
             wakes: waits(
                 "roost_wake_seconds",
-                "Entities woken or inherited, and how long each took.",
+                "Databases woken or inherited, and how long each took.",
             ),
-            entities: gauge("roost_entities", "Entities that this node owns."),
+            databases: gauge("roost_databases", "Databases that this node owns."),
             uncheckpointed_bytes: gauge(
                 "roost_uncheckpointed_bytes",
                 "Commits that are only in the log, and that a takeover would have to move.",

@@ -32,7 +32,7 @@ pub struct Fleet<N = FleetNode> {
     pub nodes: Vec<N>,
     /// How often this process has found its term sealed by a peer.
     pub terms_lost: u64,
-    /// The part of its entities that it asks others to take.
+    /// The part of its databases that it asks others to take.
     pub shed: f64,
     /// In the messages that this process has answered for its peers, and in its answers.
     pub peer_bytes: u64,

@@ -15,8 +15,8 @@ pub enum State {
     Serving,
     /// It refuses some requests.
     Overloaded,
-    /// Its log's writes are not landing, so it answers for none of its entities.
-    NoProof,
+    /// Its log's writes are not landing, so it answers for none of its databases.
+    NoReadLease,
     /// Its peers reach it and its databases, but it cannot forward its clients' requests.
     CannotDial,
     Draining,
@@ -28,14 +28,14 @@ pub enum State {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Levels {
-    pub entities: u64,
+    pub databases: u64,
     pub uncheckpointed_bytes: u64,
     pub memory_bytes: u64,
     pub cache_bytes: u64,
-    pub proof_age_ms: Option<u64>,
-    /// Slots that the log may still use before its floor has to move.
+    pub read_lease_age_ms: Option<u64>,
+    /// Slots that the log may still use before its watermark has to move.
     pub ring_room: u64,
-    /// The part of the entities at home here that it asks others to take.
+    /// The part of the databases at home here that it asks others to take.
     pub shed: f64,
     pub terms_lost: u64,
 }
@@ -45,9 +45,9 @@ impl State {
         match node.term() {
             _ if node.is_draining() => Self::Draining,
             None => Self::Joining,
-            Some(term) if !term.log.is_proven() => Self::NoProof,
+            Some(term) if !term.log.has_read_lease() => Self::NoReadLease,
             Some(_) if node.outbound.is_blocked() => Self::CannotDial,
-            Some(term) if term.entities.is_backlogged() => Self::Overloaded,
+            Some(term) if term.databases.is_backlogged() => Self::Overloaded,
             Some(_) if node.lines.is_overloaded() => Self::Overloaded,
             Some(_) => Self::Serving,
         }
@@ -58,11 +58,11 @@ impl Levels {
     pub(super) fn of(node: &Shared) -> Self {
         let (term, metrics, caches) = (node.term(), &node.metrics, node.caches.usage());
         Self {
-            entities: metrics.entities.get() as u64,
+            databases: metrics.databases.get() as u64,
             uncheckpointed_bytes: metrics.uncheckpointed_bytes.get() as u64,
             memory_bytes: node.tasks.usage().resident_bytes,
             cache_bytes: caches.pages.bytes + caches.blocks.bytes,
-            proof_age_ms: (term.as_ref().and_then(|term| term.log.proof_age()))
+            read_lease_age_ms: (term.as_ref().and_then(|term| term.log.read_lease_age()))
                 .map(|age| age.as_millis() as u64),
             ring_room: term.map_or(node.config.ring.cells(), |term| term.log.room()),
             shed: shed_ratio(node),
@@ -100,11 +100,15 @@ fn gauges(node: &Shared) -> Registry {
     let is_ready = matches!(state, State::Serving | State::Overloaded);
     gauge(
         "roost_ready",
-        "1 if the node holds a term, has a proof, can dial its peers and is not draining.",
+        "1 if the node holds a term, has a read lease, can dial its peers and is not draining.",
         flag(is_ready),
     );
     gauge("roost_overloaded", "1 while the node refuses work.", flag(state == State::Overloaded));
-    gauge("roost_shed_ratio", "The part of its entities that it asks others to take.", levels.shed);
+    gauge(
+        "roost_shed_ratio",
+        "The part of its databases that it asks others to take.",
+        levels.shed,
+    );
     let nodes = node.roster.view().peers.len();
     gauge("roost_fleet_nodes", "Nodes with an open term, as this node sees it.", nodes as f64);
     let sealing = node.roster.sealing_terms().len();
@@ -119,13 +123,21 @@ fn gauges(node: &Shared) -> Registry {
     let holds = Scope::ALL.map(|scope| (scope.label(), holds.count(scope) as f64));
     gauges("roost_quarantine_holds", "What is refused because of those.", "scope", &holds);
 
-    let proof_age = levels.proof_age_ms.map_or(f64::NAN, |ms| ms as f64 / 1e3);
-    gauge("roost_proof_age_seconds", "Since the newest landed segment was sent.", proof_age);
+    let read_lease_age = levels.read_lease_age_ms.map_or(f64::NAN, |ms| ms as f64 / 1e3);
+    gauge(
+        "roost_read_lease_age_seconds",
+        "Since the newest landed segment was sent.",
+        read_lease_age,
+    );
     let gap = store.segment_gap().as_secs_f64();
     gauge("roost_log_pace_per_second", "The segments that the budget allows the log.", 1.0 / gap);
-    gauge("roost_ring_free_slots", "Slots left until the floor moves.", levels.ring_room as f64);
+    gauge(
+        "roost_ring_free_slots",
+        "Slots left until the watermark moves.",
+        levels.ring_room as f64,
+    );
     gauge("roost_ring_slots", "The size of the log's ring.", node.config.ring.cells() as f64);
-    let limit = node.config.debt_limit_bytes() as f64;
+    let limit = node.config.uncheckpointed_limit_bytes() as f64;
     gauge("roost_uncheckpointed_limit_bytes", "Beyond this, requests are refused.", limit);
 
     gauges(
@@ -151,7 +163,7 @@ fn gauges(node: &Shared) -> Registry {
         &[("reads", reads), ("writes", writes)],
     );
 
-    gauge("process_resident_memory_bytes", "Resident memory.", levels.memory_bytes as f64);
+    gauge("process_resident_memory_bytes", "OpenDatabase memory.", levels.memory_bytes as f64);
     register(&registry, Counter::new("process_cpu_seconds_total", "User and system time."))
         .inc_by(node.tasks.usage().cpu.as_secs_f64());
     registry

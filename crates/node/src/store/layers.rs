@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use roost_format::{EntityName, LayerRef, NewLayer, keys};
+use roost_format::{DatabaseName, LayerRef, NewLayer, keys};
 
 use super::confirm::Piece;
 use super::{Purpose, Store, Written};
@@ -28,7 +28,7 @@ impl Store {
     pub async fn read_layer<T>(
         &self,
         why: Purpose,
-        name: &EntityName,
+        name: &DatabaseName,
         layer: &LayerRef,
         place: Range<u64>,
         check: impl Fn(&Bytes) -> Result<T, Damaged>,
@@ -50,7 +50,7 @@ impl Store {
     pub async fn layer_range(
         &self,
         why: Purpose,
-        name: &EntityName,
+        name: &DatabaseName,
         layer: &LayerRef,
         place: Range<u64>,
     ) -> Result<Bytes, Damaged> {
@@ -60,7 +60,7 @@ impl Store {
     async fn pieces(
         &self,
         why: Purpose,
-        name: &EntityName,
+        name: &DatabaseName,
         layer: &LayerRef,
         place: Range<u64>,
     ) -> Result<Vec<Piece>, Damaged> {
@@ -72,7 +72,7 @@ impl Store {
     pub async fn write_layer(
         &self,
         why: Purpose,
-        name: &EntityName,
+        name: &DatabaseName,
         layer: &NewLayer,
     ) -> LayerWritten {
         let write = |(part, bytes)| async move {

@@ -31,7 +31,7 @@ use crate::config::Config;
 use crate::observe::{Metrics, Trip, Verb};
 use crate::request::Damaged;
 use crate::tasks::Tasks;
-use crate::world::{Bucket, BucketError, Condition, Lane, Object, Progress, Put, Version};
+use crate::world::{Bucket, BucketError, Condition, Object, Progress, Put, Runtime, Version};
 
 /// A write is taken to land within this long of being sent, or never. One that is later may leave
 /// an object that nothing deletes, and does no other harm.
@@ -45,12 +45,12 @@ const SEGMENTS_IN_FLIGHT: u32 = 12;
 /// Each request in flight is a connection, and on a narrow bucket takes as much as a segment does.
 const MAX_CLAIM_REQUESTS: usize = 128;
 /// The same for reads of a dead term's packs, which are large.
-const MAX_ESTATE_REQUESTS: usize = 32;
+const MAX_RECOVERY_REQUESTS: usize = 32;
 /// A seal of a busy log makes about 150, and a node may be making several.
 const MAX_SEAL_REQUESTS: usize = 128;
 /// On a bucket this slow, a request for a claim counts as two, and a read of a pack as four.
 const SLOW_BUCKET: Duration = Duration::from_millis(450);
-/// Commits then give up a tenth of a second each, so that entities that are down come back seconds sooner.
+/// Commits then give up a tenth of a second each, so that databases that are down come back seconds sooner.
 const SEGMENT_GAP_WHEN_SWAMPED: Duration = Duration::from_millis(250);
 /// Deletes go in small batches, because the bucket counts each key.
 const DELETE_BATCH_S: f64 = 0.25;
@@ -74,7 +74,7 @@ pub(crate) struct Store {
     metrics: Arc<Metrics>,
     latency: Mutex<Latency>,
     claim_requests: Semaphore,
-    estate_requests: Semaphore,
+    recovery_requests: Semaphore,
     seal_requests: Semaphore,
     retried_reads: Semaphore,
     hedges: Semaphore,
@@ -101,7 +101,7 @@ impl Store {
             metrics,
             latency: Mutex::default(),
             claim_requests: Semaphore::new(MAX_CLAIM_REQUESTS),
-            estate_requests: Semaphore::new(MAX_ESTATE_REQUESTS),
+            recovery_requests: Semaphore::new(MAX_RECOVERY_REQUESTS),
             seal_requests: Semaphore::new(MAX_SEAL_REQUESTS),
             retried_reads: Semaphore::new(MAX_RETRIED_READS),
             hedges: Semaphore::new(MAX_HEDGES as usize),
@@ -160,7 +160,7 @@ impl Store {
     pub async fn get(&self, why: Purpose, key: &str, range: Option<Range<u64>>) -> Option<Object> {
         let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
         let cost = self.cost(Trip::For(why, Verb::Get), 1, bytes);
-        let send = |progress| self.bucket.download(why.lane(), key, range.clone(), progress);
+        let send = |progress| self.bucket.download(why.runtime(), key, range.clone(), progress);
         let found = self.persist(why, key, cost, send).await;
         found.inspect(|found| _ = self.some_version.get_or_init(|| found.version.clone()))
     }
@@ -179,14 +179,14 @@ impl Store {
 
     pub async fn list(&self, why: Purpose, prefix: &str, after: Option<&str>) -> Vec<String> {
         let cost = self.cost(Trip::For(why, Verb::List), 1, 0);
-        self.persist(why, prefix, cost, |_| self.bucket.list(why.lane(), prefix, after)).await
+        self.persist(why, prefix, cost, |_| self.bucket.list(why.runtime(), prefix, after)).await
     }
 
     /// At most [`PAGE_KEYS`]; fewer only at the end.
     pub async fn list_page(&self, why: Purpose, prefix: &str, after: Option<&str>) -> Vec<String> {
         let cost = self.cost(Trip::For(why, Verb::List), 1, 0);
         self.persist(why, prefix, cost, |_| {
-            self.bucket.list_page(why.lane(), prefix, after, PAGE_KEYS)
+            self.bucket.list_page(why.runtime(), prefix, after, PAGE_KEYS)
         })
         .await
     }
@@ -197,8 +197,10 @@ impl Store {
                 ((self.writes.share() * DELETE_BATCH_S) as usize).clamp(MIN_DELETE_BATCH, 1000);
             let batch = keys.split_off(..most.min(keys.len())).expect("within the slice");
             let cost = self.cost(Trip::For(why, Verb::Delete), batch.len(), 0);
-            self.persist(why, &batch[0], cost, |_| self.bucket.delete(why.lane(), batch.to_vec()))
-                .await;
+            self.persist(why, &batch[0], cost, |_| {
+                self.bucket.delete(why.runtime(), batch.to_vec())
+            })
+            .await;
         }
     }
 
@@ -223,7 +225,7 @@ impl Store {
         let copies = AtomicUsize::new(0);
         let send = |progress| {
             copies.fetch_add(1, Ordering::Relaxed);
-            self.write_once(why.lane(), key, &bytes, &when, progress)
+            self.write_once(why.runtime(), key, &bytes, &when, progress)
         };
         let written = match self.persist(why, key, cost, send).await {
             Written::Lost(Some(found)) if is_intact(&bytes) && !is_intact(&found.bytes) => {
@@ -239,24 +241,24 @@ impl Store {
         let cost = self.cost(Trip::Segment, 1, bytes.len() as u64);
         self.writes.spend(Priority::Segment, 1).await;
         let progress = Progress::default();
-        let write = self.write_once(Lane::Log, key, &bytes, &when, progress.clone());
+        let write = self.write_once(Runtime::Log, key, &bytes, &when, progress.clone());
         self.attempt(Priority::Segment, cost, &progress, write).await.ok()
     }
 
     /// A refusal may be caused by an earlier copy of our own, so the object is read to tell.
     async fn write_once(
         &self,
-        lane: Lane,
+        runtime: Runtime,
         key: &str,
         bytes: &Bytes,
         when: &Condition,
         progress: Progress,
     ) -> Result<Written, BucketError> {
-        match self.bucket.put(lane, key, bytes.clone(), when.clone()).await {
+        match self.bucket.put(runtime, key, bytes.clone(), when.clone()).await {
             Put::Won(version) => Ok(Written::Won(version)),
             Put::TryAgain(_) if broken!(AConflictIsALoss) => Ok(Written::Lost(None)),
             Put::TryAgain(error) | Put::Unknown(error) => Err(error),
-            Put::Lost => match self.bucket.download(lane, key, None, progress).await? {
+            Put::Lost => match self.bucket.download(runtime, key, None, progress).await? {
                 Some(found) if found.bytes == bytes => Ok(Written::Won(found.version)),
                 found if when.holds_for(found.as_ref()) => {
                     Err(BucketError::Failed("refused, though the condition holds".into()))
@@ -275,8 +277,8 @@ impl Store {
     /// Waits for the budget, and then for room among the requests of its kind that are in flight.
     async fn wait_for_turn(&self, why: Purpose, cost: Cost<'_>) -> Option<SemaphorePermit<'_>> {
         let weight = |if_slow| if self.is_slow() { if_slow } else { 1 };
-        if why == Purpose::Estate {
-            let room = self.estate_requests.acquire_many(weight(4)).await.ok();
+        if why == Purpose::Recovery {
+            let room = self.recovery_requests.acquire_many(weight(4)).await.ok();
             cost.pacer.spend_ahead(why.priority(), cost.requests).await;
             return room;
         }

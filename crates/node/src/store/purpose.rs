@@ -1,8 +1,8 @@
-//! Why a request is made, which decides its lane, its turn in the budget, and how soon it is sent again.
+//! Why a request is made, which decides its runtime, its turn in the budget, and how soon it is sent again.
 
 use roost_protocol::budget::Priority;
 
-use crate::world::Lane;
+use crate::world::Runtime;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -13,25 +13,25 @@ pub(crate) enum Purpose {
     /// Anything that a client is waiting for.
     Claim,
     /// A read of a dead term's packs. Many claims wait for each, so it goes ahead of their line.
-    Estate,
+    Recovery,
     /// Packs, and checkpoints and sweeps that have had their turn.
     Upkeep,
     Cleanup,
 }
 
 impl Purpose {
-    pub(super) fn lane(self) -> Lane {
+    pub(super) fn runtime(self) -> Runtime {
         match self {
-            Self::Lease | Self::Seal => Lane::Log,
-            Self::Claim | Self::Estate => Lane::Requests,
-            Self::Upkeep | Self::Cleanup => Lane::Background,
+            Self::Lease | Self::Seal => Runtime::Log,
+            Self::Claim | Self::Recovery => Runtime::Requests,
+            Self::Upkeep | Self::Cleanup => Runtime::Background,
         }
     }
 
     pub(super) fn priority(self) -> Priority {
         match self {
             Self::Lease | Self::Seal | Self::Upkeep => Priority::Now,
-            Self::Claim | Self::Estate => Priority::Claim,
+            Self::Claim | Self::Recovery => Priority::Claim,
             Self::Cleanup => Priority::Cleanup,
         }
     }

@@ -14,7 +14,7 @@ use super::pacer::Pacer;
 use super::trial::USUAL_BYTES;
 use super::{Purpose, Store};
 use crate::observe::{Answer, Trip, Verb};
-use crate::world::{BucketError, Instant, Lane, Progress};
+use crate::world::{BucketError, Instant, Progress, Runtime};
 
 /// Copies of one request that may be in flight at once.
 const MAX_COPIES: usize = 3;
@@ -94,7 +94,7 @@ impl Store {
         }
         let (mut hedge, is_small) = (None, cost.hedges() == 1);
         let longest_pause = match why {
-            Purpose::Lease | Purpose::Seal | Purpose::Estate if is_read => {
+            Purpose::Lease | Purpose::Seal | Purpose::Recovery if is_read => {
                 LONGEST_PAUSE_OF_FAILOVER_READS
             }
             _ => LONGEST_PAUSE,
@@ -120,7 +120,7 @@ impl Store {
                     Some(self.overdue.enter((why, cost.verb(), key), wait, error.as_ref(), now));
             }
             if is_read
-                && matches!(why, Purpose::Seal | Purpose::Estate)
+                && matches!(why, Purpose::Seal | Purpose::Recovery)
                 && error.take_if(|it| matches!(it, BucketError::TimedOut)).is_some()
             {
                 copies.clear();
@@ -135,7 +135,7 @@ impl Store {
                 // A copy would only lengthen the queue.
             } else if copies.len() < if is_small { MAX_COPIES } else { 2 } {
                 hedge = hedge.or_else(|| self.hedges.try_acquire_many(cost.hedges()).ok());
-                if hedge.is_some() || is_small && why.lane() == Lane::Log {
+                if hedge.is_some() || is_small && why.runtime() == Runtime::Log {
                     // It joins no line, or the first copy's answer could come and not be seen.
                     cost.pacer.spend(Priority::Now, cost.requests).await;
                     copies.push(send(cost));
@@ -145,7 +145,7 @@ impl Store {
     }
 
     fn time_before_a_copy(&self, why: Purpose, cost: Cost<'_>, is_pressed: bool) -> Duration {
-        let hurry = if why.lane() == Lane::Background { UNHURRIED } else { Duration::ZERO };
+        let hurry = if why.runtime() == Runtime::Background { UNHURRIED } else { Duration::ZERO };
         let bytes_per_s = BYTES_PER_S * if is_pressed { SEAL_HASTE } else { 1.0 };
         let is_crowded = why == Purpose::Claim && cost.pacer.is_throttled();
         let latency = self.latency.lock();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_format::{Cell, EntityName, TermId, bundle, keys};
+use roost_format::{Cell, DatabaseName, TermId, bundle, keys};
 use roost_protocol::budget::Priority;
 use roost_protocol::health::{ALLOWED, MAX_TRIAL_BYTES, Wait};
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::retry::BYTES_PER_S;
 use super::{Fingerprint, Purpose, Store};
 use crate::observe::{Trip, Verb};
-use crate::world::{BucketError, Condition, Instant, Lane, Progress, Put};
+use crate::world::{BucketError, Condition, Instant, Progress, Put, Runtime};
 
 /// For each verb. When the bucket fails, every request does.
 const LOGGED_EVERY: Duration = Duration::from_secs(10);
@@ -62,7 +62,7 @@ impl Trial {
 
     /// Like a wake's read, its claim, and a segment of `term`'s log.
     pub fn of_every_commit(term: TermId) -> Vec<Self> {
-        let record = keys::entity(&"trial".parse().expect("a valid name"));
+        let record = keys::database(&"trial".parse().expect("a valid name"));
         let requests = [(false, record.clone()), (true, record), (true, keys::cell(term, Cell(0)))];
         requests
             .map(|(is_write, key)| Self { is_write, key, bytes: USUAL_BYTES, expected: None })
@@ -92,7 +92,7 @@ impl Trial {
     }
 
     fn is_valid(&self) -> bool {
-        let is_plain = |part: &str| part.parse::<EntityName>().is_ok();
+        let is_plain = |part: &str| part.parse::<DatabaseName>().is_ok();
         self.bytes <= MAX_TRIAL_BYTES && self.key.split('/').all(is_plain)
     }
 }
@@ -189,7 +189,7 @@ impl Store {
     }
 
     /// Whether the store itself answers the trial in the time `allowed`. It is made once, on the
-    /// log's lane, which no load on the node can hold up.
+    /// log's runtime, which no load on the node can hold up.
     pub async fn passes(&self, trial: &Trial, allowed: Duration) -> bool {
         let Some(version) = self.some_version.get().filter(|_| trial.is_valid()) else {
             return false;
@@ -198,7 +198,7 @@ impl Store {
         let request = async {
             if !trial.is_write {
                 let read =
-                    self.bucket.download(Lane::Log, &trial.key, trial.range(), progress.clone());
+                    self.bucket.download(Runtime::Log, &trial.key, trial.range(), progress.clone());
                 return match read.await?.zip(trial.expected.as_ref()) {
                     Some((found, expected)) if !expected.is_met_by(&found.bytes) => {
                         Err(BucketError::Failed("the reply is garbled".into()))
@@ -208,7 +208,10 @@ impl Store {
             }
             // A swap of an object that does not exist: the store takes the bytes, and then refuses.
             let (key, when) = (format!("{}~trial", trial.key), Condition::Matches(version.clone()));
-            match self.bucket.put(Lane::Log, &key, vec![0; trial.bytes as usize].into(), when).await
+            match self
+                .bucket
+                .put(Runtime::Log, &key, vec![0; trial.bytes as usize].into(), when)
+                .await
             {
                 Put::Lost | Put::Won(_) => Ok(()),
                 Put::TryAgain(error) | Put::Unknown(error) => Err(error),

@@ -34,9 +34,10 @@ pub(super) async fn look(node: &Shared, record: &TermRecord, known: Option<Slot>
         }
     }
     // The log may be anywhere, and every cell tells roughly where.
-    let floor = record.floor.0;
-    look.read(node, record, (floor..floor + record.ring.cells()).step_by(WINDOW as usize)).await;
-    let next = look.sighting.newest.map_or(floor, |newest| newest.next().0);
+    let watermark = record.watermark.0;
+    look.read(node, record, (watermark..watermark + record.ring.cells()).step_by(WINDOW as usize))
+        .await;
+    let next = look.sighting.newest.map_or(watermark, |newest| newest.next().0);
     look.read(node, record, next..next + WINDOW).await;
     look
 }

@@ -1,4 +1,4 @@
-//! Reading a sealed term's lost slots again, for an heir or a sweeper that the losses would stop.
+//! Reading a sealed term's lost slots again, for a successor or a sweeper that the losses would stop.
 //! [`roost_protocol::mending`] decides what that shows.
 
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use futures::future::join;
 use futures::{StreamExt, stream};
 use quick_cache::UnitWeighter;
 use roost_format::{Slot, Stored, TermId, TermRecord, TermState, bundle, keys};
-use roost_protocol::log::PROOF_OUTLASTED;
+use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_protocol::mending::Mending;
 use tokio::sync::Mutex;
 
@@ -57,7 +57,8 @@ async fn attempt(node: &Shared, term: TermId) {
     let Some((mut next, records)) = mending.finish() else { return };
     // A lost slot may have been free, and a deposed owner may only just have filled it. That would
     // have given it a read lease.
-    let (packs, ()) = join(pack(node, term, &records), node.tasks.sleep(PROOF_OUTLASTED)).await;
+    let (packs, ()) =
+        join(pack(node, term, &records), node.tasks.sleep(READ_LEASE_OUTLASTED)).await;
     next.packs.splice(..0, packs);
     let when = Condition::Matches(version);
     match node.store.write(Purpose::Seal, &keys::term(term), next.encode(), when).await {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join;
 use roost_breaks::broken;
 use roost_format::{SealNote, Stored, TermId, TermRecord, TermState, keys};
-use roost_protocol::log::PROOF_OUTLASTED;
+use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_protocol::suspicion::Reason;
 
 use super::look::{Look, look};
@@ -20,9 +20,9 @@ use crate::node::Shared;
 use crate::steps::Steps;
 use crate::store::{Purpose, Written};
 use crate::tasks::unless;
-use crate::world::{Condition, Lane, Version};
+use crate::world::{Condition, Runtime, Version};
 
-/// With less of the wait left than this, telling heirs early would only delay the last swap.
+/// With less of the wait left than this, telling successors early would only delay the last swap.
 const HEAD_START: Duration = Duration::from_millis(200);
 const NEWER_NODE_EXPECTED: Duration = Duration::from_secs(30);
 
@@ -33,7 +33,7 @@ pub(crate) struct Leads {
     pub record: Option<(TermRecord, Version)>,
     pub look: Option<Look>,
     pub remembered: Remembered,
-    /// The sealer is the holder and has shut its gate, so there is no proof to wait out.
+    /// The sealer is the holder and has shut its gate, so there is no read lease to wait out.
     pub has_renounced: bool,
 }
 
@@ -50,12 +50,12 @@ pub(crate) async fn seal(node: &Arc<Shared>, term: TermId, reason: Reason, leads
     let (look, sealing) = join(sight, swap_to_sealing(node, term, reason, leads.record)).await;
     let Some((mut record, mut version)) = sealing else { return };
     steps.end("sealing");
-    let mut unproven_from = node.tasks.now() + PROOF_OUTLASTED;
+    let mut lease_over_at = node.tasks.now() + READ_LEASE_OUTLASTED;
     let is_fenced = record.state == TermState::Fenced;
     if !is_fenced {
         let fenced =
             unless(report_progress(node, term), fence(node, record, look, leads.remembered));
-        (record, unproven_from) = match fenced.await.expect("reporting never ends") {
+        (record, lease_over_at) = match fenced.await.expect("reporting never ends") {
             Ok(fenced) => fenced,
             Err(too_new) => {
                 node.report_damage(&too_new, "its term cannot be sealed");
@@ -64,9 +64,9 @@ pub(crate) async fn seal(node: &Arc<Shared>, term: TermId, reason: Reason, leads
         };
         steps.end("slots");
     }
-    let need_not_wait = leads.has_renounced || broken!(NoWaitForProofs);
+    let need_not_wait = leads.has_renounced || broken!(NoWaitForReadLeases);
     let time_left =
-        || if need_not_wait { Duration::ZERO } else { unproven_from - node.tasks.now() };
+        || if need_not_wait { Duration::ZERO } else { lease_over_at - node.tasks.now() };
     // If a swap loses to another sealer, the sweep deletes our pack with the others.
     if !is_fenced && time_left() > HEAD_START {
         record = TermRecord { state: TermState::Fenced, ..record.revised() };
@@ -77,7 +77,7 @@ pub(crate) async fn seal(node: &Arc<Shared>, term: TermId, reason: Reason, leads
     while !time_left().is_zero() {
         node.tasks.sleep(time_left()).await;
     }
-    steps.end("proof");
+    steps.end("lease");
     let mut sealed = TermRecord { state: TermState::Sealed, ..record.revised() };
     if let Some(note) = &mut sealed.seal_note {
         note.finished_ms = Some(wall_clock_ms(node));
@@ -106,7 +106,7 @@ pub(crate) fn seal_predecessors(node: &Arc<Shared>) {
     let at_our_address = |peer: &Arc<Peer>| peer.member.address == node.config.address;
     for peer in node.roster.open_terms().into_iter().filter(at_our_address) {
         let sealer = node.clone();
-        node.tasks.spawn(Lane::Log, async move {
+        node.tasks.spawn(Runtime::Log, async move {
             seal(&sealer, peer.member.term, Reason::Gone, Leads::default()).await;
         });
     }

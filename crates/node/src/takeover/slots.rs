@@ -29,7 +29,7 @@ pub(crate) struct Remembered {
     pub records: Vec<LogRecord>,
 }
 
-/// Returns the record that names all of the log, and when the holder's last proof will have run out.
+/// Returns the record that names all of the log, and when the holder's last read lease will have run out.
 pub(super) async fn fence(
     node: &Arc<Shared>,
     sealing: TermRecord,
@@ -38,7 +38,7 @@ pub(super) async fn fence(
 ) -> Result<(TermRecord, Instant), Damaged> {
     let Look { sighting, free } = look;
     let term = sealing.member.term;
-    let mut tail = Tail::new(term, sealing.ring, sealing.floor, sighting.newest);
+    let mut tail = Tail::new(term, sealing.ring, sealing.watermark, sighting.newest);
     tail.handle_remembered(remembered.landed, remembered.records);
     let is_sighted = sighting.newest.map(Slot::next) == Some(tail.used_to());
     let newest_seen = if is_sighted { sighting.at } else { node.tasks.now() };
@@ -49,7 +49,7 @@ pub(super) async fn fence(
     // The slots past the sighting seldom hold anything new, so the pack does not wait for them.
     let pack_early = async {
         let records: Vec<_> = to_pack.await.unwrap_or_default();
-        (pack_for_heirs(node, term, &records).await, records.len())
+        (pack_for_successors(node, term, &records).await, records.len())
     };
     let ((mut last_pack, packed), ()) = join(pack_early, taker.take_all(&mut found, read)).await;
 
@@ -59,16 +59,17 @@ pub(super) async fn fence(
     }
     // The sweep deletes a pack that no record names with the others.
     if tail.records().count() > packed {
-        last_pack = pack_for_heirs(node, term, &tail.records().cloned().collect::<Vec<_>>()).await;
+        last_pack =
+            pack_for_successors(node, term, &tail.records().cloned().collect::<Vec<_>>()).await;
     }
     let mut record = TermRecord { seals: tail.seals(), losses: tail.losses(), ..sealing };
     for loss in &mut record.losses {
         // Otherwise it is known to have held a segment, and no seal there can ever make up for that.
-        let may_be_free = loss.entity.is_none() && !tail.has_witnessed(loss.slot);
+        let may_be_free = loss.database.is_none() && !tail.has_witnessed(loss.slot);
         loss.version = versions.get(&loss.slot).filter(|_| may_be_free).map(|it| it.0.clone());
     }
     record.packs.splice(..0, last_pack);
-    Ok((record, newest_seen + tail.proof_outlasted()))
+    Ok((record, newest_seen + tail.read_lease_outlasted()))
 }
 
 /// It is no loss, though we cannot read it. A newer node will finish the seal.
@@ -76,7 +77,11 @@ fn too_new(tail: &Tail) -> Option<(Slot, Damage)> {
     tail.damage().find(|(_, damage)| matches!(damage, Damage::Newer(_)))
 }
 
-async fn pack_for_heirs(node: &Arc<Shared>, term: TermId, records: &[LogRecord]) -> Vec<PackRef> {
+async fn pack_for_successors(
+    node: &Arc<Shared>,
+    term: TermId,
+    records: &[LogRecord],
+) -> Vec<PackRef> {
     let objects = pack(node, term, records).await;
     objects.iter().for_each(|&object| foretell(node, object));
     objects
@@ -95,7 +100,7 @@ pub(super) async fn pack(node: &Shared, term: TermId, records: &[LogRecord]) -> 
 
 struct Found {
     tail: Tail,
-    /// A time by which the newest segment, or a floor just above it, had been seen.
+    /// A time by which the newest segment, or a watermark just above it, had been seen.
     newest_seen: Instant,
     versions: BTreeMap<Slot, Version>,
 }

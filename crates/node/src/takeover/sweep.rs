@@ -1,4 +1,4 @@
-//! Clearing up after a sealed term. Entities that are in use have been claimed by their heirs by
+//! Clearing up after a sealed term. Databases that are in use have been claimed by their successors by
 //! now. The sweep moves the others' commits into their records, so that the packs can go. It is
 //! made twice: soon, and again when the term's last writes have landed or never will.
 //!
@@ -18,21 +18,21 @@ use roost_protocol::custody::Newest;
 use roost_protocol::log::WINDOW;
 use roost_protocol::suspicion::sweeper;
 
-use super::estate::is_dropped;
 use super::mend::mend;
-use crate::entity::{self, orphans};
+use super::recovery::is_dropped;
+use crate::database::{self, orphans};
 use crate::node::Shared;
 use crate::request::Damaged;
 use crate::store::{LATE_WRITES, Purpose, Written};
 use crate::tasks::Tasks;
 use crate::term::{Term, mark_member};
-use crate::world::{Condition, Instant, Lane};
+use crate::world::{Condition, Instant, Runtime};
 
-/// Heirs go first.
+/// Successors go first.
 const DELAY: Duration = Duration::from_secs(30);
 /// A sweep that stopped at damage, or was cut short, is begun again after this.
 const AGAIN: Duration = Duration::from_secs(120);
-const ENTITIES_AT_ONCE: usize = 16;
+const DATABASES_AT_ONCE: usize = 16;
 
 /// The sealed terms that are still listed.
 #[derive(Default)]
@@ -81,7 +81,7 @@ impl Sweeps {
                 let is_last = now >= *quiet_from;
                 *due = if is_last { now + AGAIN } else { (now + AGAIN).min(*quiet_from) };
                 let (node, has_finished) = (term.node.clone(), has_finished.clone());
-                sweeping.insert(term.tasks.subgroup()).spawn(Lane::Background, async move {
+                sweeping.insert(term.tasks.subgroup()).spawn(Runtime::Background, async move {
                     match (sweep(&node, dead).await, is_last) {
                         (true, true) => {
                             node.store.delete(Purpose::Upkeep, &[keys::member(dead)]).await;
@@ -94,10 +94,10 @@ impl Sweeps {
     }
 }
 
-/// Such a term had no proof, and so no commit to pack, and every segment that it sent meets a seal.
+/// Such a term had no read lease, and so no commit to pack, and every segment that it sent meets a seal.
 /// Its mark may be all that it got into the bucket, minutes after its process had died.
 fn never_served(sealed: &TermRecord) -> bool {
-    sealed.untidy.is_empty() && (0..WINDOW).all(|slot| sealed.seals.contains(&Slot(slot)))
+    sealed.gc_intents.is_empty() && (0..WINDOW).all(|slot| sealed.seals.contains(&Slot(slot)))
 }
 
 /// For a term that this node went on writing for, perhaps long after it was sealed and swept.
@@ -128,7 +128,7 @@ async fn try_to_sweep(node: &Arc<Shared>, dead: TermId) -> Result<bool, Damaged>
     }
     let mut newest = Newest::default();
     for pack in &record.packs {
-        match node.estates.index(&node.store, Purpose::Cleanup, pack).await {
+        match node.recovery_logs.index(&node.store, Purpose::Cleanup, pack).await {
             Ok(index) => index.runs().for_each(|run| newest.note(&run.name, run.epoch, run.last)),
             Err(damaged) if broken!(ASweptPackIsDamage) => return Err(damaged),
             // Another sweeper has finished since the record was read.
@@ -136,14 +136,14 @@ async fn try_to_sweep(node: &Arc<Shared>, dead: TermId) -> Result<bool, Damaged>
             Err(damaged) => return Err(damaged),
         }
     }
-    let settle = |(name, logged)| entity::settle(node, name, dead, logged);
+    let settle = |(name, logged)| database::settle(node, name, dead, logged);
     let settlements: Vec<_> = newest.iter().map(settle).collect();
     let settled: Vec<_> =
-        stream::iter(settlements).buffer_unordered(ENTITIES_AT_ONCE).collect().await;
-    let untidy = record.untidy.iter().filter(|_| !broken!(UntidyEntitiesAreNotSearched));
-    let searches: Vec<_> = untidy.map(|name| orphans::remove(node, name)).collect();
+        stream::iter(settlements).buffer_unordered(DATABASES_AT_ONCE).collect().await;
+    let gc_intents = record.gc_intents.iter().filter(|_| !broken!(GcIntentsAreNotSearched));
+    let searches: Vec<_> = gc_intents.map(|name| orphans::remove(node, name)).collect();
     let searched: Vec<_> =
-        stream::iter(searches).buffer_unordered(ENTITIES_AT_ONCE).collect().await;
+        stream::iter(searches).buffer_unordered(DATABASES_AT_ONCE).collect().await;
     settled.into_iter().collect::<Result<(), _>>()?;
     if let Some(loss) = record.losses.first() {
         // What is left of the segment stays where it is, for whoever comes to repair it.
@@ -170,6 +170,6 @@ async fn try_to_sweep(node: &Arc<Shared>, dead: TermId) -> Result<bool, Damaged>
         node.roster.learn(swept);
         store.delete(Purpose::Cleanup, &garbage).await;
     }
-    tracing::info!(term = %dead, entities = newest.iter().len(), "swept");
+    tracing::info!(term = %dead, databases = newest.iter().len(), "swept");
     Ok(!searched.contains(&false))
 }

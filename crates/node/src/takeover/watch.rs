@@ -95,7 +95,7 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Leads)> {
     // A peer that answers is left to its watchers. In a stall, everyone would look into everyone.
     let is_cleared = |found| match found {
         Probe::Healthy => true,
-        Probe::Unproven | Probe::Throttled => {
+        Probe::Unleased | Probe::Throttled => {
             rank(term, &node.roster.open_terms(), subject) >= WATCHERS
         }
         Probe::Unreachable | Probe::Refused | Probe::Gone => false,
@@ -156,7 +156,7 @@ async fn gather_evidence(term: &Term, peer: &Peer) -> Option<(Reason, Leads)> {
                         term.tasks.sleep(PING_EVERY / 2).await;
                     }
                     // With any other verdict the log has moved on since the last look.
-                    Some(reason @ (Reason::Silent | Reason::Unproven)) => {
+                    Some(reason @ (Reason::Silent | Reason::Unleased)) => {
                         return Some((reason, leads));
                     }
                     Some(reason) => return Some((reason, Leads::default())),

@@ -51,7 +51,7 @@ impl Cells {
                 Some(Written::Lost(None)) => Condition::Absent,
                 Some(Written::Lost(Some(found))) => match Label::of(&found.bytes) {
                     // An earlier round's write had been left in doubt, and did land. A spell of
-                    // those would otherwise come back, a round later, as a spell with no proof.
+                    // those would otherwise come back, a round later, as a spell with no read lease.
                     Ok(label) if label.gives_way_to(self.term, slot) => {
                         Condition::Matches(found.version)
                     }
@@ -60,9 +60,9 @@ impl Cells {
                     Ok(Label::Seal) if broken!(ASealGivesWay) => Condition::Matches(found.version),
                     Ok(Label::Seal) => return Fate::Sealed,
                     // Damage. A sealer could not tell that it was to a needless segment.
-                    other => match self.open_floor(store).await {
+                    other => match self.open_watermark(store).await {
                         Some(_) if matches!(other, Err(Damage::Newer(_))) => return Fate::Failed,
-                        Some(floor) if slot >= floor => Condition::Matches(found.version),
+                        Some(watermark) if slot >= watermark => Condition::Matches(found.version),
                         Some(_) => return Fate::Failed,
                         None => return Fate::Sealed,
                     },
@@ -72,11 +72,11 @@ impl Cells {
         }
     }
 
-    /// Splits the ring's slots from `floor` on into those that have landed, and the others, each
+    /// Splits the ring's slots from `watermark` on into those that have landed, and the others, each
     /// with the condition on which it was last known to be free.
-    pub fn recall(&self, floor: Slot) -> (Vec<Slot>, BTreeMap<Slot, Condition>) {
+    pub fn recall(&self, watermark: Slot) -> (Vec<Slot>, BTreeMap<Slot, Condition>) {
         let (known, mut landed, mut free) = (self.known.lock(), Vec::new(), BTreeMap::new());
-        for slot in (floor.0..self.ring.end(floor).0).map(Slot) {
+        for slot in (watermark.0..self.ring.end(watermark).0).map(Slot) {
             let (free_from, when) = &known[usize::from(self.ring.cell(slot).0)];
             if *free_from > slot {
                 landed.push(slot);
@@ -87,12 +87,12 @@ impl Cells {
         (landed, free)
     }
 
-    /// The floor, if the term is still open. Then nothing that was found before now was a seal, and
-    /// no slot from the floor on had been replaced by a later one.
-    async fn open_floor(&self, store: &Store) -> Option<Slot> {
+    /// The watermark, if the term is still open. Then nothing that was found before now was a seal, and
+    /// no slot from the watermark on had been replaced by a later one.
+    async fn open_watermark(&self, store: &Store) -> Option<Slot> {
         let key = keys::term(self.term);
         let (record, _) = store.read::<TermRecord>(Purpose::Lease, &key).await.ok()??;
-        (record.state == TermState::Open).then_some(record.floor)
+        (record.state == TermState::Open).then_some(record.watermark)
     }
 
     fn learn(&self, cell: Cell, free_from: Slot, holds: Condition) {

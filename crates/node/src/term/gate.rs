@@ -46,7 +46,7 @@ impl Gate {
         }
     }
 
-    /// False once the entity's record is known to hold the transaction, so that packs may leave it out.
+    /// False once the database's record is known to hold the transaction, so that packs may leave it out.
     pub fn needs_log_for(&self, txid: TxId) -> bool {
         txid > self.0.lock().checkpointed
     }

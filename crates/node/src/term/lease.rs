@@ -1,4 +1,4 @@
-//! A term's record as its holder keeps it. Each renewal publishes the packs and the floor, and one
+//! A term's record as its holder keeps it. Each renewal publishes the packs and the watermark, and one
 //! that fails means that the term is being sealed.
 
 use std::sync::Arc;

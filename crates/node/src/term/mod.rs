@@ -1,11 +1,11 @@
 //! One life of a node's log. Everything that depends on holding it hangs off a [`Term`] and goes with it.
 
 mod cells;
+mod compactor;
 mod garbage;
 mod gate;
 mod lease;
 mod overflow;
-mod packer;
 mod shipper;
 
 use std::sync::Arc;
@@ -19,20 +19,20 @@ use roost_protocol::custody::Serials;
 use roost_protocol::intake::MAX_INLINE_BYTES;
 use roost_protocol::suspicion::Reason;
 
+pub(crate) use self::compactor::write_pack;
 use self::garbage::Series;
 pub(crate) use self::gate::Gate;
 use self::lease::Lease;
 use self::overflow::Overflows;
-pub(crate) use self::packer::write_pack;
-pub(crate) use self::shipper::ProofNeeded;
+pub(crate) use self::shipper::ReadLeaseNeeded;
 use self::shipper::Shipper;
 use crate::admission::Admission;
-use crate::entity::{self, Janitor, Table};
+use crate::database::{self, GarbageCollector, Table};
 use crate::node::Shared;
 use crate::store::{Purpose, Written};
 use crate::takeover::{self, Leads};
 use crate::tasks::Tasks;
-use crate::world::{Condition, Instant, Lane, Version};
+use crate::world::{Condition, Instant, Runtime, Version};
 
 /// How long a term that resigns waits for the requests that it has admitted.
 const DRAIN: Duration = Duration::from_millis(600);
@@ -45,8 +45,8 @@ pub(crate) struct Term {
     pub lease: Lease,
     pub log: Shipper,
     pub admission: Admission,
-    pub entities: Table,
-    pub janitor: Janitor,
+    pub databases: Table,
+    pub garbage_collector: GarbageCollector,
     pub serials: Mutex<Serials>,
     /// As of the latest renewal.
     packs: Mutex<Series>,
@@ -96,8 +96,8 @@ impl Term {
             lease: Lease::new(&record, version),
             log: Shipper::new(&record, tasks.clone(), node.config.lease),
             admission: Admission::default(),
-            entities: Table::default(),
-            janitor: Janitor::default(),
+            databases: Table::default(),
+            garbage_collector: GarbageCollector::default(),
             serials: Mutex::default(),
             packs: Mutex::default(),
             overflows: Overflows::new(id),
@@ -108,13 +108,13 @@ impl Term {
         // Listed before it writes anything else, so that whatever it leaves is swept one day.
         mark_member(node, id).await;
         node.roster.learn(record);
-        term.tasks.spawn(Lane::Log, lease::keep(term.clone()));
-        term.tasks.spawn(Lane::Log, shipper::ship(term.clone()));
-        term.tasks.spawn(Lane::Log, takeover::watch(term.clone()));
-        term.tasks.spawn(Lane::Background, packer::roll_packs(term.clone()));
-        term.tasks.spawn(Lane::Background, term.clone().collect_garbage());
-        term.tasks.spawn(Lane::Background, entity::keep_house(term.clone()));
-        term.tasks.spawn(Lane::Background, entity::run_errands(term.clone()));
+        term.tasks.spawn(Runtime::Log, lease::keep(term.clone()));
+        term.tasks.spawn(Runtime::Log, shipper::ship(term.clone()));
+        term.tasks.spawn(Runtime::Log, takeover::watch(term.clone()));
+        term.tasks.spawn(Runtime::Background, compactor::compact(term.clone()));
+        term.tasks.spawn(Runtime::Background, term.clone().collect_garbage());
+        term.tasks.spawn(Runtime::Background, database::maintain(term.clone()));
+        term.tasks.spawn(Runtime::Background, database::collect_layers(term.clone()));
         term
     }
 
@@ -126,7 +126,7 @@ impl Term {
         let (pointer, objects) = self.overflows.split(&commit, &gate);
         self.log.append(pointer.clone(), gate);
         let term = self.clone();
-        self.tasks.spawn(Lane::Requests, async move {
+        self.tasks.spawn(Runtime::Requests, async move {
             if term.overflows.upload(&term.node.store, objects).await {
                 term.log.handle_uploaded(&pointer);
             } else {
@@ -137,7 +137,7 @@ impl Term {
 
     async fn collect_garbage(self: Arc<Self>) {
         let (store, tasks, id) = (&self.node.store, &self.tasks, self.id);
-        let pack = |number| keys::pack(packer::own_pack(id, number));
+        let pack = |number| keys::pack(compactor::own_pack(id, number));
         let overflow = |number| keys::overflow_object(id, number);
         join(
             garbage::collect(store, tasks, keys::packs(id), pack, || self.packs.lock().clone()),
@@ -157,7 +157,7 @@ impl Term {
         // A term that the bucket has contradicted does not trust its memory.
         if reason == Reason::Draining {
             let (mut record, version) = self.lease.published();
-            let (look, remembered) = self.log.recall(record.floor);
+            let (look, remembered) = self.log.recall(record.watermark);
             // What is remembered leaves out the commits that were checkpointed since the last renewal.
             self.serials.lock().publish_in(&mut record);
             (leads.record, leads.look, leads.remembered) =
@@ -166,11 +166,11 @@ impl Term {
         takeover::seal(&self.node, self.id, reason, leads).await;
     }
 
-    /// For when the bucket contradicts what this term knows. Its heirs start from the bucket alone.
+    /// For when the bucket contradicts what this term knows. Its successors start from the bucket alone.
     pub fn resign_in_background(self: &Arc<Self>, why: &str) {
         tracing::warn!(term = %self.id, why, "giving up this term, which has probably been sealed");
         let term = self.clone();
-        self.node.tasks.spawn(Lane::Log, async move { term.resign(Reason::Contradicted).await });
+        self.node.tasks.spawn(Runtime::Log, async move { term.resign(Reason::Contradicted).await });
     }
 }
 

@@ -3,7 +3,7 @@
 //! The pointer enters the log only after the bucket holds every object that it points to. So a
 //! sealed log's content is still fixed: an object that lands late belongs to a commit that the log
 //! does not have. The objects are deleted once a checkpoint, which is a swap of the database's
-//! record, has taken the commit in. Pointers to them may remain in packs, but no heir follows a
+//! record, has taken the commit in. Pointers to them may remain in packs, but no successor follows a
 //! pointer to a transaction that the record already holds.
 
 use std::sync::Arc;

@@ -9,7 +9,7 @@ use roost_format::bundle::Segment;
 use roost_format::{LogRecord, Slot, TermRecord};
 use roost_protocol::health::Wait;
 use roost_protocol::intake::Intake;
-use roost_protocol::log::{Log, PROOF_TRUSTED, Step};
+use roost_protocol::log::{Log, READ_LEASE, Step};
 use roost_protocol::suspicion::Sighting;
 use tokio::sync::Notify;
 
@@ -18,23 +18,23 @@ use super::cells::{Cells, Fate};
 use super::gate::Gate;
 use crate::takeover::{Look, Remembered};
 use crate::tasks::{Tasks, unless, until};
-use crate::world::{Instant, Lane};
+use crate::world::{Instant, Runtime};
 
 pub(crate) struct Shipper {
     state: Mutex<State>,
     cells: Cells,
     /// What the log last showed, apart from it so that reads never wait for its lock.
-    proof: Mutex<Proof>,
+    read_lease: Mutex<ReadLease>,
     work_arrived: Notify,
     landed: Notify,
     filling_up: Notify,
     /// However a request arrived, a node that is cut off answers nothing after this.
-    oldest_proof: Duration,
+    oldest_read_lease: Duration,
     tasks: Tasks,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct ProofNeeded {
+pub(crate) struct ReadLeaseNeeded {
     arrived: Instant,
     landed_to: Slot,
 }
@@ -42,7 +42,7 @@ pub(crate) struct ProofNeeded {
 struct State {
     intake: Intake<Arc<Gate>>,
     log: Log<Arc<Gate>>,
-    /// Waiting for the next pack, durable or not, so that no record can hold the floor back. Each
+    /// Waiting for the next pack, durable or not, so that no record can hold the watermark back. Each
     /// is with the first slot that it could be sent in.
     unpacked: Vec<(Slot, (LogRecord, Arc<Gate>))>,
     /// In a pack that the term's record does not name yet.
@@ -52,9 +52,9 @@ struct State {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Proof {
+struct ReadLease {
     sent: Option<Instant>,
-    trusted_until: Instant,
+    lease_expiry: Instant,
     landed_to: Slot,
     renounced: bool,
 }
@@ -71,11 +71,11 @@ impl Shipper {
                 idle: false,
             }),
             cells: Cells::new(record.member.term, record.ring),
-            proof: Mutex::default(),
+            read_lease: Mutex::default(),
             work_arrived: Notify::new(),
             landed: Notify::new(),
             filling_up: Notify::new(),
-            oldest_proof: lease * 9 / 10,
+            oldest_read_lease: lease * 9 / 10,
             tasks,
         }
     }
@@ -110,23 +110,23 @@ impl Shipper {
         until(&self.filling_up, || self.state.lock().intake.is_filling_up().then_some(())).await;
     }
 
-    /// What a request that arrives now needs of a proof. A strict one trusts no clock, and asks for
+    /// What a request that arrives now needs of a read lease. A strict one trusts no clock, and asks for
     /// a segment that is sent after it.
-    pub fn need_proof(&self, strict: bool) -> ProofNeeded {
+    pub fn need_read_lease(&self, strict: bool) -> ReadLeaseNeeded {
         let landed_to =
             if strict { self.give_work(|state| state.log.want_segment()) } else { Slot(0) };
-        ProofNeeded { arrived: self.tasks.now(), landed_to }
+        ReadLeaseNeeded { arrived: self.tasks.now(), landed_to }
     }
 
-    /// Whether the log has landed lately. A read may need a fresher proof than this does.
-    pub fn is_proven(&self) -> bool {
-        let Proof { sent, renounced, .. } = *self.proof.lock();
-        let oldest = PROOF_TRUSTED.min(self.oldest_proof);
+    /// Whether the log has landed lately. A read may need a fresher read lease than this does.
+    pub fn has_read_lease(&self) -> bool {
+        let ReadLease { sent, renounced, .. } = *self.read_lease.lock();
+        let oldest = READ_LEASE.min(self.oldest_read_lease);
         !renounced && sent.is_some_and(|sent| self.tasks.now() - sent < oldest)
     }
 
-    /// Returns once it is certain that no other node served this term's entities before the request arrived.
-    pub async fn proven(&self, needed: ProofNeeded) {
+    /// Returns once it is certain that no other node served this term's databases before the request arrived.
+    pub async fn until_leased(&self, needed: ReadLeaseNeeded) {
         if !self.has(needed) {
             until(&self.landed, || self.has(needed).then_some(())).await;
         }
@@ -134,7 +134,7 @@ impl Shipper {
 
     /// Lets nothing through the gate ever again, which is what a seal otherwise waits to be sure of.
     pub fn renounce(&self) {
-        self.proof.lock().renounced = true;
+        self.read_lease.lock().renounced = true;
     }
 
     pub fn healthy_since(&self) -> Option<Instant> {
@@ -146,45 +146,45 @@ impl Shipper {
     }
 
     pub fn landed_to(&self) -> Slot {
-        self.proof.lock().landed_to
+        self.read_lease.lock().landed_to
     }
 
-    pub fn proof_age(&self) -> Option<Duration> {
-        self.proof.lock().sent.map(|sent| self.tasks.now() - sent)
+    pub fn read_lease_age(&self) -> Option<Duration> {
+        self.read_lease.lock().sent.map(|sent| self.tasks.now() - sent)
     }
 
     pub fn room(&self) -> u64 {
         self.state.lock().log.room()
     }
 
-    /// A new floor, and the records that must be packed before it is published.
+    /// A new watermark, and the records that must be packed before it is published.
     ///
     /// Those that came after the newest landed segment was sent stay behind. So no commit enters
     /// the bucket unless the log was alive after it ran, whatever this node's clock says.
     pub(super) fn take_unpacked(&self) -> (Vec<(LogRecord, Arc<Gate>)>, Slot) {
         let mut state = self.state.lock();
-        let floor = state.log.landed_to();
-        let count = state.unpacked.partition_point(|&(first_slot, _)| first_slot < floor);
+        let watermark = state.log.landed_to();
+        let count = state.unpacked.partition_point(|&(first_slot, _)| first_slot < watermark);
         state.unpublished = state.unpacked.drain(..count).map(|(_, record)| record).collect();
-        (state.unpublished.clone(), floor)
+        (state.unpublished.clone(), watermark)
     }
 
-    pub(super) fn handle_published(&self, floor: Slot, bytes_per_s: Option<f64>) {
+    pub(super) fn handle_published(&self, watermark: Slot, bytes_per_s: Option<f64>) {
         let packed = {
             let mut state = self.state.lock();
-            state.log.handle_published(floor, self.tasks.now());
+            state.log.handle_published(watermark, self.tasks.now());
             std::mem::take(&mut state.unpublished)
         };
         let bytes = packed.iter().map(|(record, _)| record.stored_bytes()).sum();
         self.take_in(|intake| intake.handle_packed(bytes, bytes_per_s));
     }
 
-    /// What a sealer would find from `floor` on, as far as the holder knows.
+    /// What a sealer would find from `watermark` on, as far as the holder knows.
     ///
     /// While a record is not durable, only the segments can say whether it is in the log.
-    pub(super) fn recall(&self, floor: Slot) -> (Look, Remembered) {
+    pub(super) fn recall(&self, watermark: Slot) -> (Look, Remembered) {
         let state = self.state.lock();
-        let (landed, free) = self.cells.recall(floor);
+        let (landed, free) = self.cells.recall(watermark);
         let sighting = Sighting { newest: landed.last().copied(), at: self.tasks.now() };
         let mut remembered = Remembered::default();
         if state.log.is_all_durable() {
@@ -197,13 +197,16 @@ impl Shipper {
         (Look { sighting, free }, remembered)
     }
 
-    fn has(&self, needed: ProofNeeded) -> bool {
-        let proof = *self.proof.lock();
+    fn has(&self, needed: ReadLeaseNeeded) -> bool {
+        let read_lease = *self.read_lease.lock();
         let is_fresh = |sent| {
-            needed.arrived < proof.trusted_until && self.tasks.now() - sent < self.oldest_proof
-                || broken!(NoProof)
+            needed.arrived < read_lease.lease_expiry
+                && self.tasks.now() - sent < self.oldest_read_lease
+                || broken!(NoReadLease)
         };
-        !proof.renounced && proof.landed_to >= needed.landed_to && proof.sent.is_some_and(is_fresh)
+        !read_lease.renounced
+            && read_lease.landed_to >= needed.landed_to
+            && read_lease.sent.is_some_and(is_fresh)
     }
 
     fn give_work<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
@@ -218,9 +221,10 @@ impl Shipper {
         let durable = {
             let mut state = self.state.lock();
             let durable = state.log.handle_landed(slot, self.tasks.now());
-            let mut proof = self.proof.lock();
-            (proof.sent, proof.landed_to) = (state.log.proof(), state.log.landed_to());
-            proof.trusted_until = state.log.trusted_until();
+            let mut read_lease = self.read_lease.lock();
+            (read_lease.sent, read_lease.landed_to) =
+                (state.log.read_lease(), state.log.landed_to());
+            read_lease.lease_expiry = state.log.lease_expiry();
             durable
         };
         durable.iter().for_each(|(record, gate)| gate.open_to(record.txid));
@@ -242,7 +246,7 @@ pub(super) async fn ship(term: Arc<Term>) {
             step
         };
         match step {
-            Step::Send(segment) => tasks.spawn(Lane::Log, send(term.clone(), segment)),
+            Step::Send(segment) => tasks.spawn(Runtime::Log, send(term.clone(), segment)),
             Step::Pace(due) => tasks.sleep(due - now).await,
             Step::Idle(due) => {
                 unless(shipper.work_arrived.notified(), tasks.sleep(due - now)).await;

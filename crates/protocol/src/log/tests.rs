@@ -1,4 +1,4 @@
-use roost_format::{Age, Commit, Epoch, Receipt, RequestKey, TxId};
+use roost_format::{Age, Commit, Epoch, IdempotencyRecord, RequestKey, TxId};
 
 use super::*;
 
@@ -12,8 +12,9 @@ fn at(ms: u64) -> Instant {
 pub(crate) fn record(name: &str, txid: u64, bytes: u64) -> LogRecord {
     let noise =
         (0..bytes / 8).flat_map(|n| xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes()).to_le_bytes());
-    let receipt = Receipt { key: RequestKey([0; 16]), request: 0, reply: "".into() };
-    let commit = Commit { age: Age::default(), receipt, changes: noise.collect() };
+    let idempotency_record =
+        IdempotencyRecord { key: RequestKey([0; 16]), request: 0, reply: "".into() };
+    let commit = Commit { age: Age::default(), idempotency_record, changes: noise.collect() };
     LogRecord::new(name.parse().unwrap(), Epoch(1), TxId(txid), &commit)
 }
 
@@ -26,7 +27,7 @@ fn new_log() -> Log<String> {
     Log::new(RING, at(0))
 }
 
-/// A log that has its first proof, from slot 0.
+/// A log that has its first read lease, from slot 0.
 fn proven_log() -> Log<String> {
     let mut log = new_log();
     assert_eq!(send(&mut log, 0), (0, "".into()));
@@ -60,7 +61,7 @@ fn a_commit_waits_for_the_fastest_segment_that_carries_it() {
 }
 
 #[test]
-fn a_commit_that_is_too_large_to_be_carried_holds_up_only_its_own_entity() {
+fn a_commit_that_is_too_large_to_be_carried_holds_up_only_its_own_database() {
     let mut log = proven_log();
     append(&mut log, "a", 1, 2 << 20);
     assert_eq!(send(&mut log, 0), (1, "a1".into()));
@@ -106,7 +107,10 @@ fn copies_stay_within(limit: usize, mut log: Log<String>) {
         }
     }
     assert!(sent <= appended + limit + 50_100, "{sent} of {appended}");
-    assert!(at(2_500) - log.proof().unwrap() < PROOF_TRUSTED, "empty segments keep the proof");
+    assert!(
+        at(2_500) - log.read_lease().unwrap() < READ_LEASE,
+        "empty segments keep the read lease"
+    );
 }
 
 #[test]
@@ -115,12 +119,12 @@ fn a_busy_log_states_less_trust_but_never_less_than_an_earlier_segment_has_left(
     for ms in (50..=1500).step_by(50) {
         append(&mut log, "a", ms, 100);
         let Step::Send(segment) = log.poll(at(ms), GAP) else { panic!("nothing to send") };
-        assert_eq!(u64::from(segment.trust_ms), (1800 - ms).max(900));
+        assert_eq!(u64::from(segment.read_lease_ms), (1800 - ms).max(900));
         land(&mut log, segment.slot.0, ms + 10);
     }
-    assert_eq!(log.trusted_until(), at(2400));
+    assert_eq!(log.lease_expiry(), at(2400));
     assert!(matches!(log.poll(at(1600), GAP), Step::Idle(due) if due == at(1900)));
-    assert!(matches!(log.poll(at(1900), GAP), Step::Send(Segment { trust_ms: 1800, .. })));
+    assert!(matches!(log.poll(at(1900), GAP), Step::Send(Segment { read_lease_ms: 1800, .. })));
 }
 
 #[test]
@@ -136,7 +140,7 @@ fn at_the_end_of_the_window_old_slots_are_sent_again_unchanged() {
         assert_eq!(content, first_sent[slot as usize]);
     }
     land(&mut log, 4, 100_000);
-    assert_eq!(log.proof(), Some(at(2000)), "a proof dates from the first send");
+    assert_eq!(log.read_lease(), Some(at(2000)), "a read lease dates from the first send");
     assert_eq!(send(&mut log, 100_000).0, WINDOW);
 }
 
@@ -154,7 +158,7 @@ fn keep_busy(log: &mut Log<String>, time: std::ops::Range<u64>) -> Vec<u64> {
 }
 
 #[test]
-fn a_late_floor_slows_the_log_and_stops_it_only_at_the_end_of_the_ring() {
+fn a_late_watermark_slows_the_log_and_stops_it_only_at_the_end_of_the_ring() {
     let mut log = new_log();
     let sent = keep_busy(&mut log, 0..200_000);
     assert_eq!(sent.len() as u64, RING.cells());
@@ -175,7 +179,7 @@ fn a_segment_names_those_that_made_something_durable() {
 }
 
 #[test]
-fn an_idle_log_keeps_its_proof_fresh() {
+fn an_idle_log_keeps_its_read_lease_fresh() {
     let mut log = new_log();
     send(&mut log, 0);
     land(&mut log, 0, 100);

@@ -5,7 +5,7 @@ use std::fs;
 use std::process::Stdio;
 
 use futures::{StreamExt, stream};
-use roost_format::{EntityRecord, Stored, keys};
+use roost_format::{DatabaseRecord, Stored, keys};
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy};
 use tokio::net::{TcpListener, TcpStream};
@@ -174,8 +174,8 @@ async fn a_listing_goes_through_many_pages_and_leaves_out_what_is_deleted() {
     let objects = fleet.objects();
     let mut expected: Vec<_> = (0..1100).map(|number| format!("old-{number}")).collect();
     let store = async |name: &String| {
-        let record = EntityRecord::unused(name.parse().unwrap());
-        objects.set(&keys::entity(&record.name), Some(record.encode().into())).await;
+        let record = DatabaseRecord::unused(name.parse().unwrap());
+        objects.set(&keys::database(&record.name), Some(record.encode().into())).await;
     };
     stream::iter(&expected).for_each_concurrent(16, &store).await;
     objects.set("entities/0000/not ours", Some(Vec::new())).await;

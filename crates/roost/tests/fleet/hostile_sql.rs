@@ -90,7 +90,7 @@ async fn large_replies_that_nobody_reads_are_dropped_and_hold_up_no_neighbour() 
 }
 
 #[tokio::test]
-async fn a_database_with_too_many_receipts_is_refused_before_its_neighbours_are() {
+async fn a_database_with_too_many_idempotency_records_is_refused_before_its_neighbours_are() {
     let fleet = Fleet::start_with_flags(1, &["--cache-mb=64"]).await;
     let attack = ["PRAGMA user_version = 1", "SELECT randomblob(9000000)"];
     let attack = fleet.db(0, "hostile").call(&attack);

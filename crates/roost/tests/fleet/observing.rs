@@ -41,7 +41,7 @@ async fn each_request_is_counted_once_where_it_came_in_and_once_where_it_ran() {
     assert_eq!(total("roost_read_wait_seconds_count").await, 2.0);
     assert!(total("roost_wake_seconds_count").await >= 1.0);
     assert!(total(r#"roost_bucket_requests_total{outcome="answered",purpose="log""#).await >= 3.0);
-    until("the entity to be counted", async || total("roost_entities ").await == 1.0).await;
+    until("the database to be counted", async || total("roost_databases ").await == 1.0).await;
 
     let commits_in_history = async || {
         let survey = survey(&fleet, 1).await;

@@ -235,7 +235,7 @@ async fn nobody_is_held_when_owners_are_killed_in_the_midst_of_a_request() {
         let endless = fleet.db(0, "a").call(&[ENDLESS]);
         let kill = async {
             // The kernel gives a signal that is sent to a thread's id to that thread.
-            let is_sent = async || fleet.signal_running_thread(0, "aside", signal);
+            let is_sent = async || fleet.signal_running_thread(0, "offload", signal);
             until("the SQL to be running", is_sent).await;
         };
         tokio::join!(endless.try_send(), kill);

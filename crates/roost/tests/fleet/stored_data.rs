@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::fs;
 
-use roost_format::{EntityRecord, Stored, TermRecord, TermState, keys};
+use roost_format::{DatabaseRecord, Stored, TermRecord, TermState, keys};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -135,7 +135,7 @@ async fn verify_names_each_object_that_is_damaged_or_missing() {
 
     let (objects, term, name) = (fleet.objects(), fleet.term().await, "a".parse().unwrap());
     let layer = objects.keys("layers/").await.remove(0);
-    let (record, pack) = (keys::entity(&name), keys::pack(term.packs[0].id));
+    let (record, pack) = (keys::database(&name), keys::pack(term.packs[0].id));
     for key in [keys::FLEET, &keys::term(term.member.term), &record, &layer, &pack] {
         let intact = objects.get(key).await.unwrap();
         let mut flipped = intact.clone();
@@ -150,10 +150,10 @@ async fn verify_names_each_object_that_is_damaged_or_missing() {
         objects.set(key, Some(intact)).await;
     }
     fleet.roost(&["verify", "a"]).await.ok();
-    let segment = term.key_of(term.floor);
+    let segment = term.key_of(term.watermark);
     objects.set(&segment, Some(b"nonsense".to_vec())).await;
-    objects.set(&keys::birth(&name), None).await;
-    assert_eq!(fleet.damaged_objects().await, [segment, keys::birth(&name)]);
+    objects.set(&keys::creation_marker(&name), None).await;
+    assert_eq!(fleet.damaged_objects().await, [segment, keys::creation_marker(&name)]);
 }
 
 #[tokio::test]
@@ -164,13 +164,13 @@ async fn verify_refuses_a_copy_whose_records_are_older_than_its_log() {
     fleet.import_notes("awake", 1).await;
     fleet.add_note("awake", "early").await;
     let [asleep, awake, unborn] =
-        ["asleep", "awake", "unborn"].map(|name| keys::entity(&name.parse().unwrap()));
+        ["asleep", "awake", "unborn"].map(|name| keys::database(&name.parse().unwrap()));
     let early = [objects.get(&asleep).await, objects.get(&awake).await, None];
 
     fleet.add_note("asleep", "late").await;
     fleet.db(0, "unborn").create_notes().await;
     fleet.import_notes("awake", 5).await;
-    let replaced = EntityRecord::decode(early[1].as_ref().unwrap()).unwrap();
+    let replaced = DatabaseRecord::decode(early[1].as_ref().unwrap()).unwrap();
     until("a renewal", async || fleet.term().await.superseded.includes(&replaced)).await;
     fleet.kill_and_wipe(0).await;
     assert!(fleet.roost(&["verify"]).await.ok().contains("cannot show that a copy"));
@@ -179,7 +179,7 @@ async fn verify_refuses_a_copy_whose_records_are_older_than_its_log() {
     for (key, bytes) in records.iter().zip(early) {
         objects.set(key, bytes).await;
     }
-    objects.set(&keys::birth(&"unborn".parse().unwrap()), None).await;
+    objects.set(&keys::creation_marker(&"unborn".parse().unwrap()), None).await;
     let mut damaged = fleet.damaged_objects().await;
     damaged.sort();
     records.sort();
@@ -195,7 +195,7 @@ async fn verify_refuses_a_copy_whose_records_are_older_than_its_log() {
 #[tokio::test]
 async fn verify_notices_an_older_record_of_which_no_log_has_a_trace() {
     let mut fleet = Fleet::start(1).await;
-    let (objects, record) = (fleet.objects(), keys::entity(&"a".parse().unwrap()));
+    let (objects, record) = (fleet.objects(), keys::database(&"a".parse().unwrap()));
     fleet.import_notes("a", 1).await;
     let older = objects.get(&record).await;
     // An import goes through no log, and leaves its database asleep.
@@ -205,7 +205,7 @@ async fn verify_notices_an_older_record_of_which_no_log_has_a_trace() {
     fleet.roost(&["verify"]).await.ok();
 
     objects.set(&record, older).await;
-    assert_eq!(fleet.damaged_objects().await, [keys::ENTITIES]);
+    assert_eq!(fleet.damaged_objects().await, [keys::DATABASES]);
     fleet.roost(&["verify", "--lost-wakes=1"]).await.ok();
 }
 
@@ -267,7 +267,7 @@ async fn a_node_does_not_start_in_a_fleet_of_a_newer_format() {
 }
 
 /// The first owner dies with a commit that is larger than a part. Whether its checkpoint had stored
-/// that or the heir's claim spills it, the last node has only the parts to read it from.
+/// that or the successor's claim spills it, the last node has only the parts to read it from.
 #[tokio::test]
 async fn a_layer_in_parts_outlives_two_owners_and_is_verified_and_deleted_whole() {
     const FILL: &str = "CREATE TABLE blobs AS
@@ -283,13 +283,14 @@ async fn a_layer_in_parts_outlives_two_owners_and_is_verified_and_deleted_whole(
     fleet.kill_and_wipe(owner).await;
     assert_eq!(fleet.db(other, "large").run(&[ENDS]).await, acknowledged);
     fleet.start_node(owner).await;
-    let (heir, last) = fleet.owner_and_other("large").await;
-    fleet.kill_and_wipe(heir).await;
+    let (successor, last) = fleet.owner_and_other("large").await;
+    fleet.kill_and_wipe(successor).await;
     assert_eq!(fleet.db(last, "large").run(&[ENDS]).await, acknowledged);
     fleet.roost(&["verify"]).await.ok();
 
     let (objects, name) = (fleet.objects(), "large".parse().unwrap());
-    let record = EntityRecord::decode(&objects.get(&keys::entity(&name)).await.unwrap()).unwrap();
+    let record =
+        DatabaseRecord::decode(&objects.get(&keys::database(&name)).await.unwrap()).unwrap();
     let parts: Vec<_> = record.layers[0].parts().map(|part| keys::part(&name, part)).collect();
     assert_eq!(parts.len(), 2);
     let saved = objects.get(&parts[1]).await;

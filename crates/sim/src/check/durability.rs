@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use roost_format::{EntityName, Epoch, TxId};
+use roost_format::{DatabaseName, Epoch, TxId};
 
 use super::ledger::{Change, Ledger, records_in, term_of};
 use super::{Finding, require};
@@ -12,10 +12,10 @@ use crate::clients::sql::{Reply, State};
 
 #[derive(Default)]
 pub struct Durability {
-    /// A commit's receipt holds its reply, which ties the state that it made to its transaction.
-    made_by: BTreeMap<(EntityName, State), TxId>,
-    decoded: BTreeSet<(EntityName, Epoch, TxId)>,
-    recoverable: BTreeMap<EntityName, TxId>,
+    /// A commit's idempotency record holds its reply, which ties the state that it made to its transaction.
+    made_by: BTreeMap<(DatabaseName, State), TxId>,
+    decoded: BTreeSet<(DatabaseName, Epoch, TxId)>,
+    recoverable: BTreeMap<DatabaseName, TxId>,
 }
 
 impl Durability {
@@ -42,7 +42,7 @@ impl Durability {
             }
             let commit = record.commit().expect("a node writes intact commits");
             if let Reply { state: Some((state, _)), error: None, .. } =
-                Reply::parse(&commit.receipt.reply)
+                Reply::parse(&commit.idempotency_record.reply)
             {
                 // A retry may make the same state again in a later epoch.
                 let txid = self.made_by.entry((record.name, state)).or_insert(record.txid);
@@ -52,7 +52,7 @@ impl Durability {
         Ok(())
     }
 
-    pub fn is_durable(&mut self, ledger: &Ledger, name: &EntityName, state: State) -> Finding {
+    pub fn is_durable(&mut self, ledger: &Ledger, name: &DatabaseName, state: State) -> Finding {
         if state.writes == 0 {
             return Ok(());
         }
@@ -63,10 +63,10 @@ impl Durability {
     }
 
     pub fn nothing_is_lost(&mut self, ledger: &Ledger) -> Finding {
-        ledger.entities.keys().try_for_each(|name| self.look_at(ledger, name).map(drop))
+        ledger.databases.keys().try_for_each(|name| self.look_at(ledger, name).map(drop))
     }
 
-    fn look_at(&mut self, ledger: &Ledger, name: &EntityName) -> Result<TxId, String> {
+    fn look_at(&mut self, ledger: &Ledger, name: &DatabaseName) -> Result<TxId, String> {
         let now = ledger.recoverable(name);
         let before = self.recoverable.insert(name.clone(), now).unwrap_or_default();
         require(now >= before, || {

@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use roost_format::{EntityName, Epoch, TermId};
+use roost_format::{DatabaseName, Epoch, TermId};
 
 use super::ledger::{Change, Ledger};
 use super::{Finding, require};
 
 #[derive(Default)]
 pub struct Fencing {
-    /// Each epoch's term, and when the entity's record stopped naming it.
-    epochs: BTreeMap<(EntityName, Epoch), (TermId, Option<Duration>)>,
+    /// Each epoch's term, and when the database's record stopped naming it.
+    epochs: BTreeMap<(DatabaseName, Epoch), (TermId, Option<Duration>)>,
     last_landing: BTreeMap<TermId, Duration>,
 }
 
@@ -20,8 +20,8 @@ impl Fencing {
     pub fn note(&mut self, ledger: &Ledger, change: &Change<'_>, now: Duration) {
         match change {
             Change::Segment(term, ..) => drop(self.last_landing.insert(*term, now)),
-            Change::Entity(new) => {
-                let old = ledger.entities.get(&new.name).map(|old| (old.name.clone(), old.epoch));
+            Change::Database(new) => {
+                let old = ledger.databases.get(&new.name).map(|old| (old.name.clone(), old.epoch));
                 if let Some((_, ended)) = old.and_then(|old| self.epochs.get_mut(&old)) {
                     ended.get_or_insert(now);
                 }
@@ -36,7 +36,7 @@ impl Fencing {
     pub fn could_answer(
         &self,
         ledger: &Ledger,
-        epoch: (EntityName, Epoch),
+        epoch: (DatabaseName, Epoch),
         asked: Duration,
         lease: Duration,
     ) -> Finding {

@@ -5,7 +5,7 @@ use roost_format::TermId;
 use super::ledger::{Ledger, term_of};
 use super::{Finding, require};
 
-/// An idle log writes about one segment a second, and the floor follows within two renewals.
+/// An idle log writes about one segment a second, and the watermark follows within two renewals.
 const MAX_UNPACKED: usize = 40;
 const MAX_PACKS: usize = 12;
 
@@ -22,11 +22,11 @@ pub fn is_collected(ledger: &Ledger, alive: &[TermId]) -> Finding {
         return Err(format!("{layer} is an orphan"));
     }
     alive.iter().try_for_each(|&term| {
-        let segments = ledger.segments_from(term, ledger.terms[&term].floor).count();
+        let segments = ledger.segments_from(term, ledger.terms[&term].watermark).count();
         let packs = ledger.packs.keys().filter(|key| term_of(key) == Some(term)).count();
         let is_bounded = segments <= MAX_UNPACKED && packs <= MAX_PACKS;
         require(is_bounded, || {
-            format!("{term} has {segments} segments above its floor and {packs} packs")
+            format!("{term} has {segments} segments above its watermark and {packs} packs")
         })
     })
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 
 use super::{Finding, require};
 use crate::Sim;
@@ -13,65 +13,68 @@ use crate::clients::sql::{Effect, Model, State, Write};
 pub enum Fate {
     InDoubt,
     NotExecuted,
-    /// As the entity's nth write.
+    /// As the database's nth write.
     Committed(u64),
 }
 
 #[derive(Default)]
 pub struct History {
-    entities: BTreeMap<EntityName, Entity>,
+    databases: BTreeMap<DatabaseName, Database>,
     writes_begun: u64,
 }
 
 #[derive(Default)]
-struct Entity {
+struct Database {
     writes: BTreeMap<u64, (Write, Fate)>,
     /// By their number of writes.
     states_seen: BTreeMap<u64, State>,
 }
 
 impl History {
-    pub fn begin_write(&mut self, name: &EntityName, effect: Effect) -> Write {
+    pub fn begin_write(&mut self, name: &DatabaseName, effect: Effect) -> Write {
         self.writes_begun += 1;
         let write = Write { id: self.writes_begun, effect };
         self.settle(name, write, Fate::InDoubt);
         write
     }
 
-    pub fn settle(&mut self, name: &EntityName, write: Write, fate: Fate) {
-        self.entity(name).writes.insert(write.id, (write, fate));
+    pub fn settle(&mut self, name: &DatabaseName, write: Write, fate: Fate) {
+        self.database(name).writes.insert(write.id, (write, fate));
     }
 
-    pub fn writes_seen(&mut self, name: &EntityName) -> u64 {
-        self.entity(name).states_seen.last_key_value().map_or(0, |(&writes, _)| writes)
+    pub fn writes_seen(&mut self, name: &DatabaseName) -> u64 {
+        self.database(name).states_seen.last_key_value().map_or(0, |(&writes, _)| writes)
     }
 
     /// A reply has shown `state`, and had to show at least `due` writes.
-    pub fn observe(&mut self, sim: &Sim, name: &EntityName, due: u64, state: State) {
+    pub fn observe(&mut self, sim: &Sim, name: &DatabaseName, due: u64, state: State) {
         let finding = require(state.writes >= due, || format!("{name}: {state:?}, after {due}"));
         sim.uphold("P2: no reply shows older state than was seen before it was asked for", finding);
-        let earlier = *self.entity(name).states_seen.entry(state.writes).or_insert(state);
+        let earlier = *self.database(name).states_seen.entry(state.writes).or_insert(state);
         let finding = require(earlier == state, || format!("{name}: {earlier:?} and {state:?}"));
-        sim.uphold("P2: an entity has one history", finding);
+        sim.uphold("P2: a database has one history", finding);
     }
 
     /// `chain` is the ids of the writes that the database holds in the end, in order.
-    pub fn check_against(&mut self, sim: &Sim, name: &EntityName, chain: &[u64]) {
-        let entity = self.entity(name);
+    pub fn check_against(&mut self, sim: &Sim, name: &DatabaseName, chain: &[u64]) {
+        let database = self.database(name);
         let uphold =
             |rule, finding: Finding| sim.uphold(rule, finding.map_err(|e| format!("{name}: {e}")));
         uphold("a write is applied at most once", none_twice(chain));
-        uphold("what was not executed never appears", entity.only_possible_writes(chain));
-        uphold("P1: every acknowledged write is there", entity.acknowledged_in_place(chain));
-        uphold("P4: all that was seen is whole writes, and stays", entity.states_explained(chain));
-        for (id, _) in entity.writes.iter().filter(|(_, (_, fate))| *fate == Fate::InDoubt) {
+        uphold("what was not executed never appears", database.only_possible_writes(chain));
+        uphold("P1: every acknowledged write is there", database.acknowledged_in_place(chain));
+        uphold(
+            "P4: all that was seen is whole writes, and stays",
+            database.states_explained(chain),
+        );
+        for (id, _) in database.writes.iter().filter(|(_, (_, fate))| *fate == Fate::InDoubt) {
             let outcome = if chain.contains(id) { "had" } else { "had not" };
             sim.reach(&format!("client: a write in doubt {outcome} committed"));
         }
     }
 
-    fn entity(&mut self, name: &EntityName) -> &mut Entity {
-        self.entities.entry(name.clone()).or_default()
+    fn database(&mut self, name: &DatabaseName) -> &mut Database {
+        self.databases.entry(name.clone()).or_default()
     }
 }
 
@@ -82,7 +85,7 @@ fn none_twice(chain: &[u64]) -> Finding {
         .try_for_each(|id| require(seen.insert(id), || format!("write {id} is there twice")))
 }
 
-impl Entity {
+impl Database {
     fn only_possible_writes(&self, chain: &[u64]) -> Finding {
         chain.iter().try_for_each(|id| {
             let fate = self.writes.get(id).map(|(_, fate)| *fate);

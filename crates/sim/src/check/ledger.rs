@@ -6,15 +6,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
-    Cell, Damage, EntityName, EntityRecord, LayerRef, LogRecord, Slot, Stored, TermId, TermRecord,
-    TermState, TxId, keys,
+    Cell, Damage, DatabaseName, DatabaseRecord, LayerRef, LogRecord, Slot, Stored, TermId,
+    TermRecord, TermState, TxId, keys,
 };
 
 /// One write or deletion that has taken effect.
 #[derive(Debug)]
 pub enum Change<'a> {
-    Entity(EntityRecord),
-    Birth(EntityName),
+    Database(DatabaseRecord),
+    Birth(DatabaseName),
     Term(TermRecord),
     Segment(TermId, Cell, Slot, Index),
     Seal(TermId, Cell),
@@ -31,7 +31,7 @@ impl<'a> Change<'a> {
     pub fn of_write(key: &'a str, bytes: &[u8]) -> Result<Self, Damage> {
         let term = || term_of(key).ok_or(Damage::Misplaced);
         Ok(match key.split('/').next() {
-            Some("entities") => Self::Entity(Stored::decode(bytes)?),
+            Some("entities") => Self::Database(Stored::decode(bytes)?),
             Some("births") => {
                 let name = key.rsplit('/').next().and_then(|name| name.parse().ok());
                 Self::Birth(name.ok_or(Damage::Misplaced)?)
@@ -83,8 +83,8 @@ pub struct Bundle {
 
 #[derive(Default)]
 pub struct Ledger {
-    pub entities: BTreeMap<EntityName, EntityRecord>,
-    pub births: BTreeSet<EntityName>,
+    pub databases: BTreeMap<DatabaseName, DatabaseRecord>,
+    pub births: BTreeSet<DatabaseName>,
     pub terms: BTreeMap<TermId, TermRecord>,
     pub sealed_at: BTreeMap<TermId, Duration>,
     pub members: BTreeSet<TermId>,
@@ -105,7 +105,7 @@ impl Ledger {
             runs: index.runs.into_iter().map(|(run, _)| run).collect(),
         };
         match change {
-            Change::Entity(record) => drop(self.entities.insert(record.name.clone(), record)),
+            Change::Database(record) => drop(self.databases.insert(record.name.clone(), record)),
             Change::Birth(name) => drop(self.births.insert(name)),
             Change::Term(record) => {
                 if record.state == TermState::Sealed {
@@ -166,33 +166,33 @@ impl Ledger {
         segments.map(|((_, slot), segment)| (*slot, segment))
     }
 
-    /// The last transaction that an heir would find, if every node died now.
-    pub fn recoverable(&self, name: &EntityName) -> TxId {
-        let Some(entity) = self.entities.get(name) else { return TxId(0) };
-        let Some(term) = entity.owner.and_then(|owner| self.terms.get(&owner)) else {
-            return entity.txid;
+    /// The last transaction that a successor would find, if every node died now.
+    pub fn recoverable(&self, name: &DatabaseName) -> TxId {
+        let Some(database) = self.databases.get(name) else { return TxId(0) };
+        let Some(term) = database.owner.and_then(|owner| self.terms.get(&owner)) else {
+            return database.txid;
         };
         let packs = term.packs.iter().filter_map(|pack| self.packs.get(&keys::pack(pack.id)));
         // Once the term is fenced, only the slots that its sealer could not read are read again.
         let is_read = |slot: Slot| {
             term.state < TermState::Fenced || term.losses.iter().any(|loss| loss.slot == slot)
         };
-        let tail = self.segments_from(term.member.term, term.floor);
+        let tail = self.segments_from(term.member.term, term.watermark);
         let tail = tail.filter_map(|(slot, segment)| is_read(slot).then_some(segment));
         let bundles: Vec<_> = packs.chain(tail).collect();
         let runs = bundles.iter().flat_map(|bundle| &bundle.runs);
-        let runs = runs.filter(|run| run.epoch == entity.epoch && run.name == *name);
+        let runs = runs.filter(|run| run.epoch == database.epoch && run.name == *name);
         let spans: BTreeSet<_> = runs.map(|run| (run.first, run.last)).collect();
         let extend = |end: TxId, (first, last): (TxId, TxId)| {
             if first <= end.next() { end.max(last) } else { end }
         };
         let pointers = bundles.iter().flat_map(|bundle| &bundle.pointers);
         let dangling = pointers.filter(|pointer| {
-            (pointer.epoch, &pointer.name) == (entity.epoch, name)
-                && pointer.txid > entity.txid
+            (pointer.epoch, &pointer.name) == (database.epoch, name)
+                && pointer.txid > database.txid
                 && self.objects_of(term.member.term, pointer).is_none()
         });
-        let end = spans.into_iter().fold(entity.txid, extend);
+        let end = spans.into_iter().fold(database.txid, extend);
         dangling.map(|pointer| TxId(pointer.txid.0 - 1)).fold(end, TxId::min)
     }
 
@@ -206,9 +206,9 @@ impl Ledger {
     pub fn refers_to(&self, key: &str) -> bool {
         let term = term_of(key).and_then(|term| self.terms.get(&term));
         match key.split('/').next() {
-            Some("layers") => self.entities.values().any(|entity| {
-                let mut parts = entity.layers.iter().flat_map(LayerRef::parts);
-                parts.any(|part| keys::part(&entity.name, part) == key)
+            Some("layers") => self.databases.values().any(|database| {
+                let mut parts = database.layers.iter().flat_map(LayerRef::parts);
+                parts.any(|part| keys::part(&database.name, part) == key)
             }),
             // Whether a commit that is still needed points to it shows in what is `recoverable`.
             Some("overflow") => false,

@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use roost_format::{EntityName, EntityRecord, Epoch, TermId, TxId};
+use roost_format::{DatabaseName, DatabaseRecord, Epoch, TermId, TxId};
 
 use self::durability::Durability;
 use self::fencing::Fencing;
@@ -60,12 +60,12 @@ impl Audit {
         async { told.await.expect("the audit lasts as long as the run") }
     }
 
-    pub fn record(&self, name: &EntityName) -> Option<EntityRecord> {
-        self.books.lock().ledger.entities.get(name).cloned()
+    pub fn record(&self, name: &DatabaseName) -> Option<DatabaseRecord> {
+        self.books.lock().ledger.databases.get(name).cloned()
     }
 
-    /// The machine of the term that the entity's record names.
-    pub fn owner(&self, name: &EntityName) -> Option<Machine> {
+    /// The machine of the term that the database's record names.
+    pub fn owner(&self, name: &DatabaseName) -> Option<Machine> {
         let term = self.record(name)?.owner?;
         Some(Machine::at(&self.books.lock().ledger.terms[&term].member.address))
     }
@@ -96,7 +96,7 @@ impl Audit {
 
     pub(crate) fn handle_reply(
         &self,
-        name: &EntityName,
+        name: &DatabaseName,
         state: State,
         epoch: Epoch,
         asked: Duration,
@@ -112,7 +112,7 @@ impl Audit {
         self.sim.uphold("P3: a fenced owner answers nothing", finding);
     }
 
-    pub(crate) fn handle_description(&self, name: &EntityName, txid: TxId) {
+    pub(crate) fn handle_description(&self, name: &DatabaseName, txid: TxId) {
         let durable = self.books.lock().ledger.recoverable(name);
         let finding = require(txid <= durable, || format!("{name}: {txid} with {durable} durable"));
         self.sim.uphold("the bucket holds all that a description shows", finding);
@@ -139,7 +139,7 @@ impl Audit {
         let finding = books.durability.note(&books.ledger, key, &change, bytes);
         sim.uphold("a pointer comes after what it points to", finding);
         books.fencing.note(&books.ledger, &change, sim.now());
-        let may_lose = matches!(change, Change::Entity(_) | Change::Term(_))
+        let may_lose = matches!(change, Change::Database(_) | Change::Term(_))
             || matches!(change, Change::Deletion(key) if key.starts_with("overflow/"));
         books.ledger.apply(change, bytes, sim.now());
         if may_lose {

@@ -1,7 +1,7 @@
 //! Names for the steps of the protocol that show in the bucket, to count them and to aim faults at them.
 
-use roost_format::{Age, EntityRecord, TermState};
-use roost_protocol::receipts::has_expired;
+use roost_format::{Age, DatabaseRecord, TermState};
+use roost_protocol::idempotency::has_expired;
 
 use super::ledger::{Change, Ledger};
 
@@ -16,7 +16,7 @@ pub enum Moment {
     /// Between the swap to *sealing* and the end of the seal.
     SegmentRacedSeal,
     SegmentAfterSeal,
-    /// The log is whole in its packs, and only the wait for proofs is left.
+    /// The log is whole in its packs, and only the wait for read leases is left.
     Fenced,
     SealFinished,
     Swept,
@@ -43,7 +43,7 @@ pub enum Moment {
     LayersMerged,
     LayerDeleted,
     Shrunk,
-    /// A swap of the record of an entity whose first receipts have expired.
+    /// A swap of the record of a database whose first idempotency records have expired.
     Aged,
     Shed,
 }
@@ -51,7 +51,7 @@ pub enum Moment {
 /// `ledger` is from before the change.
 pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
     let moment = match change {
-        Change::Entity(new) => return of_entity(ledger, new),
+        Change::Database(new) => return of_database(ledger, new),
         Change::Term(new) => match (ledger.terms.get(&new.member.term), new.state) {
             (None, _) => Moment::TermBegun,
             (Some(old), TermState::Open) if old.shed != new.shed => Moment::Shed,
@@ -84,18 +84,19 @@ pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
     vec![moment]
 }
 
-fn of_entity(ledger: &Ledger, new: &EntityRecord) -> Vec<Moment> {
-    let Some(old) = ledger.entities.get(&new.name) else { return vec![Moment::Claimed] };
+fn of_database(ledger: &Ledger, new: &DatabaseRecord) -> Vec<Moment> {
+    let Some(old) = ledger.databases.get(&new.name) else { return vec![Moment::Claimed] };
     let top = new.layers.first().filter(|layer| !old.names(layer.id));
     if new.replaced != old.replaced {
-        let has_spilled = top.is_some_and(|layer| layer.newest_receipt.is_some());
+        let has_spilled = top.is_some_and(|layer| layer.newest_idempotency_record.is_some());
         return [Moment::Replaced]
             .into_iter()
             .chain(has_spilled.then_some(Moment::Spilled))
             .collect();
     }
     let (is_claim, is_held) = (new.epoch != old.epoch, new.owner.is_some());
-    let is_sealed = |record: &EntityRecord| record.owner.is_some_and(|term| ledger.is_sealed(term));
+    let is_sealed =
+        |record: &DatabaseRecord| record.owner.is_some_and(|term| ledger.is_sealed(term));
     let moments = [
         (Moment::Claimed, is_claim && is_held),
         (Moment::Inherited, is_claim && is_held && new.txid > old.txid),

@@ -1,6 +1,6 @@
 //! The rules that each change to the bucket must keep, given what the bucket held before it.
 
-use roost_format::{EntityRecord, LayerRef, Slot, TermRecord, TermState, TxId, keys};
+use roost_format::{DatabaseRecord, LayerRef, Slot, TermRecord, TermState, TxId, keys};
 use roost_protocol::log::WINDOW;
 
 use super::ledger::{Change, Ledger};
@@ -15,22 +15,22 @@ pub const RULES: [(&str, Checker); 12] = [
     ("a record names only what is there", references),
     ("a term never says that the record in the bucket is superseded", supersession),
     ("a wake is counted by its database before its term", wakes),
-    ("a term changes layers only of an entity that it lists as untidy", tidiness),
-    ("a birth mark comes after its record, and before its entity sleeps", births),
+    ("a term changes layers only of a database that it lists as gc_intents", tidiness),
+    ("a creation marker comes after its record, and before its database sleeps", births),
     ("nothing that a record names is deleted, nor a seal", deletions),
-    ("a segment or seal takes the place only of a segment below the floor", reuse),
+    ("a segment or seal takes the place only of a segment below the watermark", reuse),
     ("a seal takes every slot that its owner may use", complete_seals),
     ("a sealed term's content is fixed", fixed_content),
 ];
 
-fn brief(record: &EntityRecord) -> String {
-    let EntityRecord { name, epoch, owner, revision, txid, .. } = record;
+fn brief(record: &DatabaseRecord) -> String {
+    let DatabaseRecord { name, epoch, owner, revision, txid, .. } = record;
     format!("{name} (epoch {epoch}.{revision}, txid {txid}, owner {owner:?})")
 }
 
 fn claims(ledger: &Ledger, change: &Change<'_>) -> Finding {
-    let Change::Entity(new) = change else { return Ok(()) };
-    let Some(old) = ledger.entities.get(&new.name) else { return Ok(()) };
+    let Change::Database(new) = change else { return Ok(()) };
+    let Some(old) = ledger.databases.get(&new.name) else { return Ok(()) };
     let is_allowed = if new.epoch == old.epoch {
         old.owner.is_some() && (new.owner == old.owner || new.owner.is_none())
     } else {
@@ -42,9 +42,9 @@ fn claims(ledger: &Ledger, change: &Change<'_>) -> Finding {
 }
 
 fn checkpoints(ledger: &Ledger, change: &Change<'_>) -> Finding {
-    let Change::Entity(new) = change else { return Ok(()) };
+    let Change::Database(new) = change else { return Ok(()) };
     let durable = ledger.recoverable(&new.name);
-    let old = ledger.entities.get(&new.name);
+    let old = ledger.databases.get(&new.name);
     let is_claim = old.is_none_or(|old| old.epoch != new.epoch);
     let is_replacement = new.replaced != old.map_or(TxId(0), |old| old.replaced);
     let holds = match (is_claim, is_replacement) {
@@ -60,8 +60,8 @@ fn checkpoints(ledger: &Ledger, change: &Change<'_>) -> Finding {
 /// Versions that only ever count up cannot repeat.
 fn revisions(ledger: &Ledger, change: &Change<'_>) -> Finding {
     match change {
-        Change::Entity(new) => {
-            let old = ledger.entities.get(&new.name).map(|old| (old.epoch, old.revision));
+        Change::Database(new) => {
+            let old = ledger.databases.get(&new.name).map(|old| (old.epoch, old.revision));
             require(old < Some((new.epoch, new.revision)), || format!("{old:?}, {}", brief(new)))
         }
         Change::Term(new) => {
@@ -74,7 +74,7 @@ fn revisions(ledger: &Ledger, change: &Change<'_>) -> Finding {
 
 fn references(ledger: &Ledger, change: &Change<'_>) -> Finding {
     let missing = match change {
-        Change::Entity(new) => (new.layers.iter())
+        Change::Database(new) => (new.layers.iter())
             .flat_map(LayerRef::parts)
             .map(|part| keys::part(&new.name, part))
             .find(|key| !ledger.layers.contains(key)),
@@ -86,16 +86,16 @@ fn references(ledger: &Ledger, change: &Change<'_>) -> Finding {
     missing.map_or(Ok(()), Err)
 }
 
-/// Otherwise its heir would take a sound database for a damaged one.
+/// Otherwise its successor would take a sound database for a damaged one.
 fn supersession(ledger: &Ledger, change: &Change<'_>) -> Finding {
-    let spares = |term: &TermRecord, record: &EntityRecord| {
+    let spares = |term: &TermRecord, record: &DatabaseRecord| {
         let is_superseded =
             record.owner == Some(term.member.term) && term.superseded.includes(record);
         require(!is_superseded, || brief(record))
     };
     match change {
-        Change::Term(new) => ledger.entities.values().try_for_each(|record| spares(new, record)),
-        Change::Entity(new) => {
+        Change::Term(new) => ledger.databases.values().try_for_each(|record| spares(new, record)),
+        Change::Database(new) => {
             new.owner.and_then(|term| ledger.terms.get(&term)).map_or(Ok(()), |it| spares(it, new))
         }
         _ => Ok(()),
@@ -107,16 +107,16 @@ fn wakes(ledger: &Ledger, change: &Change<'_>) -> Finding {
     let Change::Term(new) = change else { return Ok(()) };
     let others = ledger.terms.values().filter(|term| term.member.term != new.member.term);
     let by_terms = new.wakes + others.map(|term| term.wakes).sum::<u64>();
-    let by_databases: u64 = ledger.entities.values().map(|record| record.wakes).sum();
+    let by_databases: u64 = ledger.databases.values().map(|record| record.wakes).sum();
     require(by_terms <= by_databases, || format!("{by_terms} against {by_databases}"))
 }
 
 /// Otherwise a death at the wrong moment leaves an orphan, which few runs would come upon.
 fn tidiness(ledger: &Ledger, change: &Change<'_>) -> Finding {
-    let Change::Entity(new) = change else { return Ok(()) };
-    let Some(old) = ledger.entities.get(&new.name) else { return Ok(()) };
+    let Change::Database(new) = change else { return Ok(()) };
+    let Some(old) = ledger.databases.get(&new.name) else { return Ok(()) };
     let Some(owner) = old.owner.filter(|_| new.layers != old.layers) else { return Ok(()) };
-    let lists_it = |term: &TermRecord| term.untidy.contains(&new.name);
+    let lists_it = |term: &TermRecord| term.gc_intents.contains(&new.name);
     let is_listed = if new.epoch == old.epoch {
         lists_it(&ledger.terms[&owner])
     } else {
@@ -124,16 +124,20 @@ fn tidiness(ledger: &Ledger, change: &Change<'_>) -> Finding {
         let mut others = ledger.terms.values().filter(|term| term.member.term != owner);
         new.layers.get(1..) == Some(&old.layers)
             && new.layers[0].id.epoch == old.epoch
-            && others.any(|it| lists_it(it) && new.owner.is_none_or(|heir| heir == it.member.term))
+            && others.any(|it| {
+                lists_it(it) && new.owner.is_none_or(|successor| successor == it.member.term)
+            })
     };
     require(is_listed, || brief(new))
 }
 
 fn births(ledger: &Ledger, change: &Change<'_>) -> Finding {
     match change {
-        Change::Birth(name) => require(ledger.entities.contains_key(name), || keys::birth(name)),
-        Change::Entity(new) if new.has_birth_mark || new.owner.is_none() => {
-            let only_reserves_a_name = (new.epoch.0, new.txid.0) == (0, 0) && !new.has_birth_mark;
+        Change::Birth(name) => {
+            require(ledger.databases.contains_key(name), || keys::creation_marker(name))
+        }
+        Change::Database(new) if new.has_marker || new.owner.is_none() => {
+            let only_reserves_a_name = (new.epoch.0, new.txid.0) == (0, 0) && !new.has_marker;
             require(only_reserves_a_name || ledger.births.contains(&new.name), || brief(new))
         }
         _ => Ok(()),
@@ -155,11 +159,11 @@ fn reuse(ledger: &Ledger, change: &Change<'_>) -> Finding {
         Change::Segment(_, _, slot, _) => {
             record.ring.cell(slot) == cell
                 && held < Some(&slot)
-                && slot < record.ring.end(record.floor)
+                && slot < record.ring.end(record.watermark)
         }
         _ => u64::from(cell.0) < record.ring.cells(),
     };
-    let is_free = !ledger.seals.contains(&(term, cell)) && held < Some(&record.floor);
+    let is_free = !ledger.seals.contains(&(term, cell)) && held < Some(&record.watermark);
     require(is_in_place && is_free, || {
         format!("{} held {held:?}, in {record:?}", keys::cell(term, cell))
     })
@@ -173,9 +177,10 @@ fn complete_seals(ledger: &Ledger, change: &Change<'_>) -> Finding {
     if new.state < TermState::Fenced || ledger.is_fenced(term) && !had_losses {
         return Ok(());
     }
-    let used_to = ledger.segments_from(term, new.floor).last().map_or(new.floor, |(n, _)| n.next());
-    let end = (used_to.0 + WINDOW).min(new.ring.end(new.floor).0);
-    (new.floor.0..end).map(Slot).try_for_each(|slot| {
+    let used_to =
+        ledger.segments_from(term, new.watermark).last().map_or(new.watermark, |(n, _)| n.next());
+    let end = (used_to.0 + WINDOW).min(new.ring.end(new.watermark).0);
+    (new.watermark.0..end).map(Slot).try_for_each(|slot| {
         let has_seal =
             ledger.seals.contains(&(term, new.ring.cell(slot))) && new.seals.contains(&slot);
         let has_segment = ledger.segments.contains_key(&(term, slot));
@@ -184,38 +189,38 @@ fn complete_seals(ledger: &Ledger, change: &Change<'_>) -> Finding {
 }
 
 fn stops_every_database(record: &TermRecord, slot: Slot) -> bool {
-    record.losses.iter().any(|loss| loss.slot == slot && loss.entity.is_none())
+    record.losses.iter().any(|loss| loss.slot == slot && loss.database.is_none())
 }
 
 fn fixed_content(ledger: &Ledger, change: &Change<'_>) -> Finding {
     match change {
         Change::Term(new) => {
             let Some(old) = ledger.terms.get(&new.member.term) else { return Ok(()) };
-            let same_floor = new.floor == old.floor;
+            let same_watermark = new.watermark == old.watermark;
             let same_findings = new.seals == old.seals && new.losses == old.losses;
             let is_allowed = match (old.state, new.state) {
-                (TermState::Open, TermState::Open) => new.floor >= old.floor,
-                (TermState::Open, TermState::Sealing) => same_floor && new.packs == old.packs,
+                (TermState::Open, TermState::Open) => new.watermark >= old.watermark,
+                (TermState::Open, TermState::Sealing) => same_watermark && new.packs == old.packs,
                 (TermState::Sealing, TermState::Fenced | TermState::Sealed) => {
-                    same_floor && new.packs.ends_with(&old.packs)
+                    same_watermark && new.packs.ends_with(&old.packs)
                 }
                 (TermState::Fenced, TermState::Sealed) => {
-                    same_floor && same_findings && new.packs == old.packs
+                    same_watermark && same_findings && new.packs == old.packs
                 }
                 (TermState::Sealed, TermState::Sealed) if !old.losses.is_empty() => {
-                    same_floor && new.losses != old.losses && new.packs.ends_with(&old.packs)
+                    same_watermark && new.losses != old.losses && new.packs.ends_with(&old.packs)
                 }
                 (TermState::Sealed, TermState::Sealed) => {
-                    same_floor && same_findings && new.packs.is_empty()
+                    same_watermark && same_findings && new.packs.is_empty()
                 }
                 _ => false,
             };
             require(is_allowed && new.ring == old.ring, || format!("{old:?} became {new:?}"))
         }
-        // A late copy may bring back a segment that was swept, but none from the floor on may be new.
+        // A late copy may bring back a segment that was swept, but none from the watermark on may be new.
         Change::Segment(term, _, slot, _) if ledger.is_fenced(*term) => {
-            let is_old =
-                *slot < ledger.terms[term].floor || ledger.ever_landed.contains(&(*term, *slot));
+            let is_old = *slot < ledger.terms[term].watermark
+                || ledger.ever_landed.contains(&(*term, *slot));
             let is_lost = stops_every_database(&ledger.terms[term], *slot);
             require(is_old || is_lost, || format!("slot {slot} of {term}"))
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_node::{Caller, Config, Request};
 use serde_json::{Value, json};
 
@@ -121,12 +121,12 @@ const MAX_UNDER_WAY: usize = 20;
 pub(crate) struct Hostile {
     per_s: f64,
     /// Databases of other tenants, for which it has a read-only token.
-    readable: Vec<EntityName>,
+    readable: Vec<DatabaseName>,
 }
 
 impl Hostile {
     /// Lowers the limits, since a runaway costs real time and memory until it meets one.
-    pub fn draw(dice: &Dice, readable: &[EntityName], config: &mut Config) -> Self {
+    pub fn draw(dice: &Dice, readable: &[DatabaseName], config: &mut Config) -> Self {
         config.limits.statement_time = Duration::from_millis(15);
         config.limits.memory_bytes = 48 << 20;
         config.limits.transaction_bytes = 16 << 20;
@@ -192,7 +192,7 @@ async fn ask_the_bystander(clients: &Clients, &(question, expected): &(&str, &st
     sim.reach("hostile: the bystander was answered");
 }
 
-fn name(database: &str) -> EntityName {
+fn name(database: &str) -> DatabaseName {
     database.parse().expect("a valid name")
 }
 

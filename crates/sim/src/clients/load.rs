@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 
 use super::{Clients, Effect, Manner};
 use crate::dice::Dice;
@@ -24,7 +24,7 @@ enum Operation {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Load {
-    pub entities: Vec<EntityName>,
+    pub databases: Vec<DatabaseName>,
     /// The others rest until the favourites change, which may be after a sleep or a sweep.
     favourites: usize,
     changes_per_s: f64,
@@ -42,10 +42,10 @@ impl Load {
         let name = |number| format!("e{number}").parse().expect("a valid name");
         let (blobs, largest_blob_bytes) =
             dice.pick(&[(0.01, 8e5), (0.1, 2e5), (0.3, 5e4), (0.0, 0.0)]);
-        let entities = dice.magnitude(1.0..24.0) as usize;
+        let databases = dice.magnitude(1.0..24.0) as usize;
         Self {
-            entities: (0..entities).map(name).collect(),
-            favourites: dice.among(1..entities + 1),
+            databases: (0..databases).map(name).collect(),
+            favourites: dice.among(1..databases + 1),
             changes_per_s: dice.magnitude(0.02..0.5),
             per_s: dice.magnitude(2.0..30.0),
             mix: vec![
@@ -65,7 +65,7 @@ impl Load {
     /// Goes on until `process` is killed.
     pub async fn run(self, clients: Arc<Clients>, process: Process) {
         let (sim, load) = (clients.sim(), Arc::new(self));
-        let mut by_popularity = load.entities.clone();
+        let mut by_popularity = load.databases.clone();
         loop {
             sim.sleep(sim.dice().gap(load.per_s)).await;
             if sim.dice().chance(load.changes_per_s / load.per_s) {
@@ -79,7 +79,7 @@ impl Load {
         }
     }
 
-    async fn operate(self: Arc<Self>, clients: Arc<Clients>, name: EntityName) {
+    async fn operate(self: Arc<Self>, clients: Arc<Clients>, name: DatabaseName) {
         let dice = clients.sim().dice();
         let is_impatient = dice.chance(0.25);
         let manner = Manner {

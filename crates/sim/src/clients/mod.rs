@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_format::{EntityName, Epoch};
+use roost_format::{DatabaseName, Epoch};
 use roost_hrana::Endpoint;
-use roost_node::world::Lane;
+use roost_node::world::Runtime;
 use roost_node::{Caller, Failure, Request};
 
 pub(crate) use self::hostile::Hostile;
@@ -96,7 +96,12 @@ impl Clients {
     }
 
     /// The state that the write made, if it is known to have committed.
-    pub async fn write(&self, name: &EntityName, effect: Effect, manner: Manner) -> Option<State> {
+    pub async fn write(
+        &self,
+        name: &DatabaseName,
+        effect: Effect,
+        manner: Manner,
+    ) -> Option<State> {
         let (began, write) = (self.begin(name), self.history.lock().begin_write(name, effect));
         self.commit(name, write, write.whole(), began, manner).await
     }
@@ -104,7 +109,7 @@ impl Clients {
     /// The same in two requests, with `pause` between them.
     pub async fn transact(
         &self,
-        name: &EntityName,
+        name: &DatabaseName,
         effect: Effect,
         pause: Duration,
         manner: Manner,
@@ -125,19 +130,19 @@ impl Clients {
         Some(state)
     }
 
-    pub async fn read(&self, name: &EntityName, deep: bool, manner: Manner) -> Option<State> {
+    pub async fn read(&self, name: &DatabaseName, deep: bool, manner: Manner) -> Option<State> {
         let began = self.begin(name);
         let reply = self.send(&self.request(name, sql::read(deep), manner), manner).await.ok()?;
         self.observe(name, began, &Reply::parse(&reply))
     }
 
-    pub async fn describe(&self, name: &EntityName) {
+    pub async fn describe(&self, name: &DatabaseName) {
         let via = self.sim().dice().pick(&self.fleet.machines());
         let Some((process, node)) = self.fleet.network.listener(via) else { return };
         let asked = name.clone();
         let describe = async move { node.describe(&asked).await };
         if let Some(Ok(Some(found))) =
-            self.sim().call(process, Some(Lane::Requests), describe).await
+            self.sim().call(process, Some(Runtime::Requests), describe).await
         {
             self.fleet.audit.handle_description(name, found.txid);
         }
@@ -162,7 +167,7 @@ impl Clients {
     }
 
     /// Checks the whole database, and all that was ever said about it. It must have been written to.
-    pub async fn read_back(&self, name: &EntityName) {
+    pub async fn read_back(&self, name: &DatabaseName) {
         let (began, manner) = (self.begin(name), Manner { strict: true, ..Manner::DOGGED });
         let reply = self.send(&self.request(name, sql::read_back(), manner), manner).await;
         let reply = reply.map(|reply| Reply::parse(&reply)).unwrap_or_default();
@@ -177,7 +182,7 @@ impl Clients {
     }
 
     /// The reply to any pipeline. Nothing in it is checked.
-    pub(crate) async fn insist(&self, name: &EntityName, body: Bytes) -> Option<Bytes> {
+    pub(crate) async fn insist(&self, name: &DatabaseName, body: Bytes) -> Option<Bytes> {
         self.send(&self.request(name, body, Manner::DOGGED), Manner::DOGGED).await.ok()
     }
 
@@ -185,11 +190,11 @@ impl Clients {
         &self.fleet.sim
     }
 
-    fn begin(&self, name: &EntityName) -> Began {
+    fn begin(&self, name: &DatabaseName) -> Began {
         Began { at: self.sim().now(), writes_seen: self.history.lock().writes_seen(name) }
     }
 
-    fn request(&self, name: &EntityName, body: Bytes, manner: Manner) -> Request {
+    fn request(&self, name: &DatabaseName, body: Bytes, manner: Manner) -> Request {
         Request {
             name: name.clone(),
             caller: Caller::ANY_WRITER,
@@ -202,7 +207,7 @@ impl Clients {
 
     async fn commit(
         &self,
-        name: &EntityName,
+        name: &DatabaseName,
         write: Write,
         body: Bytes,
         began: Began,
@@ -227,7 +232,7 @@ impl Clients {
     }
 
     /// Checks a reply at the moment when it arrives. `None` if it is an error that may be expected.
-    fn observe(&self, name: &EntityName, began: Began, reply: &Reply) -> Option<State> {
+    fn observe(&self, name: &DatabaseName, began: Began, reply: &Reply) -> Option<State> {
         let sim = self.sim();
         let state = match (&reply.error, reply.state) {
             (None, Some((state, epoch))) => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use roost_node::world::{self, BoxFuture, Instant, Lane};
+use roost_node::world::{self, BoxFuture, Instant, Runtime};
 
 use super::InForce;
 use crate::sim::{Process, Sim};
@@ -59,8 +59,8 @@ impl Host {
         self.clock.lock().wall_offset = Duration::from_secs_f64(WALL_CLOCK_S + jump_s);
     }
 
-    pub fn freeze(&self, lane: Option<Lane>) -> InForce {
-        self.sim.freeze(self.process, lane)
+    pub fn freeze(&self, runtime: Option<Runtime>) -> InForce {
+        self.sim.freeze(self.process, runtime)
     }
 
     /// Freezes it for the time `stopped` and lets it go for the time `running`, over and over.
@@ -121,8 +121,8 @@ impl world::Host for Host {
         self.sim.sleep(self.sim.dice().seconds(0.000_05..0.002)).boxed()
     }
 
-    fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
-        self.sim.spawn(self.process, Some(lane), task);
+    fn spawn(&self, runtime: Runtime, task: BoxFuture<'static, ()>) {
+        self.sim.spawn(self.process, Some(runtime), task);
     }
 
     fn random(&self) -> u64 {

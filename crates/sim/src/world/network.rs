@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use roost_node::Node;
-use roost_node::world::{self, BoxFuture, CallError, HangUp, Lane, Line};
+use roost_node::world::{self, BoxFuture, CallError, HangUp, Line, Runtime};
 
 use super::{Faults, InForce, Machine};
 use crate::sim::{Process, Sim};
@@ -121,7 +121,7 @@ impl Network {
                 let any = [Dropped::Unnoticed, Dropped::Reported, Dropped::Aborted];
                 let fate = self.0.dropped.lock().unwrap_or_else(|| self.0.sim.dice().pick(&any));
                 let work = answer(node, message, hang_up, fate);
-                let answer = self.0.sim.call(process, Some(Lane::Requests), work).await;
+                let answer = self.0.sim.call(process, Some(Runtime::Requests), work).await;
                 answer.flatten().ok_or(CallError::Broken)
             }
         };

@@ -12,7 +12,7 @@ use crate::damage::{expect_damage, replace_the_node};
 use crate::stage::{ROW, Stage, config, name, play, seconds, sleepy};
 
 const DATABASES: usize = 4;
-/// A record and its birth mark together make a database look unused. Short listings come apart,
+/// A record and its creation marker together make a database look unused. Short listings come apart,
 /// because they hide the dead term from its sweeper, which then meets none of the other lies.
 const LIES: [&[BucketFault]; 12] = [
     &[DeniesKeys("entities/"), DeniesKeys("births/")],
@@ -107,7 +107,7 @@ fn a_running_fleet_gives_no_wrong_answer_while_the_bucket_denies_what_it_holds()
 #[test]
 fn a_sweep_keeps_the_commits_of_a_database_whose_record_is_too_old() {
     play(1, drowsy(), async |stage| {
-        let record = keys::entity(&name(0));
+        let record = keys::database(&name(0));
         stage.write(0, ROW).await;
         stage.until_asleep(0).await;
         let asleep = stage.bucket.bytes(&record);
@@ -126,7 +126,7 @@ fn a_sweep_keeps_the_commits_of_a_database_whose_record_is_too_old() {
 fn a_record_from_before_a_checkpoint_is_refused_once_the_log_has_dropped_its_commits() {
     for is_drained in [false, true] {
         play(1, sleepy(), move |stage| async move {
-            let record = keys::entity(&name(0));
+            let record = keys::database(&name(0));
             stage.write(0, ROW).await;
             let older = stage.bucket.bytes(&record);
             stage.until_asleep(0).await;
@@ -148,13 +148,13 @@ fn a_record_from_before_a_checkpoint_is_refused_once_the_log_has_dropped_its_com
 
 #[test]
 fn a_record_from_before_a_sweep_is_refused() {
-    for has_heir in [false, true] {
+    for has_successor in [false, true] {
         play(1, config(), move |stage| async move {
-            let record = keys::entity(&name(0));
+            let record = keys::database(&name(0));
             stage.write(0, ROW).await;
             let older = stage.bucket.bytes(&record);
             replace_the_node(&stage, || ()).await;
-            if has_heir {
+            if has_successor {
                 stage.write(0, ROW).await;
             }
             stage.until(|| stage.times(Moment::Swept) > 0).await;

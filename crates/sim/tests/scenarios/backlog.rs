@@ -1,4 +1,4 @@
-//! More requests for one entity than are let in at once.
+//! More requests for one database than are let in at once.
 
 use futures::future::{join, join_all};
 use roost_sim::clients::Manner;
@@ -18,11 +18,12 @@ fn a_crowd_that_a_failover_holds_up_is_delayed_and_not_refused() {
 }
 
 #[test]
-fn a_crowd_that_waits_for_a_transaction_holds_up_neither_its_end_nor_other_entities() {
+fn a_crowd_that_waits_for_a_transaction_holds_up_neither_its_end_nor_other_databases() {
     play(4, config(), async |stage| {
         stage.write_all(8, Manner::DOGGED).await;
         let manner = Manner::once_via(stage.owner(0));
-        let write = async |entity| stage.clients.write(&name(entity), ROW, manner).await.unwrap();
+        let write =
+            async |database| stage.clients.write(&name(database), ROW, manner).await.unwrap();
         let others = async {
             stage.sim.sleep(seconds(1)).await;
             let neighbours = stage.timed(join_all((1..8).map(&write)));

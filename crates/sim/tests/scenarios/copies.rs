@@ -10,13 +10,13 @@ use serde_json::json;
 
 use crate::stage::{ROUND_TRIP, Stage, config, pipeline, play, seconds};
 
-const ENTITIES: usize = 20;
+const DATABASES: usize = 20;
 const DRILL: [Machine; 2] = [Machine(10), Machine(11)];
 
 /// The reply's text, or nothing if the request failed.
-async fn run(fleet: &Fleet, via: Machine, entity: usize, sql: &str) -> String {
+async fn run(fleet: &Fleet, via: Machine, database: usize, sql: &str) -> String {
     let body = json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}]}).to_string();
-    let reply = fleet.request(via, pipeline(entity, body)).await;
+    let reply = fleet.request(via, pipeline(database, body)).await;
     String::from_utf8(reply.unwrap_or_default().into()).unwrap()
 }
 
@@ -31,38 +31,38 @@ fn terms(fleet: &Fleet) -> BTreeSet<String> {
 async fn drill(stage: &Stage, copy: &Fleet, machines: &[Machine]) {
     let (before, live) = (terms(stage), stage.running()[0]);
     machines.iter().for_each(|&machine| drop(copy.start(machine)));
-    let mark = async |entity: usize| {
-        let via = machines[entity % machines.len()];
-        while run(copy, via, entity, "CREATE TABLE IF NOT EXISTS drill (x)").await.is_empty() {
+    let mark = async |database: usize| {
+        let via = machines[database % machines.len()];
+        while run(copy, via, database, "CREATE TABLE IF NOT EXISTS drill (x)").await.is_empty() {
             stage.sim.sleep(ROUND_TRIP).await;
         }
     };
-    let marked = stage.sim.within(seconds(20), join_all((0..ENTITIES).map(&mark)));
+    let marked = stage.sim.within(seconds(20), join_all((0..DATABASES).map(&mark)));
     let in_use = async {
         // Long enough for the copy to seal and sweep the original's terms.
         for _ in 0..60 {
-            stage.keep_writing(ENTITIES, seconds(1), Manner::once_via(live)).await;
+            stage.keep_writing(DATABASES, seconds(1), Manner::once_via(live)).await;
             assert_eq!(terms(stage), before);
         }
     };
     assert!(join(marked, in_use).await.0.is_some());
     assert!(copy.has_settled() && stage.has_settled());
 
-    for entity in 0..ENTITIES {
+    for database in 0..DATABASES {
         let tables = "SELECT group_concat(name) FROM sqlite_schema";
-        assert!(run(copy, machines[0], entity, tables).await.contains("drill"));
-        assert!(!run(stage, live, entity, tables).await.contains("drill"));
+        assert!(run(copy, machines[0], database, tables).await.contains("drill"));
+        assert!(!run(stage, live, database, tables).await.contains("drill"));
     }
     // The clients try any address that has been the original's.
     machines.iter().for_each(|&machine| copy.crash(machine));
-    stage.read_back(ENTITIES).await;
+    stage.read_back(DATABASES).await;
 }
 
 #[test]
 fn a_copy_of_a_running_fleet_becomes_a_fleet_of_its_own_and_both_say_so() {
     for nodes in [1, 2] {
         play(3, config(), move |stage| async move {
-            stage.write_all(ENTITIES, Manner::DOGGED).await;
+            stage.write_all(DATABASES, Manner::DOGGED).await;
             drill(&stage, &stage.on_a_copy(), &DRILL[..nodes]).await;
             assert!(stage.metric(Machine(0), "roost_strangers_total") > 0.0);
         });
@@ -72,7 +72,7 @@ fn a_copy_of_a_running_fleet_becomes_a_fleet_of_its_own_and_both_say_so() {
 #[test]
 fn a_copy_of_a_killed_fleet_leaves_it_alone_once_it_is_back_at_the_same_addresses() {
     play(3, config(), async |stage| {
-        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        stage.write_all(DATABASES, Manner::DOGGED).await;
         let machines = stage.running();
         machines.iter().for_each(|&machine| stage.crash(machine));
         let copy = stage.on_a_copy();
@@ -85,7 +85,7 @@ fn a_copy_of_a_killed_fleet_leaves_it_alone_once_it_is_back_at_the_same_addresse
 #[test]
 fn a_copys_node_at_a_dead_nodes_address_is_not_taken_for_it() {
     play(3, config(), async |stage| {
-        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        stage.write_all(DATABASES, Manner::DOGGED).await;
         let (copy, dead) = (stage.on_a_copy(), Machine(2));
         // The swap is hidden, so that the original's calls, pings and news all reach the stranger.
         let hidden = stage.network.split(&stage.all_but(dead), &[dead], Cut::Unroutable);
@@ -93,7 +93,8 @@ fn a_copys_node_at_a_dead_nodes_address_is_not_taken_for_it() {
         copy.start(dead);
         stage.until(|| copy.node(dead).is_some()).await;
         drop(hidden);
-        let longest = stage.keep_writing(ENTITIES, seconds(30), Manner::once_via(Machine(0))).await;
+        let longest =
+            stage.keep_writing(DATABASES, seconds(30), Manner::once_via(Machine(0))).await;
         assert!(longest < seconds(10), "{longest:?}");
         let on_its_word = |machine| stage.metric(machine, r#"roost_seals_total{reason="gone"}"#);
         assert_eq!(stage.running().into_iter().map(on_its_word).sum::<f64>(), 0.0);
@@ -106,7 +107,7 @@ fn a_copys_node_at_a_dead_nodes_address_is_not_taken_for_it() {
 #[test]
 fn a_relay_carries_nothing_for_a_copys_node() {
     play(3, config(), async |stage| {
-        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        stage.write_all(DATABASES, Manner::DOGGED).await;
         let _cuts = stage.network.split(&DRILL, &[Machine(1), Machine(2)], Cut::Unroutable);
         drill(&stage, &stage.on_a_copy(), &DRILL).await;
     });
@@ -117,17 +118,17 @@ fn a_relay_carries_nothing_for_a_copys_node() {
 #[test]
 fn a_copys_node_that_keeps_calling_costs_each_node_two_reads_a_minute() {
     play(3, config(), async |stage| {
-        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        stage.write_all(DATABASES, Manner::DOGGED).await;
         let copy = stage.on_a_copy();
         let _stall = copy.bucket.inject(None, BucketFault::StallUnder("log/"));
         copy.start(DRILL[0]);
-        let pester = async |entity| {
+        let pester = async |database| {
             loop {
-                run(&copy, DRILL[0], entity, "CREATE TABLE IF NOT EXISTS drill (x)").await;
+                run(&copy, DRILL[0], database, "CREATE TABLE IF NOT EXISTS drill (x)").await;
                 stage.sim.sleep(ROUND_TRIP).await;
             }
         };
-        let minute = stage.sim.within(seconds(59), join_all((0..ENTITIES).map(&pester)));
+        let minute = stage.sim.within(seconds(59), join_all((0..DATABASES).map(&pester)));
         let mut reads = stage.bucket.requests_during(minute).await;
         let ours = stage.bucket.keys("terms/");
         reads.retain(|read| read.verb == Verb::Get && read.key.starts_with("terms/"));

@@ -26,21 +26,21 @@ fn count(requests: &[BucketRequest], verb: Verb, prefix: &str) -> usize {
 fn a_wake_and_its_first_commit_take_three_round_trips_at_any_size() {
     play(3, sleepy(), async |stage| {
         stage.write(1, Effect::Blob { bytes: 4 << 20 }).await;
-        for entity in [0, 1] {
+        for database in [0, 1] {
             // A wake teaches the record which pages the next will want.
             for _ in 0..2 {
-                stage.write(entity, ROW).await;
-                stage.until_asleep(entity).await;
+                stage.write(database, ROW).await;
+                stage.until_asleep(database).await;
             }
-            let ((), took) = stage.timed(stage.write(entity, ROW)).await;
-            assert!(took < ROUND_TRIP * 3 + SLACK, "e{entity} took {took:?}");
+            let ((), took) = stage.timed(stage.write(database, ROW)).await;
+            assert!(took < ROUND_TRIP * 3 + SLACK, "e{database} took {took:?}");
         }
         assert!(!stage.audit.record(&name(1)).unwrap().layers.is_empty());
     });
 }
 
 #[test]
-fn a_small_entity_wakes_and_sleeps_with_one_read_and_two_writes() {
+fn a_small_database_wakes_and_sleeps_with_one_read_and_two_writes() {
     play(3, sleepy(), async |stage| {
         let wake_and_sleep = async || {
             stage.write(0, ROW).await;
@@ -51,11 +51,11 @@ fn a_small_entity_wakes_and_sleeps_with_one_read_and_two_writes() {
         assert_eq!(count(&requests, Verb::Get, "entities/"), 1);
         assert_eq!(count(&requests, Verb::Put, "entities/"), 2);
         assert!(requests.iter().all(|request| !request.key.starts_with("layers/")));
-        // These writes create their tables if need be, as a new entity's would.
+        // These writes create their tables if need be, as a new database's would.
         assert_eq!(count(&requests, Verb::Get, "births/"), 1);
         assert_eq!(count(&requests, Verb::Put, "births/"), 0);
-        let entity = name(0);
-        let read = async { _ = stage.clients.read(&entity, false, Manner::DOGGED).await };
+        let database = name(0);
+        let read = async { _ = stage.clients.read(&database, false, Manner::DOGGED).await };
         let requests = stage.bucket.requests_during(read).await;
         assert!(requests.iter().all(|request| !request.key.starts_with("births/")));
     });
@@ -89,7 +89,7 @@ fn a_warm_read_waits_for_no_round_trip_and_a_strict_one_for_one() {
 }
 
 #[test]
-fn an_idle_fleets_traffic_does_not_depend_on_its_entities() {
+fn an_idle_fleets_traffic_does_not_depend_on_its_databases() {
     play(3, Config { sleep_after: seconds(400), ..config() }, async |stage| {
         // Long enough to even out the rounds that are drawn at random, and those that are minutes apart.
         let idle = async || {
@@ -103,8 +103,8 @@ fn an_idle_fleets_traffic_does_not_depend_on_its_entities() {
         let with_none = idle().await;
         stage.write_all(300, Manner::DOGGED).await;
         let awake = idle().await;
-        for entity in 0..300 {
-            stage.until_asleep(entity).await;
+        for database in 0..300 {
+            stage.until_asleep(database).await;
         }
         let asleep = idle().await;
         assert!(awake.max(asleep) < with_none * 21 / 20, "{with_none}, {awake}, {asleep}");
@@ -112,7 +112,7 @@ fn an_idle_fleets_traffic_does_not_depend_on_its_entities() {
 }
 
 #[test]
-fn a_commit_of_ten_megabytes_delays_no_other_entity() {
+fn a_commit_of_ten_megabytes_delays_no_other_database() {
     play(1, config(), async |stage| {
         stage.write_all(11, Manner::DOGGED).await;
         let large = stage.write(10, Effect::Blob { bytes: 5 << 20 });
@@ -122,7 +122,7 @@ fn a_commit_of_ten_megabytes_delays_no_other_entity() {
 }
 
 #[test]
-fn one_entity_takes_eight_hundred_commits_a_second() {
+fn one_database_takes_eight_hundred_commits_a_second() {
     play(2, config(), async |stage| {
         stage.write(0, ROW).await;
         let commit = async |number: u32| {
@@ -139,7 +139,7 @@ fn one_entity_takes_eight_hundred_commits_a_second() {
 }
 
 #[test]
-fn an_entity_that_cannot_sleep_for_an_open_transaction_is_still_checkpointed() {
+fn a_database_that_cannot_sleep_for_an_open_transaction_is_still_checkpointed() {
     let config = Config { cache_bytes: 1 << 20, sleep_after: ROUND_TRIP, ..config() };
     play(1, config, async |stage| {
         stage.write(0, ROW).await;

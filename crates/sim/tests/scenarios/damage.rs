@@ -2,7 +2,7 @@
 
 use futures::future::join;
 use roost_format::bundle::Index;
-use roost_format::{EntityName, keys};
+use roost_format::{DatabaseName, keys};
 use roost_node::{Config, Failure};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
@@ -23,15 +23,15 @@ fn flip(mut bytes: Vec<u8>, place: usize) -> Option<Vec<u8>> {
     Some(bytes)
 }
 
-/// Harms the entity's last commit in a segment or a pack, if it has one there.
-fn flip_commit_of(entity: &EntityName, bytes: Vec<u8>) -> Option<Vec<u8>> {
-    match Index::decode(&bytes).unwrap().runs.iter().find(|(run, _)| run.name == *entity) {
+/// Harms the database's last commit in a segment or a pack, if it has one there.
+fn flip_commit_of(database: &DatabaseName, bytes: Vec<u8>) -> Option<Vec<u8>> {
+    match Index::decode(&bytes).unwrap().runs.iter().find(|(run, _)| run.name == *database) {
         Some((_, place)) => flip(bytes, place.end as usize - 1),
         None => Some(bytes),
     }
 }
 
-/// Reads every page of the first entity, which must fail and name `object`.
+/// Reads every page of the first database, which must fail and name `object`.
 pub async fn expect_damage(stage: &Stage, object: &str) {
     let body = r#"{"requests":[{"type":"execute","stmt":{"sql":"PRAGMA integrity_check"}}]}"#;
     match stage.request(stage.running()[0], pipeline(0, body)).await {
@@ -40,7 +40,7 @@ pub async fn expect_damage(stage: &Stage, object: &str) {
     }
 }
 
-/// The first entity stays stopped, through sweeps and sleeps, and the second carries on.
+/// The first database stays stopped, through sweeps and sleeps, and the second carries on.
 async fn expect_only_the_first_to_stop(stage: &Stage, object: &str) {
     for _ in 0..2 {
         expect_damage(stage, object).await;
@@ -58,13 +58,13 @@ pub async fn replace_the_node(stage: &Stage, meanwhile: impl FnOnce()) {
 }
 
 #[test]
-fn a_damaged_or_missing_record_stops_only_its_entity() {
+fn a_damaged_or_missing_record_stops_only_its_database() {
     for harm in [FLIP_FIRST, FLIP_MIDDLE, TRUNCATE, REMOVE] {
         play(2, sleepy(), move |stage| async move {
             stage.write_all(2, Manner::DOGGED).await;
             stage.until_asleep(0).await;
-            stage.bucket.tamper(&keys::entity(&name(0)), harm);
-            expect_only_the_first_to_stop(&stage, &keys::entity(&name(0))).await;
+            stage.bucket.tamper(&keys::database(&name(0)), harm);
+            expect_only_the_first_to_stop(&stage, &keys::database(&name(0))).await;
         });
     }
 }
@@ -73,15 +73,15 @@ fn a_damaged_or_missing_record_stops_only_its_entity() {
 fn a_record_is_missed_though_its_creator_died_before_any_checkpoint() {
     play(1, config(), async |stage| {
         stage.write(0, ROW).await;
-        let record = keys::entity(&name(0));
+        let record = keys::database(&name(0));
         replace_the_node(&stage, || stage.bucket.tamper(&record, REMOVE)).await;
         expect_only_the_first_to_stop(&stage, &record).await;
     });
 }
 
 #[test]
-fn a_birth_mark_that_its_creator_never_wrote_is_written_by_the_heir_or_the_sweep() {
-    for has_heir in [true, false] {
+fn a_birth_mark_that_its_creator_never_wrote_is_written_by_the_successor_or_the_sweep() {
+    for has_successor in [true, false] {
         play(1, config(), move |stage| async move {
             let creator = stage.running()[0];
             let hold_the_mark = async {
@@ -90,12 +90,12 @@ fn a_birth_mark_that_its_creator_never_wrote_is_written_by_the_heir_or_the_sweep
             };
             let (_held, ()) = join(hold_the_mark, stage.write(0, ROW)).await;
             replace_the_node(&stage, || assert!(stage.bucket.keys("births/").is_empty())).await;
-            if has_heir {
+            if has_successor {
                 stage.write(0, ROW).await;
             }
             stage.until_asleep(0).await;
-            stage.bucket.tamper(&keys::entity(&name(0)), REMOVE);
-            expect_damage(&stage, &keys::entity(&name(0))).await;
+            stage.bucket.tamper(&keys::database(&name(0)), REMOVE);
+            expect_damage(&stage, &keys::database(&name(0))).await;
         });
     }
 }
@@ -104,7 +104,7 @@ fn a_birth_mark_that_its_creator_never_wrote_is_written_by_the_heir_or_the_sweep
 fn an_owner_writes_again_a_record_that_was_removed_or_set_back() {
     for is_removed in [true, false] {
         play(1, Config { sleep_after: seconds(5), ..config() }, move |stage| async move {
-            let record = keys::entity(&name(0));
+            let record = keys::database(&name(0));
             stage.write(0, ROW).await;
             stage.until_asleep(0).await;
             let older = stage.bucket.bytes(&record);
@@ -118,9 +118,9 @@ fn an_owner_writes_again_a_record_that_was_removed_or_set_back() {
 }
 
 #[test]
-fn an_older_record_whose_layer_has_been_merged_away_stops_only_its_entity() {
+fn an_older_record_whose_layer_has_been_merged_away_stops_only_its_database() {
     play(1, sleepy(), async |stage| {
-        let record = keys::entity(&name(0));
+        let record = keys::database(&name(0));
         stage.write(0, Effect::Blob { bytes: 500_000 }).await;
         stage.until_asleep(0).await;
         let (older, layer) = (stage.bucket.bytes(&record), stage.bucket.keys("layers/").remove(0));
@@ -133,7 +133,7 @@ fn an_older_record_whose_layer_has_been_merged_away_stops_only_its_entity() {
 }
 
 #[test]
-fn a_damaged_or_missing_layer_stops_only_its_entity() {
+fn a_damaged_or_missing_layer_stops_only_its_database() {
     for harm in [FLIP_FIRST, FLIP_MIDDLE, TRUNCATE, REMOVE] {
         play(2, sleepy(), move |stage| async move {
             stage.write(0, Effect::Blob { bytes: 500_000 }).await;
@@ -146,7 +146,7 @@ fn a_damaged_or_missing_layer_stops_only_its_entity() {
 }
 
 #[test]
-fn a_damaged_commit_in_a_pack_stops_only_its_entity() {
+fn a_damaged_commit_in_a_pack_stops_only_its_database() {
     play(1, config(), async |stage| {
         stage.write_all(2, Manner::DOGGED).await;
         stage.sim.sleep(seconds(15)).await;
@@ -158,7 +158,7 @@ fn a_damaged_commit_in_a_pack_stops_only_its_entity() {
 }
 
 #[test]
-fn a_pack_that_is_missing_or_has_no_index_stops_only_its_terms_entities() {
+fn a_pack_that_is_missing_or_has_no_index_stops_only_its_terms_databases() {
     for harm in [FLIP_FIRST, REMOVE] {
         play(1, config(), move |stage| async move {
             stage.write(0, ROW).await;
@@ -171,7 +171,7 @@ fn a_pack_that_is_missing_or_has_no_index_stops_only_its_terms_entities() {
 }
 
 #[test]
-fn a_commit_that_is_damaged_in_every_segment_stops_only_its_entity() {
+fn a_commit_that_is_damaged_in_every_segment_stops_only_its_database() {
     play(1, config(), async |stage| {
         stage.write_all(2, Manner::DOGGED).await;
         assert_eq!(stage.times(Moment::PackWritten), 0);
@@ -256,7 +256,7 @@ fn a_carried_copy_makes_up_for_a_damaged_or_missing_segment() {
 }
 
 #[test]
-fn a_damaged_or_missing_term_record_stops_only_its_entities() {
+fn a_damaged_or_missing_term_record_stops_only_its_databases() {
     for harm in [FLIP_MIDDLE, REMOVE] {
         play(1, config(), move |stage| async move {
             stage.write(0, ROW).await;
@@ -268,7 +268,7 @@ fn a_damaged_or_missing_term_record_stops_only_its_entities() {
 }
 
 #[test]
-fn a_term_record_that_is_lost_while_its_node_lives_stops_only_its_entities() {
+fn a_term_record_that_is_lost_while_its_node_lives_stops_only_its_databases() {
     for harm in [FLIP_MIDDLE, REMOVE] {
         play(3, config(), move |stage| async move {
             stage.write(0, ROW).await;
@@ -281,7 +281,7 @@ fn a_term_record_that_is_lost_while_its_node_lives_stops_only_its_entities() {
 }
 
 #[test]
-fn an_older_term_record_whose_pack_has_been_merged_away_stops_only_its_entities() {
+fn an_older_term_record_whose_pack_has_been_merged_away_stops_only_its_databases() {
     play(1, config(), async |stage| {
         stage.write(0, ROW).await;
         stage.sim.sleep(seconds(15)).await;
@@ -308,7 +308,7 @@ fn a_node_does_not_start_without_its_fleets_secret() {
 }
 
 #[test]
-fn a_replaced_owner_does_not_report_a_layer_that_its_heir_has_merged_away() {
+fn a_replaced_owner_does_not_report_a_layer_that_its_successor_has_merged_away() {
     const SPILLS: Effect = Effect::Row { bytes: 3_000_000 };
     play(3, sleepy(), async |stage| {
         stage.write(0, SPILLS).await;
@@ -323,8 +323,8 @@ fn a_replaced_owner_does_not_report_a_layer_that_its_heir_has_merged_away() {
 
         let _unaware = ["log/", "terms/", "members/", "entities/"].map(stall);
         let _cut = stage.network.split(&[owner], &others, Cut::Refused);
-        let via_heir = Manner { via: Some(others[0]), ..Manner::DOGGED };
-        stage.clients.write(&name(0), SPILLS, via_heir).await;
+        let via_successor = Manner { via: Some(others[0]), ..Manner::DOGGED };
+        stage.clients.write(&name(0), SPILLS, via_successor).await;
         stage.until(|| stage.times(Moment::LayerDeleted) > 0).await;
         drop(merge_waits);
         stage.sim.sleep(seconds(5)).await;

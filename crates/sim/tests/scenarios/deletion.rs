@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_format::bundle::Index;
-use roost_format::{EntityRecord, ReceiptBlock, Stored, keys};
+use roost_format::{DatabaseRecord, IdempotencyBlock, Stored, keys};
 use roost_node::Config;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
@@ -16,8 +16,8 @@ use crate::stage::{Stage, config, name, pipeline, play, seconds};
 const GONE_WITHIN: Duration = Duration::from_secs(15 * 60);
 const SECRET: &str = "a-secret-of-the-deleted";
 /// Enough that some share each node, and its packs, with the one that is deleted.
-const ENTITIES: usize = 12;
-const DOOMED: usize = ENTITIES;
+const DATABASES: usize = 12;
+const DOOMED: usize = DATABASES;
 
 /// Puts the secret in many pages, and in a reply.
 async fn tell(stage: &Stage, rows: usize) {
@@ -39,17 +39,21 @@ async fn delete(stage: &Stage) {
 /// All that an object holds, unpacked.
 fn contents(stage: &Stage, key: &str) -> Vec<Bytes> {
     let stored = Bytes::from(stage.bucket.bytes(key));
-    let replies = |blocks: Vec<ReceiptBlock>| {
-        blocks.into_iter().flat_map(|block| block.unpack().unwrap()).map(|receipt| receipt.reply)
+    let replies = |blocks: Vec<IdempotencyBlock>| {
+        blocks
+            .into_iter()
+            .flat_map(|block| block.unpack().unwrap())
+            .map(|idempotency_record| idempotency_record.reply)
     };
     let page = |page: roost_format::Page| Bytes::copy_from_slice(&*page);
     match key.split('/').next().unwrap() {
         "entities" => {
-            let EntityRecord { pages, receipts, .. } = Stored::decode(&stored).unwrap();
+            let DatabaseRecord { pages, idempotency_records, .. } =
+                Stored::decode(&stored).unwrap();
             pages
                 .iter()
                 .map(|(_, it)| page(it.unpack().unwrap()))
-                .chain(replies(receipts))
+                .chain(replies(idempotency_records))
                 .collect()
         }
         "log" | "packs" => {
@@ -59,9 +63,9 @@ fn contents(stage: &Stage, key: &str) -> Vec<Bytes> {
             });
             let inline = records.filter(|record| record.overflow().is_none());
             let commits = inline.map(|record| record.commit().unwrap());
-            commits.flat_map(|commit| [commit.changes, commit.receipt.reply]).collect()
+            commits.flat_map(|commit| [commit.changes, commit.idempotency_record.reply]).collect()
         }
-        // A layer belongs to one entity, and cannot be read without the record that named it.
+        // A layer belongs to one database, and cannot be read without the record that named it.
         "layers" if key.starts_with(&keys::layers(&name(DOOMED))) => vec![SECRET.into()],
         // Only the doomed database makes commits this large.
         "overflow" => vec![SECRET.into()],
@@ -83,7 +87,7 @@ fn hiding_places(stage: &Stage) -> Vec<String> {
 async fn spread_the_secret(stage: &Stage) {
     tell(stage, 300).await;
     stage.until(|| stage.times(Moment::Checkpointed) > 0).await;
-    futures::future::join(stage.write_all(ENTITIES, Manner::DOGGED), tell(stage, 1)).await;
+    futures::future::join(stage.write_all(DATABASES, Manner::DOGGED), tell(stage, 1)).await;
     stage.sim.sleep(seconds(10)).await;
     assert_eq!(hiding_places(stage), ["entities", "layers", "log", "packs"]);
 }
@@ -91,7 +95,7 @@ async fn spread_the_secret(stage: &Stage) {
 async fn expect_it_to_go(stage: &Stage) {
     stage.sim.sleep(GONE_WITHIN).await;
     assert_eq!(hiding_places(stage), [""; 0]);
-    stage.read_back(ENTITIES).await;
+    stage.read_back(DATABASES).await;
 }
 
 fn wakeful() -> Config {

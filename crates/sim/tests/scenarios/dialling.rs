@@ -8,7 +8,7 @@ use roost_sim::world::{Cut, InForce, Machine};
 
 use crate::stage::{ROUND_TRIP, Stage, config, pipeline, play, seconds};
 
-const ENTITIES: usize = 20;
+const DATABASES: usize = 20;
 const CUTS: [Cut; 3] = [Cut::Silent, Cut::Refused, Cut::Unroutable];
 
 fn block(stage: &Stage, from: Machine, to: &[Machine], how: Cut) -> Vec<InForce> {
@@ -23,18 +23,18 @@ fn is_ready(stage: &Stage, machine: Machine) -> bool {
 fn a_node_that_cannot_dial_is_not_ready_refuses_at_once_and_keeps_serving_its_peers() {
     for cut in CUTS {
         play(4, config(), move |stage| async move {
-            stage.write_all(ENTITIES, Manner::DOGGED).await;
+            stage.write_all(DATABASES, Manner::DOGGED).await;
             let (victim, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
             let blocks = block(&stage, victim, &others, cut);
             assert!(stage.sim.eventually(seconds(6), || !is_ready(&stage, victim)).await);
 
-            let elsewhere = (0..).find(|&entity| stage.owner(entity) != victim).unwrap();
+            let elsewhere = (0..).find(|&database| stage.owner(database) != victim).unwrap();
             let request = stage.request(victim, pipeline(elsewhere, r#"{"requests":[]}"#));
             let (refusal, took) = stage.timed(request).await;
             assert!(matches!(refusal, Err(Unanswered::Failed(Failure::Retry(_)))), "{refusal:?}");
             assert!(took < ROUND_TRIP);
 
-            stage.keep_writing(ENTITIES, seconds(30), Manner::once_via(others[0])).await;
+            stage.keep_writing(DATABASES, seconds(30), Manner::once_via(others[0])).await;
             assert!(!is_ready(&stage, victim) && others.iter().all(|&it| is_ready(&stage, it)));
             drop(blocks);
             assert!(stage.sim.eventually(seconds(6), || is_ready(&stage, victim)).await);
@@ -49,7 +49,7 @@ fn a_node_that_can_dial_one_peer_stays_ready_and_reaches_the_rest_through_it() {
         play(4, config(), move |stage| async move {
             let _blocks = block(&stage, Machine(0), &[Machine(2), Machine(3)], cut);
             stage.sim.sleep(seconds(5)).await;
-            stage.keep_writing(ENTITIES, seconds(30), Manner::once_via(Machine(0))).await;
+            stage.keep_writing(DATABASES, seconds(30), Manner::once_via(Machine(0))).await;
             assert!(stage.has_settled());
         });
     }

@@ -1,46 +1,46 @@
-//! Entities changing hands.
+//! Databases changing hands.
 
 use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
 use roost_node::Config;
-use roost_node::world::Lane;
+use roost_node::world::Runtime;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Climate, Cut, Dropped, InForce, Machine};
 
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds};
 
-const ENTITIES: usize = 20;
+const DATABASES: usize = 20;
 
 #[test]
 fn a_stock_client_sees_a_crash_as_a_short_delay() {
     play(4, config(), async |stage| {
-        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        stage.write_all(DATABASES, Manner::DOGGED).await;
         let manner = Manner::once_via(stage.all_but(stage.owner(0))[0]);
         let crash = async {
             stage.sim.sleep(seconds(2)).await;
             stage.crash(stage.owner(0));
         };
-        let ((), longest) = join(crash, stage.keep_writing(ENTITIES, seconds(10), manner)).await;
+        let ((), longest) = join(crash, stage.keep_writing(DATABASES, seconds(10), manner)).await;
         assert!(longest < seconds(4), "{longest:?}");
-        stage.read_back(ENTITIES).await;
+        stage.read_back(DATABASES).await;
     });
 }
 
 #[test]
-fn whatever_lasting_trouble_an_owner_has_its_entities_are_back_within_twenty_seconds() {
+fn whatever_lasting_trouble_an_owner_has_its_databases_are_back_within_twenty_seconds() {
     type Trouble = fn(&Stage, Machine) -> Vec<InForce>;
-    fn freeze(stage: &Stage, owner: Machine, lane: Option<Lane>) -> Vec<InForce> {
-        vec![stage.host(owner).unwrap().freeze(lane)]
+    fn freeze(stage: &Stage, owner: Machine, runtime: Option<Runtime>) -> Vec<InForce> {
+        vec![stage.host(owner).unwrap().freeze(runtime)]
     }
     fn hide(stage: &Stage, owner: Machine, how: Cut) -> Vec<InForce> {
         stage.all_but(owner).into_iter().map(|peer| stage.network.cut(peer, owner, how)).collect()
     }
     let troubles: [Trouble; 11] = [
         |stage, owner| freeze(stage, owner, None),
-        |stage, owner| freeze(stage, owner, Some(Lane::Log)),
-        |stage, owner| freeze(stage, owner, Some(Lane::Requests)),
+        |stage, owner| freeze(stage, owner, Some(Runtime::Log)),
+        |stage, owner| freeze(stage, owner, Some(Runtime::Requests)),
         |stage, owner| hide(stage, owner, Cut::Silent),
         |stage, owner| hide(stage, owner, Cut::Refused),
         |stage, owner| hide(stage, owner, Cut::Unroutable),
@@ -60,11 +60,11 @@ fn whatever_lasting_trouble_an_owner_has_its_entities_are_back_within_twenty_sec
                     refusals: 0.002,
                     ..steady
                 });
-                stage.write_all(ENTITIES, Manner::DOGGED).await;
+                stage.write_all(DATABASES, Manner::DOGGED).await;
                 let owner = stage.owner(0);
                 let _trouble = trouble(&stage, owner);
                 let manner = Manner { via: Some(stage.all_but(owner)[0]), ..Manner::DOGGED };
-                let load = stage.keep_writing(ENTITIES, seconds(40), manner);
+                let load = stage.keep_writing(DATABASES, seconds(40), manner);
                 let longest = stage.sim.within(seconds(60), load).await;
                 assert!(longest.is_some_and(|wait| wait < seconds(20)), "{number}: {longest:?}");
                 assert_eq!(stage.times(Moment::SealBegun), 1, "{number}");
@@ -90,56 +90,56 @@ fn a_key_is_kept_for_ten_minutes_on_a_fast_clock() {
 }
 
 #[test]
-fn a_drain_waits_for_no_proof_to_run_out_and_fails_no_request() {
+fn a_drain_waits_for_no_read_lease_to_run_out_and_fails_no_request() {
     play(4, config(), async |stage| {
-        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        stage.write_all(DATABASES, Manner::DOGGED).await;
         let leaver = stage.owner(0);
         let drain = async {
             stage.sim.sleep(seconds(2)).await;
             stage.drain(leaver).await;
             assert_eq!(stage.times(Moment::SealFinished), 1);
         };
-        let load = stage.keep_writing(ENTITIES, seconds(6), Manner::once_via(leaver));
+        let load = stage.keep_writing(DATABASES, seconds(6), Manner::once_via(leaver));
         let ((), longest) = join(drain, load).await;
         assert!(longest < seconds(2), "{longest:?}");
         assert!(!stage.node(leaver).unwrap().is_ready());
         stage.crash(leaver);
-        stage.read_back(ENTITIES).await;
+        stage.read_back(DATABASES).await;
     });
 }
 
 #[test]
-fn a_failover_is_finished_when_the_sealer_and_then_the_heir_die_in_turn() {
+fn a_failover_is_finished_when_the_sealer_and_then_the_successor_die_in_turn() {
     play(5, config(), async |stage| {
-        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        stage.write_all(DATABASES, Manner::DOGGED).await;
         let deaths = async {
             stage.crash(stage.owner(0));
             stage.crash(stage.audit.next(Moment::SealPlaced).await);
             stage.crash(stage.audit.next(Moment::Inherited).await);
         };
-        let ((), longest) = join(deaths, stage.write_all(ENTITIES, Manner::DOGGED)).await;
+        let ((), longest) = join(deaths, stage.write_all(DATABASES, Manner::DOGGED)).await;
         assert!(longest < seconds(20), "{longest:?}");
-        stage.read_back(ENTITIES).await;
+        stage.read_back(DATABASES).await;
     });
 }
 
 #[test]
 fn an_owner_that_wakes_after_its_term_was_swept_changes_nothing() {
     play(3, config(), async |stage| {
-        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        stage.write_all(DATABASES, Manner::DOGGED).await;
         let sleeper = stage.owner(0);
         let frozen = stage.host(sleeper).unwrap().freeze(None);
         let thaw = async {
             stage.audit.next(Moment::Swept).await;
-            stage.write_all(ENTITIES, Manner::once_via(stage.all_but(sleeper)[0])).await;
+            stage.write_all(DATABASES, Manner::once_via(stage.all_but(sleeper)[0])).await;
             drop(frozen);
         };
         let patient = Manner { timeout: seconds(100), ..Manner::once_via(sleeper) };
-        join(thaw, stage.write_all(ENTITIES, patient)).await;
+        join(thaw, stage.write_all(DATABASES, patient)).await;
         assert!(stage.times(Moment::Settled) > 0);
         stage.until(|| stage.has_settled()).await;
         assert_eq!(stage.node(sleeper).unwrap().fleet().terms_lost, 1);
-        stage.read_back(ENTITIES).await;
+        stage.read_back(DATABASES).await;
     });
 }
 
@@ -159,8 +159,8 @@ fn a_claimant_that_is_replaced_while_it_opens_a_layer_does_not_call_the_layer_da
                 stall("terms/"),
                 stage.network.split(&[home], &others, Cut::Refused),
             );
-            let heir = Manner::once_via(others[0]);
-            stage.clients.write(&name(0), blob, heir).await.unwrap();
+            let successor = Manner::once_via(others[0]);
+            stage.clients.write(&name(0), blob, successor).await.unwrap();
             stage.audit.next(Moment::LayerDeleted).await;
             drop(slow_layer);
             stage.sim.sleep(seconds(2)).await;
@@ -174,11 +174,11 @@ fn a_claimant_that_is_replaced_while_it_opens_a_layer_does_not_call_the_layer_da
 #[test]
 fn a_node_that_joins_is_given_its_share() {
     play(2, config(), async |stage| {
-        stage.write_all(ENTITIES, Manner::DOGGED).await;
+        stage.write_all(DATABASES, Manner::DOGGED).await;
         let new = stage.grow(1).await[0];
-        let longest = stage.keep_writing(ENTITIES, seconds(10), Manner::once_via(new)).await;
+        let longest = stage.keep_writing(DATABASES, seconds(10), Manner::once_via(new)).await;
         assert!(longest < seconds(1), "{longest:?}");
-        assert!((0..ENTITIES).any(|entity| stage.owner(entity) == new));
+        assert!((0..DATABASES).any(|database| stage.owner(database) == new));
         assert_eq!(stage.times(Moment::SealBegun), 0);
     });
 }
@@ -207,14 +207,14 @@ fn a_key_survives_a_failover_a_checkpoint_a_layer_and_a_sleep() {
 fn an_open_transaction_dies_with_its_owner() {
     play(3, config(), async |stage| {
         stage.write(0, ROW).await;
-        let (owner, entity) = (stage.owner(0), name(0));
+        let (owner, database) = (stage.owner(0), name(0));
         let power_off = async {
             stage.sim.sleep(seconds(1)).await;
             stage.crash(owner);
             stage.network.split(&[owner], &stage.running(), Cut::Silent)
         };
         let manner = Manner::once_via(stage.all_but(owner)[0]);
-        let transaction = stage.clients.transact(&entity, ROW, seconds(2), manner);
+        let transaction = stage.clients.transact(&database, ROW, seconds(2), manner);
         assert_eq!(join(power_off, transaction).await.1, None);
         assert_eq!(stage.sim.times_reached("client: TRANSACTION_LOST"), 1);
         stage.read_back(1).await;
@@ -229,10 +229,10 @@ fn retries_of_clients_that_have_gone_do_not_keep_a_writer_waiting() {
                 stage.network.set_dropped_calls(fate);
             }
             stage.write(0, ROW).await;
-            let (entity, via) = (name(0), Some(stage.all_but(stage.owner(0))[0]));
+            let (database, via) = (name(0), Some(stage.all_but(stage.owner(0))[0]));
             let impatient =
                 Manner { via, timeout: Duration::from_millis(50), attempts: 8, ..Manner::DOGGED };
-            let begin = || stage.clients.transact(&entity, ROW, seconds(1000), impatient);
+            let begin = || stage.clients.transact(&database, ROW, seconds(1000), impatient);
             stage.sim.within(seconds(3), join_all((0..20).map(|_| begin()))).await;
             let ((), took) = stage.timed(stage.write(0, ROW)).await;
             // The longest wait for the turn, and then the idleness that ends the last to have got it.
@@ -246,13 +246,13 @@ fn transactions_whose_clients_hung_up_while_they_waited_never_begin() {
     play(2, config(), async |stage| {
         stage.network.set_dropped_calls(Dropped::Reported);
         stage.write(0, ROW).await;
-        let (entity, via) = (name(0), stage.all_but(stage.owner(0))[0]);
-        let holder = stage.clients.transact(&entity, ROW, seconds(2), Manner::DOGGED);
+        let (database, via) = (name(0), stage.all_but(stage.owner(0))[0]);
+        let holder = stage.clients.transact(&database, ROW, seconds(2), Manner::DOGGED);
         let impatient = async |attempts| {
             stage.sim.sleep(ROUND_TRIP * 2).await;
             let timeout = ROUND_TRIP * 3;
             let manner = Manner { via: Some(via), timeout, attempts, ..Manner::DOGGED };
-            stage.clients.transact(&entity, ROW, Duration::ZERO, manner).await
+            stage.clients.transact(&database, ROW, Duration::ZERO, manner).await
         };
         let gone = join_all((0..8).map(|_| impatient(1)));
         let ((_, _, retried), took) = stage.timed(join3(holder, gone, impatient(20))).await;

@@ -17,7 +17,7 @@ fn has_orphans(stage: &Stage) -> bool {
     stage.bucket.keys(&keys::layers(&name(0))).len() > named.len()
 }
 
-/// With `in_use` an heir holds the entity all along, and otherwise nobody asks for it.
+/// With `in_use` a successor holds the database all along, and otherwise nobody asks for it.
 async fn expect_orphans_to_go(stage: &Stage, in_use: bool) {
     assert!(has_orphans(stage));
     let began = stage.sim.now();

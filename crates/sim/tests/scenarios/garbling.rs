@@ -31,7 +31,7 @@ async fn expect_a_whole_sweep(stage: &Stage, term: TermId) {
 
 #[test]
 fn losses_that_a_seal_recorded_while_every_route_garbled_the_log_are_taken_back() {
-    for has_heirs in [true, false] {
+    for has_successors in [true, false] {
         play(2, config(), move |stage| async move {
             stage.write_all(DATABASES, Manner::DOGGED).await;
             let (owner, term) = (stage.owner(0), term_of_the_first(&stage));
@@ -43,7 +43,7 @@ fn losses_that_a_seal_recorded_while_every_route_garbled_the_log_are_taken_back(
             sealed.await;
             assert!(!record_of(&stage, term).losses.is_empty());
             drop(garbling);
-            if has_heirs {
+            if has_successors {
                 assert!(stage.write_all(DATABASES, Manner::DOGGED).await < seconds(8));
             }
             expect_a_whole_sweep(&stage, term).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join;
 use roost_format::Ring;
 use roost_node::Config;
-use roost_node::world::Lane;
+use roost_node::world::Runtime;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, InForce, Machine, Refuser, Requests};
@@ -88,7 +88,7 @@ fn a_node_that_hardly_runs_hands_over_once() {
 #[test]
 fn a_node_whose_background_threads_are_stuck_hands_over_once() {
     play(3, sleepy(), async |stage| {
-        let freeze = || stage.host(SICK).unwrap().freeze(Some(Lane::Background));
+        let freeze = || stage.host(SICK).unwrap().freeze(Some(Runtime::Background));
         expect_one_handover(&stage, freeze).await;
     });
 }
@@ -127,7 +127,7 @@ fn a_node_is_not_sealed_for_requests_that_a_shared_fault_swallowed_before_it_end
 
 #[test]
 fn denied_deletes_stop_nothing_and_the_garbage_goes_once_they_are_allowed() {
-    let cramped = Config { cache_bytes: 2 << 20, max_untidy: 8, ..config() };
+    let cramped = Config { cache_bytes: 2 << 20, max_gc_intents: 8, ..config() };
     play(1, cramped, async |stage| {
         let denied = BucketFault::Errors(Requests::Deletes, Refuser::Policy);
         let denied = stage.bucket.inject(None, denied);

@@ -64,7 +64,7 @@ fn a_seal_that_meets_a_newer_segment_is_left_for_a_node_that_can_read_it() {
 fn a_newer_record_is_written_over_by_neither_its_owner_nor_a_claim_nor_a_sweep() {
     for is_awake in [true, false] {
         play(1, Config { sleep_after: seconds(2), ..config() }, move |stage| async move {
-            let record = keys::entity(&name(0));
+            let record = keys::database(&name(0));
             stage.write(0, ROW).await;
             if !is_awake {
                 stage.until_asleep(0).await;

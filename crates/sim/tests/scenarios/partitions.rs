@@ -8,7 +8,7 @@ use roost_sim::world::{BucketFault, Cut, Machine, Requests};
 
 use crate::stage::{ROUND_TRIP, ROW, config, name, play, seconds};
 
-const ENTITIES: usize = 20;
+const DATABASES: usize = 20;
 const CUTS: [Cut; 3] = [Cut::Silent, Cut::Refused, Cut::Unroutable];
 
 #[test]
@@ -16,18 +16,18 @@ fn trouble_with_the_whole_bucket_ends_with_no_takeover() {
     use BucketFault::{Deaf, Stall, Throttle, Unreachable};
     for fault in [Stall, Deaf, Unreachable, Throttle] {
         play(5, config(), move |stage| async move {
-            stage.write_all(ENTITIES, Manner::DOGGED).await;
+            stage.write_all(DATABASES, Manner::DOGGED).await;
             for lasts in [3, 12, 45] {
                 let trouble = async {
                     let _trouble = stage.bucket.inject(None, fault);
                     stage.sim.sleep(seconds(lasts)).await;
                 };
-                let load = stage.keep_writing(ENTITIES, seconds(lasts + 10), Manner::DOGGED);
+                let load = stage.keep_writing(DATABASES, seconds(lasts + 10), Manner::DOGGED);
                 let ((), longest) = join(trouble, load).await;
                 assert!(longest < seconds(lasts + 4), "{fault:?}: {longest:?}");
             }
             assert_eq!(stage.times(Moment::SealBegun), 0, "{fault:?}");
-            stage.read_back(ENTITIES).await;
+            stage.read_back(DATABASES).await;
         });
     }
 }
@@ -49,9 +49,9 @@ fn requests_that_a_black_hole_swallowed_are_sent_again_well_within_a_failovers_t
 fn one_broken_link_causes_no_seal_and_no_error() {
     for cut in CUTS {
         play(4, config(), move |stage| async move {
-            stage.write_all(ENTITIES, Manner::DOGGED).await;
+            stage.write_all(DATABASES, Manner::DOGGED).await;
             let _cut = stage.network.split(&[Machine(0)], &[Machine(1)], cut);
-            stage.keep_writing(ENTITIES, seconds(60), Manner::once_via(Machine(0))).await;
+            stage.keep_writing(DATABASES, seconds(60), Manner::once_via(Machine(0))).await;
             assert_eq!(stage.times(Moment::SealBegun), 0, "{cut:?}");
         });
     }
@@ -61,15 +61,15 @@ fn one_broken_link_causes_no_seal_and_no_error() {
 fn a_node_cut_off_from_its_peers_is_sealed_once_and_returns_when_it_can() {
     for cut in CUTS {
         play(5, config(), move |stage| async move {
-            stage.write_all(ENTITIES, Manner::DOGGED).await;
+            stage.write_all(DATABASES, Manner::DOGGED).await;
             let (alone, others) = (stage.owner(0), stage.all_but(stage.owner(0)));
             let cuts = stage.network.split(&[alone], &others, cut);
-            stage.keep_writing(ENTITIES, seconds(90), Manner::once_via(others[0])).await;
+            stage.keep_writing(DATABASES, seconds(90), Manner::once_via(others[0])).await;
             assert_eq!(stage.times(Moment::SealBegun), 1, "{cut:?}");
             drop(cuts);
             stage.until(|| stage.has_settled()).await;
             assert_eq!(stage.times(Moment::SealBegun), 1, "{cut:?}");
-            stage.read_back(ENTITIES).await;
+            stage.read_back(DATABASES).await;
         });
     }
 }
@@ -78,14 +78,14 @@ fn a_node_cut_off_from_its_peers_is_sealed_once_and_returns_when_it_can() {
 fn an_even_split_seals_one_side_once() {
     for cut in CUTS {
         play(6, config(), move |stage| async move {
-            stage.write_all(ENTITIES, Manner::DOGGED).await;
+            stage.write_all(DATABASES, Manner::DOGGED).await;
             let machines = stage.running();
             let cuts = stage.network.split(&machines[..3], &machines[3..], cut);
-            stage.keep_writing(ENTITIES, seconds(120), Manner::DOGGED).await;
+            stage.keep_writing(DATABASES, seconds(120), Manner::DOGGED).await;
             drop(cuts);
             stage.until(|| stage.has_settled()).await;
             assert_eq!(stage.times(Moment::SealBegun), 3, "{cut:?}");
-            stage.read_back(ENTITIES).await;
+            stage.read_back(DATABASES).await;
         });
     }
 }
@@ -99,7 +99,7 @@ fn a_node_cut_off_from_the_bucket_answers_no_read_after_two_seconds_and_is_seale
         stage.sim.sleep(seconds(2)).await;
         let briefly = Manner { timeout: seconds(1), ..Manner::once_via(owner) };
         assert_eq!(stage.clients.read(&name(0), false, briefly).await, None);
-        stage.keep_writing(ENTITIES, seconds(60), Manner::once_via(stage.all_but(owner)[0])).await;
+        stage.keep_writing(DATABASES, seconds(60), Manner::once_via(stage.all_but(owner)[0])).await;
         assert_eq!(stage.times(Moment::SealBegun), 1);
     });
 }
@@ -111,10 +111,12 @@ fn a_sleeper_does_not_wait_for_the_failover_of_a_node_that_is_only_guessed_to_ha
             let (former, newcomer) = (Machine(0), Machine(3));
             let names = [0, 1, 2, 3].map(|machine| format!("{:?}", Machine(machine)));
             let placement = Placement::new(&names);
-            let homes = |entity| (placement.home(&name(entity)), placement.heir(&name(entity), 3));
-            let entity = (0..).find(|&entity| homes(entity) == (Some(3), Some(0))).unwrap();
-            stage.write(entity, ROW).await;
-            stage.until_asleep(entity).await;
+            let homes = |database| {
+                (placement.home(&name(database)), placement.successor(&name(database), 3))
+            };
+            let database = (0..).find(|&database| homes(database) == (Some(3), Some(0))).unwrap();
+            stage.write(database, ROW).await;
+            stage.until_asleep(database).await;
             stage.grow(1).await;
 
             let _cuts = if cut_from_peers {
@@ -124,7 +126,7 @@ fn a_sleeper_does_not_wait_for_the_failover_of_a_node_that_is_only_guessed_to_ha
                 stage.sim.sleep(seconds(2)).await;
                 vec![stall]
             };
-            let name = name(entity);
+            let name = name(database);
             let write = stage.clients.write(&name, ROW, Manner::once_via(newcomer));
             let (written, took) = stage.timed(write).await;
             let limit = if cut_from_peers { 20 } else { 6 } * ROUND_TRIP;

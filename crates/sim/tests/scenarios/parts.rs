@@ -112,7 +112,7 @@ fn a_spill_goes_that_lost_its_race_with_another() {
 }
 
 #[test]
-fn an_import_spills_the_receipts_that_it_carries_over_and_they_still_answer() {
+fn an_import_spills_the_idempotency_records_that_it_carries_over_and_they_still_answer() {
     play(1, small_parts(), async |stage| {
         let node = stage.running()[0];
         let keyed = |number: usize| Request {
@@ -128,7 +128,7 @@ fn an_import_spills_the_receipts_that_it_carries_over_and_they_still_answer() {
         stage.call(node, import).await.unwrap();
 
         assert_eq!(stage.times(Moment::Spilled), 1);
-        assert!(stage.bucket.bytes(&keys::entity(&name(0))).len() < 10_000);
+        assert!(stage.bucket.bytes(&keys::database(&name(0))).len() < 10_000);
         for (number, reply) in replies.into_iter().enumerate() {
             assert_eq!(stage.request(node, keyed(number)).await.unwrap(), reply);
         }

@@ -70,8 +70,8 @@ fn damage_to_a_segment_that_was_packed_long_ago_stops_nothing() {
     });
 }
 
-/// The owner trusts an old proof, since its clock stood still, and its packs get through while its
-/// segments do not. An heir that found the write would answer with a receipt from the old epoch.
+/// The owner trusts an old read lease, since its clock stood still, and its packs get through while its
+/// segments do not. A successor that found the write would answer with an idempotency record from the old epoch.
 #[test]
 fn a_write_that_ran_after_the_last_segment_stays_out_of_the_packs() {
     play(1, config(), async |stage| {

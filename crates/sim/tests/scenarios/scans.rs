@@ -30,8 +30,8 @@ fn a_scan_of_more_than_the_caches_hold_waits_for_few_of_its_chunks() {
     for disk_bytes in [0, 8 << 20] {
         play(1, cramped(disk_bytes), async |stage| {
             fill(&stage).await;
-            let entity = name(0);
-            let read = stage.clients.read(&entity, true, Manner::DOGGED);
+            let database = name(0);
+            let read = stage.clients.read(&database, true, Manner::DOGGED);
             let of_blobs = round_trips(&stage, read).await;
             let of_check = round_trips(&stage, stage.read_back(1)).await;
             let of_delete = round_trips(&stage, stage.write(0, Effect::Shrink)).await;
@@ -44,7 +44,7 @@ fn a_scan_of_more_than_the_caches_hold_waits_for_few_of_its_chunks() {
 }
 
 #[test]
-fn an_heir_checks_more_than_its_caches_hold_in_few_round_trips() {
+fn a_successor_checks_more_than_its_caches_hold_in_few_round_trips() {
     play(2, cramped(8 << 20), async |stage| {
         fill(&stage).await;
         stage.write(0, Effect::Row { bytes: 100 }).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_hrana::Endpoint;
 use roost_node::{Caller, Config, Request};
 use roost_sim::check::Moment;
@@ -23,7 +23,7 @@ pub fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
-pub fn name(number: usize) -> EntityName {
+pub fn name(number: usize) -> DatabaseName {
     format!("e{number}").parse().unwrap()
 }
 
@@ -36,9 +36,9 @@ pub fn sleepy() -> Config {
 }
 
 /// A keyless request, for SQL that the clients do not send.
-pub fn pipeline(entity: usize, body: impl Into<Bytes>) -> Request {
+pub fn pipeline(database: usize, body: impl Into<Bytes>) -> Request {
     Request {
-        name: name(entity),
+        name: name(database),
         caller: Caller::ANY_WRITER,
         endpoint: Endpoint::PipelineV3,
         body: body.into(),
@@ -92,34 +92,35 @@ impl Stage {
         (work.await, self.sim.now() - began)
     }
 
-    pub async fn write(&self, entity: usize, effect: Effect) {
-        self.clients.write(&name(entity), effect, Manner::DOGGED).await.unwrap();
+    pub async fn write(&self, database: usize, effect: Effect) {
+        self.clients.write(&name(database), effect, Manner::DOGGED).await.unwrap();
     }
 
-    /// Writes once to each of the first `entities`, side by side, and returns the longest wait.
-    pub async fn write_all(&self, entities: usize, manner: Manner) -> Duration {
-        let write = async |entity| self.clients.write(&name(entity), ROW, manner).await.unwrap();
-        self.timed(join_all((0..entities).map(&write))).await.1
+    /// Writes once to each of the first `databases`, side by side, and returns the longest wait.
+    pub async fn write_all(&self, databases: usize, manner: Manner) -> Duration {
+        let write =
+            async |database| self.clients.write(&name(database), ROW, manner).await.unwrap();
+        self.timed(join_all((0..databases).map(&write))).await.1
     }
 
     /// The same, over and over.
-    pub async fn keep_writing(&self, entities: usize, time: Duration, manner: Manner) -> Duration {
+    pub async fn keep_writing(&self, databases: usize, time: Duration, manner: Manner) -> Duration {
         let (end, mut longest) = (self.sim.now() + time, Duration::ZERO);
         while self.sim.now() < end {
-            longest = longest.max(self.write_all(entities, manner).await);
+            longest = longest.max(self.write_all(databases, manner).await);
             self.sim.sleep(ROUND_TRIP).await;
         }
         longest
     }
 
-    pub async fn read_back(&self, entities: usize) {
-        for entity in 0..entities {
-            self.clients.read_back(&name(entity)).await;
+    pub async fn read_back(&self, databases: usize) {
+        for database in 0..databases {
+            self.clients.read_back(&name(database)).await;
         }
     }
 
-    pub fn owner(&self, entity: usize) -> Machine {
-        self.audit.owner(&name(entity)).unwrap()
+    pub fn owner(&self, database: usize) -> Machine {
+        self.audit.owner(&name(database)).unwrap()
     }
 
     pub fn all_but(&self, machine: Machine) -> Vec<Machine> {
@@ -130,7 +131,7 @@ impl Stage {
         assert!(self.sim.eventually(seconds(200), condition).await);
     }
 
-    pub async fn until_asleep(&self, entity: usize) {
-        self.until(|| self.audit.owner(&name(entity)).is_none()).await;
+    pub async fn until_asleep(&self, database: usize) {
+        self.until(|| self.audit.owner(&name(database)).is_none()).await;
     }
 }

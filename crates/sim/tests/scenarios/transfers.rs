@@ -25,8 +25,8 @@ async fn write_blobs(stage: &Stage, bytes: usize) {
     }
 }
 
-async fn begin_export(stage: &Stage, via: Machine, entity: usize) -> Export {
-    stage.call(via, async move |node: Node| node.export(&name(entity)).await).await.unwrap()
+async fn begin_export(stage: &Stage, via: Machine, database: usize) -> Export {
+    stage.call(via, async move |node: Node| node.export(&name(database)).await).await.unwrap()
 }
 
 async fn finish(export: Export) -> Result<Vec<u8>, Failure> {
@@ -44,9 +44,9 @@ async fn import(stage: &Stage, via: Machine, file: &[u8]) -> bool {
         .is_ok()
 }
 
-fn unnamed_layers(stage: &Stage, entity: usize) -> usize {
-    let named = stage.audit.record(&name(entity)).unwrap().layers.len();
-    stage.bucket.keys(&keys::layers(&name(entity))).len() - named
+fn unnamed_layers(stage: &Stage, database: usize) -> usize {
+    let named = stage.audit.record(&name(database)).unwrap().layers.len();
+    stage.bucket.keys(&keys::layers(&name(database))).len() - named
 }
 
 #[test]

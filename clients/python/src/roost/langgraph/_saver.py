@@ -15,7 +15,7 @@ from langgraph.checkpoint.base import (
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from .._async import AsyncClient
-from .._entities import Entities
+from .._databases import Databases
 from .._plan import Plan
 from .._sync import Client
 from ._pieces import Hints
@@ -42,12 +42,12 @@ class RoostSaver(BaseCheckpointSaver[str]):
         serde: SerializerProtocol | None = None,
     ) -> None:
         super().__init__(serde=serde)
-        self._entities = Entities(client, prefix, strict)
+        self._databases = Databases(client, prefix, strict)
         self._hints = Hints()
 
     def database_name(self, thread_id: str) -> str:
         """Where a thread is kept."""
-        return self._entities.database(thread_id).name
+        return self._databases.database(thread_id).name
 
     def get_next_version(self, current: str | None, channel: None) -> str:
         # Two branches of a thread count alike, and must not overwrite each other's values.
@@ -55,10 +55,10 @@ class RoostSaver(BaseCheckpointSaver[str]):
         return f"{count + 1:010}.{secrets.token_hex(8)}"
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        return self._entities.run(self._thread_of(config).get(config))
+        return self._databases.run(self._thread_of(config).get(config))
 
     async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
-        return await self._entities.arun(self._thread_of(config).get(config))
+        return await self._databases.arun(self._thread_of(config).get(config))
 
     def list(
         self,
@@ -69,7 +69,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         limit: int | None = None,
     ) -> Iterator[CheckpointTuple]:
         plan = self._thread_of(config).find(config or {}, filter or {}, before, limit)
-        for place in self._entities.run(plan):
+        for place in self._databases.run(plan):
             if found := self.get_tuple(place):
                 yield found
 
@@ -82,7 +82,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         limit: int | None = None,
     ) -> AsyncIterator[CheckpointTuple]:
         plan = self._thread_of(config).find(config or {}, filter or {}, before, limit)
-        for place in await self._entities.arun(plan):
+        for place in await self._databases.arun(plan):
             if found := await self.aget_tuple(place):
                 yield found
 
@@ -94,7 +94,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
         plan = self._thread_of(config).put(config, checkpoint, metadata, new_versions)
-        return self._entities.run(plan)
+        return self._databases.run(plan)
 
     async def aput(
         self,
@@ -104,7 +104,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
         plan = self._thread_of(config).put(config, checkpoint, metadata, new_versions)
-        return await self._entities.arun(plan)
+        return await self._databases.arun(plan)
 
     def put_writes(
         self,
@@ -113,7 +113,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         task_id: str,
         task_path: str = "",
     ) -> None:
-        self._entities.run(self._thread_of(config).put_writes(config, writes, task_id, task_path))
+        self._databases.run(self._thread_of(config).put_writes(config, writes, task_id, task_path))
 
     async def aput_writes(
         self,
@@ -123,30 +123,30 @@ class RoostSaver(BaseCheckpointSaver[str]):
         task_path: str = "",
     ) -> None:
         plan = self._thread_of(config).put_writes(config, writes, task_id, task_path)
-        await self._entities.arun(plan)
+        await self._databases.arun(plan)
 
     def delete_thread(self, thread_id: str) -> None:
         """Deletes the thread's whole database, so that its data also leaves the bucket."""
-        self._entities.run(self._thread(thread_id).delete())
+        self._databases.run(self._thread(thread_id).delete())
 
     async def adelete_thread(self, thread_id: str) -> None:
-        await self._entities.arun(self._thread(thread_id).delete())
+        await self._databases.arun(self._thread(thread_id).delete())
 
     def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
         """Forks the thread's database. A target ever used, even for a read, is `Rejected`."""
         target = self.database_name(target_thread_id)
-        self._entities.run(self._thread(source_thread_id).copy_to(target))
+        self._databases.run(self._thread(source_thread_id).copy_to(target))
 
     async def acopy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
         target = self.database_name(target_thread_id)
-        await self._entities.arun(self._thread(source_thread_id).copy_to(target))
+        await self._databases.arun(self._thread(source_thread_id).copy_to(target))
 
     def prune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
         """`keep_latest` also keeps the ancestors that a `DeltaChannel` is rebuilt from."""
-        self._entities.run(self._prune(thread_ids, strategy))
+        self._databases.run(self._prune(thread_ids, strategy))
 
     async def aprune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:
-        await self._entities.arun(self._prune(thread_ids, strategy))
+        await self._databases.arun(self._prune(thread_ids, strategy))
 
     def _prune(self, thread_ids: Sequence[str], strategy: str) -> Plan[None]:
         if strategy not in ("keep_latest", "delete"):
@@ -161,4 +161,4 @@ class RoostSaver(BaseCheckpointSaver[str]):
         return self._thread(thread_id)
 
     def _thread(self, thread_id: object) -> Thread:
-        return Thread(thread_id, self._entities.database(thread_id), self.serde, self._hints)
+        return Thread(thread_id, self._databases.database(thread_id), self.serde, self._hints)

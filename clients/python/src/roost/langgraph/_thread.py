@@ -17,7 +17,7 @@ from langgraph.checkpoint.base import (
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
-from .._entities import inserts, lacks_table, or_empty
+from .._databases import inserts, lacks_table, or_empty
 from .._errors import Rejected, SqlError
 from .._hrana import Row, Statement, Value
 from .._operations import Operations

@@ -12,8 +12,8 @@ const HOME: usize = 0;
 const DEGRADING: [FaultKind; 4] =
     [FaultKind::SlowRoute, FaultKind::BucketErrors, FaultKind::HungDisk, FaultKind::Stutter];
 
-fn heir() -> usize {
-    Placement::new(&nodes()).heir(&Story::new().entity.name, HOME).unwrap()
+fn successor() -> usize {
+    Placement::new(&nodes()).successor(&Story::new().database.name, HOME).unwrap()
 }
 
 /// A story in which the database's home is seen to be out of the fleet for `away_s`, if at all.
@@ -75,9 +75,9 @@ fn an_owner_that_takes_writes_and_later_keeps_a_read_waiting_fails() {
 fn a_sleeper_that_wakes_late_in_the_fault_is_hit_only_if_its_home_is_still_in_the_fleet() {
     for (away_s, is_hit) in [(None, true), (Some([5, 65]), false)] {
         let mut story = watched(away_s);
-        story.entity.requests.clear();
+        story.database.requests.clear();
         story.roll_back(0);
-        story.owners[0] = if away_s.is_some() { heir() } else { HOME };
+        story.owners[0] = if away_s.is_some() { successor() } else { HOME };
         story.fault(FaultKind::BucketErrors, &[HOME], Some(60.0));
         read_that_waits(&mut story, 30.0, 21.0);
         assert_eq!(story.broken() == [Rule::SlowFailover], is_hit);
@@ -107,8 +107,8 @@ fn the_home_follows_from_who_was_seen_in_the_fleet_and_not_from_the_fault() {
         story.homes_at(at_s)
     };
     assert_eq!(homes(None, 30.0), [HOME], "it stayed");
-    assert_eq!(homes(Some([5, 62]), 30.0), [heir()], "it left");
-    assert_eq!(homes(Some([5, 120]), 90.0), [heir()], "it stayed out");
+    assert_eq!(homes(Some([5, 62]), 30.0), [successor()], "it left");
+    assert_eq!(homes(Some([5, 120]), 90.0), [successor()], "it stayed out");
     assert_eq!(homes(Some([5, 15]), 30.0), [HOME], "it came back early");
-    assert_eq!(homes(Some([31, 62]), 30.0), [HOME, heir()], "it left about then");
+    assert_eq!(homes(Some([31, 62]), 30.0), [HOME, successor()], "it left about then");
 }

@@ -90,7 +90,7 @@ fn a_slow_failover_fails_away_from_home() {
 fn a_sleeper_is_hit_through_its_home_or_through_the_node_on_which_it_woke() {
     let wakes_slowly = |node| {
         let mut story = Story::new();
-        story.entity.requests.clear();
+        story.database.requests.clear();
         story.roll_back(0);
         story.fault(FaultKind::SlowRoute, &[node], Some(60.0));
         let read = story.begin(Op::Recent);

@@ -9,9 +9,9 @@ use crate::timeline::ShedChange;
 
 const HOME: usize = 0;
 
-/// The entity's second choice, and the least that its home must shed for it to go there.
+/// The database's second choice, and the least that its home must shed for it to go there.
 fn second_choice() -> (usize, u8) {
-    let (name, placement) = (Story::new().entity.name, Placement::new(&nodes()));
+    let (name, placement) = (Story::new().database.name, Placement::new(&nodes()));
     let home = |shed| placement.home_with_shedding(&name, |n| if n == HOME { shed } else { 0 });
     let enough = (0..=u8::MAX).find(|&shed| home(shed) != Some(HOME)).unwrap();
     (home(enough).unwrap(), enough)
@@ -36,7 +36,7 @@ fn a_database_that_was_passed_on_is_at_home_on_its_second_choice() {
 }
 
 #[test]
-fn shedding_that_cannot_have_moved_the_entity_excuses_nothing() {
+fn shedding_that_cannot_have_moved_the_database_excuses_nothing() {
     let (second, enough) = second_choice();
     for (why, changes) in [
         ("too little", &[change(HOME, enough - 1, 10, 11)][..]),
@@ -63,7 +63,7 @@ fn either_may_be_the_home_while_the_shedding_changes() {
 }
 
 #[test]
-fn a_slow_failover_of_an_entity_that_was_passed_on_fails() {
+fn a_slow_failover_of_a_database_that_was_passed_on_fails() {
     let (second, enough) = second_choice();
     for passed_on_s in [10, 28] {
         let mut story = Story::new();

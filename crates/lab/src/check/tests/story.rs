@@ -9,11 +9,11 @@ use crate::history::*;
 use crate::timeline::{FaultKind, Hit, Timeline};
 use crate::workload::Workload;
 
-/// Writes the history of one entity whose home is node 0, as a correct fleet would have made it.
+/// Writes the history of one database whose home is node 0, as a correct fleet would have made it.
 pub struct Story {
     workload: &'static Workload,
     model: Model<'static>,
-    pub entity: EntityHistory,
+    pub database: DatabaseHistory,
     pub ledger: Vec<LedgerEntry>,
     pub timeline: Timeline,
     pub epoch: u32,
@@ -34,11 +34,11 @@ impl Story {
         let workload =
             Workload::parse(include_str!("../../../../../workloads/freeze.toml")).unwrap();
         let workload = Box::leak(Box::new(workload));
-        let id = EntityId { group: 0, number: 0 };
+        let id = DatabaseId { group: 0, number: 0 };
         let mut story = Self {
             workload,
             model: Model::new(Recipe::new(workload, id)),
-            entity: EntityHistory::new(id, Names::new(workload, &nodes()).unwrap().of(id)),
+            database: DatabaseHistory::new(id, Names::new(workload, &nodes()).unwrap().of(id)),
             ledger: Vec::new(),
             timeline: Timeline::default(),
             epoch: 1,
@@ -53,15 +53,22 @@ impl Story {
     pub fn begin(&mut self, op: Op) -> RequestNo {
         let (due, outcome) = (Time::from_secs(self.now), Outcome::Unanswered);
         let done = due + Duration::from_secs(60);
-        self.entity.requests.push(Request { op, role: Role::Load, due, lag_us: 0, done, outcome });
-        self.entity.requests.len() as RequestNo - 1
+        self.database.requests.push(Request {
+            op,
+            role: Role::Load,
+            due,
+            lag_us: 0,
+            done,
+            outcome,
+        });
+        self.database.requests.len() as RequestNo - 1
     }
 
     pub fn fail(&mut self, request: RequestNo, failure: Failure) {
         let (sent, ended) = self.step();
         let commits = self.request(request).op.is_write();
         let attempt = FailedAttempt { request, node: 5, commits, failure, sent, ended };
-        self.entity.failed_attempts.push(attempt);
+        self.database.failed_attempts.push(attempt);
     }
 
     pub fn apply(&mut self, request: RequestNo) {
@@ -108,7 +115,7 @@ impl Story {
     }
 
     pub fn request(&mut self, number: RequestNo) -> &mut Request {
-        &mut self.entity.requests[number as usize]
+        &mut self.database.requests[number as usize]
     }
 
     pub fn seen(&mut self, number: RequestNo) -> &mut Seen {
@@ -118,7 +125,7 @@ impl Story {
 
     /// Makes the database forget all but its first writes.
     pub fn roll_back(&mut self, kept: usize) {
-        self.model = Model::new(Recipe::new(self.workload, self.entity.id));
+        self.model = Model::new(Recipe::new(self.workload, self.database.id));
         for entry in std::mem::take(&mut self.ledger).into_iter().take(kept) {
             self.apply(entry.request);
         }
@@ -137,7 +144,7 @@ impl Story {
 
     pub fn verdict(&self, read_back: ReadBack) -> Verdict {
         let history =
-            History { entities: vec![EntityHistory { read_back, ..self.entity.clone() }] };
+            History { databases: vec![DatabaseHistory { read_back, ..self.database.clone() }] };
         check(self.workload, &nodes(), &history, &self.timeline)
     }
 
@@ -152,7 +159,7 @@ impl Story {
     /// The nodes that the check would suppose to be waking the database, or next in line for it.
     pub fn homes_at(&self, at_s: f64) -> Vec<usize> {
         let homes = Homes::new(&nodes(), self.workload.fleet.nodes, &self.timeline);
-        homes.at(&self.entity.name, &self.timeline, Time::from_secs(at_s)).into_iter().collect()
+        homes.at(&self.database.name, &self.timeline, Time::from_secs(at_s)).into_iter().collect()
     }
 
     pub fn is_moved(&self) -> bool {

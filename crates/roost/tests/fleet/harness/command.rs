@@ -2,8 +2,8 @@
 
 use std::process::Stdio;
 
-use roost_host::{CloudBucket, Lanes};
-use roost_node::world::{Bucket, Condition, Lane, Put};
+use roost_host::{CloudBucket, Handles};
+use roost_node::world::{Bucket, Condition, Put, Runtime};
 use serde_json::Value;
 use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
@@ -79,7 +79,7 @@ impl Fleet {
         let (location, endpoint) =
             (self.setting("ROOST_BUCKET").unwrap(), self.setting("ROOST_ENDPOINT"));
         Objects(
-            CloudBucket::new(location.parse().unwrap(), endpoint.as_deref(), Lanes::shared())
+            CloudBucket::new(location.parse().unwrap(), endpoint.as_deref(), Handles::shared())
                 .unwrap(),
         )
     }
@@ -89,21 +89,21 @@ pub struct Objects(CloudBucket);
 
 impl Objects {
     pub async fn keys(&self, prefix: &str) -> Vec<String> {
-        self.0.list(Lane::Log, prefix, None).await.unwrap()
+        self.0.list(Runtime::Log, prefix, None).await.unwrap()
     }
 
     pub async fn get(&self, key: &str) -> Option<Vec<u8>> {
-        self.0.get(Lane::Log, key, None).await.unwrap().map(|object| object.bytes.into())
+        self.0.get(Runtime::Log, key, None).await.unwrap().map(|object| object.bytes.into())
     }
 
     /// `None` removes it.
     pub async fn set(&self, key: &str, bytes: Option<Vec<u8>>) {
         let Some(bytes) = bytes else {
-            return self.0.delete(Lane::Log, vec![key.into()]).await.unwrap();
+            return self.0.delete(Runtime::Log, vec![key.into()]).await.unwrap();
         };
-        let found = self.0.get(Lane::Log, key, None).await.unwrap();
+        let found = self.0.get(Runtime::Log, key, None).await.unwrap();
         let when = found.map_or(Condition::Absent, |found| Condition::Matches(found.version));
-        assert!(matches!(self.0.put(Lane::Log, key, bytes.into(), when).await, Put::Won(_)));
+        assert!(matches!(self.0.put(Runtime::Log, key, bytes.into(), when).await, Put::Won(_)));
     }
 
     /// Every key, with its bytes.

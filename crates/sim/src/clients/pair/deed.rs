@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_hrana::Endpoint;
 use roost_node::{Caller, Failure, Node, Request};
 
@@ -18,12 +18,12 @@ pub enum Deed {
     Delete,
     Export,
     Import(Bytes),
-    Fork { to: EntityName },
+    Fork { to: DatabaseName },
 }
 
 #[derive(Clone)]
 pub struct Errand {
-    pub name: EntityName,
+    pub name: DatabaseName,
     pub deed: Deed,
     pub key: String,
     pub strict: bool,

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use roost_format::EntityName;
+use roost_format::DatabaseName;
 use roost_node::Failure;
 
 use self::deed::{Answer, Deed, Errand};
@@ -65,7 +65,7 @@ impl Pair {
         dice.chance(0.5).then(|| Arc::new(Self { fleet, largest_bytes, all_strict, orders, bound }))
     }
 
-    fn name(database: usize) -> EntityName {
+    fn name(database: usize) -> DatabaseName {
         format!("pair{database}").parse().expect("a valid name")
     }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use roost_host::outcome::{self, Origin, Request, Verdict};
 use roost_node::world::{
-    self, BoxFuture, BucketError, Condition, Lane, Line, Object, Progress, Put, Version,
+    self, BoxFuture, BucketError, Condition, Line, Object, Progress, Put, Runtime, Version,
 };
 
 use super::{BucketFault, BucketRequest, Refuser, Shared, Verb, object};
@@ -100,7 +100,7 @@ fn with_a_bit_flipped(bytes: &[u8]) -> Bytes {
 impl world::Bucket for Port {
     fn download(
         &self,
-        _: Lane,
+        _: Runtime,
         key: &str,
         range: Option<Range<u64>>,
         progress: Progress,
@@ -132,7 +132,7 @@ impl world::Bucket for Port {
         sent.map(move |answer| answer.map(Some).or_else(judge)).boxed()
     }
 
-    fn put(&self, _: Lane, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
+    fn put(&self, _: Runtime, key: &str, bytes: Bytes, when: Condition) -> BoxFuture<'static, Put> {
         let (from, target, condition) = (self.machine, key.to_owned(), when.clone());
         let sent = self.send(Verb::Put, key, bytes.len(), Progress::default(), move |bucket| {
             Ok((bucket.put(from, target, bytes, &condition)?, 0))
@@ -146,7 +146,7 @@ impl world::Bucket for Port {
 
     fn list_page(
         &self,
-        _: Lane,
+        _: Runtime,
         prefix: &str,
         after: Option<&str>,
         limit: usize,
@@ -162,7 +162,7 @@ impl world::Bucket for Port {
         sent.map(move |answer| answer.or_else(judge)).boxed()
     }
 
-    fn delete(&self, _: Lane, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {
+    fn delete(&self, _: Runtime, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {
         let (from, first) = (self.machine, keys.first().cloned().unwrap_or_default());
         let sent = self.send(Verb::Delete, &first, 0, Progress::default(), move |bucket| {
             bucket.delete(from, &keys);

@@ -1,0 +1,168 @@
+//! `entities/<hash>/<name>`: who owns a database, and the top of its state.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Age, DatabaseName, Epoch, IdempotencyBlock, LayerId, LayerRef, PackedPage, PageNo, Stored,
+};
+use crate::{TermId, TxId, keys};
+
+/// A record that would hold more than this sends the colder part to a layer.
+pub const MAX_INLINE_BYTES: usize = 160 << 10;
+/// What stays in the record then.
+const HOT_BYTES: usize = 64 << 10;
+
+/// The database's state is its layers, then the pages here, then the commits after `txid` that bear
+/// `epoch` in the log of `owner`.
+///
+/// The record carries the newest and hottest pages itself. So the read that a wake needs anyway
+/// brings them along, and a small database is one object that is checkpointed by one write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatabaseRecord {
+    pub name: DatabaseName,
+    pub epoch: Epoch,
+    /// `None` once released.
+    pub owner: Option<TermId>,
+    /// Counts the swaps within the epoch, so that no two versions have the same bytes.
+    #[serde(deserialize_with = "crate::ids::count")]
+    pub revision: u64,
+    /// The database's creation marker is known to be in the bucket.
+    pub has_marker: bool,
+    pub txid: TxId,
+    /// The latest transaction that replaced all the contents: a deletion, an import or a fork.
+    pub replaced: TxId,
+    pub age: Age,
+    /// Without pages it is no database at all, rather than an empty one. Its first page makes it one.
+    pub is_void_if_empty: bool,
+    #[serde(deserialize_with = "crate::page::page_count")]
+    pub page_count: u32,
+    /// Numbers the records that `owner` has written, of all its databases. See [`Superseded`](crate::Superseded).
+    pub serial: u64,
+    /// How many claims have given it an owner. See [`TermRecord::wakes`](crate::TermRecord::wakes).
+    #[serde(deserialize_with = "crate::ids::count")]
+    pub wakes: u64,
+    /// Newest first.
+    pub layers: Vec<LayerRef>,
+    /// Hottest first.
+    pub pages: Vec<(PageNo, PackedPage)>,
+    /// Oldest first, and all newer than those in layers.
+    pub idempotency_records: Vec<IdempotencyBlock>,
+}
+
+impl DatabaseRecord {
+    /// What a name stands for before its first use.
+    pub fn unused(name: DatabaseName) -> Self {
+        Self {
+            name,
+            epoch: Epoch(0),
+            owner: None,
+            revision: 0,
+            has_marker: false,
+            txid: TxId(0),
+            replaced: TxId(0),
+            age: Age::default(),
+            is_void_if_empty: false,
+            page_count: 0,
+            serial: 0,
+            wakes: 0,
+            layers: Vec::new(),
+            pages: Vec::new(),
+            idempotency_records: Vec::new(),
+        }
+    }
+
+    pub fn names(&self, layer: LayerId) -> bool {
+        self.layers.iter().any(|named| named.id == layer)
+    }
+
+    /// Whether `key` is that of a part of one of its layers.
+    pub fn names_key(&self, key: &str) -> bool {
+        keys::part_of(&self.name, key).is_some_and(|part| self.names(part.layer))
+    }
+
+    /// Whether the name stands for a database, when the database has this many pages.
+    pub fn exists_with(&self, page_count: u32) -> bool {
+        page_count > 0 || !self.is_void_if_empty
+    }
+
+    pub fn inline_bytes(&self) -> usize {
+        self.pages.iter().map(|(_, page)| page.stored_bytes()).sum::<usize>()
+            + self.idempotency_records.iter().map(IdempotencyBlock::stored_bytes).sum::<usize>()
+    }
+
+    /// Takes out the pages that belong in a layer: none while the record is small, and otherwise
+    /// all but the hottest.
+    pub fn spill(&mut self) -> Option<Vec<(PageNo, PackedPage)>> {
+        if self.inline_bytes() <= MAX_INLINE_BYTES {
+            return None;
+        }
+        let mut bytes = 0;
+        let fits = |(_, page): &&(PageNo, PackedPage)| {
+            bytes += page.stored_bytes();
+            bytes <= HOT_BYTES
+        };
+        let hot = self.pages.iter().take_while(fits).count();
+        Some(self.pages.split_off(hot))
+    }
+}
+
+impl Stored for DatabaseRecord {
+    const KIND: [u8; 4] = *b"enty";
+}
+
+/// The first fields of a [`DatabaseRecord`]. No checksum covers them alone, so they are good only
+/// for a listing, which cannot afford to read every record whole.
+#[derive(Debug, Deserialize)]
+pub struct RecordHead {
+    _name: DatabaseName,
+    _epoch: Epoch,
+    pub owner: Option<TermId>,
+    _revision: u64,
+    _has_marker: bool,
+    _txid: TxId,
+    _replaced: TxId,
+    _age: Age,
+    is_void_if_empty: bool,
+    page_count: u32,
+}
+
+impl RecordHead {
+    /// This much of a record holds them.
+    pub const BYTES: u64 = 256;
+
+    pub fn of(record: &[u8]) -> Option<Self> {
+        crate::envelope::peek(DatabaseRecord::KIND, record)
+    }
+
+    pub fn is_void(&self) -> bool {
+        self.is_void_if_empty && self.page_count == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longest_head_is_read_from_a_records_first_bytes() {
+        let large = 1 << 62;
+        for (is_void_if_empty, page_count) in [(true, 0), (false, 0), (true, 1 << 24)] {
+            let record = DatabaseRecord {
+                epoch: Epoch(large),
+                owner: Some(TermId(u64::MAX)),
+                revision: large,
+                txid: TxId(large),
+                replaced: TxId(large),
+                age: Age(std::time::Duration::MAX),
+                is_void_if_empty,
+                page_count,
+                ..DatabaseRecord::unused("x".repeat(128).parse().unwrap())
+            };
+            let bytes = record.encode();
+            let head =
+                RecordHead::of(&bytes[..bytes.len().min(RecordHead::BYTES as usize)]).unwrap();
+            assert_eq!(head.owner, record.owner);
+            assert_eq!(head.is_void(), !record.exists_with(page_count));
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! A tokio runtime for each `Runtime` of the node, and the clocks.
+
+use std::future::poll_fn;
+use std::io;
+use std::num::NonZeroUsize;
+use std::pin::pin;
+use std::time::{Duration, SystemTime};
+
+use roost_node::world::{BoxFuture, Host, Instant, Runtime, Usage};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::{self, Builder, Handle};
+use tokio::sync::oneshot;
+
+use crate::rest::rest_between_rounds;
+
+/// Threads for name look-ups, started only when needed.
+const MAX_BLOCKING_THREADS: usize = 16;
+
+/// More than the engine asks for, so that nothing waits here.
+const MAX_OFFLOAD_THREADS: usize = 1024;
+
+/// Linux's monotonic clock stops while the machine is suspended, and would let a stale owner read.
+#[cfg(target_os = "linux")]
+const CLOCK: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const CLOCK: ClockId = ClockId::Monotonic;
+
+/// Owns the runtimes' threads.
+pub struct Runtimes {
+    log: Threads,
+    requests: Threads,
+    background: Threads,
+    offload: Offload,
+}
+
+/// Threads for slow SQL, started when needed. Some may be stuck, so nobody waits for them to end.
+struct Offload(Option<runtime::Runtime>);
+
+impl Offload {
+    fn new() -> io::Result<Self> {
+        let mut builder = Builder::new_current_thread();
+        // A tenth of a request thread's share.
+        builder.thread_name("offload").on_thread_start(|| lower_thread_priority(10));
+        Ok(Self(Some(builder.max_blocking_threads(MAX_OFFLOAD_THREADS).build()?)))
+    }
+
+    fn handle(&self) -> &Handle {
+        self.0.as_ref().expect("present until dropped").handle()
+    }
+}
+
+impl Drop for Offload {
+    fn drop(&mut self) {
+        self.0.take().expect("present until dropped").shutdown_background();
+    }
+}
+
+impl Runtimes {
+    pub fn start(request_threads: NonZeroUsize) -> io::Result<Self> {
+        let background_threads = if request_threads.get() >= 4 { 2 } else { 1 };
+        Ok(Self {
+            log: Threads::start(Runtime::Log, 1)?,
+            requests: Threads::start(Runtime::Requests, request_threads.get())?,
+            background: Threads::start(Runtime::Background, background_threads)?,
+            offload: Offload::new()?,
+        })
+    }
+
+    pub fn handles(&self) -> Handles {
+        Handles {
+            log: self.log.handle().clone(),
+            requests: self.requests.handle().clone(),
+            background: self.background.handle().clone(),
+            offload: self.offload.handle().clone(),
+        }
+    }
+
+    /// Runs `main` on this thread. What it spawns runs on the Requests runtime.
+    pub fn block_on<T>(&self, main: impl Future<Output = T>) -> T {
+        self.requests.handle().block_on(main)
+    }
+}
+
+/// One runtime's threads, which end when this is dropped.
+enum Threads {
+    /// With nobody to steal work from, tokio's simpler scheduler does less each time that it wakes.
+    One {
+        handle: Handle,
+        _stop: oneshot::Sender<()>,
+    },
+    Several(runtime::Runtime),
+}
+
+impl Threads {
+    fn start(runtime: Runtime, count: usize) -> io::Result<Self> {
+        let (name, on_start): (_, fn()) = match runtime {
+            Runtime::Log => ("log", || {}),
+            Runtime::Requests => ("requests", || {}),
+            // A third of a request thread's share, and no less: these take locks that requests want.
+            Runtime::Background => ("background", || lower_thread_priority(5)),
+        };
+        let mut builder =
+            if count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+        builder.thread_name(name).worker_threads(count).on_thread_start(on_start);
+        if runtime == Runtime::Requests {
+            rest_between_rounds(&mut builder, count);
+        }
+        let runtime = builder.max_blocking_threads(MAX_BLOCKING_THREADS).enable_all().build()?;
+        if count > 1 {
+            return Ok(Self::Several(runtime));
+        }
+        let (handle, (_stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        std::thread::Builder::new().name(name.to_owned()).spawn(move || {
+            on_start();
+            runtime.block_on(stopped).ok();
+        })?;
+        Ok(Self::One { handle, _stop })
+    }
+
+    fn handle(&self) -> &Handle {
+        match self {
+            Self::One { handle, .. } => handle,
+            Self::Several(runtime) => runtime.handle(),
+        }
+    }
+}
+
+fn lower_thread_priority(by: i32) {
+    // Elsewhere the priority belongs to the whole process.
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::nice(by) {
+        tracing::warn!(%error, "background work runs at normal priority");
+    }
+}
+
+/// The real [`Host`].
+#[derive(Clone)]
+pub struct Handles {
+    log: Handle,
+    requests: Handle,
+    background: Handle,
+    offload: Handle,
+}
+
+impl Handles {
+    /// All runtimes on the caller's runtime, for tests and short-lived commands.
+    pub fn shared() -> Self {
+        let [log, requests, background, offload] = [(); 4].map(|()| Handle::current());
+        Self { log, requests, background, offload }
+    }
+
+    pub(crate) fn handle(&self, runtime: Runtime) -> &Handle {
+        match runtime {
+            Runtime::Log => &self.log,
+            Runtime::Requests => &self.requests,
+            Runtime::Background => &self.background,
+        }
+    }
+
+    /// Whoever polls the result, the sockets, timers and tasks that `work` creates belong to `runtime`.
+    /// Unlike spawning, this costs no task and no hop between threads.
+    pub(crate) fn within<T>(
+        &self,
+        runtime: Runtime,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> BoxFuture<'static, T> {
+        let handle = self.handle(runtime).clone();
+        Box::pin(async move {
+            let mut work = pin!(work);
+            poll_fn(|context| {
+                let _entered = handle.enter();
+                work.as_mut().poll(context)
+            })
+            .await
+        })
+    }
+}
+
+impl Host for Handles {
+    fn now(&self) -> Instant {
+        let reading = clock_gettime(CLOCK);
+        Instant::from_origin(Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32))
+    }
+
+    fn wall_clock(&self) -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn usage(&self) -> Usage {
+        let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+        let pages: u64 = sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0);
+        Usage { cpu, resident_bytes: pages * rustix::param::page_size() as u64 }
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        // The timer is made at the first poll, so that it belongs to the runtime that waits for it.
+        let deadline = tokio::time::Instant::now().checked_add(duration);
+        Box::pin(async move {
+            match deadline {
+                Some(deadline) => tokio::time::sleep_until(deadline).await,
+                None => std::future::pending().await,
+            }
+        })
+    }
+
+    fn yield_now(&self) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::task::yield_now())
+    }
+
+    fn spawn(&self, runtime: Runtime, task: BoxFuture<'static, ()>) {
+        self.handle(runtime).spawn(task);
+    }
+
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        let requests = self.requests.clone();
+        self.offload.spawn_blocking(move || {
+            // The timers and reads that it begins are finished on the request's own runtime.
+            let _entered = requests.enter();
+            work();
+        });
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn the_log_runtime_runs_while_every_request_thread_is_stuck() {
+        let runtimes = Runtimes::start(NonZeroUsize::MIN).unwrap();
+        let handles = runtimes.handles();
+        let (release, stuck) = mpsc::channel();
+        let (finish, finished) = mpsc::channel();
+        let request = async move { finish.send(stuck.recv()).unwrap() };
+        handles.spawn(Runtime::Requests, Box::pin(request));
+        let nap = handles.sleep(Duration::from_millis(10));
+        let log = async move {
+            nap.await;
+            release.send(()).unwrap();
+        };
+        handles.spawn(Runtime::Log, Box::pin(log));
+        finished.recv().unwrap().unwrap();
+    }
+
+    #[test]
+    fn what_a_future_starts_belongs_to_its_runtime_whoever_polls_it() {
+        let runtimes = Runtimes::start(NonZeroUsize::MIN).unwrap();
+        let thread_name = async { std::thread::current().name().map(str::to_owned) };
+        let work =
+            runtimes.handles().within(Runtime::Log, async { tokio::spawn(thread_name).await });
+        assert_eq!(runtimes.block_on(work).unwrap().as_deref(), Some("log"));
+    }
+}

@@ -1,0 +1,269 @@
+//! A checkpoint: moving a database's changed pages from the log into its record, and from there,
+//! when the record has grown too large, into a layer.
+
+use std::sync::Arc;
+
+use roost_breaks::broken;
+use roost_format::{
+    Age, Damage, DatabaseRecord, IdempotencyBlock, LayerId, NewLayer, PackedPage, Page, PageNo,
+    Stored, keys,
+};
+use roost_protocol::merge;
+use rustc_hash::FxHashSet;
+
+use super::gc::GcIntent;
+use super::image::Image;
+use super::layer::{Layer, has_live_idempotency_records};
+use super::marker;
+use super::open::{Base, MaintenanceLock};
+use crate::request::Damaged;
+use crate::store::{Purpose, Written};
+use crate::tasks::Tasks;
+use crate::term::Term;
+use crate::world::{Condition, Version};
+
+/// Compressing this many pages takes about a millisecond.
+const PAGES_PER_TURN: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Then {
+    Keep,
+    /// The database has been closed: the epoch is dead from the moment that the swap is sent.
+    Release,
+}
+
+/// Fails only if the bucket contradicts what this term knows, and then the term resigns.
+pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, then: Then) -> bool {
+    let node = &term.node;
+    // Requests queue behind a release, so it cannot be left to take its time.
+    let why = if then == Then::Release { Purpose::Claim } else { Purpose::Upkeep };
+    let (mut cut, end_block, uncheckpointed_bytes, mut base) = database.cut();
+    if !broken!(NoGateOnCheckpoints) {
+        database.gate.pass(cut.txid).await;
+    }
+
+    let old = base.image.clone();
+    cut.pages.sort_by_key(|&(number, changed, _)| std::cmp::Reverse((changed, number)));
+    let changed = cut.pages.into_iter().map(|(number, _, page)| (number, page)).collect();
+    let mut record = DatabaseRecord {
+        name: database.name.clone(),
+        epoch: database.epoch,
+        owner: (then == Then::Keep).then_some(term.id),
+        revision: old.record.revision + 1,
+        has_marker: old.record.has_marker,
+        txid: cut.txid,
+        replaced: old.record.replaced,
+        age: database.age(term.tasks.now()),
+        is_void_if_empty: old.record.is_void_if_empty,
+        page_count: cut.page_count,
+        serial: if then == Then::Keep { term.serials.lock().issue() } else { 0 },
+        wakes: old.record.wakes,
+        layers: Vec::new(),
+        pages: hottest_first(&old, pack_pages(&term.tasks, changed).await, cut.page_count),
+        idempotency_records: database.idempotency_blocks(base.first_inline_block..end_block),
+    };
+    record.idempotency_records.retain(|_| !broken!(KeysDroppedAtACheckpoint));
+    marker::make_sure(node, &mut record).await;
+
+    let mut layers = take_stock(&base, &record);
+    let spilled = record.spill();
+    let gc_intent = if spilled.is_some() || layers.len() < old.layers.len() {
+        Some(GcIntent::begin(term, &record.name).await)
+    } else {
+        None
+    };
+    if let Some((mut pages, gc_intent)) = spilled.zip(gc_intent.as_ref()) {
+        let mut idempotency_records = std::mem::take(&mut record.idempotency_records);
+        let mut first_block = std::mem::replace(&mut base.first_inline_block, end_block);
+        let absorbed = merge_count(&layers, &pages, &idempotency_records, record.age);
+        // A damaged layer is left as it is. The pages that can be saved still must be.
+        match live_pages(&layers[..absorbed], why).await {
+            Ok(older) => {
+                pages.extend(older);
+                first_block =
+                    layers.drain(..absorbed).next_back().map_or(first_block, |s| s.first_block);
+                idempotency_records = database.idempotency_blocks(first_block..end_block);
+            }
+            Err(damaged) => {
+                // A successor may have merged it away, unless this term is still unsealed after the read.
+                term.log.until_leased(term.log.need_read_lease(true)).await;
+                node.report_damage(&damaged, "layers cannot be merged");
+            }
+        }
+        let id = LayerId { epoch: record.epoch, number: record.revision };
+        let new = NewLayer::new(id, pages, idempotency_records).in_parts_of(node.config.part_bytes);
+        if !gc_intent.write_layer(term, why, &new).await {
+            term.resign_in_background("a layer's key was taken");
+            return false;
+        }
+        let layer = Layer::written(node, &record.name, new, then == Then::Keep).await;
+        layers.insert(0, Stock { layer, first_block, live: Vec::new() });
+    }
+    record.layers = layers.iter().map(|stock| stock.layer.reference).collect();
+
+    if broken!(DeleteBeforeTheSwap)
+        && let Some(gc_intent) = &gc_intent
+    {
+        let dropped = old.record.layers.iter().filter(|layer| !record.names(layer.id));
+        dropped.for_each(|layer| gc_intent.delete(layer));
+    }
+    match swap(term, why, &record, base.version).await {
+        Written::Won(version) => base.version = version,
+        Written::Lost(found) => {
+            let found = found.and_then(|object| DatabaseRecord::decode(&object.bytes).ok());
+            if then == Then::Release && found.is_some_and(|found| found.epoch > record.epoch) {
+                // Our release landed and was claimed at once, or else we are sealed and pack no more.
+                term.serials.lock().retire(old.record.serial);
+                database.gate.mark_checkpointed(record.txid);
+                gc_intent.inspect(|gc_intent| gc_intent.search_at(term.tasks.now()));
+                return true;
+            }
+            term.resign_in_background("a database's record was changed by another");
+            return false;
+        }
+    }
+    term.serials.lock().retire(old.record.serial);
+    database.gate.mark_checkpointed(record.txid);
+    if let Some(gc_intent) = &gc_intent {
+        let dropped = old.layers.iter().filter(|layer| !record.names(layer.reference.id));
+        dropped.for_each(|layer| layer.retire(gc_intent));
+    }
+    if then == Then::Keep {
+        base.first_blocks = layers.iter().map(|stock| stock.first_block).collect();
+        let layers = layers.into_iter().map(|stock| stock.layer).collect();
+        base.image = Image::new(node, record, layers, old.first_reads());
+        database.rebase(base, uncheckpointed_bytes, term.tasks.now());
+    }
+    true
+}
+
+/// An owner knows better than a record that someone has removed or set back, and writes over it.
+pub(super) async fn swap(
+    term: &Term,
+    why: Purpose,
+    record: &DatabaseRecord,
+    from: Version,
+) -> Written {
+    let (key, bytes) = (keys::database(&record.name), record.encode());
+    let is_older = |bytes: &[u8]| {
+        DatabaseRecord::decode(bytes)
+            .is_ok_and(|found| (found.epoch, found.revision) < (record.epoch, record.revision))
+    };
+    let mut when = Condition::Matches(from);
+    loop {
+        let damage;
+        (damage, when) = match term.node.store.write(why, &key, bytes.clone(), when).await {
+            Written::Lost(None) => (Damage::Missing, Condition::Absent),
+            Written::Lost(Some(found)) if is_older(&found.bytes) => {
+                (Damage::Older, Condition::Matches(found.version))
+            }
+            written => return written,
+        };
+        // A successor would know better still, but there is none while this term is unsealed.
+        term.log.until_leased(term.log.need_read_lease(true)).await;
+        term.node.report_damage(&Damaged::at(&key)(damage), "its owner is writing it again");
+    }
+}
+
+pub(super) async fn pack_pages(
+    tasks: &Tasks,
+    pages: Vec<(PageNo, Page)>,
+) -> Vec<(PageNo, PackedPage)> {
+    let mut packed = Vec::with_capacity(pages.len());
+    for (number, page) in pages {
+        packed.push((number, PackedPage::pack(&page)));
+        if packed.len() % PAGES_PER_TURN == 0 {
+            tasks.yield_now().await;
+        }
+    }
+    packed
+}
+
+/// Given versions of pages, newest first, tells which are the current ones of a database of this size.
+pub(super) fn is_new_to(page_count: u32) -> impl FnMut(PageNo) -> bool {
+    let mut seen = FxHashSet::default();
+    move |number| number.0 <= page_count && seen.insert(number)
+}
+
+/// What this wake read first, then what changed most recently, then what the record had before.
+fn hottest_first(
+    old: &Image,
+    mut pages: Vec<(PageNo, PackedPage)>,
+    page_count: u32,
+) -> Vec<(PageNo, PackedPage)> {
+    let first_reads = old.first_reads();
+    pages.extend(old.record.pages.iter().cloned());
+    let mut is_new = is_new_to(page_count);
+    pages.retain(|(number, _)| is_new(*number));
+    let from_layers = first_reads.iter().filter(|&&number| is_new(number));
+    pages.extend(from_layers.filter_map(|&number| Some((number, old.packed(number)?))));
+    pages.sort_by_key(|(number, _)| !first_reads.contains(number));
+    pages
+}
+
+/// A layer, and what it still matters for.
+struct Stock {
+    layer: Arc<Layer>,
+    first_block: u32,
+    /// The positions of its pages that nothing newer hides.
+    live: Vec<usize>,
+}
+
+impl Stock {
+    fn live_bytes(&self, age: Age) -> u64 {
+        let Layer { index, reference, .. } = &*self.layer;
+        let places = self.live.iter().map(|&position| index.place(position..position + 1));
+        let idempotency_records = if has_live_idempotency_records(reference, age) {
+            reference.idempotency_bytes
+        } else {
+            0
+        };
+        places.map(|place| place.end - place.start).sum::<u64>() + u64::from(idempotency_records)
+    }
+}
+
+/// The layers that `record` still needs beneath its own pages, newest first.
+fn take_stock(base: &Base, record: &DatabaseRecord) -> Vec<Stock> {
+    let mut is_new = is_new_to(record.page_count);
+    for (number, _) in &record.pages {
+        is_new(*number);
+    }
+    let stock = |(layer, &first_block): (&Arc<Layer>, &u32)| {
+        let positions = 0..layer.index.page_count();
+        let live = positions.filter(|&position| is_new(layer.index.page_at(position))).collect();
+        Stock { layer: layer.clone(), first_block, live }
+    };
+    let layers = base.image.layers.iter().zip(&base.first_blocks).map(stock);
+    layers.filter(|stock| stock.live_bytes(record.age) > 0).collect()
+}
+
+fn merge_count(
+    layers: &[Stock],
+    pages: &[(PageNo, PackedPage)],
+    idempotency_records: &[IdempotencyBlock],
+    age: Age,
+) -> usize {
+    let layers = &layers[..layers.partition_point(|stock| !stock.layer.reference.is_slice)];
+    let new_bytes = pages.iter().map(|(_, page)| page.stored_bytes()).sum::<usize>()
+        + idempotency_records.iter().map(IdempotencyBlock::stored_bytes).sum::<usize>();
+    let live_bytes: Vec<u64> = layers.iter().map(|stock| stock.live_bytes(age)).collect();
+    let stored_bytes: u64 = layers
+        .iter()
+        .map(|stock| stock.layer.index.place(0..stock.layer.index.page_count()).end)
+        .sum();
+    let is_mostly_garbage = stored_bytes > 2 * live_bytes.iter().sum::<u64>();
+    if is_mostly_garbage {
+        layers.len()
+    } else {
+        merge::LAYERS.absorbed(new_bytes as u64, &live_bytes)
+    }
+}
+
+async fn live_pages(layers: &[Stock], why: Purpose) -> Result<Vec<(PageNo, PackedPage)>, Damaged> {
+    let mut pages = Vec::new();
+    for Stock { layer, live, .. } in layers {
+        let numbers = live.iter().map(|&position| layer.index.page_at(position));
+        pages.extend(numbers.zip(layer.pages(live, why).await?));
+    }
+    Ok(pages)
+}

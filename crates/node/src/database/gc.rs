@@ -1,0 +1,178 @@
+//! Deleting the layers that a term's swaps have dropped, so that none is forgotten if it dies.
+//!
+//! A term lists a database in its own record, as a *GC intent*, before it writes or drops a layer of it, and
+//! until nothing is left to delete. The list goes out with the lease, so it costs no write. The
+//! sweep looks for [orphans](super::orphans) among the layers of those that a dead term had listed.
+//!
+//! The list has a limit, at which checkpoints wait for deletions. But if the bucket refuses deletes
+//! altogether, waiting would stop the node, and garbage is the lesser harm. Databases then leave the
+//! list before their layers have gone, and only this term's memory knows of those.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use parking_lot::Mutex;
+use roost_breaks::broken;
+use roost_format::{DatabaseName, LayerRef, NewLayer, PartId, keys};
+
+use super::orphans;
+use crate::store::{LATE_WRITES, Purpose};
+use crate::term::Term;
+use crate::world::Instant;
+
+/// A few megabytes. Further layers that cannot be deleted stay in the bucket for good.
+const MAX_UNLISTED: usize = 50_000;
+/// A database that was listed in advance stays so for this long, which is two renewals.
+const EXPECTED_WITHIN: Duration = Duration::from_secs(8);
+const ROUND: Duration = Duration::from_secs(1);
+const SEARCHES_PER_ROUND: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct GarbageCollector(Mutex<BTreeMap<DatabaseName, GcIntent>>);
+
+/// The right to write and drop layers of one database. It keeps the database listed.
+#[derive(Clone)]
+pub(crate) struct GcIntent(Arc<Listing>);
+
+struct Listing {
+    name: DatabaseName,
+    /// The first of the term's record that has it.
+    revision: u64,
+    left: Mutex<LeftToDo>,
+}
+
+#[derive(Default)]
+struct LeftToDo {
+    expected_until: Option<Instant>,
+    deletions: Vec<PartId>,
+    search_at: Option<Instant>,
+}
+
+impl GcIntent {
+    /// Waits for a renewal, unless the database [is listed](Self::expect) already.
+    pub async fn begin(term: &Term, name: &DatabaseName) -> Self {
+        loop {
+            if let Some(gc_intent) = Self::list(term, name) {
+                if !broken!(AGcIntentIsNotPublished) {
+                    term.lease.hasten(gc_intent.0.revision).await;
+                }
+                return gc_intent;
+            }
+            term.tasks.sleep(ROUND).await;
+        }
+    }
+
+    /// Has the database listed by the next ordinary renewal, and tells whether it is by now.
+    pub fn expect(term: &Term, name: &DatabaseName) -> bool {
+        Self::list(term, name).is_some_and(|gc_intent| {
+            gc_intent.0.left.lock().expected_until = Some(term.tasks.now() + EXPECTED_WITHIN);
+            term.lease.has_published(gc_intent.0.revision) || broken!(AGcIntentIsNotPublished)
+        })
+    }
+
+    fn list(term: &Term, name: &DatabaseName) -> Option<Self> {
+        let mut gc_intents = term.garbage_collector.0.lock();
+        if !gc_intents.contains_key(name) && gc_intents.len() < term.node.config.max_gc_intents {
+            let revision = term.lease.amend(|record| record.gc_intents.push(name.clone()));
+            let listing = Listing { name: name.clone(), revision, left: Mutex::default() };
+            gc_intents.insert(name.clone(), Self(Arc::new(listing)));
+        }
+        gc_intents.get(name).cloned()
+    }
+
+    /// False if something else has the layer's key.
+    pub async fn write_layer(&self, term: &Term, why: Purpose, layer: &NewLayer) -> bool {
+        let written = term.node.store.write_layer(why, &self.0.name, layer).await;
+        if written.was_repeated {
+            self.search_at(term.tasks.now() + LATE_WRITES);
+        }
+        !written.is_taken
+    }
+
+    /// A swap of this term's has dropped the layer, and nothing reads it any more.
+    pub fn delete(&self, layer: &LayerRef) {
+        self.0.left.lock().deletions.extend(layer.parts());
+    }
+
+    /// For when it is not known which layers to delete. Of two times, the later stands.
+    pub fn search_at(&self, time: Instant) {
+        let search_at = &mut self.0.left.lock().search_at;
+        *search_at = Some(time).max(*search_at);
+    }
+
+    /// Whether nobody is writing or dropping layers, or is about to. It is asked of the garbage collector's own
+    /// copy, under its lock, so that no other can be made meanwhile.
+    fn is_idle(&self, now: Instant) -> bool {
+        Arc::strong_count(&self.0) == 1 && self.0.left.lock().expected_until < Some(now)
+    }
+
+    fn has_work_left(&self) -> bool {
+        let left = self.0.left.lock();
+        !left.deletions.is_empty() || left.search_at.is_some()
+    }
+
+    fn take_deletions(&self) -> Vec<String> {
+        let parts = std::mem::take(&mut self.0.left.lock().deletions);
+        parts.into_iter().map(|part| keys::part(&self.0.name, part)).collect()
+    }
+}
+
+pub(crate) async fn collect_layers(term: Arc<Term>) {
+    // The keys of layers whose databases have left the list.
+    let unlisted = Mutex::default();
+    join(delete_and_search(&term, &unlisted), shorten_list(&term, &unlisted)).await;
+}
+
+async fn delete_and_search(term: &Term, unlisted: &Mutex<Vec<String>>) {
+    loop {
+        term.tasks.sleep_about(ROUND).await;
+        let now = term.tasks.now();
+        let (mut keys, mut deleting, mut searches) = (Vec::new(), Vec::new(), Vec::new());
+        for gc_intent in term.garbage_collector.0.lock().values() {
+            if let deletions @ [_, ..] = &gc_intent.take_deletions()[..] {
+                keys.extend_from_slice(deletions);
+                // A copy keeps its database listed.
+                deleting.push(gc_intent.clone());
+            }
+            if searches.len() < SEARCHES_PER_ROUND {
+                let search_at = &mut gc_intent.0.left.lock().search_at;
+                searches.extend(search_at.take_if(|at| *at <= now).map(|_| gc_intent.clone()));
+            }
+        }
+        keys.append(&mut unlisted.lock());
+        term.node.store.delete(Purpose::Cleanup, &keys).await;
+        drop(deleting);
+        join_all(searches.into_iter().map(|gc_intent| search(term, gc_intent))).await;
+    }
+}
+
+async fn shorten_list(term: &Term, unlisted: &Mutex<Vec<String>>) {
+    loop {
+        term.tasks.sleep_about(ROUND).await;
+        let (now, mut gc_intents) = (term.tasks.now(), term.garbage_collector.0.lock());
+        let must_make_room = gc_intents.len() >= term.node.config.max_gc_intents / 2
+            && term.node.store.is_failing_to_delete();
+        let may_leave = |_: &_, gc_intent: &mut GcIntent| {
+            gc_intent.is_idle(now) && (must_make_room || !gc_intent.has_work_left())
+        };
+        let leaving: Vec<_> =
+            gc_intents.extract_if(.., may_leave).map(|(_, gc_intent)| gc_intent).collect();
+        if !leaving.is_empty() {
+            term.lease.amend(|record| record.gc_intents = gc_intents.keys().cloned().collect());
+        }
+        for gc_intent in leaving.into_iter().filter(GcIntent::has_work_left) {
+            term.node.metrics.garbage_unlisted.inc();
+            let mut unlisted = unlisted.lock();
+            unlisted.extend(gc_intent.take_deletions());
+            unlisted.truncate(MAX_UNLISTED);
+        }
+    }
+}
+
+async fn search(term: &Term, gc_intent: GcIntent) {
+    if !orphans::remove(&term.node, &gc_intent.0.name).await {
+        gc_intent.search_at(term.tasks.now() + EXPECTED_WITHIN);
+    }
+}

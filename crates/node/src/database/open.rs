@@ -1,0 +1,404 @@
+//! A database that this term owns, and what happens to each of its requests.
+
+use std::ops::{Deref, Range};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use roost_breaks::broken;
+use roost_engine::{Cut, Database, ExecuteError, SourceError};
+use roost_format::{
+    Age, Commit, DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, IdempotencyRecord, LayerId,
+    LogRecord, MAX_INLINE_BYTES, RequestKey, TxId,
+};
+use roost_protocol::idempotency::IdempotencyIndex;
+use tokio::sync::Notify;
+
+use super::image::Image;
+use super::layer::Layer;
+use super::pins::Pins;
+use crate::Config;
+use crate::backlog::Places;
+use crate::fleet::messages::Sql;
+use crate::request::Failure;
+use crate::tasks::until;
+use crate::term::{Gate, Term};
+use crate::world::{Instant, Version};
+
+/// A repeat waits here this long for its first copy, and is then sent back to be sent again. Only
+/// the node that took it knows whether its client is still there, and one that has gone must not
+/// take the writer's turn long afterwards.
+const REPEAT_WAIT: Duration = Duration::from_secs(1);
+/// A busy database comes out of a failover with thousands of requests. Each that runs has a stack and
+/// a connection, even if it only waits for the writer's turn, and stands in line ahead of other databases'.
+const ROOM: usize = 64;
+/// However much memory the node has: this is what the database's successor must read and write again.
+const MAX_UNCHECKPOINTED_BYTES: u64 = 256 << 20;
+
+pub(super) struct OpenDatabase {
+    pub name: DatabaseName,
+    pub epoch: Epoch,
+    pub engine: Database,
+    pub gate: Arc<Gate>,
+    /// Held around each publish and each cut, so that a cut has the idempotency records of exactly its commits.
+    state: Mutex<State>,
+    key_freed: Notify,
+    maintenance_ended: Notify,
+    /// For the requests that are running, or in line to.
+    pub room: Places,
+    woke: Instant,
+    age_at_wake: Age,
+}
+
+struct State {
+    base: Base,
+    /// Layers that the base no longer has, and that older snapshots may still read.
+    dropped: Vec<Weak<Layer>>,
+    idempotency_records: IdempotencyIndex,
+    /// A repeat that arrives while the first is still running must wait for its idempotency record.
+    keys_running: Vec<RequestKey>,
+    standing: Standing,
+    pins: Pins,
+    /// Its epoch has been ended by a replacement, so no maintenance may begin.
+    is_replaced: bool,
+}
+
+impl State {
+    /// One database may have half of what makes the whole node refuse requests.
+    fn check_room(&self, config: &Config) -> Result<(), Failure> {
+        let share = (config.uncheckpointed_limit_bytes() / 2).min(MAX_UNCHECKPOINTED_BYTES);
+        // A share that one transaction can overrun would protect nobody.
+        let max_uncheckpointed = share.max(config.limits.transaction_bytes as u64);
+        // All of them may go into one layer, which counts their bytes in 32 bits.
+        let max_idempotency_records = (config.idempotency_limit_bytes() / 2).min(1 << 30);
+        if self.standing.uncheckpointed_bytes > max_uncheckpointed
+            || self.idempotency_records.memory_bytes() as u64 > max_idempotency_records
+        {
+            return Err(Failure::overloaded("This database has too many recent commits in memory"));
+        }
+        Ok(())
+    }
+}
+
+/// The database's record as this term last wrote it.
+#[derive(Clone)]
+pub(super) struct Base {
+    pub image: Arc<Image>,
+    pub version: Version,
+    /// The number of the first block of idempotency records in each of the image's layers, and in the record.
+    pub first_blocks: Vec<u32>,
+    pub first_inline_block: u32,
+}
+
+/// What the maintenance round goes by.
+#[derive(Clone, Copy)]
+pub(super) struct Standing {
+    pub last_used: Instant,
+    pub last_swap: Instant,
+    /// The bytes of the commits since the last checkpoint, before compression. The changed pages
+    /// in memory take no more than this, as each was logged whole.
+    pub uncheckpointed_bytes: u64,
+    pub idempotency_bytes: u64,
+    pub is_in_maintenance: bool,
+    pub is_pinned: bool,
+}
+
+/// A reply that may leave the node once `needs` is durable.
+pub(super) struct Ungated {
+    pub reply: Bytes,
+    pub needs: Option<TxId>,
+    pub committed: bool,
+}
+
+impl OpenDatabase {
+    /// `layers` are the record's, each with its idempotency records.
+    pub fn new(
+        term: &Term,
+        mut record: DatabaseRecord,
+        version: Version,
+        layers: Vec<(Arc<Layer>, Vec<IdempotencyBlock>)>,
+    ) -> Self {
+        let now = term.tasks.now();
+        let uncheckpointed_bytes = record.inline_bytes().saturating_sub(MAX_INLINE_BYTES) as u64;
+        let (layers, layer_blocks): (Vec<_>, Vec<_>) = layers.into_iter().unzip();
+        let mut idempotency_records = IdempotencyIndex::default();
+        let mut load = |blocks: Vec<IdempotencyBlock>| {
+            let first = idempotency_records.next_block();
+            blocks.into_iter().for_each(|block| idempotency_records.push_block(block));
+            first
+        };
+        let mut first_blocks: Vec<u32> = layer_blocks.into_iter().rev().map(&mut load).collect();
+        first_blocks.reverse();
+        let first_inline_block = load(std::mem::take(&mut record.idempotency_records));
+
+        let DatabaseRecord { epoch, txid, page_count, age, .. } = record;
+        let name = record.name.clone();
+        let image = Image::new(&term.node, record, layers, Vec::new());
+        let standing = Standing {
+            last_used: now,
+            last_swap: now,
+            uncheckpointed_bytes,
+            idempotency_bytes: 0,
+            is_in_maintenance: false,
+            is_pinned: false,
+        };
+        Self {
+            engine: term.node.engine.open(name.clone(), epoch, txid, page_count, image.clone()),
+            name,
+            epoch,
+            gate: Arc::new(Gate::new(txid)),
+            state: Mutex::new(State {
+                base: Base { image, version, first_blocks, first_inline_block },
+                dropped: Vec::new(),
+                idempotency_records,
+                keys_running: Vec::new(),
+                standing,
+                pins: Pins::default(),
+                is_replaced: false,
+            }),
+            key_freed: Notify::new(),
+            maintenance_ended: Notify::new(),
+            room: Places::new(ROOM),
+            woke: now,
+            age_at_wake: age,
+        }
+    }
+
+    pub fn image(&self) -> Arc<Image> {
+        self.state.lock().base.image.clone()
+    }
+
+    pub fn age(&self, now: Instant) -> Age {
+        Age(self.age_at_wake.0.saturating_add(now - self.woke))
+    }
+
+    pub fn standing(&self, now: Instant) -> Standing {
+        let mut state = self.state.lock();
+        state.idempotency_records.expire(self.age(now));
+        let is_pinned = state.pins.expire(now);
+        Standing {
+            idempotency_bytes: state.idempotency_records.memory_bytes() as u64,
+            is_pinned,
+            ..state.standing
+        }
+    }
+
+    pub fn exists(&self) -> bool {
+        self.image().record.exists_with(self.engine.page_count())
+    }
+
+    /// Begins a pin to the record as it is now.
+    pub fn pin(&self, now: Instant) -> Result<Arc<Image>, Failure> {
+        let State { pins, base, .. } = &mut *self.state.lock();
+        let has_begun = pins.begin(&base.image, now);
+        let refusal = || Failure::overloaded("Too many transfers of this database are under way");
+        has_begun.then(|| base.image.clone()).ok_or_else(refusal)
+    }
+
+    pub fn pins(&self) -> MappedMutexGuard<'_, Pins> {
+        MutexGuard::map(self.state.lock(), |state| &mut state.pins)
+    }
+
+    /// Closes it for a replacement, unless `is_spared` by whether it exists, which is returned.
+    /// No commit comes between the two.
+    pub fn close_unless(&self, is_spared: impl FnOnce(bool) -> bool) -> Option<bool> {
+        let mut state = self.state.lock();
+        let exists = state.base.image.record.exists_with(self.engine.page_count());
+        (!is_spared(exists)).then(|| {
+            state.is_replaced = true;
+            self.engine.close();
+            exists
+        })
+    }
+
+    /// The state to checkpoint, the end of its idempotency records' blocks, the uncheckpointed bytes that it saves, and what it builds on.
+    pub fn cut(&self) -> (Cut, u32, u64, Base) {
+        let mut state = self.state.lock();
+        (
+            self.engine.cut(),
+            state.idempotency_records.close_block(),
+            state.standing.uncheckpointed_bytes,
+            state.base.clone(),
+        )
+    }
+
+    pub fn idempotency_blocks(&self, numbers: Range<u32>) -> Vec<IdempotencyBlock> {
+        let state = self.state.lock();
+        let blocks = state.idempotency_records.blocks_from(numbers.start);
+        blocks.take_while(|(number, _)| *number < numbers.end).map(|(_, b)| b.clone()).collect()
+    }
+
+    pub fn rebase(&self, base: Base, saved_bytes: u64, now: Instant) {
+        self.engine.rebase(base.image.record.txid, base.image.clone());
+        let mut state = self.state.lock();
+        let State { base: old, dropped, .. } = &mut *state;
+        dropped.retain(|layer| layer.strong_count() > 0);
+        let is_dropped = |layer: &&Arc<Layer>| !base.image.record.names(layer.reference.id);
+        dropped.extend(old.image.layers.iter().filter(is_dropped).map(Arc::downgrade));
+        *old = base;
+        state.standing.uncheckpointed_bytes -= saved_bytes;
+        state.standing.last_swap = now;
+    }
+
+    /// Whether the swaps of this epoch have ruled out every reference to a layer, and nothing reads it.
+    pub fn is_done_with(&self, id: LayerId) -> bool {
+        let state = self.state.lock();
+        let record = &state.base.image.record;
+        (id.epoch, id.number) <= (record.epoch, record.revision)
+            && !record.names(id)
+            && state.dropped.iter().filter_map(Weak::upgrade).all(|layer| layer.reference.id != id)
+    }
+
+    /// Whether a checkpoint made now might write or drop a layer.
+    pub fn may_change_layers(&self) -> bool {
+        let state = self.state.lock();
+        let record = &state.base.image.record;
+        let bytes = record.inline_bytes() + state.idempotency_records.memory_bytes();
+        !record.layers.is_empty()
+            || bytes + state.standing.uncheckpointed_bytes as usize > MAX_INLINE_BYTES
+    }
+
+    /// Runs a request, or finds its idempotency record, and hands whatever it committed to the log.
+    pub async fn execute(
+        &self,
+        term: &Arc<Term>,
+        sql: &Sql,
+        request: &roost_engine::Request,
+        deadline: Instant,
+    ) -> Result<Ungated, Failure> {
+        // A client that sets no key may still send a COMMIT twice. Without its idempotency record, the second
+        // would be told that the transaction was lost, and the client would run it again.
+        let step = request.transaction_step().filter(|_| !sql.key_is_clients);
+        let key = step.map_or(sql.key, RequestKey);
+        let held = term.tasks.within(REPEAT_WAIT, self.hold_key(key, term.tasks.now())).await;
+        let _running = held.ok_or_else(|| Failure::unknown("An earlier copy is still running"))?;
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&sql.body, sql.endpoint as u64);
+        match self.idempotency_record(key)? {
+            Some(idempotency_record) if idempotency_record.request != hash => {
+                return Err(reused(step.is_some()));
+            }
+            Some(idempotency_record) if idempotency_record.reply.is_empty() => {
+                return Err(Failure::reply_deleted());
+            }
+            Some(IdempotencyRecord { reply, .. }) => {
+                return Ok(Ungated { reply, needs: Some(self.engine.txid()), committed: false });
+            }
+            None => {}
+        }
+
+        let executed = self.engine.execute(request, u128::from_le_bytes(key.0)).await?;
+        let Some(write) = executed.write else {
+            let needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
+            return Ok(Ungated { reply: executed.reply, needs, committed: false });
+        };
+        let idempotency_record =
+            IdempotencyRecord { key, request: hash, reply: executed.reply.clone() };
+        let mut state = self.state.lock();
+        let now = term.tasks.now();
+        if now >= deadline {
+            return Err(Failure::retry("The request ran out of time"));
+        }
+        state.check_room(&term.node.config)?;
+        let age = self.age(now);
+        let published = write.publish(|txid, changes| {
+            let changes = changes.as_bytes().clone();
+            state.standing.uncheckpointed_bytes +=
+                (changes.len() + idempotency_record.reply.len()) as u64;
+            state.idempotency_records.insert(idempotency_record.clone(), age);
+            let commit = Commit { age, idempotency_record, changes };
+            let record = LogRecord::new(self.name.clone(), self.epoch, txid, &commit);
+            term.append(record, self.gate.clone());
+        });
+        let txid = published.map_err(|_| ExecuteError::Closed)?;
+        Ok(Ungated { reply: executed.reply, needs: Some(txid), committed: true })
+    }
+
+    pub fn idempotency_record(
+        &self,
+        key: RequestKey,
+    ) -> Result<Option<IdempotencyRecord>, Failure> {
+        let found = self.state.lock().idempotency_records.find(key);
+        found.map_err(|damage| {
+            Failure::Damaged(format!("An idempotency record is damaged: {damage}"))
+        })
+    }
+
+    async fn hold_key(&self, key: RequestKey, now: Instant) -> HeldKey<'_> {
+        until(&self.key_freed, || {
+            let mut state = self.state.lock();
+            state.standing.last_used = now;
+            (!state.keys_running.contains(&key)).then(|| state.keys_running.push(key))
+        })
+        .await;
+        HeldKey { database: self, key }
+    }
+}
+
+fn reused(baton: bool) -> Failure {
+    let message = "An earlier request ended this transaction, and may have committed it. Look, on a new stream.";
+    if baton { Failure::bad_request("BATON_REUSED", message) } else { Failure::key_reused() }
+}
+
+struct HeldKey<'a> {
+    database: &'a OpenDatabase,
+    key: RequestKey,
+}
+
+impl Drop for HeldKey<'_> {
+    fn drop(&mut self) {
+        self.database.state.lock().keys_running.retain(|&key| key != self.key);
+        self.database.key_freed.notify_waiters();
+    }
+}
+
+/// The sole right to checkpoint or release a database.
+pub(super) struct MaintenanceLock(Arc<OpenDatabase>);
+
+impl MaintenanceLock {
+    pub fn begin(database: Arc<OpenDatabase>) -> Option<Self> {
+        let mut state = database.state.lock();
+        let is_free =
+            !state.is_replaced && !std::mem::replace(&mut state.standing.is_in_maintenance, true);
+        drop(state);
+        is_free.then(|| Self(database))
+    }
+
+    /// `None` if the database is replaced first. The caller must keep it from being released.
+    pub async fn wait_for(database: &Arc<OpenDatabase>) -> Option<Self> {
+        until(&database.maintenance_ended, || match Self::begin(database.clone()) {
+            None => database.state.lock().is_replaced.then_some(None),
+            begun => Some(begun),
+        })
+        .await
+    }
+}
+
+impl Deref for MaintenanceLock {
+    type Target = Arc<OpenDatabase>;
+
+    fn deref(&self) -> &Arc<OpenDatabase> {
+        &self.0
+    }
+}
+
+impl Drop for MaintenanceLock {
+    fn drop(&mut self) {
+        self.0.state.lock().standing.is_in_maintenance = false;
+        self.0.maintenance_ended.notify_waiters();
+    }
+}
+
+impl From<ExecuteError> for Failure {
+    fn from(error: ExecuteError) -> Self {
+        match error {
+            ExecuteError::BadRequest(bad) => bad.into(),
+            ExecuteError::Busy => {
+                Self::overloaded("Too many requests are waiting for this database")
+            }
+            ExecuteError::Closed => Self::retry("The database is moving"),
+            ExecuteError::Source(SourceError::Unavailable(why)) => Self::retry(why),
+            ExecuteError::Source(SourceError::Damaged(why)) => Self::Damaged(why),
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Replacing all of a database's contents, which is what a deletion, an import and a fork end with.
+//!
+//! It is one swap: a release that writes other pages in place of the database's own, as one more
+//! transaction. So it is atomic, it ends the epoch and with it every open transaction, and no
+//! commit from before it is ever replayed on top. Idempotency records are carried over, its own among them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_breaks::broken;
+use roost_format::{DatabaseRecord, IdempotencyBlock, IdempotencyRecord, Stored};
+
+use super::checkpoint::swap;
+use super::gc::GcIntent;
+use super::marker;
+use super::open::MaintenanceLock;
+use super::spill::Spill;
+use crate::fleet::admin::{AdminKind, Answer, Contents, Replacement};
+use crate::request::Failure;
+use crate::store::{Purpose, Written};
+use crate::term::Term;
+use crate::world::Instant;
+
+/// The replies in a replacement's idempotency record. They tell nothing of the data, so no deletion erases them.
+const DONE: &[u8] = b"+";
+const WAS_MISSING: &[u8] = b"-";
+/// Unpacking and packing this many blocks of idempotency records takes about a millisecond.
+const BLOCKS_PER_TURN: usize = 32;
+
+/// What a request is told that finds an idempotency record under its key.
+pub(super) fn recall(replacement: &Replacement, idempotency_record: &IdempotencyRecord) -> Answer {
+    match &idempotency_record.reply[..] {
+        _ if idempotency_record.request != replacement.request => Answer::KeyReused,
+        WAS_MISSING => Answer::Missing,
+        _ => Answer::Done,
+    }
+}
+
+pub(super) async fn replace(
+    term: &Arc<Term>,
+    database: MaintenanceLock,
+    replacement: &Replacement,
+    contents: &Contents,
+    deadline: Instant,
+) -> Result<Answer, Failure> {
+    let has_layers = !database.image().layers.is_empty();
+    let gc_intent =
+        if has_layers { Some(GcIntent::begin(term, &database.name).await) } else { None };
+    if term.tasks.now() >= deadline {
+        return Err(Failure::retry("The request ran out of time"));
+    }
+    let Some(existed) =
+        database.close_unless(|exists| exists && replacement.kind == AdminKind::Fork)
+    else {
+        return Ok(Answer::Exists);
+    };
+    // Deleting nothing binds its key too, or a late copy could delete what is made afterwards.
+    let reply = if existed || replacement.kind != AdminKind::Delete { DONE } else { WAS_MISSING };
+    let idempotency_record = IdempotencyRecord {
+        key: replacement.key,
+        request: replacement.request,
+        reply: Bytes::from(reply),
+    };
+    let mut is_certain = false;
+    let release = async {
+        let (cut, end_block, _, base) = database.cut();
+        if !broken!(NoGateOnReplacements) {
+            database.gate.pass(cut.txid).await;
+        }
+        let mut idempotency_records = database.idempotency_blocks(0..end_block);
+        if replacement.kind == AdminKind::Delete {
+            erase_replies(term, &mut idempotency_records).await;
+            idempotency_records.retain(|_| !broken!(KeysDroppedAtADeletion));
+        }
+        let (old, age) = (&base.image.record, database.age(term.tasks.now()));
+        idempotency_records
+            .push(IdempotencyBlock::pack(std::slice::from_ref(&idempotency_record), age));
+        let mut record = DatabaseRecord {
+            owner: None,
+            revision: old.revision + 1,
+            txid: cut.txid.next(),
+            replaced: cut.txid.next(),
+            age,
+            is_void_if_empty: true,
+            page_count: contents.page_count,
+            layers: contents.layers.clone(),
+            pages: contents.pages.clone(),
+            idempotency_records,
+            ..old.clone()
+        };
+        marker::make_sure(&term.node, &mut record).await;
+        let spill = Spill::write(term, Purpose::Claim, &mut record).await;
+        if let Written::Lost(found) = swap(term, Purpose::Claim, &record, base.version).await {
+            let found = found.and_then(|object| DatabaseRecord::decode(&object.bytes).ok());
+            if found.is_none_or(|found| found.epoch <= record.epoch) {
+                term.resign_in_background("a database's record was changed by another");
+                return false;
+            }
+            gc_intent.iter().for_each(|gc_intent| gc_intent.search_at(term.tasks.now()));
+        } else {
+            is_certain = true;
+            spill.map(Spill::named);
+            if let Some(gc_intent) = &gc_intent {
+                base.image.layers.iter().for_each(|layer| layer.retire(gc_intent));
+            }
+            if !contents.layers.is_empty() && contents.was_written_once {
+                database.pins().account_for_layers();
+            }
+        }
+        term.serials.lock().retire(old.serial);
+        database.gate.mark_checkpointed(cut.txid);
+        true
+    };
+    term.databases.evict(&database, release).await;
+    // Otherwise the next owner's idempotency records will tell.
+    is_certain
+        .then(|| recall(replacement, &idempotency_record))
+        .ok_or_else(|| Failure::unknown("The database moved"))
+}
+
+/// The keys stay, so that a repeat of a request from before the deletion applies nothing.
+async fn erase_replies(term: &Term, blocks: &mut [IdempotencyBlock]) {
+    for turn in blocks.chunks_mut(BLOCKS_PER_TURN) {
+        turn.iter_mut()
+            .for_each(|block| block.erase_replies(|reply| [DONE, WAS_MISSING].contains(&reply)));
+        term.tasks.yield_now().await;
+    }
+}

@@ -1,0 +1,38 @@
+//! Publishing what part of its databases this node would rather not be home to. They then move as
+//! any others do.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use roost_protocol::shedding::{Outlook, Shedding};
+
+use crate::fleet::membership::announce;
+use crate::term::Term;
+
+const TICK: Duration = Duration::from_millis(500);
+
+pub(super) async fn shed_when_overloaded(term: &Term) {
+    let mut shedding = Shedding::default();
+    loop {
+        term.tasks.sleep(TICK).await;
+        let is_overloaded = term.node.lines.is_overloaded();
+        if let Some(shed) = shedding.handle_tick(term.tasks.now(), is_overloaded, || outlook(term))
+        {
+            tracing::warn!(shed, "changing how many 256ths of its databases this node passes on");
+            term.lease.publish(|record| record.shed = shed).await;
+            announce(&term.node, term.id);
+        }
+    }
+}
+
+fn outlook(term: &Term) -> Outlook {
+    let (view, open_databases) = (term.node.roster.view(), term.databases.open_databases());
+    let homes = open_databases.iter().filter_map(|database| view.home(&database.name));
+    let peers = || view.peers.iter().filter(|peer| peer.member.term != term.id);
+    Outlook {
+        databases: open_databases.len(),
+        leaving: homes.filter(|home| home.member.term != term.id && home.is_reachable()).count(),
+        peers: peers().count(),
+        peers_overloaded: peers().filter(|peer| peer.overloaded.load(Ordering::Relaxed)).count(),
+    }
+}

@@ -1,0 +1,83 @@
+//! Keeping down the size of a record that ends an epoch.
+//!
+//! A claim's record takes in every commit that it replays, and a replacement's every idempotency record that is
+//! still live. Usually that is little, and costs no write but the swap. If it is too much for one
+//! object, the excess goes to a layer first, as it would at a checkpoint.
+//!
+//! **Why no search for [orphans](super::orphans) deletes that layer before it is named.** The layer
+//! bears the epoch that the swap ends, and a random number far above that epoch's revisions, as an
+//! import's layers do. The epoch's own owner spares such numbers. Anyone else deletes the layer only
+//! after a swap of its own has taken the record to a later epoch, in a record that does not name it.
+//! Our swap is conditional on a version from before that, and so can no longer land. The random
+//! number also keeps racing claimants apart.
+//!
+//! **Why it is not left behind.** The writer's term publishes a GC intent before the first
+//! part is sent. Unless the swap is known to have won, the term searches once every write has landed
+//! or never will, and if it dies first its sweep does. The writer may not simply delete the layer on
+//! losing: a copy of its swap may have landed, and been built upon.
+
+use roost_format::{DatabaseRecord, IdempotencyBlock, LayerId, NewLayer};
+
+use super::gc::GcIntent;
+use crate::config::Config;
+use crate::store::{LATE_WRITES, Purpose};
+use crate::tasks::Tasks;
+use crate::term::Term;
+
+/// A layer that is in the bucket, and that a swap is about to name.
+pub(super) struct Spill {
+    layer: NewLayer,
+    idempotency_records: Vec<IdempotencyBlock>,
+    unnamed: Unnamed,
+}
+
+/// Has the database searched for orphans if it is dropped while it holds the GC intent.
+struct Unnamed {
+    gc_intent: Option<GcIntent>,
+    tasks: Tasks,
+}
+
+impl Drop for Unnamed {
+    fn drop(&mut self) {
+        self.gc_intent
+            .iter()
+            .for_each(|gc_intent| gc_intent.search_at(self.tasks.now() + LATE_WRITES));
+    }
+}
+
+impl Spill {
+    /// The margin is for the encoding, which `inline_bytes` does not count.
+    pub fn is_needed(record: &DatabaseRecord, config: &Config) -> bool {
+        record.inline_bytes() > config.part_bytes as usize / 2
+    }
+
+    /// Moves the idempotency records and the colder pages of an oversized record to a new layer, on top of
+    /// its others. The record must still bear the epoch that is ending.
+    pub async fn write(term: &Term, why: Purpose, record: &mut DatabaseRecord) -> Option<Self> {
+        let Term { node, tasks, .. } = term;
+        if !Self::is_needed(record, &node.config) {
+            return None;
+        }
+        let (pages, idempotency_records) =
+            (record.spill()?, std::mem::take(&mut record.idempotency_records));
+        let gc_intent = GcIntent::begin(term, &record.name).await;
+        let unnamed = Unnamed { gc_intent: Some(gc_intent.clone()), tasks: tasks.clone() };
+        let mut layer =
+            NewLayer::new(LayerId::drawn(record.epoch, 0), pages, idempotency_records.clone())
+                .in_parts_of(node.config.part_bytes);
+        loop {
+            layer.reference.id = LayerId::drawn(record.epoch, tasks.random());
+            if gc_intent.write_layer(term, why, &layer).await {
+                break;
+            }
+        }
+        record.layers.insert(0, layer.reference);
+        Some(Self { layer, idempotency_records, unnamed })
+    }
+
+    /// The swap has won. Returns the layer, and the idempotency records in it.
+    pub fn named(mut self) -> (NewLayer, Vec<IdempotencyBlock>) {
+        self.unnamed.gc_intent = None;
+        (self.layer, self.idempotency_records)
+    }
+}

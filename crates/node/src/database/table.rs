@@ -1,0 +1,316 @@
+//! Which databases this term holds, and which it is waking or putting to sleep.
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use parking_lot::Mutex;
+use roost_breaks::broken;
+use roost_format::{DatabaseName, TermId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::claim;
+use super::open::OpenDatabase;
+use crate::fleet::messages::Addressee;
+use crate::request::{Damaged, Failure};
+use crate::term::Term;
+use crate::world::Runtime;
+
+const MAX_SEATS: usize = 100_000;
+const MAX_HINTS: usize = 100_000;
+const FILLING_UP: Duration = Duration::from_secs(600);
+const JOINED_TOGETHER_MS: u64 = 10_000;
+/// A wake that failed is not tried again for this long, however many ask.
+const FAILURE_KEPT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Table(Mutex<Seats>);
+
+#[derive(Default)]
+struct Seats {
+    seats: FxHashMap<DatabaseName, Seat>,
+    /// Databases at home here that were last seen with another term.
+    elsewhere: FxHashMap<DatabaseName, TermId>,
+    /// The wakes for which only readers wait. A writer that joins one makes it its own, since it
+    /// might never get to begin the next before they did.
+    not_to_create: FxHashSet<DatabaseName>,
+    /// Checkpoints have fallen so far behind that no more work can be taken.
+    backlogged: bool,
+}
+
+/// At most one thing at a time happens to a database's record, and the seat says which.
+enum Seat {
+    Held(Arc<Held>),
+    /// Being claimed or released.
+    Changing(Change),
+}
+
+type Change = Shared<oneshot::Receiver<Result<(), Absent>>>;
+type Done = oneshot::Sender<Result<(), Absent>>;
+
+impl Seat {
+    fn begin_change(&mut self) -> Done {
+        let (done, change) = oneshot::channel();
+        *self = Self::Changing(change.shared());
+        done
+    }
+}
+
+/// The table keeps one reference, so any other is a request that is running.
+struct Held(Arc<OpenDatabase>);
+
+/// Keeps its database from being released.
+pub(super) struct InUse(Arc<Held>);
+
+impl Deref for InUse {
+    type Target = Arc<OpenDatabase>;
+
+    fn deref(&self) -> &Arc<OpenDatabase> {
+        &self.0.0
+    }
+}
+
+/// What to do about a name that has no record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum IfUnused {
+    Create,
+    /// The same, and it probably has none.
+    Expect,
+    Refuse,
+}
+
+/// Why a database cannot be served here.
+#[derive(Clone, Debug)]
+pub(super) enum Absent {
+    OwnedBy(TermId),
+    PerhapsAt(TermId),
+    /// It is free, but this node was not asked as its home.
+    Unclaimed,
+    /// It has no record, and was not to be given one.
+    Unused,
+    /// Another node has just become its home.
+    HomeMoved,
+    Failed(Failure),
+}
+
+impl From<Failure> for Absent {
+    fn from(failure: Failure) -> Self {
+        Self::Failed(failure)
+    }
+}
+
+impl From<Damaged> for Absent {
+    fn from(damaged: Damaged) -> Self {
+        Self::Failed(damaged.into())
+    }
+}
+
+impl Table {
+    /// The database, woken if need be.
+    pub(super) async fn enter(
+        &self,
+        term: &Arc<Term>,
+        name: &DatabaseName,
+        addressee: Addressee,
+        if_unused: IfUnused,
+    ) -> Result<InUse, Absent> {
+        // Whether the change that is waited for began after this call did.
+        let mut is_news = false;
+        loop {
+            let change = {
+                let mut table = self.0.lock();
+                let (change, is_ours) = match table.seats.get(name) {
+                    Some(Seat::Held(held)) => return Ok(InUse(held.clone())),
+                    Some(Seat::Changing(change)) => (change.clone(), false),
+                    None => (table.begin_wake(term, name, addressee, if_unused)?, true),
+                };
+                match if_unused {
+                    IfUnused::Create | IfUnused::Expect => _ = table.not_to_create.remove(name),
+                    IfUnused::Refuse if is_ours => _ = table.not_to_create.insert(name.clone()),
+                    IfUnused::Refuse => {}
+                }
+                is_news |= is_ours;
+                change
+            };
+            match change.await {
+                Ok(Ok(())) => {}
+                // Someone who might not claim began that wake. We may.
+                Ok(Err(Absent::Unclaimed)) if addressee != Addressee::Owner => {}
+                // We may create it, or someone may have done so since that wake looked.
+                Ok(Err(Absent::Unused)) if if_unused != IfUnused::Refuse || !is_news => {}
+                Ok(Err(absent)) => return Err(absent),
+                Err(oneshot::Canceled) => {
+                    return Err(Failure::retry("The node lost its lease").into());
+                }
+            }
+            is_news = true;
+        }
+    }
+
+    /// For a wake that has found no record.
+    pub(super) fn may_create(&self, name: &DatabaseName) -> bool {
+        !self.0.lock().not_to_create.contains(name)
+    }
+
+    /// Whether the database is held, or on its way in or out.
+    pub(super) fn has_seat(&self, name: &DatabaseName) -> bool {
+        self.0.lock().seats.contains_key(name)
+    }
+
+    pub(super) fn open_database(&self, name: &DatabaseName) -> Option<Arc<OpenDatabase>> {
+        match self.0.lock().seats.get(name)? {
+            Seat::Held(held) => Some(held.0.clone()),
+            Seat::Changing(_) => None,
+        }
+    }
+
+    pub(super) fn open_databases(&self) -> Vec<Arc<OpenDatabase>> {
+        let held = |seat: &Seat| match seat {
+            Seat::Held(held) => Some(held.0.clone()),
+            Seat::Changing(_) => None,
+        };
+        self.0.lock().seats.values().filter_map(held).collect()
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        self.0.lock().backlogged
+    }
+
+    pub(super) fn set_backlogged(&self, backlogged: bool) {
+        self.0.lock().backlogged = backlogged;
+    }
+
+    /// Closes a database that is not in use and runs `release`. Requests that come meanwhile wait,
+    /// and then claim it anew. Does nothing if the database is in use.
+    pub(super) async fn vacate(
+        &self,
+        database: &Arc<OpenDatabase>,
+        release: impl Future<Output = bool>,
+    ) {
+        let done = {
+            let mut table = self.0.lock();
+            let Some(seat) = table.seats.get_mut(&database.name) else { return };
+            let unused = matches!(seat, Seat::Held(held)
+                if Arc::ptr_eq(&held.0, database) && Arc::strong_count(held) == 1);
+            if !unused || database.engine.has_open_transactions() {
+                return;
+            }
+            if broken!(ResumeAfterASlowRelease) {
+                oneshot::channel().0
+            } else {
+                seat.begin_change()
+            }
+        };
+        if !broken!(ResumeAfterASlowRelease) {
+            database.engine.close();
+        }
+        self.empty_seat(database, release, done).await;
+    }
+
+    /// The same for a database that has been closed, although it may be in use.
+    pub(super) async fn evict(&self, database: &OpenDatabase, release: impl Future<Output = bool>) {
+        let done = self.0.lock().seats.get_mut(&database.name).map(Seat::begin_change);
+        self.empty_seat(database, release, done.expect("a database in maintenance has a seat"))
+            .await;
+    }
+
+    async fn empty_seat(
+        &self,
+        database: &OpenDatabase,
+        release: impl Future<Output = bool>,
+        done: Done,
+    ) {
+        if !release.await {
+            // The term is ending. Until it has, nothing may claim over commits that only its log holds.
+            return std::future::pending().await;
+        }
+        self.0.lock().seats.remove(&database.name);
+        let _ = done.send(Ok(()));
+    }
+
+    fn finish_wake(
+        &self,
+        name: DatabaseName,
+        woken: Result<OpenDatabase, Absent>,
+    ) -> Result<(), Absent> {
+        let mut table = self.0.lock();
+        table.seats.remove(&name);
+        table.not_to_create.remove(&name);
+        if let Err(Absent::OwnedBy(owner)) = woken {
+            if table.elsewhere.len() >= MAX_HINTS {
+                table.elsewhere.clear();
+            }
+            table.elsewhere.insert(name.clone(), owner);
+        }
+        table.seats.insert(name, Seat::Held(Arc::new(Held(Arc::new(woken?)))));
+        Ok(())
+    }
+}
+
+/// A node that has just joined is at once the home of thousands of databases that others still hold.
+/// Reading all their records would take it many seconds, and their last home is a good guess.
+fn former_home(term: &Term, name: &DatabaseName) -> Option<TermId> {
+    if term.tasks.now() - term.began > FILLING_UP {
+        return None;
+    }
+    let (view, us) = (term.node.roster.view(), term.node.roster.peer(term.id)?);
+    let former = &view.peers[view.successor(name, term.id)?].member;
+    let was_here_first =
+        former.started_ms.saturating_add(JOINED_TOGETHER_MS) < us.member.started_ms;
+    was_here_first.then_some(former.term)
+}
+
+impl Seats {
+    fn begin_wake(
+        &mut self,
+        term: &Arc<Term>,
+        name: &DatabaseName,
+        addressee: Addressee,
+        if_unused: IfUnused,
+    ) -> Result<Change, Absent> {
+        if let (Some(&owner), Addressee::Home { not }) = (self.elsewhere.get(name), addressee)
+            && let Some(peer) = term.node.roster.peer(owner)
+        {
+            if not != Some(owner) {
+                return Err(Absent::OwnedBy(owner));
+            }
+            // The caller may know of a seal that we missed, and nobody else will make us look.
+            term.node.roster.suspect(&peer);
+        }
+        match addressee {
+            Addressee::Guessed => return Err(Absent::Unclaimed),
+            Addressee::Home { not: None } if let Some(former) = former_home(term, name) => {
+                return Err(Absent::PerhapsAt(former));
+            }
+            _ => {}
+        }
+        if self.seats.len() >= MAX_SEATS {
+            return Err(Failure::overloaded("The node holds as many databases as it can").into());
+        }
+        self.elsewhere.remove(name);
+        let (done, change) = oneshot::channel();
+        let change = change.shared();
+        self.seats.insert(name.clone(), Seat::Changing(change.clone()));
+
+        // A task of its own, because a claim must be seen through even if its client leaves.
+        let (owner, name, looks_new) = (term.clone(), name.clone(), if_unused == IfUnused::Expect);
+        term.tasks.spawn(Runtime::Requests, async move {
+            let began = owner.tasks.now();
+            let woken = claim::wake(&owner, &name, addressee != Addressee::Owner, looks_new).await;
+            if woken.is_ok() {
+                owner.node.metrics.wakes.observe((owner.tasks.now() - began).as_secs_f64());
+            }
+            if let Err(failed @ Absent::Failed(_)) = &woken {
+                let _ = done.send(Err(failed.clone()));
+                owner.tasks.sleep(FAILURE_KEPT).await;
+                let _ = owner.databases.finish_wake(name, woken);
+            } else {
+                let _ = done.send(owner.databases.finish_wake(name, woken));
+            }
+        });
+        Ok(change)
+    }
+}

@@ -1,0 +1,85 @@
+//! What a node asks of a database's owner about the database as a whole.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_format::{DatabaseRecord, Epoch, LayerRef, PackedPage, PageNo, RequestKey};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum AdminOp {
+    /// Answered with a record that holds all that was committed, and begins a pin to it.
+    Snapshot,
+    /// Answered with a pin, whose epoch may take new contents, unless the request is settled already.
+    Prepare(Replacement),
+    /// Comes before the first layer is written under the pin's epoch.
+    Announce(Pin),
+    /// Makes a pin last longer.
+    Stay(Pin),
+    Replace(Replacement, Arc<Contents>),
+}
+
+/// A client's request for a replacement.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Replacement {
+    pub key: RequestKey,
+    pub kind: AdminKind,
+    /// As in an idempotency record.
+    pub request: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum AdminKind {
+    Delete,
+    Import,
+    Fork,
+}
+
+impl Replacement {
+    /// `source` tells this request from another of its kind.
+    pub fn new(key: RequestKey, kind: AdminKind, source: &[u8]) -> Self {
+        // The seeds of SQL requests count up from zero.
+        let request = xxhash_rust::xxh3::xxh3_64_with_seed(source, !(kind as u64));
+        Self { key, kind, request }
+    }
+}
+
+/// The default is no database at all.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Contents {
+    /// The only epoch that may take them, which is that of their layers.
+    pub epoch: Option<Epoch>,
+    pub page_count: u32,
+    pub layers: Vec<LayerRef>,
+    pub pages: Vec<(PageNo, PackedPage)>,
+    /// No late copy of a write can bring one of the layers back after it has been deleted.
+    pub was_written_once: bool,
+}
+
+/// While it lasts, the owner neither releases the database by choice nor deletes the layers of this
+/// version of its record. That saves work; nothing would be wrong without it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pin {
+    pub epoch: Epoch,
+    pub revision: u64,
+}
+
+impl Pin {
+    pub const LASTS: Duration = Duration::from_secs(40);
+
+    pub fn to(record: &DatabaseRecord) -> Self {
+        Self { epoch: record.epoch, revision: record.revision }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Snapshot(DatabaseRecord),
+    Ready(Pin),
+    Done,
+    Missing,
+    Exists,
+    KeyReused,
+    /// No copy of the request has been applied, or ever can be.
+    EpochOver,
+}
