@@ -1,37 +1,47 @@
 //! A Roost node: the protocol and the engine, run against a bucket and peers that are all behind traits.
+//!
+//! The modules are layers. Each uses only those below it, and `tests/layers.rs` keeps it so.
+//!
+//! ```text
+//! server      wiring, the node's lifecycle, messages from peers, what operators see
+//! inspector   reading the bucket with no node
+//! frontend    a client's request on its way to the owner; transfers
+//! failover    detect, seal, sweep
+//! database    claim, execute, checkpoint, collect garbage
+//! wal         the log's writer, its lease, the output gate, compaction, recovery
+//! cluster     membership, peers, quarantine
+//! storage     the bucket client, caches, layers
+//! runtime     tasks, the scheduler, metrics
+//! request, config, world
+//! ```
+//!
+//! A commit travels `frontend -> database -> wal -> storage`, and its reply comes back through the
+//! output gate. Each layer has one struct that holds its state, and sees nothing of those above.
 
-mod admission;
-mod backlog;
-mod cache;
+mod cluster;
 mod config;
 mod database;
-mod files;
-mod fleet;
-mod health;
+mod failover;
+mod frontend;
 mod inspector;
-mod node;
-mod observe;
-mod quarantine;
 mod request;
-mod shares;
-mod steps;
-mod store;
-mod takeover;
-mod tasks;
-mod term;
+mod runtime;
+mod server;
+mod storage;
+mod wal;
 pub mod world;
 
+pub use cluster::quarantine::{CrashExit, ListedCrash};
 pub use config::Config;
-pub use files::Export;
+pub use frontend::files::Export;
 pub use inspector::{
     Holder, Inspector, LayerOutline, Listing, ListingQuery, Names, Outline, StoredState,
     TermVerdict, Verdict,
 };
-pub use node::Node;
-pub use observe::{
-    Fleet, FleetNode, Levels, Load, Point, Rates, State, Survey, SurveyedNode, Takeover,
-};
-pub use quarantine::{CrashExit, ListedCrash};
 pub use request::{Damaged, Description, Failure, Request};
 pub use roost_engine::{Caller, Subject, baton_holds_connection};
-pub use shares::Shares;
+pub use runtime::scheduler::Shares;
+pub use server::Node;
+pub use server::observe::{
+    Fleet, FleetNode, Levels, Load, Point, Rates, State, Survey, SurveyedNode, Takeover,
+};

@@ -6,26 +6,26 @@ use futures::channel::oneshot;
 use roost_breaks::broken;
 use roost_format::{DatabaseName, DatabaseRecord, Stored, keys};
 
+use super::Term;
 use super::checkpoint::{Then, checkpoint};
-use super::claim::read_record;
 use super::gc::GcIntent;
 use super::maintenance::MIN_SWAP_GAP;
 use super::open::{MaintenanceLock, OpenDatabase};
 use super::replace::{recall, replace};
 use super::serve::{admit, pass_gate};
 use super::table::{Absent, IfUnused};
-use crate::fleet::admin::{AdminKind, AdminOp, Answer, Pin, Replacement};
-use crate::fleet::messages::Call;
+use crate::cluster::admin::{AdminKind, AdminOp, Answer, Pin, Replacement};
+use crate::cluster::messages::Call;
 use crate::request::Failure;
-use crate::store::Purpose;
-use crate::term::Term;
+use crate::runtime::purpose::Purpose;
+use crate::storage::record::read_record;
 use crate::world::{Condition, Runtime};
 
 pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Result<Answer, Absent> {
     let _inside = term.admission.admit(&call.name, 0)?;
     admit(term, false, call.deadline).await?;
     // Beside the time that any of these takes, it costs nothing to trust no clock.
-    let read_lease = term.log.need_read_lease(true);
+    let read_lease = term.wal.log.need_read_lease(true);
     // A claim would count as the name's first use.
     if term.databases.open_database(&call.name).is_none() && is_unused(term, &call.name).await? {
         match what {
@@ -73,14 +73,14 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
 }
 
 async fn is_unused(term: &Term, name: &DatabaseName) -> Result<bool, Failure> {
-    Ok(read_record(&term.node.store, Purpose::Claim, name).await?.1 == Condition::Absent)
+    Ok(read_record(&term.service.store, Purpose::Claim, name).await?.1 == Condition::Absent)
 }
 
 /// Gives a name a record that stands for no database. If someone else is first, theirs will do.
 async fn reserve(term: &Term, name: &DatabaseName) {
     let void = DatabaseRecord { is_void_if_empty: true, ..DatabaseRecord::unused(name.clone()) };
     let key = keys::database(name);
-    term.node.store.write(Purpose::Claim, &key, void.encode(), Condition::Absent).await;
+    term.service.store.write(Purpose::Claim, &key, void.encode(), Condition::Absent).await;
 }
 
 /// The answer to a replacement that is not to be made.

@@ -5,25 +5,21 @@ use std::sync::Arc;
 
 use roost_breaks::broken;
 use roost_format::{
-    Age, Damage, DatabaseRecord, IdempotencyBlock, LayerId, NewLayer, PackedPage, Page, PageNo,
-    Stored, keys,
+    Age, Damage, DatabaseRecord, IdempotencyBlock, LayerId, NewLayer, PackedPage, PageNo, Stored,
+    keys,
 };
 use roost_protocol::merge;
-use rustc_hash::FxHashSet;
 
 use super::gc::GcIntent;
-use super::image::Image;
-use super::layer::{Layer, has_live_idempotency_records};
-use super::marker;
 use super::open::{Base, MaintenanceLock};
+use super::{Term, marker};
 use crate::request::Damaged;
-use crate::store::{Purpose, Written};
-use crate::tasks::Tasks;
-use crate::term::Term;
+use crate::runtime::purpose::Purpose;
+use crate::storage::image::Image;
+use crate::storage::layer::{Layer, has_live_idempotency_records};
+use crate::storage::record::{is_new_to, pack_pages};
+use crate::storage::store::Written;
 use crate::world::{Condition, Version};
-
-/// Compressing this many pages takes about a millisecond.
-const PAGES_PER_TURN: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Then {
@@ -34,7 +30,7 @@ pub(super) enum Then {
 
 /// Fails only if the bucket contradicts what this term knows, and then the term resigns.
 pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, then: Then) -> bool {
-    let node = &term.node;
+    let service = &term.service;
     // Requests queue behind a release, so it cannot be left to take its time.
     let why = if then == Then::Release { Purpose::Claim } else { Purpose::Upkeep };
     let (mut cut, end_block, uncheckpointed_bytes, mut base) = database.cut();
@@ -56,14 +52,14 @@ pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, the
         age: database.age(term.tasks.now()),
         is_void_if_empty: old.record.is_void_if_empty,
         page_count: cut.page_count,
-        serial: if then == Then::Keep { term.serials.lock().issue() } else { 0 },
+        serial: if then == Then::Keep { term.wal.serials.lock().issue() } else { 0 },
         wakes: old.record.wakes,
         layers: Vec::new(),
         pages: hottest_first(&old, pack_pages(&term.tasks, changed).await, cut.page_count),
         idempotency_records: database.idempotency_blocks(base.first_inline_block..end_block),
     };
     record.idempotency_records.retain(|_| !broken!(KeysDroppedAtACheckpoint));
-    marker::make_sure(node, &mut record).await;
+    marker::make_sure(service, &mut record).await;
 
     let mut layers = take_stock(&base, &record);
     let spilled = record.spill();
@@ -86,17 +82,18 @@ pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, the
             }
             Err(damaged) => {
                 // A successor may have merged it away, unless this term is still unsealed after the read.
-                term.log.until_leased(term.log.need_read_lease(true)).await;
-                node.report_damage(&damaged, "layers cannot be merged");
+                term.wal.log.until_leased(term.wal.log.need_read_lease(true)).await;
+                service.store.report_damage(&damaged, "layers cannot be merged");
             }
         }
         let id = LayerId { epoch: record.epoch, number: record.revision };
-        let new = NewLayer::new(id, pages, idempotency_records).in_parts_of(node.config.part_bytes);
+        let new =
+            NewLayer::new(id, pages, idempotency_records).in_parts_of(service.config.part_bytes);
         if !gc_intent.write_layer(term, why, &new).await {
-            term.resign_in_background("a layer's key was taken");
+            term.wal.give_up("a layer's key was taken");
             return false;
         }
-        let layer = Layer::written(node, &record.name, new, then == Then::Keep).await;
+        let layer = Layer::written(&service.storage, &record.name, new, then == Then::Keep).await;
         layers.insert(0, Stock { layer, first_block, live: Vec::new() });
     }
     record.layers = layers.iter().map(|stock| stock.layer.reference).collect();
@@ -113,25 +110,25 @@ pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, the
             let found = found.and_then(|object| DatabaseRecord::decode(&object.bytes).ok());
             if then == Then::Release && found.is_some_and(|found| found.epoch > record.epoch) {
                 // Our release landed and was claimed at once, or else we are sealed and pack no more.
-                term.serials.lock().retire(old.record.serial);
+                term.wal.serials.lock().retire(old.record.serial);
                 database.gate.mark_checkpointed(record.txid);
                 gc_intent.inspect(|gc_intent| gc_intent.search_at(term.tasks.now()));
                 return true;
             }
-            term.resign_in_background("a database's record was changed by another");
+            term.wal.give_up("a database's record was changed by another");
             return false;
         }
     }
-    term.serials.lock().retire(old.record.serial);
+    term.wal.serials.lock().retire(old.record.serial);
     database.gate.mark_checkpointed(record.txid);
     if let Some(gc_intent) = &gc_intent {
         let dropped = old.layers.iter().filter(|layer| !record.names(layer.reference.id));
-        dropped.for_each(|layer| layer.retire(gc_intent));
+        dropped.for_each(|layer| gc_intent.retire(layer));
     }
     if then == Then::Keep {
         base.first_blocks = layers.iter().map(|stock| stock.first_block).collect();
         let layers = layers.into_iter().map(|stock| stock.layer).collect();
-        base.image = Image::new(node, record, layers, old.first_reads());
+        base.image = Image::new(&service.storage, record, layers, old.first_reads());
         database.rebase(base, uncheckpointed_bytes, term.tasks.now());
     }
     true
@@ -152,7 +149,7 @@ pub(super) async fn swap(
     let mut when = Condition::Matches(from);
     loop {
         let damage;
-        (damage, when) = match term.node.store.write(why, &key, bytes.clone(), when).await {
+        (damage, when) = match term.service.store.write(why, &key, bytes.clone(), when).await {
             Written::Lost(None) => (Damage::Missing, Condition::Absent),
             Written::Lost(Some(found)) if is_older(&found.bytes) => {
                 (Damage::Older, Condition::Matches(found.version))
@@ -160,29 +157,11 @@ pub(super) async fn swap(
             written => return written,
         };
         // A successor would know better still, but there is none while this term is unsealed.
-        term.log.until_leased(term.log.need_read_lease(true)).await;
-        term.node.report_damage(&Damaged::at(&key)(damage), "its owner is writing it again");
+        term.wal.log.until_leased(term.wal.log.need_read_lease(true)).await;
+        term.service
+            .store
+            .report_damage(&Damaged::at(&key)(damage), "its owner is writing it again");
     }
-}
-
-pub(super) async fn pack_pages(
-    tasks: &Tasks,
-    pages: Vec<(PageNo, Page)>,
-) -> Vec<(PageNo, PackedPage)> {
-    let mut packed = Vec::with_capacity(pages.len());
-    for (number, page) in pages {
-        packed.push((number, PackedPage::pack(&page)));
-        if packed.len() % PAGES_PER_TURN == 0 {
-            tasks.yield_now().await;
-        }
-    }
-    packed
-}
-
-/// Given versions of pages, newest first, tells which are the current ones of a database of this size.
-pub(super) fn is_new_to(page_count: u32) -> impl FnMut(PageNo) -> bool {
-    let mut seen = FxHashSet::default();
-    move |number| number.0 <= page_count && seen.insert(number)
 }
 
 /// What this wake read first, then what changed most recently, then what the record had before.

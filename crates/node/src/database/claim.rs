@@ -4,39 +4,34 @@
 //! if they are too large for that, into a [layer](super::spill) beneath it.
 //! So a record never depends on more than one log, however many owners die in a row.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, try_join_all};
 use roost_breaks::broken;
 use roost_format::{
-    Changes, Damage, DatabaseName, DatabaseRecord, LogRecord, Stored, TermId, TermRecord,
-    TermState, keys,
+    Damage, DatabaseName, DatabaseRecord, Stored, TermId, TermRecord, TermState, keys,
 };
 use roost_protocol::budget::Priority;
 use roost_protocol::custody::{Custody, Logged};
-use roost_protocol::idempotency::IdempotencyIndex;
-use roost_protocol::misses::{self, Urgency};
+use roost_protocol::misses;
+use roost_protocol::misses::Urgency;
 
-use super::checkpoint::{is_new_to, pack_pages};
 use super::home::Home;
-use super::layer::Layer;
-use super::marker;
 use super::open::OpenDatabase;
 use super::spill::Spill;
 use super::table::Absent;
-use crate::node::Shared;
+use super::{Service, Term, marker};
 use crate::request::Damaged;
-use crate::steps::Steps;
-use crate::store::{Purpose, Store, Written};
-use crate::takeover::{Unreadable, mend};
-use crate::tasks::{Tasks, unless, until};
-use crate::term::Term;
+use crate::runtime::purpose::Purpose;
+use crate::runtime::steps::Steps;
+use crate::runtime::tasks::{unless, until};
+use crate::storage::layer::Layer;
+use crate::storage::record::{read_record, read_record_or_mark, replay};
+use crate::storage::store::{Store, Written};
+use crate::wal::recovery::Unreadable;
 use crate::world::{Condition, Version};
 
-/// Replaying this many commits takes about a millisecond.
-const COMMITS_PER_TURN: usize = 128;
 const SEAL_EXPECTED: Duration = Duration::from_secs(1);
 const NEXT_TERM_EXPECTED: Duration = Duration::from_secs(5);
 
@@ -47,22 +42,22 @@ pub(super) async fn wake(
     may_claim: bool,
     looks_new: bool,
 ) -> Result<OpenDatabase, Absent> {
-    let node = &term.node;
+    let service = &term.service;
     let home = may_claim.then(|| Home::of(term, name));
     let home = home.as_ref();
-    let home_moves = || until(&node.roster.changed, || home?.has_moved().then_some(()));
+    let home_moves = || until(&service.cluster.roster.changed, || home?.has_moved().then_some(()));
     let is_misled =
-        || until(&node.roster.changed, || home?.has_moved_from_newcomer().then_some(()));
+        || until(&service.cluster.roster.changed, || home?.has_moved_from_newcomer().then_some(()));
     loop {
-        let mut steps = Steps::begin(node);
+        let mut steps = Steps::begin(&service.tasks);
         let is_marked = marker::look_for_mark(term, name, looks_new);
-        let read = read_record_or_mark(&node.store, Purpose::Claim, name, is_marked);
+        let read = read_record_or_mark(&service.store, Purpose::Claim, name, is_marked);
         let read = unless(home_moves(), read).await;
         let (mut record, when) = read.ok_or(Absent::HomeMoved)??;
         steps.end("record");
         let previous = record.owner;
         if let Some(owner) = previous.filter(|&owner| owner != term.id)
-            && is_in_office(node, owner).await
+            && is_in_office(service, owner).await
         {
             return Err(Absent::OwnedBy(owner));
         }
@@ -72,17 +67,18 @@ pub(super) async fn wake(
         if when == Condition::Absent && !term.databases.may_create(name) {
             return Err(Absent::Unused);
         }
-        let is_failover = (previous.and_then(|owner| node.roster.record(owner)))
+        let is_failover = (previous.and_then(|owner| service.cluster.roster.record(owner)))
             .is_some_and(|owner| owner.state.is_being_sealed());
         let age_at_checkpoint = record.age;
-        let open = |layer| Layer::open(node, name, layer, age_at_checkpoint);
+        let open = |layer| Layer::open(&service.storage, name, layer, age_at_checkpoint);
         let heads = try_join_all(record.layers.iter().copied().map(open));
         let claim = async {
             // A record that names this term without our holding it is from a claim that served nothing.
             let commits = match previous.filter(|&owner| owner != term.id) {
                 None => 0,
                 Some(dead) => {
-                    let inherited = inherit(node, Purpose::Recovery, dead, &mut record, &mut steps);
+                    let inherited =
+                        inherit(service, Purpose::Recovery, dead, &mut record, &mut steps);
                     match unless(is_misled(), inherited).await.ok_or(Absent::HomeMoved)? {
                         Ok(commits) => commits,
                         Err(Unreadable::Stale) => return Ok(None),
@@ -103,12 +99,15 @@ pub(super) async fn wake(
             (Err(absent), _) => return Err(absent),
             (Ok(Some((version, commits, spilled))), Ok(mut layers)) => {
                 if let Some((layer, idempotency_records)) = spilled {
-                    layers.insert(0, (Layer::spilled(node, name, layer), idempotency_records));
+                    layers.insert(
+                        0,
+                        (Layer::spilled(&service.storage, name, layer), idempotency_records),
+                    );
                 }
                 steps.end("layers");
                 tracing::debug!(%name, commits, bytes = record.inline_bytes(), ms = %steps, "claimed");
                 if is_failover {
-                    node.prefetcher.make_way(node.tasks.now());
+                    service.storage.prefetcher.make_way(service.tasks.now());
                 }
                 marker::mark_soon(term, &record);
                 let age = record.age;
@@ -120,7 +119,7 @@ pub(super) async fn wake(
             }
             // Unless the record is still ours, the next owner may have merged the layer away.
             (Ok(Some((version, ..))), Err(damaged)) => {
-                if read_record(&node.store, Purpose::Claim, name).await?.1
+                if read_record(&service.store, Purpose::Claim, name).await?.1
                     == Condition::Matches(version)
                 {
                     return Err(damaged.into());
@@ -132,32 +131,32 @@ pub(super) async fn wake(
 
 /// Whether callers should be sent to `owner`. One that does not answer is probably about to be
 /// sealed, and is given a moment, so that the record need not be read all over again.
-async fn is_in_office(node: &Shared, owner: TermId) -> bool {
-    let Some(peer) = node.peer(owner).await else { return false };
-    let is_gone = !peer.is_reachable() || peer.member.address == node.config.address;
+async fn is_in_office(service: &Service, owner: TermId) -> bool {
+    let Some(peer) = service.cluster.peer(owner).await else { return false };
+    let is_gone = !peer.is_reachable() || peer.member.address == service.config.address;
     if is_gone {
-        node.roster.suspect(&peer);
+        service.cluster.roster.suspect(&peer);
     }
-    !is_gone || node.tasks.within(SEAL_EXPECTED, peer.over.cancelled()).await.is_none()
+    !is_gone || service.tasks.within(SEAL_EXPECTED, peer.over.cancelled()).await.is_none()
 }
 
 /// Makes sure that a database needs nothing from the log of `dead`, in which `newest` is its last
 /// commit. Success is the evidence on which that log is deleted: either the record has moved past
 /// the commit, or a swap of ours has moved it.
 pub(crate) async fn settle(
-    node: &Shared,
+    service: &Service,
     name: &DatabaseName,
     dead: TermId,
     newest: Logged,
 ) -> Result<(), Damaged> {
     loop {
-        let (record, when) = read_record(&node.store, Purpose::Cleanup, name).await?;
+        let (record, when) = read_record(&service.store, Purpose::Cleanup, name).await?;
         let found = (when != Condition::Absent).then_some(&record);
         let custody =
             Custody::of(newest, dead, found).map_err(Damaged::at(&keys::database(name)))?;
         if custody == Custody::Record
             || broken!(SweepForgetsCommits)
-            || release(node, record, when).await?
+            || release(service, record, when).await?
         {
             return Ok(());
         }
@@ -167,78 +166,56 @@ pub(crate) async fn settle(
 /// A claim that releases at once, of a database that sleeps or whose owner is dead. False if the
 /// record has changed since it was read, or may have.
 pub(super) async fn release(
-    node: &Shared,
+    service: &Service,
     mut record: DatabaseRecord,
     when: Condition,
 ) -> Result<bool, Damaged> {
     if let Some(dead) = record.owner {
-        match inherit(node, Purpose::Cleanup, dead, &mut record, &mut Steps::begin(node)).await {
+        match inherit(
+            service,
+            Purpose::Cleanup,
+            dead,
+            &mut record,
+            &mut Steps::begin(&service.tasks),
+        )
+        .await
+        {
             Ok(_) => {}
             Err(Unreadable::Stale) => return Ok(false),
             Err(Unreadable::Damaged(damaged)) => return Err(damaged),
         }
     }
-    if !Spill::is_needed(&record, &node.config) {
-        return Ok(swap_to_released(node, record, when).await);
+    if !Spill::is_needed(&record, &service.config) {
+        return Ok(swap_to_released(service, record, when).await);
     }
     // Only a term can publish a GC intent for the database, and only while it lasts.
-    let Some(term) = node.term().filter(|term| !term.tasks.has_ended()) else {
-        node.tasks.sleep(NEXT_TERM_EXPECTED).await;
+    let Some(term) = service.term().filter(|term| !term.tasks.has_ended()) else {
+        service.tasks.sleep(NEXT_TERM_EXPECTED).await;
         return Ok(false);
     };
     let spill_and_swap = async {
         let spill = Spill::write(&term, Purpose::Upkeep, &mut record).await;
-        let has_won = swap_to_released(node, record, when).await;
+        let has_won = swap_to_released(service, record, when).await;
         spill.filter(|_| has_won).map(Spill::named);
         has_won
     };
     Ok(unless(term.tasks.ended(), Box::pin(spill_and_swap)).await == Some(true))
 }
 
-async fn swap_to_released(node: &Shared, mut record: DatabaseRecord, when: Condition) -> bool {
+async fn swap_to_released(service: &Service, mut record: DatabaseRecord, when: Condition) -> bool {
     record.owner = None;
-    marker::make_sure(node, &mut record).await;
-    node.store.writes.spend(Priority::Checkpoint, 0).await;
-    matches!(swap(node, Purpose::Upkeep, &mut record, when).await, Written::Won(_))
-}
-
-pub(crate) async fn read_record(
-    store: &Store,
-    why: Purpose,
-    name: &DatabaseName,
-) -> Result<(DatabaseRecord, Condition), Damaged> {
-    read_record_or_mark(store, why, name, marker::is_marked(store, why, name)).await
-}
-
-async fn read_record_or_mark(
-    store: &Store,
-    why: Purpose,
-    name: &DatabaseName,
-    is_marked: impl Future<Output = bool>,
-) -> Result<(DatabaseRecord, Condition), Damaged> {
-    let key = keys::database(name);
-    let mut found = store.read::<DatabaseRecord>(why, &key).await?;
-    if found.is_none() && is_marked.await {
-        // Someone may have created both since the first read. A record is older than its mark.
-        let again = store.read(why, &key).await?;
-        found = Some(again.ok_or_else(|| Damaged::at(&key)(Damage::Missing))?);
-    }
-    match found {
-        Some((record, _)) if record.name != *name => {
-            Err(Damaged { key, damage: Damage::Misplaced })
-        }
-        Some((record, version)) => Ok((record, Condition::Matches(version))),
-        None => Ok((DatabaseRecord::unused(name.clone()), Condition::Absent)),
-    }
+    marker::make_sure(service, &mut record).await;
+    service.store.writes.spend(Priority::Checkpoint, 0).await;
+    matches!(swap(service, Purpose::Upkeep, &mut record, when).await, Written::Won(_))
 }
 
 /// The claim itself. `None` if the record has changed since it was read.
 async fn take(term: &Term, record: &mut DatabaseRecord, when: Condition) -> Option<Version> {
     let own_earlier = (record.owner == Some(term.id)).then_some(record.serial);
-    (record.owner, record.serial) = (Some(term.id), term.serials.lock().issue());
+    (record.owner, record.serial) = (Some(term.id), term.wal.serials.lock().issue());
     record.wakes += 1;
-    let written = swap(&term.node, Purpose::Claim, record, when).await;
-    let mut serials = term.serials.lock();
+    let written = swap(&term.service, Purpose::Claim, record, when).await;
+    let mut serials = term.wal.serials.lock();
     match written {
         Written::Won(version) => {
             own_earlier.inspect(|&serial| serials.retire(serial));
@@ -256,7 +233,7 @@ async fn take(term: &Term, record: &mut DatabaseRecord, when: Condition) -> Opti
 
 /// The swap that begins a new epoch.
 async fn swap(
-    node: &Shared,
+    service: &Service,
     why: Purpose,
     record: &mut DatabaseRecord,
     when: Condition,
@@ -267,7 +244,7 @@ async fn swap(
         } else {
             (record.epoch.next(), 0)
         };
-    node.store.write(why, &keys::database(&record.name), record.encode(), when).await
+    service.store.write(why, &keys::database(&record.name), record.encode(), when).await
 }
 
 /// Brings `record` up to the end of the log of `dead`, and waits for that to be sealed. Returns how
@@ -275,44 +252,54 @@ async fn swap(
 ///
 /// All the work is done while the sealer waits out the last read lease, so only the swap is left after that.
 async fn inherit(
-    node: &Shared,
+    service: &Service,
     why: Purpose,
     dead: TermId,
     record: &mut DatabaseRecord,
     steps: &mut Steps<'_>,
 ) -> Result<usize, Unreadable> {
-    let Some(known) = node.roster.record(dead) else {
+    let Some(known) = service.cluster.roster.record(dead) else {
         let missing = || Unreadable::Damaged(Damaged::at(&keys::term(dead))(Damage::Missing));
-        return Err(node.read_term(dead).await.map_or_else(missing, |_| Unreadable::Stale));
+        return Err(service
+            .cluster
+            .read_term(dead)
+            .await
+            .map_or_else(missing, |_| Unreadable::Stale));
     };
     // It goes on beside the read that counts, which would otherwise begin its fetches anew.
     let read_ahead = async {
         if known.state == TermState::Sealing && why == Purpose::Recovery {
-            node.recovery_logs.read_ahead(node, &known, record).await;
+            service
+                .recovery_logs
+                .read_ahead(&service.cluster, &service.storage.caches, &known, record)
+                .await;
         }
         std::future::pending::<()>().await;
     };
     let read = async {
-        let mut fenced = reached(node, dead, TermState::Fenced).await?;
+        let mut fenced = reached(service, dead, TermState::Fenced).await?;
         if fenced.loss_of(&record.name).is_some() {
-            reached(node, dead, TermState::Sealed).await?;
-            mend(node, dead).await;
-            fenced = reached(node, dead, TermState::Sealed).await?;
+            reached(service, dead, TermState::Sealed).await?;
+            service.mend(dead).await;
+            fenced = reached(service, dead, TermState::Sealed).await?;
         }
         steps.end("fence");
         if fenced.superseded.includes(record) {
-            return Err(Box::pin(why_superseded(&node.store, why, record)).await);
+            return Err(Box::pin(why_superseded(&service.store, why, record)).await);
         }
-        node.recovery_logs.commits(node, why, &fenced, record).await
+        service
+            .recovery_logs
+            .commits(&service.cluster, &service.storage.caches, why, &fenced, record)
+            .await
     };
     let commits = unless(read_ahead, read).await.expect("reading ahead never ends")?;
     steps.end("packs");
-    let replayed = replay(&node.tasks, record, &commits).await;
+    let replayed = replay(&service.tasks, record, &commits).await;
     steps.end("replay");
     replayed.map_err(|damage| Unreadable::Damaged(Damaged { key: keys::packs(dead), damage }))?;
     let count = commits.len();
     drop(commits);
-    reached(node, dead, TermState::Sealed).await?;
+    reached(service, dead, TermState::Sealed).await?;
     steps.end("seal");
     Ok(count)
 }
@@ -329,48 +316,17 @@ async fn why_superseded(store: &Store, why: Purpose, record: &DatabaseRecord) ->
 
 /// The term's record, once it is in `state` or a later one.
 async fn reached(
-    node: &Shared,
+    service: &Service,
     term: TermId,
     state: TermState,
 ) -> Result<Arc<TermRecord>, Unreadable> {
-    let moved_on = || match node.roster.record(term) {
+    let moved_on = || match service.cluster.roster.record(term) {
         Some(record) if broken!(ClaimBeforeTheSealEnds) => {
             (record.state >= TermState::Sealing).then_some(Ok(record))
         }
         Some(record) => (record.state >= state).then_some(Ok(record)),
         None => Some(Err(Unreadable::Stale)),
     };
-    node.roster.await_seal(term);
-    until(&node.roster.changed, moved_on).await
-}
-
-/// The first change to a page after a checkpoint is logged whole, so this reads no layer.
-pub(crate) async fn replay(
-    tasks: &Tasks,
-    record: &mut DatabaseRecord,
-    log: &[LogRecord],
-) -> Result<(), Damage> {
-    let (mut pages, mut idempotency_records) = (BTreeMap::new(), IdempotencyIndex::default());
-    for (count, logged) in (1..).zip(log) {
-        let commit = logged.commit()?;
-        let applied = Changes::from_bytes(commit.changes).apply(&mut pages);
-        record.page_count = applied.map_err(|_| Damage::Malformed)?;
-        (record.txid, record.age) = (logged.txid, commit.age);
-        if !broken!(KeysDroppedAtAFailover) {
-            idempotency_records.insert(commit.idempotency_record, commit.age);
-        }
-        if count % COMMITS_PER_TURN == 0 {
-            tasks.yield_now().await;
-        }
-    }
-    idempotency_records.close_block();
-    record
-        .idempotency_records
-        .extend(idempotency_records.blocks_from(0).map(|(_, block)| block.clone()));
-    let mut inline = pack_pages(tasks, pages.into_iter().rev().collect()).await;
-    inline.append(&mut record.pages);
-    let mut is_new = is_new_to(record.page_count);
-    inline.retain(|(number, _)| is_new(*number));
-    record.pages = inline;
-    Ok(())
+    service.cluster.roster.await_seal(term);
+    until(&service.cluster.roster.changed, moved_on).await
 }

@@ -17,9 +17,10 @@ use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{DatabaseName, LayerRef, NewLayer, PartId, keys};
 
-use super::orphans;
-use crate::store::{LATE_WRITES, Purpose};
-use crate::term::Term;
+use super::{Term, orphans};
+use crate::runtime::purpose::Purpose;
+use crate::storage::layer::Layer;
+use crate::storage::store::LATE_WRITES;
 use crate::world::Instant;
 
 /// A few megabytes. Further layers that cannot be deleted stay in the bucket for good.
@@ -56,7 +57,7 @@ impl GcIntent {
         loop {
             if let Some(gc_intent) = Self::list(term, name) {
                 if !broken!(AGcIntentIsNotPublished) {
-                    term.lease.hasten(gc_intent.0.revision).await;
+                    term.wal.lease.hasten(gc_intent.0.revision).await;
                 }
                 return gc_intent;
             }
@@ -68,14 +69,14 @@ impl GcIntent {
     pub fn expect(term: &Term, name: &DatabaseName) -> bool {
         Self::list(term, name).is_some_and(|gc_intent| {
             gc_intent.0.left.lock().expected_until = Some(term.tasks.now() + EXPECTED_WITHIN);
-            term.lease.has_published(gc_intent.0.revision) || broken!(AGcIntentIsNotPublished)
+            term.wal.lease.has_published(gc_intent.0.revision) || broken!(AGcIntentIsNotPublished)
         })
     }
 
     fn list(term: &Term, name: &DatabaseName) -> Option<Self> {
         let mut gc_intents = term.garbage_collector.0.lock();
-        if !gc_intents.contains_key(name) && gc_intents.len() < term.node.config.max_gc_intents {
-            let revision = term.lease.amend(|record| record.gc_intents.push(name.clone()));
+        if !gc_intents.contains_key(name) && gc_intents.len() < term.service.config.max_gc_intents {
+            let revision = term.wal.lease.amend(|record| record.gc_intents.push(name.clone()));
             let listing = Listing { name: name.clone(), revision, left: Mutex::default() };
             gc_intents.insert(name.clone(), Self(Arc::new(listing)));
         }
@@ -84,7 +85,7 @@ impl GcIntent {
 
     /// False if something else has the layer's key.
     pub async fn write_layer(&self, term: &Term, why: Purpose, layer: &NewLayer) -> bool {
-        let written = term.node.store.write_layer(why, &self.0.name, layer).await;
+        let written = term.service.store.write_layer(why, &self.0.name, layer).await;
         if written.was_repeated {
             self.search_at(term.tasks.now() + LATE_WRITES);
         }
@@ -94,6 +95,12 @@ impl GcIntent {
     /// A swap of this term's has dropped the layer, and nothing reads it any more.
     pub fn delete(&self, layer: &LayerRef) {
         self.0.left.lock().deletions.extend(layer.parts());
+    }
+
+    /// A swap of this term's has dropped the layer. It is deleted once nothing reads it.
+    pub fn retire(&self, layer: &Layer) {
+        let intent = self.clone();
+        layer.retire(move |dropped| intent.delete(dropped));
     }
 
     /// For when it is not known which layers to delete. Of two times, the later stands.
@@ -142,7 +149,7 @@ async fn delete_and_search(term: &Term, unlisted: &Mutex<Vec<String>>) {
             }
         }
         keys.append(&mut unlisted.lock());
-        term.node.store.delete(Purpose::Cleanup, &keys).await;
+        term.service.store.delete(Purpose::Cleanup, &keys).await;
         drop(deleting);
         join_all(searches.into_iter().map(|gc_intent| search(term, gc_intent))).await;
     }
@@ -152,18 +159,18 @@ async fn shorten_list(term: &Term, unlisted: &Mutex<Vec<String>>) {
     loop {
         term.tasks.sleep_about(ROUND).await;
         let (now, mut gc_intents) = (term.tasks.now(), term.garbage_collector.0.lock());
-        let must_make_room = gc_intents.len() >= term.node.config.max_gc_intents / 2
-            && term.node.store.is_failing_to_delete();
+        let must_make_room = gc_intents.len() >= term.service.config.max_gc_intents / 2
+            && term.service.store.is_failing_to_delete();
         let may_leave = |_: &_, gc_intent: &mut GcIntent| {
             gc_intent.is_idle(now) && (must_make_room || !gc_intent.has_work_left())
         };
         let leaving: Vec<_> =
             gc_intents.extract_if(.., may_leave).map(|(_, gc_intent)| gc_intent).collect();
         if !leaving.is_empty() {
-            term.lease.amend(|record| record.gc_intents = gc_intents.keys().cloned().collect());
+            term.wal.lease.amend(|record| record.gc_intents = gc_intents.keys().cloned().collect());
         }
         for gc_intent in leaving.into_iter().filter(GcIntent::has_work_left) {
-            term.node.metrics.garbage_unlisted.inc();
+            term.service.metrics.garbage_unlisted.inc();
             let mut unlisted = unlisted.lock();
             unlisted.extend(gc_intent.take_deletions());
             unlisted.truncate(MAX_UNLISTED);
@@ -172,7 +179,7 @@ async fn shorten_list(term: &Term, unlisted: &Mutex<Vec<String>>) {
 }
 
 async fn search(term: &Term, gc_intent: GcIntent) {
-    if !orphans::remove(&term.node, &gc_intent.0.name).await {
+    if !orphans::remove(&term.service, &gc_intent.0.name).await {
         gc_intent.search_at(term.tasks.now() + EXPECTED_WITHIN);
     }
 }

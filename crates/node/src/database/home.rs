@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use roost_format::DatabaseName;
 
-use crate::term::Term;
+use super::Term;
 
 /// A caller may well not have heard of a node that joined this lately. After that, it may as well
 /// be we who have missed something, and sending it back could go on for ever.
@@ -25,7 +25,7 @@ pub(super) struct Home<'a> {
 
 impl<'a> Home<'a> {
     pub fn of(term: &'a Term, name: &'a DatabaseName) -> Self {
-        let view = term.node.roster.view();
+        let view = term.service.cluster.roster.view();
         Self {
             term,
             name,
@@ -41,7 +41,7 @@ impl<'a> Home<'a> {
     }
 
     pub fn has_moved(&self) -> bool {
-        let view = self.term.node.roster.view();
+        let view = self.term.service.cluster.roster.view();
         view.home(self.name).filter(|home| home.member.term != self.term.id).is_some_and(|home| {
             let started = Duration::from_millis(home.member.started_ms);
             self.was_here

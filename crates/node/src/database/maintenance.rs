@@ -7,12 +7,12 @@ use std::time::Duration;
 use roost_protocol::budget::Priority;
 use tokio::sync::Semaphore;
 
+use super::Term;
 use super::checkpoint::{Then, checkpoint};
 use super::gc::GcIntent;
 use super::open::{MaintenanceLock, OpenDatabase};
 use super::shed::shed_when_overloaded;
-use crate::fleet::roster::Peer;
-use crate::term::Term;
+use crate::cluster::roster::Peer;
 use crate::world::Runtime;
 
 const ROUND: Duration = Duration::from_millis(500);
@@ -39,13 +39,13 @@ pub(crate) async fn maintain(term: Arc<Term>) {
 
 async fn run_checkpoints(term: &Arc<Term>) {
     let running = Arc::new(Semaphore::new(CHECKPOINTS_AT_ONCE));
-    let writes = &term.node.store.writes;
+    let writes = &term.service.store.writes;
     loop {
         let next_round = term.tasks.now() + ROUND;
         let begin_checkpoints = async {
             for (database, then) in plan(term) {
                 let is_heavy =
-                    database.engine.page_count() > LIGHT_PAGES || term.node.store.is_slow();
+                    database.engine.page_count() > LIGHT_PAGES || term.service.store.is_slow();
                 let weight = if is_heavy { HEAVY_CHECKPOINT } else { 1 };
                 let permit =
                     running.clone().acquire_many_owned(weight).await.expect("never closed");
@@ -74,9 +74,10 @@ async fn run_checkpoints(term: &Arc<Term>) {
 
 /// What is due, with the kinds taking turns so that none starves.
 fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Then)> {
-    let (config, view, now) = (&term.node.config, term.node.roster.view(), term.tasks.now());
+    let (config, view, now) =
+        (&term.service.config, term.service.cluster.roster.view(), term.tasks.now());
     let open_databases = term.databases.open_databases();
-    term.node.metrics.databases.set(open_databases.len() as i64);
+    term.service.metrics.databases.set(open_databases.len() as i64);
     let target = config.uncheckpointed_target_bytes(open_databases.len());
     let (mut sleepers, mut movers, mut unsaved) = (Vec::new(), Vec::new(), Vec::new());
     let (mut all_uncheckpointed, mut unattended_bytes, mut idempotency_bytes) = (0, 0, 0);
@@ -115,7 +116,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Then)> {
             unsaved.push((standing.uncheckpointed_bytes, database));
         }
     }
-    term.node.metrics.uncheckpointed_bytes.set(all_uncheckpointed as i64);
+    term.service.metrics.uncheckpointed_bytes.set(all_uncheckpointed as i64);
     term.databases.set_backlogged(
         all_uncheckpointed > config.uncheckpointed_limit_bytes()
             || idempotency_bytes > config.idempotency_limit_bytes(),
@@ -146,11 +147,12 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Then)> {
 /// own budget. In a large fleet that is less than one a round, so the fraction is drawn.
 fn moves_per_home(term: &Term, nodes: usize) -> usize {
     // A move would put a database that is being served into a line of claims, twice.
-    if term.node.store.writes.is_throttled() || term.node.store.has_long_line() {
+    if term.service.store.writes.is_throttled() || term.service.store.has_long_line() {
         return 0;
     }
-    let most = if term.node.store.is_slow() { MOVES_PER_S_WHEN_SLOW } else { f64::INFINITY };
-    let by_all = (term.node.store.writes.share() * MOVES_OF_SHARE).min(most) * ROUND.as_secs_f64();
+    let most = if term.service.store.is_slow() { MOVES_PER_S_WHEN_SLOW } else { f64::INFINITY };
+    let by_all =
+        (term.service.store.writes.share() * MOVES_OF_SHARE).min(most) * ROUND.as_secs_f64();
     let fraction = (term.tasks.random() % 1024) as f64 / 1024.0;
     (by_all / (nodes.max(2) - 1) as f64 + fraction) as usize
 }

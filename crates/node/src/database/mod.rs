@@ -6,25 +6,100 @@ mod checkpoint;
 mod claim;
 mod gc;
 mod home;
-mod image;
-mod layer;
 mod maintenance;
 mod marker;
 mod open;
 pub(crate) mod orphans;
 mod pins;
-mod prefetch;
-mod reader;
 mod replace;
 mod serve;
 mod shed;
 mod spill;
 mod table;
+mod term;
 
-pub(crate) use claim::{read_record, replay, settle};
-pub(crate) use gc::{GarbageCollector, collect_layers};
-pub(crate) use maintenance::maintain;
-pub(crate) use marker::is_marked;
-pub(crate) use prefetch::{Prefetcher, prefetch};
-pub(crate) use serve::serve;
-pub(crate) use table::Table;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_engine::Engine;
+use roost_format::TermId;
+
+use crate::cluster::Cluster;
+use crate::cluster::messages::{Call, Outcome};
+use crate::config::Config;
+use crate::request::Failure;
+use crate::runtime::metrics::Metrics;
+use crate::runtime::scheduler::Lines;
+use crate::runtime::tasks::{Tasks, unless};
+use crate::storage::Storage;
+use crate::storage::store::Store;
+use crate::wal::mend;
+use crate::wal::recovery::RecoveryLogs;
+use crate::world::HangUp;
+pub(crate) use claim::settle;
+pub(crate) use term::Term;
+
+/// What owning databases takes, apart from a [`Term`], and the term that is held now.
+pub(crate) struct Service {
+    pub config: Arc<Config>,
+    pub tasks: Tasks,
+    pub metrics: Arc<Metrics>,
+    pub store: Arc<Store>,
+    pub storage: Arc<Storage>,
+    pub cluster: Arc<Cluster>,
+    pub engine: Engine,
+    pub lines: Arc<Lines>,
+    pub recovery_logs: RecoveryLogs,
+    term: Mutex<Option<Arc<Term>>>,
+}
+
+impl Service {
+    pub fn new(storage: Arc<Storage>, cluster: Arc<Cluster>, engine: Engine) -> Arc<Self> {
+        Arc::new(Self {
+            config: cluster.config.clone(),
+            tasks: storage.tasks.clone(),
+            metrics: storage.metrics.clone(),
+            store: storage.store.clone(),
+            lines: Arc::new(Lines::new(cluster.config.requests_per_round)),
+            recovery_logs: RecoveryLogs::default(),
+            term: Mutex::default(),
+            storage,
+            cluster,
+            engine,
+        })
+    }
+
+    pub fn term(&self) -> Option<Arc<Term>> {
+        self.term.lock().clone()
+    }
+
+    pub fn set_term(&self, term: Option<Arc<Term>>) {
+        *self.term.lock() = term;
+        self.metrics.databases.set(0);
+        self.metrics.uncheckpointed_bytes.set(0);
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.term().is_some_and(|term| term.wal.log.has_read_lease() && !term.admission.is_closed())
+    }
+
+    /// Runs a call that was meant for the term `to`. Our own clients hang up by dropping it.
+    pub async fn serve(&self, to: TermId, call: Call, hang_up: Option<HangUp>) -> Outcome {
+        let is_addressed = |term: &Arc<Term>| term.id == to && !term.tasks.has_ended();
+        let Some(term) = self.term().filter(is_addressed) else { return Outcome::TermOver };
+        let time_left = (call.deadline - self.tasks.now()).min(self.config.patience);
+        if time_left.is_zero() {
+            return Outcome::Late;
+        }
+        let work = self.tasks.within(time_left, serve::serve(&term, call, hang_up));
+        match unless(term.tasks.ended(), work).await.flatten() {
+            Some(outcome) => outcome,
+            None => Outcome::Failed(Failure::unknown("The database's owner could not finish")),
+        }
+    }
+
+    /// Returns once an attempt has lately been made to read the lost segments of a sealed term.
+    pub async fn mend(&self, term: TermId) {
+        mend::mend(&self.cluster, &self.recovery_logs.mending, term).await;
+    }
+}

@@ -15,15 +15,16 @@ use roost_format::{
 use roost_protocol::idempotency::IdempotencyIndex;
 use tokio::sync::Notify;
 
-use super::image::Image;
-use super::layer::Layer;
+use super::Term;
 use super::pins::Pins;
-use crate::Config;
-use crate::backlog::Places;
-use crate::fleet::messages::Sql;
+use crate::cluster::messages::Sql;
+use crate::config::Config;
 use crate::request::Failure;
-use crate::tasks::until;
-use crate::term::{Gate, Term};
+use crate::runtime::scheduler::Places;
+use crate::runtime::tasks::until;
+use crate::storage::image::Image;
+use crate::storage::layer::Layer;
+use crate::wal::Gate;
 use crate::world::{Instant, Version};
 
 /// A repeat waits here this long for its first copy, and is then sent back to be sent again. Only
@@ -134,7 +135,7 @@ impl OpenDatabase {
 
         let DatabaseRecord { epoch, txid, page_count, age, .. } = record;
         let name = record.name.clone();
-        let image = Image::new(&term.node, record, layers, Vec::new());
+        let image = Image::new(&term.service.storage, record, layers, Vec::new());
         let standing = Standing {
             last_used: now,
             last_swap: now,
@@ -144,7 +145,7 @@ impl OpenDatabase {
             is_pinned: false,
         };
         Self {
-            engine: term.node.engine.open(name.clone(), epoch, txid, page_count, image.clone()),
+            engine: term.service.engine.open(name.clone(), epoch, txid, page_count, image.clone()),
             name,
             epoch,
             gate: Arc::new(Gate::new(txid)),
@@ -299,7 +300,7 @@ impl OpenDatabase {
         if now >= deadline {
             return Err(Failure::retry("The request ran out of time"));
         }
-        state.check_room(&term.node.config)?;
+        state.check_room(&term.service.config)?;
         let age = self.age(now);
         let published = write.publish(|txid, changes| {
             let changes = changes.as_bytes().clone();
@@ -308,7 +309,7 @@ impl OpenDatabase {
             state.idempotency_records.insert(idempotency_record.clone(), age);
             let commit = Commit { age, idempotency_record, changes };
             let record = LogRecord::new(self.name.clone(), self.epoch, txid, &commit);
-            term.append(record, self.gate.clone());
+            term.wal.append(record, self.gate.clone());
         });
         let txid = published.map_err(|_| ExecuteError::Closed)?;
         Ok(Ungated { reply: executed.reply, needs: Some(txid), committed: true })

@@ -8,25 +8,28 @@ use std::time::Duration;
 
 use roost_format::{DatabaseName, PartId, keys};
 
-use super::claim::{read_record, release};
-use crate::fleet::envelope;
-use crate::fleet::messages::Message;
-use crate::fleet::roster::Peer;
-use crate::node::Shared;
+use super::Service;
+use super::claim::release;
+use crate::cluster::envelope;
+use crate::cluster::messages::Message;
+use crate::cluster::roster::Peer;
 use crate::request::Damaged;
-use crate::store::Purpose;
+use crate::runtime::purpose::Purpose;
+use crate::storage::record::read_record;
 
 const TRIES: usize = 4;
 const PAUSE: Duration = Duration::from_secs(1);
 
 /// False if the database kept changing hands, or its owner did not answer.
-pub(crate) async fn remove(node: &Arc<Shared>, name: &DatabaseName) -> bool {
+pub(crate) async fn remove(service: &Arc<Service>, name: &DatabaseName) -> bool {
     for _ in 0..TRIES {
-        match try_to_remove(node, name).await {
+        match try_to_remove(service, name).await {
             Ok(true) => return true,
-            Ok(false) => node.tasks.sleep_about(PAUSE).await,
+            Ok(false) => service.tasks.sleep_about(PAUSE).await,
             Err(damaged) => {
-                node.report_damage(&damaged, "its layers are left for whoever comes to repair it");
+                service
+                    .store
+                    .report_damage(&damaged, "its layers are left for whoever comes to repair it");
                 return true;
             }
         }
@@ -34,9 +37,9 @@ pub(crate) async fn remove(node: &Arc<Shared>, name: &DatabaseName) -> bool {
     false
 }
 
-async fn try_to_remove(node: &Arc<Shared>, name: &DatabaseName) -> Result<bool, Damaged> {
-    let listed = node.store.list(Purpose::Cleanup, &keys::layers(name), None).await;
-    let (record, when) = read_record(&node.store, Purpose::Cleanup, name).await?;
+async fn try_to_remove(service: &Arc<Service>, name: &DatabaseName) -> Result<bool, Damaged> {
+    let listed = service.store.list(Purpose::Cleanup, &keys::layers(name), None).await;
+    let (record, when) = read_record(&service.store, Purpose::Cleanup, name).await?;
     let mut strays: Vec<_> = listed.iter().filter_map(|key| keys::part_of(name, key)).collect();
     // One of a later epoch means that this record is an older copy, which is no reason to lose more.
     strays.retain(|part| part.layer.epoch <= record.epoch && !record.names(part.layer));
@@ -44,44 +47,49 @@ async fn try_to_remove(node: &Arc<Shared>, name: &DatabaseName) -> Result<bool, 
         return Ok(true);
     }
     if let Some(owner) = record.owner
-        && let Some(owner) = node.peer(owner).await
+        && let Some(owner) = service.cluster.peer(owner).await
     {
-        return Ok(ask(node, &owner, name, strays).await);
+        return Ok(ask(service, &owner, name, strays).await);
     }
     // Until this has won, a sealed owner's swap or a claim's could still land and name one of them.
-    let has_won = release(node, record, when).await?;
+    let has_won = release(service, record, when).await?;
     if has_won {
-        delete(node, name, strays).await;
+        delete(service, name, strays).await;
     }
     Ok(has_won)
 }
 
 /// Only the owner knows which layers it is about to name, and which it still has readers for.
-async fn ask(node: &Arc<Shared>, owner: &Peer, name: &DatabaseName, parts: Vec<PartId>) -> bool {
-    if owner.member.address == node.config.address {
-        return remove_as_owner(node, name, parts).await;
+async fn ask(
+    service: &Arc<Service>,
+    owner: &Peer,
+    name: &DatabaseName,
+    parts: Vec<PartId>,
+) -> bool {
+    if owner.member.address == service.config.address {
+        return remove_as_owner(service, name, parts).await;
     }
     let (message, route) = (Message::Strays { name: name.clone(), parts }, owner.route());
-    let answer = envelope::ask(node, &owner.member, route.relay.as_deref(), &message);
-    node.tasks.within(node.config.patience, answer).await == Some(Ok(true))
+    let answer = envelope::ask(&service.cluster, &owner.member, route.relay.as_deref(), &message);
+    service.tasks.within(service.config.patience, answer).await == Some(Ok(true))
 }
 
 /// False if this node does not hold the database. The layers that it spares are on its garbage collector's list.
 pub(crate) async fn remove_as_owner(
-    node: &Shared,
+    service: &Service,
     name: &DatabaseName,
     mut parts: Vec<PartId>,
 ) -> bool {
-    let Some(database) = node.term().and_then(|term| term.databases.open_database(name)) else {
+    let Some(database) = service.term().and_then(|term| term.databases.open_database(name)) else {
         return false;
     };
     parts.retain(|part| database.is_done_with(part.layer));
     drop(database);
-    delete(node, name, parts).await;
+    delete(service, name, parts).await;
     true
 }
 
-async fn delete(node: &Shared, name: &DatabaseName, parts: Vec<PartId>) {
+async fn delete(service: &Service, name: &DatabaseName, parts: Vec<PartId>) {
     let keys: Vec<_> = parts.into_iter().map(|part| keys::part(name, part)).collect();
-    node.store.delete(Purpose::Cleanup, &keys).await;
+    service.store.delete(Purpose::Cleanup, &keys).await;
 }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use super::gc::GcIntent;
-use super::image::Image;
-use crate::fleet::admin::Pin;
-use crate::store::LATE_WRITES;
+use crate::cluster::admin::Pin;
+use crate::storage::image::Image;
+use crate::storage::store::LATE_WRITES;
 use crate::world::Instant;
 
 /// Transfers that began between the same two checkpoints share one.

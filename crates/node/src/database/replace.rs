@@ -12,13 +12,13 @@ use roost_format::{DatabaseRecord, IdempotencyBlock, IdempotencyRecord, Stored};
 
 use super::checkpoint::swap;
 use super::gc::GcIntent;
-use super::marker;
 use super::open::MaintenanceLock;
 use super::spill::Spill;
-use crate::fleet::admin::{AdminKind, Answer, Contents, Replacement};
+use super::{Term, marker};
+use crate::cluster::admin::{AdminKind, Answer, Contents, Replacement};
 use crate::request::Failure;
-use crate::store::{Purpose, Written};
-use crate::term::Term;
+use crate::runtime::purpose::Purpose;
+use crate::storage::store::Written;
 use crate::world::Instant;
 
 /// The replies in a replacement's idempotency record. They tell nothing of the data, so no deletion erases them.
@@ -88,12 +88,12 @@ pub(super) async fn replace(
             idempotency_records,
             ..old.clone()
         };
-        marker::make_sure(&term.node, &mut record).await;
+        marker::make_sure(&term.service, &mut record).await;
         let spill = Spill::write(term, Purpose::Claim, &mut record).await;
         if let Written::Lost(found) = swap(term, Purpose::Claim, &record, base.version).await {
             let found = found.and_then(|object| DatabaseRecord::decode(&object.bytes).ok());
             if found.is_none_or(|found| found.epoch <= record.epoch) {
-                term.resign_in_background("a database's record was changed by another");
+                term.wal.give_up("a database's record was changed by another");
                 return false;
             }
             gc_intent.iter().for_each(|gc_intent| gc_intent.search_at(term.tasks.now()));
@@ -101,13 +101,13 @@ pub(super) async fn replace(
             is_certain = true;
             spill.map(Spill::named);
             if let Some(gc_intent) = &gc_intent {
-                base.image.layers.iter().for_each(|layer| layer.retire(gc_intent));
+                base.image.layers.iter().for_each(|layer| gc_intent.retire(layer));
             }
             if !contents.layers.is_empty() && contents.was_written_once {
                 database.pins().account_for_layers();
             }
         }
-        term.serials.lock().retire(old.serial);
+        term.wal.serials.lock().retire(old.serial);
         database.gate.mark_checkpointed(cut.txid);
         true
     };

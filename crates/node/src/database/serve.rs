@@ -7,16 +7,16 @@ use futures::future::{Either, pending};
 use roost_breaks::broken;
 use roost_format::{DatabaseName, DatabaseRecord, PAGE_BYTES, TxId};
 
-use super::admin;
-use super::claim::read_record;
 use super::open::{OpenDatabase, Ungated};
 use super::table::{Absent, IfUnused};
-use crate::backlog;
-use crate::fleet::messages::{Addressee, Call, Outcome, Sql, Work};
+use super::{Term, admin};
+use crate::cluster::messages::{Addressee, Call, Outcome, Sql, Work};
 use crate::request::{Description, Failure};
-use crate::store::Purpose;
-use crate::tasks::unless;
-use crate::term::{ReadLeaseNeeded, Term};
+use crate::runtime::purpose::Purpose;
+use crate::runtime::scheduler;
+use crate::runtime::tasks::unless;
+use crate::storage::record::read_record;
+use crate::wal::ReadLeaseNeeded;
 use crate::world::{Condition, HangUp, Instant};
 
 /// How long a call waits for a read lease before it goes back to its router, which sends it again if its
@@ -45,7 +45,9 @@ pub(crate) async fn serve(term: &Arc<Term>, call: Call, hang_up: Option<HangUp>)
         Absent::Unclaimed | Absent::HomeMoved => Outcome::NotOwner,
         Absent::Failed(failure) => {
             if let Failure::Damaged(_) = failure {
-                term.node.report_damage(&failure, &format!("a request for {} failed", call.name));
+                term.service
+                    .store
+                    .report_damage(&failure, &format!("a request for {} failed", call.name));
             }
             Outcome::Failed(failure)
         }
@@ -64,13 +66,13 @@ async fn run(
     // Parsed before the claim, so that bad input creates nothing.
     let Sql { caller, endpoint, body, .. } = sql;
     let request = if body.len() <= MAX_PARSED_IN_PLACE_BYTES {
-        term.node.engine.parse(&call.name, *caller, *endpoint, body).map_err(Failure::from)?
+        term.service.engine.parse(&call.name, *caller, *endpoint, body).map_err(Failure::from)?
     } else {
-        let parse = term.node.engine.parse_offloaded(&call.name, *caller, *endpoint, body);
+        let parse = term.service.engine.parse_offloaded(&call.name, *caller, *endpoint, body);
         Box::pin(parse).await.map_err(Failure::from)?
     };
     admit(term, request.in_transaction(), call.deadline).await?;
-    let read_lease = term.log.need_read_lease(sql.strict && !broken!(StrictReadsTrustTheClock));
+    let read_lease = term.wal.log.need_read_lease(sql.strict && !broken!(StrictReadsTrustTheClock));
     let (database, ungated) = {
         let if_unused = match () {
             () if sql.caller.read_only => IfUnused::Refuse,
@@ -86,7 +88,12 @@ async fn run(
         let _place = if request.in_transaction() {
             None
         } else {
-            let let_in = backlog::wait_to_run(&term.node, &in_use.room, call.deadline);
+            let let_in = scheduler::wait_to_run(
+                &term.service.tasks,
+                &term.service.lines,
+                &in_use.room,
+                call.deadline,
+            );
             Some(unless(&mut hang_up, let_in).await.ok_or_else(hung_up)??)
         };
         // A transaction whose baton nobody gets would hold the writer's turn until it was evicted.
@@ -107,7 +114,7 @@ async fn run(
         Err(failure) => return Err(failure.into()),
     };
     pass_gate(term, &database, needs, read_lease).await;
-    let metrics = &term.node.metrics;
+    let metrics = &term.service.metrics;
     let waits = if committed { &metrics.commit_waits } else { &metrics.read_waits };
     waits.observe((term.tasks.now() - arrived).as_secs_f64());
     Ok(outcome)
@@ -129,8 +136,10 @@ pub(super) async fn admit(
     }
     // Refused in good time, while it can still be said not to have run.
     let wait = READ_LEASE_WAIT.min((deadline - term.tasks.now()) / 2);
-    let proven =
-        term.tasks.within(wait, term.log.until_leased(term.log.need_read_lease(false))).await;
+    let proven = term
+        .tasks
+        .within(wait, term.wal.log.until_leased(term.wal.log.need_read_lease(false)))
+        .await;
     proven.ok_or_else(|| Failure::retry("The database's owner cannot reach the bucket"))
 }
 
@@ -146,7 +155,7 @@ pub(super) async fn pass_gate(
     {
         database.gate.pass(txid).await;
     }
-    term.log.until_leased(read_lease).await;
+    term.wal.log.until_leased(read_lease).await;
 }
 
 async fn describe(
@@ -156,7 +165,7 @@ async fn describe(
 ) -> Result<Outcome, Absent> {
     let size_bytes = |page_count| u64::from(page_count) * PAGE_BYTES as u64;
     if term.databases.open_database(name).is_none() {
-        let (record, when) = read_record(&term.node.store, Purpose::Claim, name).await?;
+        let (record, when) = read_record(&term.service.store, Purpose::Claim, name).await?;
         let is_void = record.owner.is_none() && !record.exists_with(record.page_count);
         if when == Condition::Absent || is_void {
             return Ok(Outcome::Described(None));
@@ -175,10 +184,10 @@ async fn describe(
         Arc::clone(&*term.databases.enter(term, name, addressee, IfUnused::Refuse).await?);
     // The size is read first, so that the gate covers the commit that it comes from.
     let (page_count, txid) = (database.engine.page_count(), database.engine.txid());
-    pass_gate(term, &database, Some(txid), term.log.need_read_lease(false)).await;
+    pass_gate(term, &database, Some(txid), term.wal.log.need_read_lease(false)).await;
     let exists = database.image().record.exists_with(page_count);
     Ok(Outcome::Described(exists.then(|| Description {
-        owner: Some(term.node.config.name.clone()),
+        owner: Some(term.service.config.name.clone()),
         epoch: database.epoch,
         txid,
         size_bytes: size_bytes(page_count),

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use roost_protocol::shedding::{Outlook, Shedding};
 
-use crate::fleet::membership::announce;
-use crate::term::Term;
+use super::Term;
+use crate::cluster::membership::announce;
 
 const TICK: Duration = Duration::from_millis(500);
 
@@ -15,18 +15,19 @@ pub(super) async fn shed_when_overloaded(term: &Term) {
     let mut shedding = Shedding::default();
     loop {
         term.tasks.sleep(TICK).await;
-        let is_overloaded = term.node.lines.is_overloaded();
+        let is_overloaded = term.service.lines.is_overloaded();
         if let Some(shed) = shedding.handle_tick(term.tasks.now(), is_overloaded, || outlook(term))
         {
             tracing::warn!(shed, "changing how many 256ths of its databases this node passes on");
-            term.lease.publish(|record| record.shed = shed).await;
-            announce(&term.node, term.id);
+            term.wal.lease.publish(|record| record.shed = shed).await;
+            announce(&term.service.cluster, term.id);
         }
     }
 }
 
 fn outlook(term: &Term) -> Outlook {
-    let (view, open_databases) = (term.node.roster.view(), term.databases.open_databases());
+    let (view, open_databases) =
+        (term.service.cluster.roster.view(), term.databases.open_databases());
     let homes = open_databases.iter().filter_map(|database| view.home(&database.name));
     let peers = || view.peers.iter().filter(|peer| peer.member.term != term.id);
     Outlook {

@@ -18,11 +18,12 @@
 
 use roost_format::{DatabaseRecord, IdempotencyBlock, LayerId, NewLayer};
 
+use super::Term;
 use super::gc::GcIntent;
 use crate::config::Config;
-use crate::store::{LATE_WRITES, Purpose};
-use crate::tasks::Tasks;
-use crate::term::Term;
+use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::Tasks;
+use crate::storage::store::LATE_WRITES;
 
 /// A layer that is in the bucket, and that a swap is about to name.
 pub(super) struct Spill {
@@ -54,8 +55,8 @@ impl Spill {
     /// Moves the idempotency records and the colder pages of an oversized record to a new layer, on top of
     /// its others. The record must still bear the epoch that is ending.
     pub async fn write(term: &Term, why: Purpose, record: &mut DatabaseRecord) -> Option<Self> {
-        let Term { node, tasks, .. } = term;
-        if !Self::is_needed(record, &node.config) {
+        let Term { service, tasks, .. } = term;
+        if !Self::is_needed(record, &service.config) {
             return None;
         }
         let (pages, idempotency_records) =
@@ -64,7 +65,7 @@ impl Spill {
         let unnamed = Unnamed { gc_intent: Some(gc_intent.clone()), tasks: tasks.clone() };
         let mut layer =
             NewLayer::new(LayerId::drawn(record.epoch, 0), pages, idempotency_records.clone())
-                .in_parts_of(node.config.part_bytes);
+                .in_parts_of(service.config.part_bytes);
         loop {
             layer.reference.id = LayerId::drawn(record.epoch, tasks.random());
             if gc_intent.write_layer(term, why, &layer).await {

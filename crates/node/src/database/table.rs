@@ -12,11 +12,10 @@ use roost_breaks::broken;
 use roost_format::{DatabaseName, TermId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::claim;
 use super::open::OpenDatabase;
-use crate::fleet::messages::Addressee;
+use super::{Term, claim};
+use crate::cluster::messages::Addressee;
 use crate::request::{Damaged, Failure};
-use crate::term::Term;
 use crate::world::Runtime;
 
 const MAX_SEATS: usize = 100_000;
@@ -256,7 +255,8 @@ fn former_home(term: &Term, name: &DatabaseName) -> Option<TermId> {
     if term.tasks.now() - term.began > FILLING_UP {
         return None;
     }
-    let (view, us) = (term.node.roster.view(), term.node.roster.peer(term.id)?);
+    let (view, us) =
+        (term.service.cluster.roster.view(), term.service.cluster.roster.peer(term.id)?);
     let former = &view.peers[view.successor(name, term.id)?].member;
     let was_here_first =
         former.started_ms.saturating_add(JOINED_TOGETHER_MS) < us.member.started_ms;
@@ -272,13 +272,13 @@ impl Seats {
         if_unused: IfUnused,
     ) -> Result<Change, Absent> {
         if let (Some(&owner), Addressee::Home { not }) = (self.elsewhere.get(name), addressee)
-            && let Some(peer) = term.node.roster.peer(owner)
+            && let Some(peer) = term.service.cluster.roster.peer(owner)
         {
             if not != Some(owner) {
                 return Err(Absent::OwnedBy(owner));
             }
             // The caller may know of a seal that we missed, and nobody else will make us look.
-            term.node.roster.suspect(&peer);
+            term.service.cluster.roster.suspect(&peer);
         }
         match addressee {
             Addressee::Guessed => return Err(Absent::Unclaimed),
@@ -301,7 +301,7 @@ impl Seats {
             let began = owner.tasks.now();
             let woken = claim::wake(&owner, &name, addressee != Addressee::Owner, looks_new).await;
             if woken.is_ok() {
-                owner.node.metrics.wakes.observe((owner.tasks.now() - began).as_secs_f64());
+                owner.service.metrics.wakes.observe((owner.tasks.now() - began).as_secs_f64());
             }
             if let Err(failed @ Absent::Failed(_)) = &woken {
                 let _ = done.send(Err(failed.clone()));

@@ -11,9 +11,9 @@ use roost_format::{
 use roost_protocol::custody::{Custody, Logged, Newest};
 
 use super::{Inspector, StoredState, WHY};
-use crate::database::{is_marked, read_record};
 use crate::request::Damaged;
-use crate::takeover::index_of;
+use crate::storage::record::{is_marked, read_record};
+use crate::wal::recovery::index_of;
 use crate::world::Condition;
 
 const PAGES_PER_READ: usize = 512;

@@ -8,10 +8,9 @@ use roost_format::{DatabaseName, RecordHead, TermId, keys};
 use serde::{Deserialize, Serialize};
 
 use super::{Inspector, WHY};
-use crate::node::Node;
 use crate::request::Failure;
-use crate::store::{PAGE_KEYS, Store};
-use crate::tasks::Tasks;
+use crate::runtime::tasks::Tasks;
+use crate::storage::store::{PAGE_KEYS, Store};
 
 /// A listing returns what it has after this long.
 const PAGE_TIME: Duration = Duration::from_secs(5);
@@ -50,14 +49,6 @@ pub struct Names {
     pub is_last: bool,
 }
 
-impl Node {
-    pub async fn list(&self, query: &ListingQuery) -> Result<Listing, Failure> {
-        // One that cannot be asked is better listed than hidden.
-        let exists = |name| async move { !matches!(self.describe(&name).await, Ok(None)) };
-        list(&self.0.store, &self.0.tasks, query, exists).await
-    }
-}
-
 impl Inspector {
     pub async fn list(&self, query: &ListingQuery) -> Result<Listing, Failure> {
         let exists = |name| async move {
@@ -91,7 +82,7 @@ impl Inspector {
 }
 
 /// `exists` is asked about a database that was deleted, and may have been made again in its owner's log.
-async fn list<F: Future<Output = bool>>(
+pub(crate) async fn list<F: Future<Output = bool>>(
     store: &Store,
     tasks: &Tasks,
     query: &ListingQuery,

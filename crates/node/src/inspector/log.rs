@@ -12,8 +12,9 @@ use roost_protocol::seal::Tail;
 
 use super::{Inspector, WHY};
 use crate::request::Damaged;
-use crate::store::Store;
-use crate::takeover::{Unreadable, is_free};
+use crate::storage::store::Store;
+use crate::wal::is_free;
+use crate::wal::recovery::Unreadable;
 
 const SLOTS_AT_ONCE: usize = 64;
 

@@ -20,18 +20,21 @@ use roost_format::{
 };
 
 pub use self::check::{TermVerdict, Verdict};
+pub(crate) use self::listing::list;
 pub use self::listing::{Listing, ListingQuery, Names};
 use self::log::Log;
+pub(crate) use self::outline::outline;
 pub use self::outline::{Holder, LayerOutline, Outline};
-use crate::cache;
 use crate::config::Config;
-use crate::database::{read_record, replay};
-use crate::files::{StoredPages, unpack_all};
-use crate::observe::Metrics;
 use crate::request::Damaged;
-use crate::store::{Purpose, Store};
-use crate::takeover::RecoveryLogs;
-use crate::tasks::Tasks;
+use crate::runtime::metrics::Metrics;
+use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::Tasks;
+use crate::storage::cache;
+use crate::storage::pages::{StoredPages, unpack_all};
+use crate::storage::record::{read_record, replay};
+use crate::storage::store::Store;
+use crate::wal::recovery::RecoveryLogs;
 use crate::world::{Bucket, Condition, Host};
 
 /// Nothing here is as pressing as a client's request.

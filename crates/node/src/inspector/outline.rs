@@ -6,10 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::log::read_term;
 use super::{Inspector, WHY};
-use crate::database::read_record;
-use crate::node::Node;
 use crate::request::{Damaged, Failure};
-use crate::store::Store;
+use crate::storage::record::read_record;
+use crate::storage::store::Store;
 use crate::world::Condition;
 
 const LAYERS_AT_ONCE: usize = 16;
@@ -55,21 +54,13 @@ pub struct LayerOutline {
     pub damage: Option<String>,
 }
 
-impl Node {
-    /// It asks no owner and wakes nothing.
-    pub async fn outline(&self, name: &DatabaseName) -> Result<Outline, Failure> {
-        let found = self.0.tasks.within(self.0.config.patience, outline(&self.0.store, name));
-        found.await.ok_or_else(|| Failure::retry("The bucket did not answer"))?
-    }
-}
-
 impl Inspector {
     pub async fn outline(&self, name: &DatabaseName) -> Result<Outline, Failure> {
         outline(&self.store, name).await
     }
 }
 
-async fn outline(store: &Store, name: &DatabaseName) -> Result<Outline, Failure> {
+pub(crate) async fn outline(store: &Store, name: &DatabaseName) -> Result<Outline, Failure> {
     let (mut record, mut when) = read_record(store, WHY, name).await?;
     if when == Condition::Absent {
         return Err(Failure::no_database(name));

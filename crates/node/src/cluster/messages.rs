@@ -1,0 +1,136 @@
+//! What nodes say to each other, inside an [envelope](super::envelope). None of it has to arrive.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_engine::Caller;
+use roost_format::{Crash, DatabaseName, PackRef, PartId, RequestKey, Slot, TermId, TermRecord};
+use roost_hrana::Endpoint;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::admin::{AdminOp, Answer};
+use crate::request::{Description, Failure};
+use crate::storage::store::{Excerpt, Trial};
+use crate::world::Instant;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// Answered with an [`Ending`].
+    Call(Call),
+    /// A term's record has changed to this.
+    News(Box<TermRecord>),
+    /// A sealer has written this pack, and will probably name it.
+    LastPack(PackRef),
+    /// The record of this database of yours does not name these layers. Answered with whether you hold it.
+    Strays { name: DatabaseName, parts: Vec<PartId> },
+    /// Answered with whether you are well, and pass each of these in the time allowed.
+    SecondOpinion { trials: Vec<Trial>, allowed: Duration },
+    /// My seal of this term is slow for the bytes that it moves. A second sealer would slow it more.
+    StillSealing(TermId),
+    /// What I read here failed its checksum. Answered with the fingerprint of what you read, if you can.
+    Reread(Excerpt),
+    /// I have given up this term of mine. Seal it.
+    TakeOver(TermId),
+    /// Answered with a [`Pong`].
+    Ping,
+    /// Pass this on for me. Answered with a `Result<Bytes, CallError>`.
+    Relay { address: String, envelope: Bytes },
+    /// An operator wants to know how you are.
+    Report(Question),
+    /// SQL has caused these crashes, or they have been lifted. Answered once that has taken effect.
+    Crashes(Vec<Crash>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Pong {
+    pub term: Option<TermId>,
+    pub has_read_lease: bool,
+    /// Where a sealer should begin to look, should this be the last answer.
+    pub landed_to: Slot,
+    pub throttled: bool,
+    /// A peer has just failed the same trial as this node.
+    pub excused: bool,
+}
+
+/// A client's request, on its way to the database's owner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Call {
+    pub name: DatabaseName,
+    pub work: Work,
+    pub addressee: Addressee,
+    /// On the receiver's clock. Nothing of the call is published after it.
+    pub deadline: Instant,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Work {
+    Sql(Sql),
+    Describe,
+    Admin(Box<AdminOp>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sql {
+    pub caller: Caller,
+    pub endpoint: Endpoint,
+    pub body: Bytes,
+    pub key: RequestKey,
+    /// Otherwise the node that took the request made it up.
+    pub key_is_clients: bool,
+    pub strict: bool,
+}
+
+/// What the caller takes the node for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Addressee {
+    /// The database's home, which claims it if it is free. `not` turned out not to own it.
+    Home { not: Option<TermId> },
+    /// Its owner, on the home's word.
+    Owner,
+    /// Perhaps its owner, on the home's guess. If not, it says so without looking in the bucket.
+    Guessed,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Ending {
+    /// The answerer's.
+    pub clock: Instant,
+    pub overloaded: bool,
+    pub outcome: Outcome,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    Reply(Bytes),
+    Described(Option<Description>),
+    Admin(Box<Answer>),
+    Failed(Failure),
+    /// Not executed: ask this term.
+    OwnedBy(TermId),
+    /// Not executed: this term may have it.
+    PerhapsAt(TermId),
+    /// Not executed: ask the home.
+    NotOwner,
+    /// Not executed: the term that was called is over.
+    TermOver,
+    /// Not executed: its deadline had passed.
+    Late,
+}
+
+pub(super) fn encode(message: &impl Serialize) -> Bytes {
+    // Measured first, or the buffer would grow for the body and be copied for the fields after it.
+    let encoded = postcard::experimental::serialized_size(message)
+        .and_then(|len| postcard::to_io(message, Vec::with_capacity(len)));
+    encoded.expect("writing to memory cannot fail").into()
+}
+
+pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes).ok()
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Question {
+    pub history: Duration,
+    pub seals: bool,
+}

@@ -1,0 +1,83 @@
+//! The other nodes: who they are and how to reach them.
+
+pub(crate) mod admin;
+pub(crate) mod dialling;
+pub(crate) mod envelope;
+pub(crate) mod identity;
+pub(crate) mod membership;
+pub(crate) mod messages;
+pub(crate) mod probe;
+pub(crate) mod quarantine;
+pub(crate) mod roster;
+pub(crate) mod witness;
+
+use std::sync::Arc;
+
+use roost_format::{Damage, TermId, TermRecord, keys};
+
+use self::dialling::Outbound;
+use self::identity::Identities;
+use self::roster::{Peer, Roster};
+use crate::config::Config;
+use crate::request::Damaged;
+use crate::runtime::metrics::Metrics;
+use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::Tasks;
+use crate::storage::Storage;
+use crate::storage::store::Store;
+use crate::world::{Network, Version};
+
+/// This node's view of its fleet, and its means of reaching the others.
+pub(crate) struct Cluster {
+    pub config: Arc<Config>,
+    pub tasks: Tasks,
+    pub metrics: Arc<Metrics>,
+    pub store: Arc<Store>,
+    pub network: Arc<dyn Network>,
+    pub roster: Roster,
+    pub identities: Identities,
+    pub outbound: Outbound,
+}
+
+impl Cluster {
+    pub fn new(config: Arc<Config>, storage: &Storage, network: Arc<dyn Network>) -> Arc<Self> {
+        let cluster = Arc::new(Self {
+            config,
+            tasks: storage.tasks.clone(),
+            metrics: storage.metrics.clone(),
+            store: storage.store.clone(),
+            network,
+            roster: Roster::default(),
+            identities: Identities::default(),
+            outbound: Outbound::default(),
+        });
+        cluster.store.set_witness(witness::peers_of(&cluster));
+        cluster
+    }
+
+    /// Reads a term's record into the roster.
+    pub async fn read_term(&self, term: TermId) -> Option<(TermRecord, Version)> {
+        let key = keys::term(term);
+        let damaged = match self.store.read::<TermRecord>(Purpose::Lease, &key).await {
+            Ok(Some((record, version))) if record.member.term == term => {
+                self.roster.learn(record.clone());
+                return Some((record, version));
+            }
+            Ok(Some(_)) => Damaged::at(&key)(Damage::Misplaced),
+            // A term's record is written before anything names the term, and is never deleted.
+            Ok(None) => Damaged::at(&key)(Damage::Missing),
+            Err(damaged) => damaged,
+        };
+        self.store.report_damage(&damaged, "a term's record cannot be read");
+        self.roster.forget(term);
+        None
+    }
+
+    /// The holder of a term, if it is open as far as we know.
+    pub async fn peer(&self, term: TermId) -> Option<Arc<Peer>> {
+        if self.roster.record(term).is_none() {
+            Box::pin(self.read_term(term)).await;
+        }
+        self.roster.peer(term)
+    }
+}

@@ -1,0 +1,114 @@
+//! Reaching a peer, through a third node if need be, and asking how it is.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use roost_format::Member;
+use roost_protocol::suspicion::Probe;
+
+use super::Cluster;
+use super::envelope::ask;
+use super::messages::{Message, Pong};
+use super::roster::Peer;
+use crate::world::CallError;
+
+/// How long a direct answer may take before others are asked to try too.
+pub(crate) const HEAD_START: Duration = Duration::from_millis(300);
+const LIMIT: Duration = Duration::from_millis(500);
+const RELAYS_ASKED: usize = 2;
+
+pub(crate) async fn ping(
+    cluster: &Arc<Cluster>,
+    to: &Member,
+    relay: Option<&Member>,
+) -> Result<Pong, CallError> {
+    ask(cluster, to, relay, &Message::Ping).await
+}
+
+/// Asks a peer how it is, and leaves its route on a way that works, if there is one.
+pub(crate) async fn probe(cluster: &Arc<Cluster>, peer: &Peer) -> Probe {
+    let pong = find_way(cluster, peer).await;
+    let probe = match &pong {
+        Ok(pong) if pong.term != Some(peer.member.term) => Probe::Gone,
+        Ok(pong) if pong.has_read_lease || pong.excused => Probe::Healthy,
+        Ok(pong) if pong.throttled => Probe::Throttled,
+        Ok(_) => Probe::Unleased,
+        Err(CallError::Replaced) => Probe::Gone,
+        Err(CallError::Refused) => Probe::Refused,
+        Err(_) => Probe::Unreachable,
+    };
+    if let Some(pong) = pong.ok().filter(|_| probe != Probe::Gone) {
+        *peer.landed_to.lock() = Some(pong.landed_to);
+    }
+    let is_unreachable = matches!(probe, Probe::Gone | Probe::Refused | Probe::Unreachable);
+    peer.unreachable.store(is_unreachable, Ordering::Relaxed);
+    probe
+}
+
+async fn find_way(cluster: &Arc<Cluster>, peer: &Peer) -> Result<Pong, CallError> {
+    let through = async |relay: Option<Arc<Member>>| {
+        (ping(cluster, &peer.member, relay.as_deref()).await, relay)
+    };
+    let mut pings: FuturesUnordered<_> = [through(None)].into_iter().collect();
+    let mut refusals = 0;
+    match cluster.tasks.within(HEAD_START, pings.next()).await.flatten() {
+        Some((Ok(pong), _)) => {
+            peer.set_relay(None);
+            return Ok(pong);
+        }
+        Some((Err(CallError::Replaced), _)) => return Err(CallError::Replaced),
+        Some((Err(CallError::Refused), _)) => refusals += 1,
+        _ => {}
+    }
+
+    let relays = choose_relays(cluster, peer);
+    // One refusal could be a firewall on one link, so it takes a second, if there is anyone to ask.
+    let enough_refusals = relays.len().min(1) + 1;
+    pings.extend(relays.into_iter().map(|relay| through(Some(relay))));
+    let first_answer = async {
+        let mut found = None;
+        while found.is_none() && refusals < enough_refusals {
+            match pings.next().await? {
+                (answer @ (Ok(_) | Err(CallError::Replaced)), relay) => {
+                    found = Some((answer, relay))
+                }
+                (Err(error), _) => refusals += usize::from(error == CallError::Refused),
+            }
+        }
+        found
+    };
+    match cluster.tasks.within(LIMIT, first_answer).await.flatten() {
+        Some((answer, relay)) => {
+            let pong = answer?;
+            // A relay that is in use stays, or every probe could cut its calls short.
+            if relay.is_none() || peer.route().relay.is_none() || !relay_works(cluster, peer).await
+            {
+                peer.set_relay(relay);
+            }
+            Ok(pong)
+        }
+        None if refusals >= enough_refusals => Err(CallError::Refused),
+        None => Err(CallError::NotSent),
+    }
+}
+
+async fn relay_works(cluster: &Arc<Cluster>, peer: &Peer) -> bool {
+    let relay = peer.route().relay;
+    let pong = cluster.tasks.within(HEAD_START, ping(cluster, &peer.member, relay.as_deref()));
+    matches!(pong.await, Some(Ok(_)))
+}
+
+fn choose_relays(cluster: &Cluster, target: &Peer) -> Vec<Arc<Member>> {
+    let mut others = cluster.roster.open_terms();
+    others.retain(|other| {
+        let address = &other.member.address;
+        let is_third = *address != target.member.address && *address != cluster.config.address;
+        is_third && other.is_reachable() && other.route().relay.is_none()
+    });
+    let start = cluster.tasks.random() as usize % others.len().max(1);
+    others.rotate_left(start);
+    others.iter().take(RELAYS_ASKED).map(|other| Arc::new(other.member.clone())).collect()
+}

@@ -1,0 +1,76 @@
+//! Finding the newest segment of a peer's log. Keys say nothing of that, so labels are read.
+//!
+//! A look may miss the newest, which only costs time. What it does find was in the bucket when it says.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use roost_format::bundle::Label;
+use roost_format::{Slot, TermRecord};
+use roost_protocol::log::WINDOW;
+use roost_protocol::suspicion::Sighting;
+
+use crate::cluster::Cluster;
+use crate::runtime::purpose::Purpose;
+use crate::wal::{Look, is_free};
+use crate::world::Condition;
+
+/// `known` is a segment that was seen before.
+pub(super) async fn look(cluster: &Cluster, record: &TermRecord, known: Option<Slot>) -> Look {
+    let reported = || *cluster.roster.peer(record.member.term)?.landed_to.lock();
+    let near = known.or_else(|| Some(Slot(reported()?.0.saturating_sub(1))));
+    let mut look = Look {
+        sighting: Sighting { newest: None, at: cluster.tasks.now() },
+        free: BTreeMap::new(),
+    };
+    if let Some(Slot(first)) = near {
+        look.read(cluster, record, first..=first + WINDOW).await;
+        if look.sighting.newest < Some(Slot(first + WINDOW)) {
+            return look;
+        }
+    }
+    // The log may be anywhere, and every cell tells roughly where.
+    let watermark = record.watermark.0;
+    look.read(
+        cluster,
+        record,
+        (watermark..watermark + record.ring.cells()).step_by(WINDOW as usize),
+    )
+    .await;
+    let next = look.sighting.newest.map_or(watermark, |newest| newest.next().0);
+    look.read(cluster, record, next..next + WINDOW).await;
+    look
+}
+
+impl Look {
+    async fn read(
+        &mut self,
+        cluster: &Cluster,
+        record: &TermRecord,
+        slots: impl Iterator<Item = u64>,
+    ) {
+        let (term, ring) = (record.member.term, record.ring);
+        let head_of = async |slot: Slot| {
+            let key = record.key_of(slot);
+            let head = cluster.store.get(Purpose::Seal, &key, Some(0..Label::BYTES)).await;
+            (slot, head, cluster.tasks.now())
+        };
+        let reads: Vec<_> = slots.map(Slot).map(&head_of).collect();
+        for (slot, head, at) in join_all(reads).await {
+            let newest = match head.as_ref().map(|head| Label::of(&head.bytes)) {
+                Some(Ok(Label::Segment(its_term, held)))
+                    if its_term == term && ring.cell(held) == ring.cell(slot) =>
+                {
+                    Some(held)
+                }
+                _ => None,
+            };
+            if newest > self.sighting.newest || self.sighting.newest.is_none() {
+                self.sighting = Sighting { newest, at };
+            }
+            if is_free(term, slot, head.as_ref()) {
+                self.free.insert(slot, Condition::of(head));
+            }
+        }
+    }
+}

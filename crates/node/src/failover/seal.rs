@@ -1,0 +1,196 @@
+//! Sealing a term: the one recovery path, whether its holder died or is shutting down.
+//!
+//! Any node may do this to any term at any time, and any number may at once. They all find the same log.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use roost_breaks::broken;
+use roost_format::{SealNote, Stored, TermId, TermRecord, TermState, keys};
+use roost_protocol::log::READ_LEASE_OUTLASTED;
+use roost_protocol::suspicion::Reason;
+
+use super::Failover;
+use super::look::look;
+use super::slots::fence;
+use super::watch::SEAL_TIME;
+use crate::cluster::membership::{announce, say_still_sealing};
+use crate::cluster::roster::Peer;
+use crate::database::Term;
+use crate::runtime::purpose::Purpose;
+use crate::runtime::steps::Steps;
+use crate::runtime::tasks::unless;
+use crate::storage::store::Written;
+use crate::wal::{Look, Remembered};
+use crate::world::{Condition, Runtime, Version};
+
+/// With less of the wait left than this, telling successors early would only delay the last swap.
+const HEAD_START: Duration = Duration::from_millis(200);
+/// How long a term that resigns waits for the requests that it has admitted.
+const DRAIN: Duration = Duration::from_millis(600);
+const NEWER_NODE_EXPECTED: Duration = Duration::from_secs(30);
+
+/// What a sealer knows before it begins. Every write is conditional, so what has gone out of date
+/// costs only a round trip.
+#[derive(Default)]
+pub(crate) struct Leads {
+    pub record: Option<(TermRecord, Version)>,
+    pub look: Option<Look>,
+    pub remembered: Remembered,
+    /// The sealer is the holder and has shut its gate, so there is no read lease to wait out.
+    pub has_renounced: bool,
+}
+
+pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason, leads: Leads) {
+    let (began, mut steps) = (failover.tasks.now(), Steps::begin(&failover.tasks));
+    let Some(known) = failover.cluster.roster.record(term) else { return };
+    // The wait runs from the first sight of the newest segment, so that is not left until later.
+    let sight = async {
+        match leads.look {
+            Some(look) => look,
+            None => look(&failover.cluster, &known, None).await,
+        }
+    };
+    let (look, sealing) = join(sight, swap_to_sealing(failover, term, reason, leads.record)).await;
+    let Some((mut record, mut version)) = sealing else { return };
+    steps.end("sealing");
+    let mut lease_over_at = failover.tasks.now() + READ_LEASE_OUTLASTED;
+    let is_fenced = record.state == TermState::Fenced;
+    if !is_fenced {
+        let fenced = unless(
+            report_progress(failover, term),
+            fence(failover, record, look, leads.remembered),
+        );
+        (record, lease_over_at) = match fenced.await.expect("reporting never ends") {
+            Ok(fenced) => fenced,
+            Err(too_new) => {
+                failover.store.report_damage(&too_new, "its term cannot be sealed");
+                return failover.tasks.sleep(NEWER_NODE_EXPECTED).await;
+            }
+        };
+        steps.end("slots");
+    }
+    let need_not_wait = leads.has_renounced || broken!(NoWaitForReadLeases);
+    let time_left =
+        || if need_not_wait { Duration::ZERO } else { lease_over_at - failover.tasks.now() };
+    // If a swap loses to another sealer, the sweep deletes our pack with the others.
+    if !is_fenced && time_left() > HEAD_START {
+        record = TermRecord { state: TermState::Fenced, ..record.revised() };
+        let Ok(won) = swap(failover, record.clone(), version).await else { return };
+        version = won;
+        steps.end("fenced");
+    }
+    while !time_left().is_zero() {
+        failover.tasks.sleep(time_left()).await;
+    }
+    steps.end("lease");
+    let mut sealed = TermRecord { state: TermState::Sealed, ..record.revised() };
+    if let Some(note) = &mut sealed.seal_note {
+        note.finished_ms = Some(wall_clock_ms(failover));
+    }
+    if swap(failover, sealed, version).await.is_ok() {
+        steps.end("sealed");
+        let reason = record.seal_note.map_or(reason, |note| note.reason);
+        let (code, took_ms) = (reason.label(), (failover.tasks.now() - began).as_millis() as u64);
+        tracing::info!(%term, node = record.member.name, %reason, code, took_ms, ms = %steps, "sealed");
+    }
+}
+
+/// A second sealer rescues a seal that is stuck. But if the bucket is narrow or throttling, it takes
+/// half of what the first was getting, and a third and a fourth can keep the seal from ever ending.
+async fn report_progress(failover: &Arc<Failover>, term: TermId) {
+    loop {
+        failover.tasks.sleep(SEAL_TIME * 2 / 3).await;
+        if failover.store.is_busy_sealing() && !failover.health.is_unwell() {
+            say_still_sealing(&failover.cluster, term);
+        }
+    }
+}
+
+/// A process that has just started knows before anyone that the terms at its address are over.
+pub(crate) fn seal_predecessors(failover: &Arc<Failover>) {
+    let at_our_address = |peer: &Arc<Peer>| peer.member.address == failover.config.address;
+    for peer in failover.cluster.roster.open_terms().into_iter().filter(at_our_address) {
+        let sealer = failover.clone();
+        failover.tasks.spawn(Runtime::Log, async move {
+            seal(&sealer, peer.member.term, Reason::Gone, Leads::default()).await;
+        });
+    }
+}
+
+/// `None` if there is nothing left to do.
+async fn swap_to_sealing(
+    failover: &Arc<Failover>,
+    term: TermId,
+    reason: Reason,
+    known: Option<(TermRecord, Version)>,
+) -> Option<(TermRecord, Version)> {
+    let mut latest = known.filter(|(record, _)| record.state == TermState::Open);
+    if latest.is_none() {
+        latest = failover.cluster.read_term(term).await;
+    }
+    loop {
+        let (record, version) = latest?;
+        // A second sealer would only compete with the first, whom the watch gives time to finish.
+        let steps_in =
+            matches!(reason, Reason::Unfinished | Reason::Draining | Reason::Contradicted);
+        if record.state == TermState::Sealed || record.state.is_being_sealed() && !steps_in {
+            return None;
+        }
+        let holder = &record.member.name;
+        tracing::warn!(%term, node = holder, %reason, code = reason.label(), "sealing");
+        if record.state.is_being_sealed() {
+            return Some((record, version));
+        }
+        let (by, began_ms) = (failover.config.name.clone(), wall_clock_ms(failover));
+        let seal_note = Some(SealNote { reason, by, began_ms, finished_ms: None });
+        let sealing = TermRecord { state: TermState::Sealing, seal_note, ..record.revised() };
+        match swap(failover, sealing.clone(), version).await {
+            Ok(version) => {
+                failover.cluster.metrics.count_seal(reason);
+                return Some((sealing, version));
+            }
+            Err(instead) => latest = instead,
+        }
+    }
+}
+
+fn wall_clock_ms(failover: &Failover) -> u64 {
+    failover.tasks.wall_clock().as_millis() as u64
+}
+
+/// If it loses, returns the record that is there instead.
+async fn swap(
+    failover: &Arc<Failover>,
+    record: TermRecord,
+    version: Version,
+) -> Result<Version, Option<(TermRecord, Version)>> {
+    let (term, when) = (record.member.term, Condition::Matches(version));
+    match failover.store.write(Purpose::Seal, &keys::term(term), record.encode(), when).await {
+        Written::Won(version) => {
+            failover.cluster.roster.learn(record);
+            announce(&failover.cluster, term);
+            Ok(version)
+        }
+        Written::Lost(_) => Err(failover.cluster.read_term(term).await),
+    }
+}
+
+/// Stops admitting, lets the log drain, and seals the term just as a peer would.
+pub(crate) async fn resign(failover: &Arc<Failover>, term: &Term, reason: Reason) {
+    term.tasks.within(DRAIN, term.admission.close()).await;
+    term.wal.log.renounce();
+    term.tasks.end();
+    let mut leads = Leads { has_renounced: true, ..Leads::default() };
+    // A term that the bucket has contradicted does not trust its memory.
+    if reason == Reason::Draining {
+        let (mut record, version) = term.wal.lease.published();
+        let (look, remembered) = term.wal.log.recall(record.watermark);
+        // What is remembered leaves out the commits that were checkpointed since the last renewal.
+        term.wal.serials.lock().publish_in(&mut record);
+        (leads.record, leads.look, leads.remembered) =
+            (Some((record, version)), Some(look), remembered);
+    }
+    seal(failover, term.id, reason, leads).await;
+}

@@ -1,0 +1,182 @@
+//! The middle of a seal: taking every slot that the holder could still use, and packing what is in
+//! the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::channel::oneshot;
+use futures::future::join;
+use futures::stream::FuturesUnordered;
+use roost_breaks::broken;
+use roost_format::bundle::{self, Label};
+use roost_format::{Damage, LogRecord, PackRef, Slot, TermId, TermRecord};
+use roost_protocol::seal::Tail;
+
+use super::Failover;
+use crate::cluster::membership::tell_all;
+use crate::cluster::messages::Message;
+use crate::request::Damaged;
+use crate::runtime::purpose::Purpose;
+use crate::storage::store::Written;
+use crate::wal::{Look, Remembered, is_free, pack_for_another};
+use crate::world::{Condition, Instant, Object, Version};
+
+/// Returns the record that names all of the log, and when the holder's last read lease will have run out.
+pub(super) async fn fence(
+    failover: &Arc<Failover>,
+    sealing: TermRecord,
+    look: Look,
+    remembered: Remembered,
+) -> Result<(TermRecord, Instant), Damaged> {
+    let Look { sighting, free } = look;
+    let term = sealing.member.term;
+    let mut tail = Tail::new(term, sealing.ring, sealing.watermark, sighting.newest);
+    tail.handle_remembered(remembered.landed, remembered.records);
+    let is_sighted = sighting.newest.map(Slot::next) == Some(tail.used_to());
+    let newest_seen = if is_sighted { sighting.at } else { failover.tasks.now() };
+    let mut found = Found { tail, newest_seen, versions: BTreeMap::new() };
+    let taker = Taker { failover, sealing: &sealing, sighted: sighting.newest, free };
+
+    let (read, to_pack) = oneshot::channel();
+    // The slots past the sighting seldom hold anything new, so the pack does not wait for them.
+    let pack_early = async {
+        let records: Vec<_> = to_pack.await.unwrap_or_default();
+        (pack_for_successors(failover, term, &records).await, records.len())
+    };
+    let ((mut last_pack, packed), ()) = join(pack_early, taker.take_all(&mut found, read)).await;
+
+    let Found { tail, newest_seen, versions } = found;
+    if let Some((slot, damage)) = too_new(&tail) {
+        return Err(Damaged::at(&sealing.key_of(slot))(damage));
+    }
+    // The sweep deletes a pack that no record names with the others.
+    if tail.records().count() > packed {
+        last_pack =
+            pack_for_successors(failover, term, &tail.records().cloned().collect::<Vec<_>>()).await;
+    }
+    let mut record = TermRecord { seals: tail.seals(), losses: tail.losses(), ..sealing };
+    for loss in &mut record.losses {
+        // Otherwise it is known to have held a segment, and no seal there can ever make up for that.
+        let may_be_free = loss.database.is_none() && !tail.has_witnessed(loss.slot);
+        loss.version = versions.get(&loss.slot).filter(|_| may_be_free).map(|it| it.0.clone());
+    }
+    record.packs.splice(..0, last_pack);
+    Ok((record, newest_seen + tail.read_lease_outlasted()))
+}
+
+/// It is no loss, though we cannot read it. A newer node will finish the seal.
+fn too_new(tail: &Tail) -> Option<(Slot, Damage)> {
+    tail.damage().find(|(_, damage)| matches!(damage, Damage::Newer(_)))
+}
+
+async fn pack_for_successors(
+    failover: &Arc<Failover>,
+    term: TermId,
+    records: &[LogRecord],
+) -> Vec<PackRef> {
+    let objects = pack_for_another(&failover.cluster, term, records).await;
+    objects.iter().for_each(|&object| foretell(failover, object));
+    objects
+}
+
+struct Found {
+    tail: Tail,
+    /// A time by which the newest segment, or a watermark just above it, had been seen.
+    newest_seen: Instant,
+    versions: BTreeMap<Slot, Version>,
+}
+
+struct Taker<'a> {
+    failover: &'a Failover,
+    sealing: &'a TermRecord,
+    sighted: Option<Slot>,
+    free: BTreeMap<Slot, Condition>,
+}
+
+impl Taker<'_> {
+    fn is_used(&self, slot: Slot) -> bool {
+        Some(slot) <= self.sighted
+    }
+
+    /// `read` is given the records so far, once all slots up to the sighting are known.
+    async fn take_all(&self, found: &mut Found, read: oneshot::Sender<Vec<LogRecord>>) {
+        let take = async |slot| (slot, self.take(slot).await);
+        let (mut takes, mut begun, mut read) =
+            (FuturesUnordered::new(), BTreeSet::new(), Some(read));
+        loop {
+            let (open, tail) = (found.tail.open_slots(), &mut found.tail);
+            if !open.first().is_some_and(|&slot| self.is_used(slot))
+                && let Some(read) = read.take().filter(|_| too_new(tail).is_none())
+            {
+                let _ = read.send(tail.records().cloned().collect());
+            }
+            takes.extend(open.into_iter().filter(|&slot| begun.insert(slot)).map(&take));
+            let Some((slot, content)) = takes.next().await else { return };
+            let used_to = tail.used_to();
+            tail.handle_content(slot, &content.bytes);
+            found.versions.insert(slot, content.version);
+            if tail.used_to() > used_to {
+                found.newest_seen = self.failover.tasks.now();
+            }
+        }
+    }
+
+    /// Puts a seal in the slot unless it is full.
+    async fn take(&self, slot: Slot) -> Object {
+        let (store, key) = (&self.failover.store, self.sealing.key_of(slot));
+        let seal = |version| Object { bytes: bundle::seal(), version };
+        let mut held = match self.free.get(&slot) {
+            Some(when) => Held::Nothing(when.clone()),
+            None => self.read(slot, &key).await,
+        };
+        loop {
+            let when = match held {
+                Held::Content(content) => return content,
+                Held::Nothing(_) if broken!(NoSeal) => return seal(Version(String::new())),
+                Held::Nothing(when) => when,
+            };
+            held = match store.write(Purpose::Seal, &key, bundle::seal(), when).await {
+                Written::Won(version) => return seal(version),
+                Written::Lost(Some(full)) if bundle::check(&full.bytes).is_err() => {
+                    self.read(slot, &key).await
+                }
+                // The write of an earlier round may land first, and then the slot is still free.
+                Written::Lost(instead) => self.judge(slot, instead),
+            };
+        }
+    }
+
+    async fn read(&self, slot: Slot, key: &str) -> Held {
+        let store = &self.failover.store;
+        if !self.is_used(slot) {
+            let head = store.get(Purpose::Seal, key, Some(0..Label::BYTES)).await;
+            if let nothing @ Held::Nothing(_) = self.judge(slot, head) {
+                return nothing;
+            }
+        }
+        let found = store.get_checked(Purpose::Seal, key, None, bundle::check).await;
+        self.judge(slot, found.map(|(object, _)| object))
+    }
+
+    fn judge(&self, slot: Slot, found: Option<Object>) -> Held {
+        match found {
+            Some(full) if !is_free(self.sealing.member.term, slot, Some(&full)) => {
+                Held::Content(full)
+            }
+            free => Held::Nothing(Condition::of(free)),
+        }
+    }
+}
+
+enum Held {
+    Content(Object),
+    /// With the condition on which it can be written.
+    Nothing(Condition),
+}
+
+/// Lets successors read a term's last pack while the seal that will name it is finished.
+fn foretell(failover: &Arc<Failover>, pack: PackRef) {
+    failover.service.recovery_logs.expect(pack);
+    tell_all(&failover.cluster, Message::LastPack(pack), None);
+}

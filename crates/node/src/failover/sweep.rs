@@ -1,0 +1,195 @@
+//! Clearing up after a sealed term. Databases that are in use have been claimed by their successors by
+//! now. The sweep moves the others' commits into their records, so that the packs can go. It is
+//! made twice: soon, and again when the term's last writes have landed or never will.
+//!
+//! The packs go only once each database in them has shown a record that has moved past its commits
+//! ([`roost_protocol::custody`]). A record that is missing or too old stops the sweep, which is
+//! tried again later. A listing that is short only leaves garbage.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use roost_breaks::broken;
+use roost_format::{Damage, Slot, Stored, TermId, TermRecord, TermState, keys};
+use roost_protocol::custody::Newest;
+use roost_protocol::log::WINDOW;
+use roost_protocol::suspicion::sweeper;
+
+use crate::cluster::membership;
+use crate::cluster::membership::mark_member;
+use crate::database;
+use crate::database::{Service, Term, orphans};
+use crate::request::Damaged;
+use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::Tasks;
+use crate::storage::store::{LATE_WRITES, Written};
+use crate::wal::recovery::is_dropped;
+use crate::world::{Condition, Instant, Runtime};
+
+/// Successors go first.
+const DELAY: Duration = Duration::from_secs(30);
+/// A sweep that stopped at damage, or was cut short, is begun again after this.
+const AGAIN: Duration = Duration::from_secs(120);
+const DATABASES_AT_ONCE: usize = 16;
+
+/// The sealed terms that are still listed.
+#[derive(Default)]
+pub(crate) struct Sweeps(BTreeMap<TermId, Sweep>);
+
+struct Sweep {
+    due: Instant,
+    /// From then on nothing more of the term's can land.
+    quiet_from: Instant,
+    /// Shared with the task that sweeps, for as long as there is one.
+    has_finished: Arc<AtomicBool>,
+    /// That task, alone in its group.
+    sweeping: Option<Tasks>,
+}
+
+impl Sweeps {
+    /// One node sweeps each. Should two ever do, they do no harm.
+    pub fn begin_those_due(&mut self, term: &Arc<Term>, listed: &[TermId]) {
+        let (roster, now) = (&term.service.cluster.roster, term.tasks.now());
+        self.0.retain(|dead, _| listed.contains(dead));
+        let peers = roster.open_terms();
+        let able = || peers.iter().filter(|peer| peer.is_reachable()).map(|peer| peer.member.term);
+        for &dead in listed {
+            let is_sealed = |record: &Arc<TermRecord>| record.state == TermState::Sealed;
+            let Some(record) = roster.record(dead).filter(is_sealed) else { continue };
+            let new = || Sweep {
+                due: now + DELAY,
+                quiet_from: now + if never_served(&record) { DELAY } else { LATE_WRITES },
+                has_finished: Arc::default(),
+                sweeping: None,
+            };
+            let Sweep { due, quiet_from, has_finished, sweeping } =
+                self.0.entry(dead).or_insert_with(new);
+            if has_finished.swap(false, Ordering::Relaxed) {
+                *due = *quiet_from;
+            }
+            let is_under_way = Arc::strong_count(has_finished) > 1;
+            if sweeper(dead, able()) != Some(term.id) {
+                // A node that was alone for a moment would otherwise spend minutes of its budget on
+                // what its peers are doing too.
+                if let Some(tasks) = sweeping.take().filter(|_| is_under_way) {
+                    tasks.end();
+                    *due = now;
+                }
+            } else if now >= *due && !is_under_way {
+                let is_last = now >= *quiet_from;
+                *due = if is_last { now + AGAIN } else { (now + AGAIN).min(*quiet_from) };
+                let (service, has_finished) = (term.service.clone(), has_finished.clone());
+                sweeping.insert(term.tasks.subgroup()).spawn(Runtime::Background, async move {
+                    match (sweep(&service, dead).await, is_last) {
+                        (true, true) => {
+                            service.store.delete(Purpose::Upkeep, &[keys::member(dead)]).await;
+                        }
+                        (finished, _) => has_finished.store(finished, Ordering::Relaxed),
+                    }
+                });
+            }
+        }
+    }
+}
+
+/// Such a term had no read lease, and so no commit to pack, and every segment that it sent meets a seal.
+/// Its mark may be all that it got into the bucket, minutes after its process had died.
+fn never_served(sealed: &TermRecord) -> bool {
+    sealed.gc_intents.is_empty() && (0..WINDOW).all(|slot| sealed.seals.contains(&Slot(slot)))
+}
+
+/// For a term that this node went on writing for, perhaps long after it was sealed and swept.
+pub(crate) async fn sweep_own(service: Arc<Service>, lost: TermId) {
+    // In case this node does not live so long.
+    mark_member(&service.cluster, lost).await;
+    service.tasks.sleep(LATE_WRITES).await;
+    if service
+        .cluster
+        .read_term(lost)
+        .await
+        .is_some_and(|(record, _)| record.state == TermState::Sealed)
+    {
+        sweep(&service, lost).await;
+    }
+}
+
+/// Whether it left nothing undone.
+async fn sweep(service: &Arc<Service>, dead: TermId) -> bool {
+    try_to_sweep(service, dead).await.unwrap_or_else(|damaged| {
+        service.store.report_damage(&damaged, &format!("the sweep of {dead} cannot finish"));
+        false
+    })
+}
+
+async fn try_to_sweep(service: &Arc<Service>, dead: TermId) -> Result<bool, Damaged> {
+    if service.cluster.roster.record(dead).is_some_and(|record| !record.losses.is_empty()) {
+        service.mend(dead).await;
+    }
+    let Some((record, version)) = service.cluster.read_term(dead).await else { return Ok(false) };
+    if record.state != TermState::Sealed {
+        return Err(Damaged::at(&keys::term(dead))(Damage::Older));
+    }
+    let mut newest = Newest::default();
+    for pack in &record.packs {
+        match service.recovery_logs.index(&service.store, Purpose::Cleanup, pack).await {
+            Ok(index) => index.runs().for_each(|run| newest.note(&run.name, run.epoch, run.last)),
+            Err(damaged) if broken!(ASweptPackIsDamage) => return Err(damaged),
+            // Another sweeper has finished since the record was read.
+            Err(damaged) if is_dropped(&service.cluster, &record, &damaged).await => {
+                return Ok(false);
+            }
+            Err(damaged) => return Err(damaged),
+        }
+    }
+    let settle = |(name, logged)| database::settle(service, name, dead, logged);
+    let settlements: Vec<_> = newest.iter().map(settle).collect();
+    let settled: Vec<_> =
+        stream::iter(settlements).buffer_unordered(DATABASES_AT_ONCE).collect().await;
+    let gc_intents = record.gc_intents.iter().filter(|_| !broken!(GcIntentsAreNotSearched));
+    let searches: Vec<_> = gc_intents.map(|name| orphans::remove(service, name)).collect();
+    let searched: Vec<_> =
+        stream::iter(searches).buffer_unordered(DATABASES_AT_ONCE).collect().await;
+    settled.into_iter().collect::<Result<(), _>>()?;
+    if let Some(loss) = record.losses.first() {
+        // What is left of the segment stays where it is, for whoever comes to repair it.
+        return Err(Damaged::at(&record.key_of(loss.slot))(Damage::Checksum));
+    }
+
+    // A term's few requests of its own wait for no turn. After many deaths on a short budget, its
+    // last sweep would otherwise stand behind the deletes of all the others.
+    let store = &service.store;
+    let packs = store.list(Purpose::Upkeep, &keys::packs(dead), None).await;
+    let mut segments = store.list(Purpose::Upkeep, &keys::log(dead), None).await;
+    let seals: BTreeSet<_> = record.seals.iter().map(|&slot| record.key_of(slot)).collect();
+    segments.retain(|key| !seals.contains(key));
+    let overflow = store.list(Purpose::Upkeep, &keys::overflow(dead), None).await;
+    let garbage = [packs, segments, overflow].concat();
+    // Most second sweeps find nothing.
+    if !garbage.is_empty() || !record.packs.is_empty() {
+        let mut swept = TermRecord { packs: Vec::new(), ..record.revised() };
+        swept.superseded.add_swept(dead, newest.iter().map(|(name, logged)| (name, logged.epoch)));
+        let (key, when) = (keys::term(dead), Condition::Matches(version));
+        if let Written::Lost(_) = store.write(Purpose::Upkeep, &key, swept.encode(), when).await {
+            return Ok(false);
+        }
+        service.cluster.roster.learn(swept);
+        store.delete(Purpose::Cleanup, &garbage).await;
+    }
+    tracing::info!(term = %dead, databases = newest.iter().len(), "swept");
+    Ok(!searched.contains(&false))
+}
+
+/// Follows the list of members, and sweeps the sealed terms on it when they are due.
+pub(crate) async fn follow_members(service: Arc<Service>) {
+    let mut sweeps = Sweeps::default();
+    let mut last_read = TermId(service.tasks.random());
+    loop {
+        let listed = membership::next_listing(&service.cluster, &mut last_read).await;
+        if let Some(term) = service.term() {
+            sweeps.begin_those_due(&term, &listed);
+        }
+    }
+}

@@ -1,0 +1,284 @@
+//! Watching peers, and deciding to seal one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::{join, join_all, join3, select};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use roost_format::TermId;
+use roost_protocol::suspicion;
+use roost_protocol::suspicion::{Probe, RANK_STEP, Reason, Suspicion, WATCHERS};
+
+use super::Failover;
+use super::look::look;
+use super::seal::{Leads, seal};
+use crate::cluster::probe::{HEAD_START, ping, probe};
+use crate::cluster::roster::Peer;
+use crate::runtime::tasks::{Tasks, unless};
+use crate::wal::{Look, Wal};
+use crate::world::Instant;
+
+/// Each round pings the terms that this node watches.
+const ROUND: Duration = Duration::from_millis(250);
+/// A term in doubt is pinged this often.
+const PING_EVERY: Duration = Duration::from_millis(400);
+const JUDGE_EVERY: Duration = Duration::from_millis(50);
+/// A term in doubt has its record read this often, in case an announcement was missed.
+const READ_EVERY: Duration = Duration::from_secs(1);
+/// With more terms in doubt each is read less often, or a fleet that restarts would do little else.
+const READS_PER_ROUND: usize = 4;
+/// How long a sealer that says nothing is left alone, before the first in rank does its work again.
+pub(super) const SEAL_TIME: Duration = Duration::from_secs(3);
+
+/// This node, for as long as its term lasts.
+struct Watcher {
+    id: TermId,
+    tasks: Tasks,
+    wal: Arc<Wal>,
+    failover: Arc<Failover>,
+}
+
+/// Keeps one inquiry going for each term that is watched, suspected, or half sealed.
+pub(crate) async fn watch(failover: Arc<Failover>, wal: Arc<Wal>) {
+    let watcher = Watcher { id: wal.id, tasks: wal.tasks.clone(), wal, failover };
+    let (failover, roster) = (&watcher.failover, &watcher.failover.cluster.roster);
+    let mut inquiries = FuturesUnordered::new();
+    let mut busy = BTreeSet::new();
+    let mut next_round = watcher.tasks.now();
+    loop {
+        let is_round = watcher.tasks.now() >= next_round;
+        let peers = roster.open_terms();
+        if is_round {
+            next_round = watcher.tasks.now() + ROUND;
+        }
+        failover.store.share_among(peers.len(), roster.sealing_terms().len());
+        for peer in peers.iter().filter(|peer| peer.member.term != watcher.id) {
+            let is_due = || {
+                rank(&watcher, &peers, peer.member.term) < WATCHERS || peer.route().relay.is_some()
+            };
+            if (peer.suspected.load(Ordering::Relaxed) || is_round && is_due())
+                && busy.insert(peer.member.term)
+            {
+                let subject = peer.member.term;
+                inquiries.push(look_into(&watcher, peer.clone()).map(move |()| subject).boxed());
+            }
+        }
+        for subject in roster.sealing_terms().into_iter().filter(|&subject| busy.insert(subject)) {
+            inquiries.push(see_seal_through(&watcher, subject).map(move |()| subject).boxed());
+        }
+
+        let finish_inquiries = async {
+            while let Some(subject) = inquiries.next().await {
+                busy.remove(&subject);
+            }
+            std::future::pending::<()>().await;
+        };
+        let until_round = watcher.tasks.within(next_round - watcher.tasks.now(), finish_inquiries);
+        unless(roster.suspicion_raised.notified(), until_round).await;
+    }
+}
+
+fn rank(watcher: &Watcher, peers: &[Arc<Peer>], subject: TermId) -> usize {
+    let able = peers.iter().filter(|peer| peer.is_reachable()).map(|peer| peer.member.term);
+    suspicion::rank(watcher.id, subject, able)
+}
+
+fn is_our_turn(watcher: &Watcher, subject: TermId, since: Instant) -> bool {
+    let rank = rank(watcher, &watcher.failover.cluster.roster.open_terms(), subject) as u32;
+    // Ever further apart, because on a slow bucket each sealer slows the others.
+    watcher.tasks.now() >= since + RANK_STEP * (rank * (rank + 1) / 2)
+}
+
+/// Returns when the peer turns out to be well, or its term is over.
+async fn look_into(watcher: &Watcher, peer: Arc<Peer>) {
+    let verdict = unless(peer.over.cancelled(), gather_evidence(watcher, &peer)).await.flatten();
+    peer.suspected.store(false, Ordering::Relaxed);
+    if let Some((reason, leads)) = verdict {
+        seal(&watcher.failover, peer.member.term, reason, leads).await;
+    }
+}
+
+async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Leads)> {
+    let (failover, subject) = (&watcher.failover, peer.member.term);
+    // A peer that answers is left to its watchers. In a stall, everyone would look into everyone.
+    let is_cleared = |found| match found {
+        Probe::Healthy => true,
+        Probe::Unleased | Probe::Throttled => {
+            rank(watcher, &failover.cluster.roster.open_terms(), subject) >= WATCHERS
+        }
+        Probe::Unreachable | Probe::Refused | Probe::Gone => false,
+    };
+    let (first, glimpse) = probe_and_glimpse(watcher, peer).await;
+    if is_cleared(first) {
+        return None;
+    }
+    let began = watcher.tasks.now();
+    let suspicion = Mutex::new(Suspicion::new(first, began));
+    if let Some((found, asked)) = glimpse {
+        suspicion.lock().handle_look(found.sighting, asked, watcher.wal.log.healthy_since());
+    }
+    // Whoever answers at its address now is the first in line.
+    let line_opens = if first == Probe::Gone { began + RANK_STEP } else { began };
+
+    let keep_probing = async {
+        loop {
+            watcher.tasks.sleep(PING_EVERY).await;
+            let found = probe(&failover.cluster, peer).await;
+            if is_cleared(found) {
+                return None;
+            }
+            suspicion.lock().handle_probe(found, watcher.tasks.now());
+        }
+    };
+    // A peer that is only overwhelmed answers long after a probe has given up on it.
+    let keep_listening = async {
+        loop {
+            if ping(&failover.cluster, &peer.member, None).await.is_ok() {
+                suspicion.lock().handle_late_answer(watcher.tasks.now());
+            }
+            watcher.tasks.sleep(PING_EVERY).await;
+        }
+    };
+    let keep_counting = async {
+        loop {
+            if is_our_turn(watcher, subject, began) && suspicion.lock().is_unreachable() {
+                let outnumbered = is_outnumbered(watcher, subject).await;
+                suspicion.lock().handle_count(outnumbered);
+            }
+            watcher.tasks.sleep(PING_EVERY).await;
+        }
+    };
+    let keep_reading = async {
+        loop {
+            watcher.tasks.sleep_about(read_gap(watcher)).await;
+            failover.cluster.read_term(subject).await;
+        }
+    };
+    let judge = async {
+        let mut leads = Leads::default();
+        loop {
+            if is_our_turn(watcher, subject, line_opens) {
+                let verdict = suspicion.lock().verdict(watcher.tasks.now(), failover.config.lease);
+                match verdict {
+                    Some(Reason::Refusing) if !is_outnumbered(watcher, subject).await => {
+                        watcher.tasks.sleep(PING_EVERY / 2).await;
+                    }
+                    // With any other verdict the log has moved on since the last look.
+                    Some(reason @ (Reason::Silent | Reason::Unleased)) => {
+                        return Some((reason, leads));
+                    }
+                    Some(reason) => return Some((reason, Leads::default())),
+                    None => {}
+                }
+                let is_due = |since| {
+                    suspicion.lock().is_look_due(watcher.tasks.now(), since, failover.config.lease)
+                };
+                if watcher.wal.log.healthy_since().is_some_and(is_due) {
+                    leads = listen_to_log(watcher, subject, &suspicion).await;
+                    if verdict
+                        != suspicion.lock().verdict(watcher.tasks.now(), failover.config.lease)
+                    {
+                        continue;
+                    }
+                }
+            }
+            watcher.tasks.sleep(JUDGE_EVERY).await;
+        }
+    };
+    let (keep_probing, judge) = (std::pin::pin!(keep_probing), std::pin::pin!(judge));
+    let background = join3(keep_reading, keep_listening, keep_counting);
+    unless(background, select(keep_probing, judge)).await?.factor_first().0
+}
+
+/// Silence is counted from the first sight of a log's newest segment. So the first in line looks as
+/// soon as an answer is late, and does not wait for the probe to give up. Also returns when it began to.
+async fn probe_and_glimpse(watcher: &Watcher, peer: &Peer) -> (Probe, Option<(Look, Instant)>) {
+    let (failover, subject) = (&watcher.failover, peer.member.term);
+    let mut glimpse = None;
+    let look_if_late = async {
+        watcher.tasks.sleep(HEAD_START).await;
+        // When the trouble may be everyone's, everyone would look.
+        let is_calm = !failover.service.lines.is_overloaded() && !failover.store.is_throttled();
+        if is_calm
+            && peer.route().relay.is_none()
+            && rank(watcher, &failover.cluster.roster.open_terms(), subject) == 0
+            && let Some(record) = failover.cluster.roster.record(subject)
+        {
+            let asked = watcher.tasks.now();
+            glimpse = Some((look(&failover.cluster, &record, None).await, asked));
+        }
+        std::future::pending::<()>().await;
+    };
+    let found = unless(look_if_late, probe(&failover.cluster, peer)).await;
+    (found.expect("looking never ends"), glimpse)
+}
+
+/// Returns what would let a seal begin at once, should the log have stayed silent.
+async fn listen_to_log(watcher: &Watcher, subject: TermId, suspicion: &Mutex<Suspicion>) -> Leads {
+    let failover = &watcher.failover;
+    let Some(record) = failover.cluster.roster.record(subject) else { return Leads::default() };
+    let known = suspicion.lock().sighting().and_then(|sighting| sighting.newest);
+    let asked = watcher.tasks.now();
+    let (found, record) =
+        join(look(&failover.cluster, &record, known), failover.cluster.read_term(subject)).await;
+    let sighting =
+        suspicion.lock().handle_look(found.sighting, asked, watcher.wal.log.healthy_since());
+    Leads { record, look: Some(Look { sighting, ..found }), ..Leads::default() }
+}
+
+/// Probes everyone, and says whether this node is on the larger side and `subject` on the other.
+async fn is_outnumbered(watcher: &Watcher, subject: TermId) -> bool {
+    // Answers come through the threads that are behind, so their silence may be our own.
+    if watcher.failover.service.lines.is_overloaded() {
+        return false;
+    }
+    let mut peers = watcher.failover.cluster.roster.open_terms();
+    peers.retain(|peer| peer.member.term != watcher.id);
+    let probes = join_all(peers.iter().map(|peer| probe(&watcher.failover.cluster, peer))).await;
+    let (mut ours, mut theirs) = (vec![watcher.id], Vec::new());
+    for (peer, found) in peers.iter().zip(probes) {
+        match found {
+            Probe::Gone => {}
+            Probe::Unreachable | Probe::Refused => theirs.push(peer.member.term),
+            _ => ours.push(peer.member.term),
+        }
+    }
+    theirs.contains(&subject) && suspicion::is_majority(&ours, &theirs)
+}
+
+/// Waits for someone else's seal to be finished, and finishes it if that takes too long.
+async fn see_seal_through(watcher: &Watcher, subject: TermId) {
+    let (failover, began) = (&watcher.failover, watcher.tasks.now());
+    let is_sealing =
+        || failover.cluster.roster.record(subject).is_some_and(|r| r.state.is_being_sealed());
+    let mut last_read = began;
+    while is_sealing() {
+        let heard =
+            failover.cluster.roster.sealer_last_at_work(subject).map_or(began, |at| at.max(began));
+        if is_our_turn(watcher, subject, heard + SEAL_TIME) {
+            seal(failover, subject, Reason::Unfinished, Leads::default()).await;
+            watcher.tasks.sleep_about(READ_EVERY).await;
+        }
+        watcher.tasks.sleep_about(READ_EVERY / 5).await;
+        let gap = if failover.cluster.roster.is_pressing(subject) {
+            READ_EVERY
+        } else {
+            read_gap(watcher)
+        };
+        if is_sealing() && watcher.tasks.now() - last_read >= gap {
+            last_read = watcher.tasks.now();
+            failover.cluster.read_term(subject).await;
+        }
+    }
+}
+
+fn read_gap(watcher: &Watcher) -> Duration {
+    let roster = &watcher.failover.cluster.roster;
+    let unreachable = roster.open_terms().iter().filter(|peer| !peer.is_reachable()).count();
+    let in_doubt = unreachable + roster.sealing_terms().len();
+    READ_EVERY * in_doubt.div_ceil(READS_PER_ROUND).max(1) as u32
+}

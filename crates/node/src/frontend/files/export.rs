@@ -1,0 +1,138 @@
+//! Reading one state of a database out of the bucket, as a SQLite file.
+//!
+//! Layers never change, and the record names each by a hash. So whatever becomes of the owner, a
+//! read gives the right bytes or none: at worst a later owner merges a layer away, and the file breaks off.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use roost_format::{Damage, DatabaseName, DatabaseRecord, PAGE_BYTES, PackedPage, TxId, keys};
+use tokio::sync::mpsc;
+
+use super::{ask, refused, stay, take_turn};
+use crate::cluster::admin::{AdminOp, Answer, Pin};
+use crate::frontend::Frontend;
+use crate::request::{Damaged, Failure};
+use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::unless;
+use crate::storage::pages::{StoredPages, unpack_all};
+use crate::world::Runtime;
+
+/// A transfer is given up when the bucket, or its client, has not moved one stretch in this time.
+const STALLED: Duration = Duration::from_secs(60);
+/// Unpacking this many pages takes well under a millisecond.
+const PAGES_PER_CHUNK: usize = 64;
+
+pub struct Export {
+    /// The last transaction that the file holds.
+    pub txid: TxId,
+    pub len_bytes: u64,
+    /// They add up to `len_bytes`, or else end with an error.
+    pub chunks: BoxStream<'static, Result<Bytes, Failure>>,
+}
+
+/// A durable state, whose layers its owner keeps for as long as someone stays.
+pub(super) struct Snapshot {
+    frontend: Arc<Frontend>,
+    pub record: DatabaseRecord,
+    pub pages: Arc<StoredPages>,
+}
+
+impl Frontend {
+    pub async fn export(self: &Arc<Self>, name: &DatabaseName) -> Result<Export, Failure> {
+        let frontend = self;
+        let turn = take_turn(frontend, &frontend.transfers.exports, name).await?;
+        let snapshot = Snapshot::take(frontend, name).await?;
+        let txid = snapshot.record.txid;
+        let len_bytes = u64::from(snapshot.pages.page_count()) * PAGE_BYTES as u64;
+        let (sender, receiver) = mpsc::channel(4);
+        frontend.tasks.spawn(Runtime::Background, async move {
+            let sent = snapshot.while_staying(snapshot.send_to(&sender));
+            if let Some(Err(failure)) = unless(sender.closed(), Box::pin(sent)).await {
+                let _ = sender.try_send(Err(failure));
+            }
+            drop(turn);
+        });
+        let chunks = stream::try_unfold((receiver, len_bytes), async |(mut receiver, left)| {
+            if left == 0 {
+                return Ok(None);
+            }
+            let chunk: Bytes = receiver.recv().await.ok_or_else(stalled)??;
+            let left = left - chunk.len() as u64;
+            Ok(Some((chunk, (receiver, left))))
+        });
+        Ok(Export { txid, len_bytes, chunks: chunks.boxed() })
+    }
+}
+
+impl Snapshot {
+    pub async fn take(frontend: &Arc<Frontend>, name: &DatabaseName) -> Result<Self, Failure> {
+        let record = match ask(frontend, name, AdminOp::Snapshot).await? {
+            Answer::Snapshot(record) => record,
+            other => return Err(refused(name, &other)),
+        };
+        let open = StoredPages::open(&record, frontend.store.clone(), Purpose::Upkeep);
+        let opened = frontend.tasks.within(frontend.config.patience, open);
+        match opened.await.ok_or_else(stalled)? {
+            Ok(pages) => Ok(Self { frontend: frontend.clone(), record, pages: Arc::new(pages) }),
+            Err(damaged) => Err(explain(frontend.clone(), name.clone(), damaged).await),
+        }
+    }
+
+    pub async fn while_staying<T>(&self, work: impl Future<Output = T>) -> T {
+        let staying = async {
+            stay(&self.frontend, &self.record.name, Pin::to(&self.record)).await;
+            // The layers may well outlast their owner.
+            std::future::pending::<()>().await;
+        };
+        unless(staying, work).await.expect("staying never ends")
+    }
+
+    pub fn stretches(&self) -> BoxStream<'static, Result<Vec<PackedPage>, Failure>> {
+        let (frontend, name) = (self.frontend.clone(), self.record.name.clone());
+        let start = (self.pages.clone().stretches().boxed(), frontend, name);
+        let next =
+            async |(mut stretches, frontend, name): (BoxStream<'static, _>, Arc<Frontend>, _)| {
+                match frontend.tasks.within(STALLED, stretches.next()).await.ok_or_else(stalled)? {
+                    Some(Ok(stretch)) => Ok(Some((stretch, (stretches, frontend, name)))),
+                    Some(Err(damaged)) => Err(explain(frontend, name, damaged).await),
+                    None => Ok(None),
+                }
+            };
+        stream::try_unfold(start, next).boxed()
+    }
+
+    async fn send_to(&self, sender: &mpsc::Sender<Result<Bytes, Failure>>) -> Result<(), Failure> {
+        let (tasks, key) = (&self.frontend.tasks, keys::database(&self.record.name));
+        let mut stretches = self.stretches();
+        while let Some(stretch) = stretches.try_next().await? {
+            for pages in stretch.chunks(PAGES_PER_CHUNK) {
+                let chunk = unpack_all(pages).map_err(Damaged::at(&key))?;
+                let sent = tasks.within(STALLED, sender.send(Ok(chunk))).await;
+                sent.and_then(Result::ok).ok_or_else(stalled)?;
+                tasks.yield_now().await;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn stalled() -> Failure {
+    Failure::retry("Reading the database stalled")
+}
+
+/// A layer that is missing is damage only if the database's record still names it.
+async fn explain(frontend: Arc<Frontend>, name: DatabaseName, damaged: Damaged) -> Failure {
+    if damaged.damage != Damage::Missing {
+        return damaged.into();
+    }
+    let key = keys::database(&name);
+    let reread = frontend.store.read::<DatabaseRecord>(Purpose::Upkeep, &key);
+    match frontend.tasks.within(frontend.config.patience, reread).await {
+        Some(Ok(Some((now, _)))) if now.names_key(&damaged.key) => damaged.into(),
+        _ => Failure::retry("The database moved or was deleted while it was being read"),
+    }
+}

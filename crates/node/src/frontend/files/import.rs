@@ -1,0 +1,126 @@
+//! Giving a database other contents: those of a file, or of another database.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use roost_engine::{Caller, ImportError, Imported, Spool as _};
+use roost_format::{Activity, DatabaseName, Fingerprint, PAGE_BYTES, PackedPage};
+use tokio::sync::Mutex;
+
+use super::export::Snapshot;
+use super::spool::Spool;
+use super::stage::{Stretches, replace};
+use super::{in_background, take_turn};
+use crate::cluster::admin::{AdminKind, Replacement};
+use crate::frontend::Frontend;
+use crate::request::Failure;
+
+/// Packing this many pages takes about a millisecond.
+const PAGES_PER_TURN: u32 = 64;
+
+impl Frontend {
+    /// The most that a file may have.
+    pub fn max_file_bytes(&self) -> u64 {
+        self.config.limits.database_bytes
+    }
+
+    /// Replaces the database, if there is one. Nothing changes until the whole file has been checked.
+    pub async fn import<E: From<Failure>>(
+        self: &Arc<Self>,
+        name: &DatabaseName,
+        caller: Caller,
+        key: Option<&str>,
+        mut file: impl Stream<Item = Result<Bytes, E>> + Unpin,
+    ) -> Result<(), E> {
+        let (frontend, name) = (self.clone(), name.clone());
+        let turn = take_turn(&frontend, &frontend.transfers.imports, &name).await?;
+        let (mut spool, mut hash) = (Spool::new(&frontend), blake3::Hasher::new());
+        while let Some(chunk) = file.try_next().await? {
+            if spool.len_bytes() + chunk.len() as u64 > self.max_file_bytes() {
+                return Err(failure(&frontend, ImportError::TooLarge).into());
+            }
+            hash.update(&chunk);
+            spool.write(spool.len_bytes(), &chunk).await.map_err(|_| disk_failed())?;
+        }
+        let hash = hash.finalize();
+        let replacement =
+            Replacement::new(frontend.request_key(key), AdminKind::Import, hash.as_bytes());
+        let print =
+            Fingerprint(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")));
+        let evidence = caller.evidence(name.clone(), Activity::Import(print));
+        let work = async move {
+            // Having come this far it is not refused. Few can be ahead of it, each for a limited time.
+            let _turns = (turn, frontend.transfers.copies.take(&name).await);
+            frontend.quarantine.holds().check(&evidence)?;
+            let checked =
+                frontend.service.engine.import(spool, Spool::new(&frontend), Some(evidence)).await;
+            let Imported { spool, page_count } =
+                checked.map_err(|error| failure(&frontend, error))?;
+            let spool = Arc::new(Mutex::new(spool));
+            let read = || std::future::ready(Ok(pack(&frontend, &spool, page_count)));
+            replace(&frontend, &name, replacement, read).await?;
+            frontend.quarantine.release_database(&name).await;
+            Ok(())
+        };
+        Ok(in_background(self, work).await?)
+    }
+
+    /// Copies one state of `from` to `to`, which must not exist. The key belongs to `to`.
+    pub async fn fork(
+        self: &Arc<Self>,
+        from: &DatabaseName,
+        to: &DatabaseName,
+        key: Option<&str>,
+    ) -> Result<(), Failure> {
+        let (frontend, from, to) = (self.clone(), from.clone(), to.clone());
+        let turn = take_turn(&frontend, &frontend.transfers.copies, &from).await?;
+        let replacement =
+            Replacement::new(frontend.request_key(key), AdminKind::Fork, from.as_str().as_bytes());
+        let work = async move {
+            let _turn = turn;
+            replace(&frontend, &to, replacement, || copy(&frontend, &from)).await
+        };
+        in_background(self, work).await
+    }
+}
+
+/// The pages are copied as they are packed, and no layer is shared, so each database's are its own to delete.
+async fn copy(frontend: &Arc<Frontend>, from: &DatabaseName) -> Result<Stretches, Failure> {
+    // The copy would crash a node too.
+    frontend.quarantine.holds().check_database(from)?;
+    let snapshot = Snapshot::take(frontend, from).await?;
+    let (page_count, pages) = (snapshot.pages.page_count(), snapshot.stretches());
+    let staying = async move { snapshot.while_staying(std::future::pending()).await };
+    Ok(Stretches { page_count, pages, meanwhile: Box::pin(staying) })
+}
+
+fn pack(frontend: &Arc<Frontend>, spool: &Arc<Mutex<Spool>>, page_count: u32) -> Stretches {
+    let (frontend, spool) = (frontend.clone(), spool.clone());
+    let stretch = move |first: u32| {
+        let (frontend, spool) = (frontend.clone(), spool.clone());
+        async move {
+            frontend.tasks.yield_now().await;
+            let mut bytes = vec![0; (page_count - first).min(PAGES_PER_TURN) as usize * PAGE_BYTES];
+            let offset = u64::from(first) * PAGE_BYTES as u64;
+            spool.lock().await.read(offset, &mut bytes).await.map_err(|_| disk_failed())?;
+            Ok(bytes.as_chunks().0.iter().map(PackedPage::pack).collect())
+        }
+    };
+    let firsts = (0..page_count).step_by(PAGES_PER_TURN as usize);
+    let pages: BoxStream<'static, _> = stream::iter(firsts).then(stretch).boxed();
+    Stretches { page_count, pages, meanwhile: Box::pin(std::future::pending()) }
+}
+
+fn failure(frontend: &Frontend, error: ImportError) -> Failure {
+    match error {
+        ImportError::BadFile(why) => Failure::bad_file(&why),
+        ImportError::TooLarge => Failure::file_too_large(frontend.config.limits.database_bytes),
+        ImportError::Unavailable => disk_failed(),
+    }
+}
+
+fn disk_failed() -> Failure {
+    Failure::retry("The node's disk is full or failing, so use another node")
+}

@@ -1,0 +1,136 @@
+//! Whole databases: delete, export, import and fork, at the node that took the request.
+//!
+//! The bytes go straight between this node and the bucket. The owner only names a state to be read,
+//! or swaps a new one in, so a large transfer costs it nothing and does not end with it.
+
+mod export;
+mod import;
+mod spool;
+mod stage;
+mod turns;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use roost_format::DatabaseName;
+
+pub use self::export::Export;
+use self::turns::{Turn, Turns};
+use super::{Frontend, router};
+use crate::cluster::admin::{AdminKind, AdminOp, Answer, Pin, Replacement};
+use crate::cluster::messages::{Outcome, Work};
+use crate::request::Failure;
+use crate::runtime::tasks::unless;
+use crate::world::Runtime;
+
+/// Each holds a few stretches of pages.
+const EXPORTS_AT_ONCE: usize = 32;
+/// Each holds its file on the disk, and a little of it in memory.
+const IMPORTS_AT_ONCE: usize = 32;
+/// Forks, and imports whose files have arrived, so that no slow client holds one. Each has SQLite's
+/// memory for a request, and then a slice twice over.
+const COPIES_AT_ONCE: usize = 4;
+/// So that one token's slow clients take neither every turn nor the whole disk.
+const EXPORTS_PER_DATABASE: usize = EXPORTS_AT_ONCE / 2;
+const IMPORTS_PER_DATABASE: usize = COPIES_AT_ONCE / 2;
+/// How long a transfer waits for its turn.
+const TURN_WAIT: Duration = Duration::from_secs(10);
+
+pub(crate) struct Transfers {
+    exports: Turns,
+    imports: Turns,
+    copies: Turns,
+}
+
+impl Default for Transfers {
+    fn default() -> Self {
+        Self {
+            exports: Turns::new(EXPORTS_AT_ONCE, EXPORTS_PER_DATABASE),
+            imports: Turns::new(IMPORTS_AT_ONCE, IMPORTS_PER_DATABASE),
+            copies: Turns::new(COPIES_AT_ONCE, COPIES_AT_ONCE),
+        }
+    }
+}
+
+impl Frontend {
+    pub async fn delete(
+        self: &Arc<Self>,
+        name: &DatabaseName,
+        key: Option<&str>,
+    ) -> Result<(), Failure> {
+        let replacement = Replacement::new(self.request_key(key), AdminKind::Delete, b"");
+        let answer = ask(self, name, AdminOp::Replace(replacement, Arc::default())).await?;
+        conclude(name, &answer)?;
+        self.quarantine.release_database(name).await;
+        Ok(())
+    }
+}
+
+async fn take_turn(
+    frontend: &Frontend,
+    turns: &Turns,
+    name: &DatabaseName,
+) -> Result<Turn, Failure> {
+    let turn = frontend.tasks.within(TURN_WAIT, turns.take(name)).await;
+    turn.ok_or_else(|| Failure::overloaded("The node is moving as many files as it can"))
+}
+
+async fn ask(
+    frontend: &Arc<Frontend>,
+    name: &DatabaseName,
+    what: AdminOp,
+) -> Result<Answer, Failure> {
+    let changes = matches!(what, AdminOp::Replace(..));
+    match router::route(frontend, name.clone(), Work::Admin(Box::new(what)), frontend.tasks.now())
+        .await
+    {
+        Ok(Outcome::Admin(answer)) => Ok(*answer),
+        Ok(_) | Err(Failure::OutcomeUnknown(_)) if !changes => {
+            Err(Failure::retry("The database's owner did not answer"))
+        }
+        Ok(_) => Err(Failure::unknown("The database's owner gave a senseless answer")),
+        Err(failure) => Err(failure),
+    }
+}
+
+/// What an answer that ends a request means to its client.
+fn conclude(name: &DatabaseName, answer: &Answer) -> Result<(), Failure> {
+    match answer {
+        Answer::Done => Ok(()),
+        refusal => Err(refused(name, refusal)),
+    }
+}
+
+fn refused(name: &DatabaseName, answer: &Answer) -> Failure {
+    match answer {
+        Answer::Missing => Failure::no_database(name),
+        Answer::Exists => Failure::database_exists(name),
+        Answer::KeyReused => Failure::key_reused(),
+        _ => Failure::retry("The database kept moving"),
+    }
+}
+
+/// Returns once the pin is known to be over. While the owner cannot be asked, it may not be.
+async fn stay(frontend: &Arc<Frontend>, name: &DatabaseName, pin: Pin) {
+    loop {
+        frontend.tasks.sleep(Pin::LASTS / 4).await;
+        if let Ok(Answer::EpochOver) = ask(frontend, name, AdminOp::Stay(pin)).await {
+            return;
+        }
+    }
+}
+
+/// Runs long computations where no request waits behind them. Dropping this drops `work`.
+async fn in_background<T: Send + 'static>(
+    frontend: &Frontend,
+    work: impl Future<Output = Result<T, Failure>> + Send + 'static,
+) -> Result<T, Failure> {
+    let (mut send, sent) = oneshot::channel();
+    frontend.tasks.spawn(Runtime::Background, async move {
+        if let Some(output) = unless(send.cancellation(), Box::pin(work)).await {
+            let _ = send.send(output);
+        }
+    });
+    sent.await.unwrap_or_else(|_| Err(Failure::unknown("The node is stopping")))
+}

@@ -1,0 +1,147 @@
+//! A file on its way in. It is kept in blocks, a few in memory and the rest on the disk.
+//!
+//! The disk may return anything, and here there is no other copy. So memory holds a hash of each
+//! block, and an import fails rather than bring in a wrong byte.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use roost_breaks::broken;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::frontend::Frontend;
+use crate::runtime::tasks::Tasks;
+use crate::world::{BoxFuture, Disk};
+
+const BLOCK_BYTES: usize = 64 << 10;
+/// Far longer than the cache would wait, because the alternative is to fail the import.
+const DISK_LIMIT: Duration = Duration::from_secs(5);
+
+pub(super) struct Spool {
+    /// A small file never needs the disk.
+    file: Option<Arc<dyn Disk>>,
+    disk: Arc<dyn Disk>,
+    tasks: Tasks,
+    len_bytes: u64,
+    /// Of each block that is on the disk.
+    hashes: Vec<Option<u64>>,
+    /// The most recently used is last.
+    in_memory: Vec<Block>,
+    most_in_memory: usize,
+    has_failed: bool,
+}
+
+struct Block {
+    number: usize,
+    bytes: Vec<u8>,
+    is_changed: bool,
+}
+
+impl Spool {
+    pub fn new(frontend: &Frontend) -> Self {
+        Self {
+            file: None,
+            disk: frontend.disk.clone(),
+            tasks: frontend.tasks.clone(),
+            len_bytes: 0,
+            hashes: Vec::new(),
+            in_memory: Vec::new(),
+            most_in_memory: (frontend.config.spool_bytes() / BLOCK_BYTES).max(2),
+            has_failed: false,
+        }
+    }
+
+    /// The bytes from `offset` to the end of its block.
+    async fn at(&mut self, offset: u64, will_change: bool) -> io::Result<&mut [u8]> {
+        let number = offset as usize / BLOCK_BYTES;
+        let mut block = match self.in_memory.iter().rposition(|block| block.number == number) {
+            Some(place) => self.in_memory.remove(place),
+            None if self.has_failed => return Err(io::ErrorKind::Other.into()),
+            None => {
+                // It stays set unless we get to the end, since a block may be lost on the way.
+                self.has_failed = true;
+                let tasks = self.tasks.clone();
+                let swap = async {
+                    self.make_room().await?;
+                    self.load(number).await
+                };
+                let block =
+                    tasks.within(DISK_LIMIT, swap).await.ok_or(io::ErrorKind::TimedOut)??;
+                self.has_failed = false;
+                block
+            }
+        };
+        block.is_changed |= will_change;
+        Ok(&mut self.in_memory.push_mut(block).bytes[offset as usize % BLOCK_BYTES..])
+    }
+
+    async fn make_room(&mut self) -> io::Result<()> {
+        if self.in_memory.len() < self.most_in_memory {
+            return Ok(());
+        }
+        let Block { number, bytes, is_changed: true } = self.in_memory.remove(0) else {
+            return Ok(());
+        };
+        self.hashes.resize(self.hashes.len().max(number + 1), None);
+        self.hashes[number] = Some(xxh3_64(&bytes));
+        let file = match &self.file {
+            Some(file) => file,
+            None => self.file.insert(self.disk.another().await?),
+        };
+        file.write((number * BLOCK_BYTES) as u64, Bytes::from(bytes)).await
+    }
+
+    async fn load(&self, number: usize) -> io::Result<Block> {
+        let (Some(&Some(hash)), Some(file)) = (self.hashes.get(number), &self.file) else {
+            return Ok(Block { number, bytes: vec![0; BLOCK_BYTES], is_changed: false });
+        };
+        let bytes = file.read((number * BLOCK_BYTES) as u64, BLOCK_BYTES).await?;
+        if xxh3_64(&bytes) != hash && !(broken!(TheSpoolIsTrusted) && bytes.len() == BLOCK_BYTES) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        Ok(Block { number, bytes: bytes.into(), is_changed: false })
+    }
+}
+
+impl roost_engine::Spool for Spool {
+    fn len_bytes(&self) -> u64 {
+        self.len_bytes
+    }
+
+    fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    fn read<'a>(
+        &'a mut self,
+        mut offset: u64,
+        mut out: &'a mut [u8],
+    ) -> BoxFuture<'a, io::Result<()>> {
+        async move {
+            while !out.is_empty() {
+                let count = io::Read::read(&mut &*self.at(offset, false).await?, out)?;
+                (offset, out) = (offset + count as u64, &mut out[count..]);
+            }
+            Ok(())
+        }
+        .boxed()
+    }
+
+    fn write<'a>(
+        &'a mut self,
+        mut offset: u64,
+        mut bytes: &'a [u8],
+    ) -> BoxFuture<'a, io::Result<()>> {
+        async move {
+            while !bytes.is_empty() {
+                offset += io::Read::read(&mut bytes, self.at(offset, true).await?)? as u64;
+                self.len_bytes = self.len_bytes.max(offset);
+            }
+            Ok(())
+        }
+        .boxed()
+    }
+}

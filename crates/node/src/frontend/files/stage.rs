@@ -1,0 +1,175 @@
+//! Writing a database's next contents to layers, and then having its owner swap them in.
+//!
+//! The layers bear the owner's present epoch, and only that epoch can name them. So they are orphans
+//! by the usual rule once it is over, and may be gone: if it ends too soon they are written again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use roost_format::{
+    DatabaseName, DatabaseRecord, LayerId, LayerRef, NewLayer, PAGE_BYTES, PackedPage, PageNo, keys,
+};
+use roost_protocol::budget::Priority;
+
+use super::{ask, conclude, stay};
+use crate::cluster::admin::{AdminOp, Answer, Contents, Pin, Replacement};
+use crate::frontend::Frontend;
+use crate::request::Failure;
+use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::unless;
+use crate::storage::store::LayerWritten;
+use crate::world::{BoxFuture, Runtime};
+
+/// Each costs a failover or a move of the target at just the wrong time.
+const MAX_TRIES: usize = 3;
+/// A wake reads the index of each.
+const MAX_SLICES: usize = 128;
+/// Beyond a request's patience, a layer is given this long for each MiB.
+const TIME_PER_MIB: Duration = Duration::from_secs(2);
+
+/// A database's pages, in order.
+pub(super) struct Stretches {
+    pub page_count: u32,
+    pub pages: BoxStream<'static, Result<Vec<PackedPage>, Failure>>,
+    /// Runs while they are read, and never ends.
+    pub meanwhile: BoxFuture<'static, ()>,
+}
+
+/// `read` is not called for a repeat, whose source may be gone by now.
+pub(super) async fn replace<F: Future<Output = Result<Stretches, Failure>>>(
+    frontend: &Arc<Frontend>,
+    name: &DatabaseName,
+    replacement: Replacement,
+    read: impl Fn() -> F,
+) -> Result<(), Failure> {
+    for _ in 0..MAX_TRIES {
+        let pin = match ask(frontend, name, AdminOp::Prepare(replacement)).await? {
+            Answer::Ready(pin) => pin,
+            ended => return conclude(name, &ended),
+        };
+        let mut stage = Stage::new(frontend, name, pin);
+        let write = async { stage.write(read().await?).await };
+        let contents = match unless(stay(frontend, name, pin), write).await {
+            Some(Ok(contents)) => contents,
+            Some(Err(Halt::Failed(failure))) => return Err(failure),
+            Some(Err(Halt::EpochOver)) | None => continue,
+        };
+        // From here on the layers may be named, and are not this node's to delete.
+        let written = std::mem::take(&mut stage.unoffered);
+        match ask(frontend, name, AdminOp::Replace(replacement, contents.into())).await? {
+            Answer::EpochOver => stage.unoffered = written,
+            ended => return conclude(name, &ended),
+        }
+    }
+    conclude(name, &Answer::EpochOver)
+}
+
+enum Halt {
+    EpochOver,
+    Failed(Failure),
+}
+
+impl From<Failure> for Halt {
+    fn from(failure: Failure) -> Self {
+        Self::Failed(failure)
+    }
+}
+
+struct Stage<'a> {
+    frontend: &'a Arc<Frontend>,
+    name: &'a DatabaseName,
+    pin: Pin,
+    was_written_once: bool,
+    next: LayerId,
+    /// The keys of layers that no record can ever name. They are deleted when this is dropped, since
+    /// the owner's own search may have come and gone by then.
+    unoffered: Vec<String>,
+}
+
+impl<'a> Stage<'a> {
+    fn new(frontend: &'a Arc<Frontend>, name: &'a DatabaseName, pin: Pin) -> Self {
+        let next = LayerId::drawn(pin.epoch, frontend.tasks.random());
+        Self { frontend, name, pin, was_written_once: true, next, unoffered: Vec::new() }
+    }
+
+    async fn write(&mut self, source: Stretches) -> Result<Contents, Halt> {
+        let Stretches { page_count, pages, meanwhile } = source;
+        let written = unless(meanwhile, self.write_pages(page_count, pages)).await;
+        written.expect("what runs meanwhile never ends")
+    }
+
+    async fn write_pages(
+        &mut self,
+        page_count: u32,
+        mut stretches: BoxStream<'static, Result<Vec<PackedPage>, Failure>>,
+    ) -> Result<Contents, Halt> {
+        let least_bytes = page_count as usize * PAGE_BYTES / MAX_SLICES;
+        let slice_bytes = self.frontend.config.slice_bytes.max(least_bytes);
+        let mut record = DatabaseRecord::unused(self.name.clone());
+        let (mut numbers, mut slice, mut bytes) = ((1..).map(PageNo), Vec::new(), 0);
+        while let Some(stretch) = stretches.try_next().await? {
+            for (page, number) in stretch.into_iter().zip(&mut numbers) {
+                if bytes >= slice_bytes {
+                    let mut layer = self.write_layer(std::mem::take(&mut slice)).await?;
+                    layer.is_slice = true;
+                    record.layers.insert(0, layer);
+                    bytes = 0;
+                }
+                bytes += page.stored_bytes();
+                (if number == PageNo(1) { &mut record.pages } else { &mut slice })
+                    .push((number, page));
+            }
+        }
+        // The likeliest to be needed are the first page and the last ones, where rows are appended.
+        record.pages.extend(slice.into_iter().rev());
+        if let Some(cold) = record.spill() {
+            record.layers.insert(0, self.write_layer(cold).await?);
+        }
+        let DatabaseRecord { layers, pages, .. } = record;
+        let (epoch, was_written_once) = (Some(self.pin.epoch), self.was_written_once);
+        Ok(Contents { epoch, page_count, layers, pages, was_written_once })
+    }
+
+    async fn write_layer(&mut self, pages: Vec<(PageNo, PackedPage)>) -> Result<LayerRef, Halt> {
+        if self.unoffered.is_empty()
+            && !matches!(
+                ask(self.frontend, self.name, AdminOp::Announce(self.pin)).await?,
+                Answer::Ready(_)
+            )
+        {
+            return Err(Halt::EpochOver);
+        }
+        let Frontend { store, tasks, config, .. } = &**self.frontend;
+        self.next.number += 1;
+        let layer = NewLayer::new(self.next, pages, Vec::new()).in_parts_of(config.part_bytes);
+        let limit = config.patience + TIME_PER_MIB * (layer.bytes.len() >> 20) as u32;
+        let earlier = self.unoffered.len();
+        self.unoffered.extend(layer.reference.parts().map(|part| keys::part(self.name, part)));
+        // Giving this write up is harmless, since nothing will name the layer then.
+        let write = async {
+            store.writes.spend(Priority::Checkpoint, 0).await;
+            store.write_layer(Purpose::Upkeep, self.name, &layer).await
+        };
+        match tasks.within(limit, write).await {
+            Some(LayerWritten { is_taken: false, was_repeated }) => {
+                self.was_written_once &= !was_repeated;
+                Ok(layer.reference)
+            }
+            Some(LayerWritten { is_taken: true, .. }) => {
+                self.unoffered.truncate(earlier);
+                Err(Failure::retry("A layer's key was taken").into())
+            }
+            None => Err(Failure::retry("The bucket is too slow").into()),
+        }
+    }
+}
+
+impl Drop for Stage<'_> {
+    fn drop(&mut self) {
+        let (frontend, keys) = (self.frontend.clone(), std::mem::take(&mut self.unoffered));
+        let delete = async move { frontend.store.delete(Purpose::Cleanup, &keys).await };
+        self.frontend.tasks.spawn(Runtime::Background, delete);
+    }
+}

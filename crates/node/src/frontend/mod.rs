@@ -1,0 +1,153 @@
+//! What a node does for its own clients, wherever their databases are: routing and transfers.
+
+pub(crate) mod files;
+mod router;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_engine::continues_a_stream;
+use roost_format::{DatabaseName, RequestKey};
+
+use self::files::Transfers;
+use crate::cluster::Cluster;
+use crate::cluster::messages::{Outcome, Sql, Work};
+use crate::cluster::quarantine::Quarantine;
+use crate::config::Config;
+use crate::database::Service;
+use crate::request::{Description, Failure, Request};
+use crate::runtime::scheduler::{Admission, Member, Refusals, Windows, too_busy};
+use crate::runtime::tasks::Tasks;
+use crate::storage::store::Store;
+use crate::world::{Disk, Instant};
+
+pub(crate) struct Frontend {
+    config: Arc<Config>,
+    tasks: Tasks,
+    store: Arc<Store>,
+    cluster: Arc<Cluster>,
+    service: Arc<Service>,
+    quarantine: Arc<Quarantine>,
+    disk: Arc<dyn Disk>,
+    transfers: Transfers,
+    /// The requests that are inside.
+    clients: Admission,
+    windows: Windows,
+    refusals: Refusals,
+}
+
+impl Frontend {
+    pub fn new(
+        service: &Arc<Service>,
+        quarantine: Arc<Quarantine>,
+        disk: Arc<dyn Disk>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            config: service.config.clone(),
+            tasks: service.tasks.clone(),
+            store: service.store.clone(),
+            cluster: service.cluster.clone(),
+            service: service.clone(),
+            quarantine,
+            disk,
+            transfers: Transfers::default(),
+            clients: Admission::default(),
+            windows: Windows::default(),
+            refusals: Refusals::default(),
+        })
+    }
+
+    /// Runs a request wherever its database is, and returns the body of the response.
+    pub fn request(
+        self: &Arc<Self>,
+        request: Request,
+    ) -> impl Future<Output = Result<Bytes, Failure>> {
+        let arrived = self.tasks.now();
+        // The task of an `async fn` would have room for the request twice.
+        async move {
+            let ended = self.reply(self.send(&request, arrived).await, arrived).await;
+            self.service.metrics.count_request(ended.as_ref().err(), self.tasks.now() - arrived);
+            ended
+        }
+    }
+
+    async fn send(
+        self: &Arc<Self>,
+        request: &Request,
+        arrived: Instant,
+    ) -> Result<Outcome, Failure> {
+        let name = &request.name;
+        let inside = self.clients.admit(name, request.body.len())?;
+        // The crowd may be waiting for the transaction that this request would end.
+        let is_held_back = inside.is_in_a_crowd && !continues_a_stream(&request.body);
+        let member = self.wait_to_send(name, is_held_back).await?;
+        let sql = Sql {
+            caller: request.caller,
+            endpoint: request.endpoint,
+            body: request.body.clone(),
+            key: self.request_key(request.idempotency_key.as_deref()),
+            key_is_clients: request.idempotency_key.is_some(),
+            strict: request.strict,
+        };
+        let outcome = router::route(self, name.clone(), Work::Sql(sql), arrived).await?;
+        if let Some(member) = member {
+            member.leave_answered();
+        }
+        Ok(outcome)
+    }
+
+    async fn reply(
+        &self,
+        routed: Result<Outcome, Failure>,
+        arrived: Instant,
+    ) -> Result<Bytes, Failure> {
+        match routed {
+            Ok(Outcome::Reply(reply)) => Ok(reply),
+            Ok(_) => Err(Failure::unknown("The database's owner gave a senseless answer")),
+            Err(refusal @ Failure::Overloaded(_)) => {
+                self.refusals.hold(&self.tasks, arrived).await;
+                Err(refusal)
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+
+    /// `None` if the database has never been used, or is deleted. One that is asleep stays so.
+    pub async fn describe(
+        self: &Arc<Self>,
+        name: &DatabaseName,
+    ) -> Result<Option<Description>, Failure> {
+        match router::route(self, name.clone(), Work::Describe, self.tasks.now()).await {
+            Ok(Outcome::Described(description)) => Ok(description),
+            Ok(_) | Err(Failure::OutcomeUnknown(_)) => {
+                Err(Failure::retry("The database's owner did not answer"))
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+
+    /// A request that comes without a key is given one, so that our own retries apply once.
+    fn request_key(&self, clients: Option<&str>) -> RequestKey {
+        RequestKey(match clients {
+            Some(key) => *blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
+            None => self.tasks.random_bytes(),
+        })
+    }
+
+    /// The result is kept until the request has ended.
+    async fn wait_to_send(
+        &self,
+        name: &DatabaseName,
+        is_in_a_crowd: bool,
+    ) -> Result<Option<Member<'_>>, Failure> {
+        let wait = async {
+            let enter =
+                || self.windows.enter(&self.tasks, name, self.cluster.roster.view().peers.len());
+            let member = if is_in_a_crowd { Some(Box::pin(enter()).await) } else { None };
+            self.service.lines.to_send.pass(&self.tasks).await;
+            member
+        };
+        // Long enough for a failover, and leaves time for the rest of its way.
+        self.tasks.within(self.config.patience * 3 / 4, wait).await.ok_or_else(too_busy)
+    }
+}

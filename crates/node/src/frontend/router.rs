@@ -1,0 +1,253 @@
+//! Takes a client's request to the database's owner, and holds on to it through a failover.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use roost_breaks::broken;
+use roost_format::{DatabaseName, TermId, TermState};
+
+use super::Frontend;
+use crate::cluster::envelope::ask;
+use crate::cluster::messages::{Addressee, Call, Ending, Message, Outcome, Work};
+use crate::cluster::roster::Peer;
+use crate::request::Failure;
+use crate::runtime::tasks::unless;
+use crate::world::{CallError, Instant};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// A call that takes this long is a reason to ask the peer how it is.
+const SLOW: Duration = Duration::from_secs(1);
+const SLOW_GUESS: Duration = Duration::from_millis(300);
+/// No attempt is begun with less time than this left, so that most requests that run out of time
+/// can be said not to have been executed.
+const LAST_ATTEMPT: Duration = Duration::from_millis(1500);
+/// Calls are void this long before their client is told that the outcome is unknown.
+const VOID_EARLY: Duration = Duration::from_millis(250);
+
+/// Where a request goes next: an [`Addressee`], with the peer if the home has named one.
+enum Hop {
+    Home { not: Option<TermId> },
+    Owner(Arc<Peer>),
+    Guessed(Arc<Peer>),
+}
+
+impl Hop {
+    /// Back to the home, with the news that `term` was of no help.
+    fn home_without(term: TermId) -> Self {
+        Self::Home { not: Some(term) }
+    }
+
+    fn addressee(&self) -> Addressee {
+        match *self {
+            Self::Home { not } => Addressee::Home { not },
+            Self::Owner(_) => Addressee::Owner,
+            Self::Guessed(_) => Addressee::Guessed,
+        }
+    }
+}
+
+/// One request's way through the fleet.
+struct Journey<'a> {
+    frontend: &'a Arc<Frontend>,
+    name: DatabaseName,
+    work: Work,
+    void_at: Instant,
+    next: Hop,
+    /// Once an attempt has ended in doubt, no refusal may be passed on as "not executed".
+    /// These are the terms that such attempts went to.
+    in_doubt: Vec<TermId>,
+    attempt_under_way: bool,
+}
+
+/// Ends with a reply or a description. Every attempt bears the same key, so at most one applies.
+///
+/// It is no `async fn`, whose task would hold the work both as its argument and in the journey.
+pub(crate) fn route(
+    frontend: &Arc<Frontend>,
+    name: DatabaseName,
+    work: Work,
+    arrived: Instant,
+) -> impl Future<Output = Result<Outcome, Failure>> {
+    let now = frontend.tasks.now();
+    let patience = frontend.config.patience.saturating_sub(now - arrived);
+    let mut journey = Journey {
+        frontend,
+        name,
+        work,
+        void_at: now + patience.saturating_sub(VOID_EARLY),
+        next: Hop::Home { not: None },
+        in_doubt: Vec::new(),
+        attempt_under_way: false,
+    };
+    async move {
+        let travel = async {
+            let ended = journey.travel().await;
+            if ended.is_err() && !journey.in_doubt.is_empty() {
+                // The client may look next, and no copy must be able to commit after that.
+                std::future::pending::<()>().await;
+            }
+            ended
+        };
+        match frontend.tasks.within(patience, travel).await {
+            Some(ended) => ended,
+            None if journey.in_doubt.is_empty() && !journey.attempt_under_way => {
+                Err(unreachable_owner())
+            }
+            None => Err(Failure::unknown("The database's owner did not answer in time")),
+        }
+    }
+}
+
+fn unreachable_owner() -> Failure {
+    Failure::retry("The database's owner could not be reached")
+}
+
+impl Journey<'_> {
+    async fn travel(&mut self) -> Result<Outcome, Failure> {
+        let (mut pause, mut refusal, mut was_late) = (FIRST_PAUSE, None, false);
+        loop {
+            let roster_changed = self.frontend.cluster.roster.changed.notified();
+            if let Some(peer) = self.next_peer() {
+                let is_remote = peer.member.address != self.frontend.config.address;
+                if is_remote
+                    && self.frontend.cluster.outbound.is_blocked()
+                    && self.in_doubt.is_empty()
+                {
+                    return Err(Failure::retry("This node cannot dial its peers, so use another"));
+                }
+                let is_doubt_fenced = self.in_doubt.iter().all(|&term| self.is_fenced(term));
+                let outcome = self.attempt(&peer).await;
+                // Its answer told us the time on its clock, so the same hop will do better.
+                if matches!(outcome, Outcome::Late) && !std::mem::replace(&mut was_late, true) {
+                    continue;
+                }
+                let asked = self.next.addressee();
+                if let Hop::Owner(_) | Hop::Guessed(_) = self.next {
+                    self.next = Hop::home_without(peer.member.term);
+                }
+                match outcome {
+                    Outcome::PerhapsAt(term) => {
+                        let guess = self
+                            .frontend
+                            .cluster
+                            .roster
+                            .peer(term)
+                            .filter(|peer| peer.is_reachable());
+                        self.next = guess.map_or(Hop::home_without(term), Hop::Guessed);
+                        continue;
+                    }
+                    Outcome::NotOwner if asked == Addressee::Guessed => continue,
+                    Outcome::OwnedBy(term) if asked != Addressee::Owner => {
+                        let owner = self.frontend.cluster.peer(term).await;
+                        self.next = owner.map_or(Hop::home_without(term), Hop::Owner);
+                        if let Hop::Owner(_) = self.next {
+                            continue;
+                        }
+                    }
+                    Outcome::Failed(Failure::OutcomeUnknown(_)) if broken!(DoubtIsForgotten) => {}
+                    Outcome::Failed(Failure::OutcomeUnknown(_)) => {
+                        self.in_doubt.retain(|&term| term != peer.member.term);
+                        self.in_doubt.push(peer.member.term);
+                    }
+                    // The owner has looked for the reply to an earlier attempt, and found none. That
+                    // settles the doubt if no earlier attempt could still commit when this one began.
+                    Outcome::Failed(held) if held.is_quarantined() => {
+                        if is_doubt_fenced {
+                            self.in_doubt.clear();
+                            return Err(held);
+                        }
+                    }
+                    Outcome::Failed(retry @ Failure::Retry(_)) => refusal = Some(retry),
+                    Outcome::Failed(Failure::Overloaded(_)) if !self.in_doubt.is_empty() => {
+                        pause = LONGEST_PAUSE;
+                    }
+                    Outcome::Failed(failure) => return Err(failure),
+                    Outcome::OwnedBy(_) | Outcome::NotOwner | Outcome::TermOver | Outcome::Late => {
+                    }
+                    done @ (Outcome::Reply(_) | Outcome::Described(_) | Outcome::Admin(_)) => {
+                        return Ok(done);
+                    }
+                }
+            }
+            if self.frontend.tasks.now() + LAST_ATTEMPT > self.void_at + VOID_EARLY {
+                return Err(refusal.unwrap_or_else(unreachable_owner));
+            }
+            unless(roster_changed, self.frontend.tasks.sleep_about(pause)).await;
+            (pause, was_late) = ((pause * 2).min(LONGEST_PAUSE), false);
+        }
+    }
+
+    fn is_fenced(&self, term: TermId) -> bool {
+        self.frontend
+            .cluster
+            .roster
+            .record(term)
+            .is_some_and(|record| record.state >= TermState::Fenced)
+    }
+
+    fn next_peer(&self) -> Option<Arc<Peer>> {
+        match &self.next {
+            Hop::Home { .. } => self.frontend.cluster.roster.view().home(&self.name).cloned(),
+            Hop::Owner(peer) | Hop::Guessed(peer) => Some(peer.clone()),
+        }
+    }
+
+    async fn attempt(&mut self, peer: &Peer) -> Outcome {
+        let call = Call {
+            name: self.name.clone(),
+            work: self.work.clone(),
+            addressee: self.next.addressee(),
+            deadline: self.void_at,
+        };
+        self.attempt_under_way = true;
+        let outcome = if peer.member.address == self.frontend.config.address {
+            self.frontend.service.serve(peer.member.term, call, None).await
+        } else {
+            let call = Call { deadline: peer.clock.lock().at_least(call.deadline), ..call };
+            forward(self.frontend, peer, call).await
+        };
+        self.attempt_under_way = false;
+        if let Outcome::TermOver = outcome {
+            self.frontend.cluster.roster.suspect(peer);
+        }
+        outcome
+    }
+}
+
+/// An owner is waited for until its term is over. A guess is given up as soon as it is found to be
+/// out of reach, since the database may be free all the while.
+async fn forward(frontend: &Arc<Frontend>, peer: &Peer, call: Call) -> Outcome {
+    let route = peer.route();
+    if route.abandoned.is_cancelled() {
+        return Outcome::TermOver;
+    }
+    let is_guess = call.addressee == Addressee::Guessed;
+    let sent = ask(&frontend.cluster, &peer.member, route.relay.as_deref(), &Message::Call(call));
+    let mut sent = pin!(sent);
+    let answered = async {
+        loop {
+            match frontend.tasks.within(if is_guess { SLOW_GUESS } else { SLOW }, &mut sent).await {
+                Some(answer) => return answer,
+                None if is_guess && !peer.is_reachable() => return Err(CallError::Broken),
+                None => frontend.cluster.roster.suspect(peer),
+            }
+        }
+    };
+    match unless(route.abandoned.cancelled(), answered).await {
+        Some(Ok(Ending { clock, overloaded, outcome })) => {
+            peer.overloaded.store(overloaded, Ordering::Relaxed);
+            peer.clock.lock().handle_reading(clock, frontend.tasks.now());
+            outcome
+        }
+        Some(Err(CallError::Refused | CallError::Replaced | CallError::NotSent)) => {
+            Outcome::TermOver
+        }
+        Some(Err(CallError::Broken)) | None => {
+            frontend.cluster.roster.suspect(peer);
+            Outcome::Failed(Failure::unknown("The database's owner was lost"))
+        }
+    }
+}

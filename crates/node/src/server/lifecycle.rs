@@ -1,0 +1,92 @@
+//! A node holds one term after another, until it is drained.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::FutureExt;
+use futures::future::join;
+use roost_format::{Member, Reason};
+
+use super::Server;
+use crate::cluster::membership;
+use crate::cluster::membership::Reserved;
+use crate::database::{Service, Term};
+use crate::failover;
+use crate::failover::{Failover, health};
+use crate::runtime::tasks::unless;
+use crate::world::Runtime;
+
+impl Server {
+    pub async fn hold_terms(self: Arc<Self>) {
+        let _let_go = LetGo(&self.service);
+        membership::refresh(&self.cluster).await;
+        failover::seal_predecessors(&self.failover);
+        let mut next = Reserved::new(&self.cluster).await;
+        self.until_fit(next.member(), true).await;
+        while !self.is_draining() {
+            let term = Term::begin(&self.service, next).await;
+            let id = term.id;
+            term.tasks
+                .spawn(Runtime::Log, failover::watch(self.failover.clone(), term.wal.clone()));
+            self.tasks
+                .spawn(Runtime::Log, resign_if_contradicted(self.failover.clone(), term.clone()));
+            tracing::info!(term = %id, "joined the fleet");
+            membership::announce(&self.cluster, id);
+            if let Some(listed) = self.cluster.roster.peer(id) {
+                // Those who joined at the same moment have not heard of us, nor we of them.
+                let look_again =
+                    membership::refresh(&self.cluster).then(|_| std::future::pending::<()>());
+                unless(listed.over.cancelled(), unless(term.tasks.ended(), look_again)).await;
+            }
+            term.tasks.end();
+            if self.is_draining() {
+                // Peers that found no term here would seal it too, and wait out its read leases.
+                return std::future::pending().await;
+            }
+            self.service.set_term(None);
+            drop(term);
+            self.metrics.terms_lost.inc();
+            let note = self.cluster.read_term(id).await.and_then(|(record, _)| record.seal_note);
+            let (reason, by) = note.map(|note| (note.reason, note.by)).unzip();
+            let (code, reason) = (reason.map(Reason::label), reason.map(tracing::field::display));
+            tracing::warn!(term = %id, reason, code, by, "this term was sealed; starting afresh");
+            self.tasks.spawn(Runtime::Background, failover::sweep_own(self.service.clone(), id));
+            (_, next) =
+                join(membership::refresh(&self.cluster), Reserved::new(&self.cluster)).await;
+            self.until_fit(next.member(), false).await;
+        }
+    }
+
+    async fn until_fit(&self, us: &Member, just_started: bool) {
+        let reachable = membership::wait_until_reachable(&self.cluster, us, just_started);
+        join(reachable, health::until_fit_to_join(&self.failover, us.term)).await;
+    }
+
+    /// Ends the term here and now, without a seal, and begins no other.
+    pub fn halt(&self) {
+        self.draining.store(true, Ordering::SeqCst);
+        if let Some(term) = self.service.term() {
+            term.wal.log.renounce();
+            term.tasks.end();
+        }
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.draining.load(Ordering::SeqCst)
+    }
+}
+
+async fn resign_if_contradicted(failover: Arc<Failover>, term: Arc<Term>) {
+    if unless(term.wal.contradicted.cancelled(), term.tasks.ended()).await.is_none() {
+        failover::resign(&failover, &term, Reason::Contradicted).await;
+    }
+}
+
+/// A term and its node hold each other. This parts them when the host drops the node's tasks.
+struct LetGo<'a>(&'a Service);
+
+impl Drop for LetGo<'_> {
+    fn drop(&mut self) {
+        self.0.set_term(None);
+    }
+}

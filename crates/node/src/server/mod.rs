@@ -1,0 +1,235 @@
+//! The top layer: it puts the others together, and is what a host sees of them.
+
+mod lifecycle;
+pub(crate) mod observe;
+mod peers;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use futures::Stream;
+use futures::future::join;
+use roost_engine::{Caller, Engine};
+use roost_format::{Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, Reason};
+
+use self::observe::History;
+use crate::cluster::membership::fleet_record;
+use crate::cluster::quarantine::{CrashExit, ListedCrash, Quarantine, read_stored};
+use crate::cluster::{Cluster, dialling};
+use crate::config::Config;
+use crate::database::Service;
+use crate::failover;
+use crate::failover::{Failover, health};
+use crate::frontend::Frontend;
+use crate::frontend::files::Export;
+use crate::inspector;
+use crate::inspector::{Listing, ListingQuery, Outline};
+use crate::request::{Damaged, Description, Failure, Request};
+use crate::runtime::metrics::Metrics;
+use crate::runtime::scheduler::send_markers;
+use crate::runtime::tasks::Tasks;
+use crate::storage::Storage;
+use crate::storage::prefetch::prefetch;
+use crate::storage::store::Store;
+use crate::world::{Runtime, World};
+
+#[derive(Clone)]
+pub struct Node(Arc<Server>);
+
+/// One of each layer.
+struct Server {
+    config: Arc<Config>,
+    tasks: Tasks,
+    metrics: Arc<Metrics>,
+    store: Arc<Store>,
+    cluster: Arc<Cluster>,
+    quarantine: Arc<Quarantine>,
+    service: Arc<Service>,
+    failover: Arc<Failover>,
+    frontend: Arc<Frontend>,
+    history: History,
+    draining: AtomicBool,
+}
+
+impl Node {
+    /// Returns once the node has the fleet's secret. It joins the fleet in the background.
+    pub async fn start(config: Config, world: World) -> Result<Self, Damaged> {
+        let (config, tasks) = (Arc::new(config), Tasks::new(world.host));
+        let storage = Storage::new(&config, tasks.clone(), world.bucket, world.disk.clone());
+        let (store, metrics) = (storage.store.clone(), storage.metrics.clone());
+        let (fleet, crashes) = join(fleet_record(&store, &tasks), read_stored(&store)).await;
+        let secret = fleet?.secret;
+        world.network.set_key(&blake3::derive_key("roost peer", &secret));
+        let baton_key = blake3::derive_key("roost baton", &secret);
+        let engine =
+            Engine::new(Arc::new(tasks.clone()), &config.name, baton_key, config.limits.clone());
+        let cluster = Cluster::new(config.clone(), &storage, world.network);
+        let quarantine = Quarantine::new(cluster.clone(), engine.clone());
+        quarantine.learn_stored(crashes.as_ref());
+        let service = Service::new(storage, cluster.clone(), engine);
+        let server = Arc::new(Server {
+            failover: Failover::new(&service),
+            frontend: Frontend::new(&service, quarantine.clone(), world.disk),
+            history: History::default(),
+            draining: AtomicBool::new(false),
+            config,
+            tasks,
+            metrics,
+            store,
+            cluster,
+            quarantine,
+            service,
+        });
+        server.spawn_loops();
+        Ok(Self(server))
+    }
+
+    /// Runs a request wherever its database is, and returns the body of the response.
+    pub fn request(&self, request: Request) -> impl Future<Output = Result<Bytes, Failure>> {
+        self.0.frontend.request(request)
+    }
+
+    /// `None` if the database has never been used, or is deleted. One that is asleep stays so.
+    pub async fn describe(&self, name: &DatabaseName) -> Result<Option<Description>, Failure> {
+        self.0.frontend.describe(name).await
+    }
+
+    pub async fn list(&self, query: &ListingQuery) -> Result<Listing, Failure> {
+        // One that cannot be asked is better listed than hidden.
+        let exists = |name| async move { !matches!(self.describe(&name).await, Ok(None)) };
+        inspector::list(&self.0.store, &self.0.tasks, query, exists).await
+    }
+
+    /// It asks no owner and wakes nothing.
+    pub async fn outline(&self, name: &DatabaseName) -> Result<Outline, Failure> {
+        let found =
+            self.0.tasks.within(self.0.config.patience, inspector::outline(&self.0.store, name));
+        found.await.ok_or_else(|| Failure::retry("The bucket did not answer"))?
+    }
+
+    pub async fn delete(&self, name: &DatabaseName, key: Option<&str>) -> Result<(), Failure> {
+        self.0.frontend.delete(name, key).await
+    }
+
+    pub async fn export(&self, name: &DatabaseName) -> Result<Export, Failure> {
+        self.0.frontend.export(name).await
+    }
+
+    /// The most that a file may have.
+    pub fn max_file_bytes(&self) -> u64 {
+        self.0.frontend.max_file_bytes()
+    }
+
+    /// Replaces the database, if there is one. Nothing changes until the whole file has been checked.
+    pub async fn import<E: From<Failure>>(
+        &self,
+        name: &DatabaseName,
+        caller: Caller,
+        key: Option<&str>,
+        file: impl Stream<Item = Result<Bytes, E>> + Unpin,
+    ) -> Result<(), E> {
+        self.0.frontend.import(name, caller, key, file).await
+    }
+
+    /// Copies one state of `from` to `to`, which must not exist. The key belongs to `to`.
+    pub async fn fork(
+        &self,
+        from: &DatabaseName,
+        to: &DatabaseName,
+        key: Option<&str>,
+    ) -> Result<(), Failure> {
+        self.0.frontend.fork(from, to, key).await
+    }
+
+    /// Stops the node for good, since its memory may be damaged: it logs no more commits and lets no
+    /// more replies through the output gate. Returns what there is to report.
+    pub fn halt_after_crash(&self, evidence: Evidence) -> CrashRecord {
+        let server = &self.0;
+        server.halt();
+        let crash = Crash {
+            id: CrashId(server.tasks.random()),
+            node: server.config.name.clone(),
+            at_ms: server.tasks.wall_clock().as_millis() as u64,
+            evidence,
+            state: CrashState::Standing,
+        };
+        CrashRecord { crashes: vec![crash] }
+    }
+
+    /// Returns once the bucket has the report, and the peers that can be reached.
+    pub async fn report_crash(&self, report: CrashRecord, exit: CrashExit) {
+        self.0.quarantine.report_crash(report, exit).await;
+    }
+
+    /// For a report that an earlier process may have failed to deliver.
+    pub fn resend_crash(&self, report: CrashRecord) -> impl Future<Output = ()> + use<> {
+        self.0.quarantine.resend_crash(report)
+    }
+
+    pub fn quarantine(&self) -> Vec<ListedCrash> {
+        self.0.quarantine.list()
+    }
+
+    /// Lifts the crash with this id, or those of this sender, or with `None` all. Returns their ids.
+    pub async fn lift_quarantine(&self, which: Option<&str>) -> Result<Vec<String>, Failure> {
+        self.0.quarantine.lift(which).await
+    }
+
+    /// The names of this node and of the database's home, which most likely owns it.
+    pub fn way_to(&self, name: &DatabaseName) -> Option<[String; 2]> {
+        let home = self.0.cluster.roster.view().home(name)?.member.name.to_string();
+        Some([self.0.config.name.clone(), home])
+    }
+
+    /// Whether a client would do well to send its requests here.
+    pub fn is_ready(&self) -> bool {
+        self.0.service.is_serving() && !self.0.cluster.outbound.is_blocked()
+    }
+
+    /// Gives up this node's databases for good. It goes on forwarding requests.
+    pub async fn drain(&self) {
+        self.0.draining.store(true, Ordering::SeqCst);
+        if let Some(term) = self.0.service.term() {
+            self.0
+                .tasks
+                .within(
+                    self.0.config.lease,
+                    failover::resign(&self.0.failover, &term, Reason::Draining),
+                )
+                .await;
+        }
+    }
+}
+
+impl Server {
+    /// Starts the tasks that last as long as the process.
+    fn spawn_loops(self: &Arc<Self>) {
+        let Self { tasks, service, failover, .. } = &**self;
+        tasks.spawn(Runtime::Log, self.quarantine.clone().follow());
+        tasks.spawn(Runtime::Log, send_markers(service.lines.clone(), tasks.clone()));
+        tasks.spawn(Runtime::Background, prefetch(service.storage.clone()));
+        tasks.spawn(Runtime::Background, observe::keep_history(self.clone()));
+        tasks.spawn(Runtime::Requests, dialling::watch(self.cluster.clone()));
+        tasks.spawn(Runtime::Log, health::monitor(failover.clone()));
+        tasks.spawn(Runtime::Log, failover::follow_members(service.clone()));
+        tasks.spawn(Runtime::Log, self.clone().hold_terms());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn size_of_future<A, F: Future>(_: impl Fn(&'static Node, A) -> F) -> usize {
+        size_of::<F>()
+    }
+
+    /// A task is copied several times on its way to a thread, and tens of thousands may be waiting.
+    #[test]
+    fn a_request_is_a_small_task() {
+        let answer = |server, (message, hang_up)| Node::answer_peer(server, message, hang_up);
+        let sizes = [size_of_future(Node::request), size_of_future(answer)];
+        assert!(sizes.iter().all(|&size| size <= 3000), "{sizes:?}");
+    }
+}

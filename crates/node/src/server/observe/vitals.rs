@@ -1,0 +1,171 @@
+//! How a node is at this moment. These are read when somebody asks, and cost nothing otherwise.
+
+use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TextEncoder};
+use roost_protocol::quarantine::Scope;
+use serde::{Deserialize, Serialize};
+
+use crate::runtime::metrics::register;
+use crate::server::{Node, Server};
+
+pub(super) const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Serving,
+    /// It refuses some requests.
+    Overloaded,
+    /// Its log's writes are not landing, so it answers for none of its databases.
+    NoReadLease,
+    /// Its peers reach it and its databases, but it cannot forward its clients' requests.
+    CannotDial,
+    Draining,
+    /// It has no term, and only forwards.
+    Joining,
+    /// It did not answer the node that asked.
+    Silent,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Levels {
+    pub databases: u64,
+    pub uncheckpointed_bytes: u64,
+    pub memory_bytes: u64,
+    pub cache_bytes: u64,
+    pub read_lease_age_ms: Option<u64>,
+    /// Slots that the log may still use before its watermark has to move.
+    pub ring_room: u64,
+    /// The part of the databases at home here that it asks others to take.
+    pub shed: f64,
+    pub terms_lost: u64,
+}
+
+impl State {
+    pub(super) fn of(server: &Server) -> Self {
+        match server.service.term() {
+            _ if server.is_draining() => Self::Draining,
+            None => Self::Joining,
+            Some(term) if !term.wal.log.has_read_lease() => Self::NoReadLease,
+            Some(_) if server.cluster.outbound.is_blocked() => Self::CannotDial,
+            Some(term) if term.databases.is_backlogged() => Self::Overloaded,
+            Some(_) if server.service.lines.is_overloaded() => Self::Overloaded,
+            Some(_) => Self::Serving,
+        }
+    }
+}
+
+impl Levels {
+    pub(super) fn of(server: &Server) -> Self {
+        let (term, metrics, caches) =
+            (server.service.term(), &server.metrics, server.service.storage.caches.usage());
+        Self {
+            databases: metrics.databases.get() as u64,
+            uncheckpointed_bytes: metrics.uncheckpointed_bytes.get() as u64,
+            memory_bytes: server.tasks.usage().resident_bytes,
+            cache_bytes: caches.pages.bytes + caches.blocks.bytes,
+            read_lease_age_ms: (term.as_ref().and_then(|term| term.wal.log.read_lease_age()))
+                .map(|age| age.as_millis() as u64),
+            ring_room: term.map_or(server.config.ring.cells(), |term| term.wal.log.room()),
+            shed: shed_ratio(server),
+            terms_lost: metrics.terms_lost.get(),
+        }
+    }
+}
+
+pub(super) fn shed_ratio(server: &Server) -> f64 {
+    let record = server.service.term().and_then(|term| server.cluster.roster.record(term.id));
+    record.map_or(0.0, |record| f64::from(record.shed) / 256.0)
+}
+
+impl Node {
+    /// In Prometheus's text format.
+    pub fn metrics(&self) -> String {
+        let mut families = self.0.metrics.registry.gather();
+        families.extend(gauges(&self.0).gather());
+        TextEncoder::new().encode_to_string(&families).expect("no family is empty")
+    }
+}
+
+fn gauges(server: &Server) -> Registry {
+    let registry = Registry::new();
+    let gauge =
+        |name: &str, help: &str, value| register(&registry, Gauge::new(name, help)).set(value);
+    let gauges = |name: &str, help: &str, label, values: &[(&str, f64)]| {
+        let family = register(&registry, GaugeVec::new(Opts::new(name, help), &[label]));
+        values.iter().for_each(|(key, value)| family.with_label_values(&[key]).set(*value));
+    };
+    let (state, levels, store) = (State::of(server), Levels::of(server), &server.store);
+    let flag = |is_so| f64::from(u8::from(is_so));
+
+    gauges("roost_build_info", "Always 1.", "version", &[(VERSION, 1.0)]);
+    let is_ready = matches!(state, State::Serving | State::Overloaded);
+    gauge(
+        "roost_ready",
+        "1 if the node holds a term, has a read lease, can dial its peers and is not draining.",
+        flag(is_ready),
+    );
+    gauge("roost_overloaded", "1 while the node refuses work.", flag(state == State::Overloaded));
+    gauge(
+        "roost_shed_ratio",
+        "The part of its databases that it asks others to take.",
+        levels.shed,
+    );
+    let nodes = server.cluster.roster.view().peers.len();
+    gauge("roost_fleet_nodes", "Nodes with an open term, as this node sees it.", nodes as f64);
+    let sealing = server.cluster.roster.sealing_terms().len();
+    gauge("roost_terms_being_sealed", "Seals that are begun and not finished.", sealing as f64);
+
+    let (crashes, holds) = (server.quarantine.crash_count(), server.quarantine.holds());
+    gauge(
+        "roost_quarantine_crashes",
+        "Crashes that SQL caused, until they are lifted.",
+        crashes as f64,
+    );
+    let holds = Scope::ALL.map(|scope| (scope.label(), holds.count(scope) as f64));
+    gauges("roost_quarantine_holds", "What is refused because of those.", "scope", &holds);
+
+    let read_lease_age = levels.read_lease_age_ms.map_or(f64::NAN, |ms| ms as f64 / 1e3);
+    gauge(
+        "roost_read_lease_age_seconds",
+        "Since the newest landed segment was sent.",
+        read_lease_age,
+    );
+    let gap = store.segment_gap().as_secs_f64();
+    gauge("roost_log_pace_per_second", "The segments that the budget allows the log.", 1.0 / gap);
+    gauge(
+        "roost_ring_free_slots",
+        "Slots left until the watermark moves.",
+        levels.ring_room as f64,
+    );
+    gauge("roost_ring_slots", "The size of the log's ring.", server.config.ring.cells() as f64);
+    let limit = server.config.uncheckpointed_limit_bytes() as f64;
+    gauge("roost_uncheckpointed_limit_bytes", "Beyond this, requests are refused.", limit);
+
+    gauges(
+        "roost_budget_share_per_second",
+        "This node's share of the bucket's limits, which shrinks while the bucket answers 503.",
+        "budget",
+        &[("writes", store.writes.share()), ("reads", store.reads.share())],
+    );
+    let waiting = store.writes.claims_waiting() + store.reads.claims_waiting();
+    gauge("roost_claims_waiting", "Requests in line for the budget.", waiting as f64);
+
+    let usage = server.service.storage.caches.usage();
+    let caches = [("pages", usage.pages), ("blocks", usage.blocks), ("disk", usage.disk)];
+    let used = caches.map(|(cache, fill)| (cache, fill.bytes as f64));
+    gauges("roost_cache_bytes", "What each cache holds.", "cache", &used);
+    let capacity = caches.map(|(cache, fill)| (cache, fill.capacity_bytes as f64));
+    gauges("roost_cache_capacity_bytes", "What each cache may hold.", "cache", &capacity);
+    let [reads, writes] = server.service.storage.caches.disk.bypassed().map(flag);
+    gauges(
+        "roost_disk_bypassed",
+        "1 while the cache goes without its disk, which hung, failed or was slow.",
+        "operations",
+        &[("reads", reads), ("writes", writes)],
+    );
+
+    gauge("process_resident_memory_bytes", "OpenDatabase memory.", levels.memory_bytes as f64);
+    register(&registry, Counter::new("process_cpu_seconds_total", "User and system time."))
+        .inc_by(server.tasks.usage().cpu.as_secs_f64());
+    registry
+}

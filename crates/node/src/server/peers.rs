@@ -1,0 +1,89 @@
+//! Hands each message from a peer to the layer that it is for.
+
+use bytes::Bytes;
+use roost_format::Slot;
+
+use super::{Node, observe};
+use crate::cluster::envelope::{Envelope, Reply};
+use crate::cluster::messages::{Ending, Message, Pong};
+use crate::cluster::witness;
+use crate::cluster::{dialling, envelope, membership};
+use crate::database;
+use crate::failover::health;
+use crate::runtime::tasks::unless;
+use crate::world::{CallError, HangUp};
+
+impl Node {
+    pub async fn answer_peer(&self, envelope: Bytes, hang_up: HangUp) -> Bytes {
+        let server = &self.0;
+        let Envelope { from, to, message } = match envelope::open(&server.cluster, &envelope).await
+        {
+            Ok(opened) => opened,
+            Err(refusal) => return refusal.into(),
+        };
+        let reply = match message {
+            Message::Call(call) => {
+                let outcome = server.service.serve(to, call, Some(hang_up)).await;
+                let (clock, overloaded) =
+                    (server.tasks.now(), server.service.lines.is_overloaded());
+                Reply::of(&Ending { clock, overloaded, outcome })
+            }
+            Message::News(news) => {
+                // The rare cases are boxed, or every request's task would have room for them.
+                let heard = Box::pin(membership::handle_news(&server.cluster, *news));
+                server.tasks.within(server.config.patience, heard).await;
+                Reply::of(&())
+            }
+            Message::LastPack(pack) => {
+                server.service.recovery_logs.expect(pack);
+                Reply::of(&())
+            }
+            Message::Strays { name, parts } => {
+                let removed =
+                    Box::pin(database::orphans::remove_as_owner(&server.service, &name, parts));
+                Reply::of(
+                    &server.tasks.within(server.config.patience, removed).await.unwrap_or(false),
+                )
+            }
+            Message::SecondOpinion { trials, allowed } => Reply::of(
+                &Box::pin(health::second_opinion(
+                    &server.failover,
+                    trials,
+                    allowed.min(server.config.patience),
+                ))
+                .await,
+            ),
+            Message::StillSealing(term) => {
+                Reply::of(&server.cluster.roster.note_sealer(term, server.tasks.now()))
+            }
+            Message::Reread(excerpt) => {
+                Reply::of(&Box::pin(witness::answer(&server.cluster, excerpt)).await)
+            }
+            Message::TakeOver(term) => Reply::of(&health::take_over(&server.failover, term)),
+            Message::Ping => {
+                dialling::note_ping(&server.cluster, from);
+                let term = server.service.term();
+                Reply::of(&Pong {
+                    term: term.as_ref().map(|term| term.id),
+                    landed_to: term.as_ref().map_or(Slot(0), |term| term.wal.log.landed_to()),
+                    has_read_lease: term.is_some_and(|term| term.wal.log.has_read_lease()),
+                    throttled: server.store.writes.is_throttled(),
+                    excused: server.failover.health.is_excused(server.tasks.now()),
+                })
+            }
+            Message::Report(question) => Reply::of(&observe::report(server, question)),
+            Message::Crashes(news) => {
+                server.quarantine.learn(news);
+                Reply::of(&())
+            }
+            Message::Relay { address, envelope } => {
+                let answer =
+                    unless(hang_up, envelope::relay(&server.cluster, &address, envelope)).await;
+                Reply::of(&answer.unwrap_or(Err(CallError::Broken)))
+            }
+        };
+        let reply = Bytes::from(reply);
+        server.metrics.peer_bytes.inc_by((envelope.len() + reply.len()) as u64);
+        reply
+    }
+}

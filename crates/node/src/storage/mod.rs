@@ -1,0 +1,47 @@
+//! The bucket, and what a node keeps of it: the client, the caches, and a database's stored pages.
+
+pub(crate) mod cache;
+pub(crate) mod image;
+pub(crate) mod layer;
+pub(crate) mod pages;
+pub(crate) mod prefetch;
+mod reader;
+pub(crate) mod record;
+pub(crate) mod store;
+
+use std::sync::Arc;
+
+use self::cache::Caches;
+use self::prefetch::Prefetcher;
+use self::store::Store;
+use crate::config::Config;
+use crate::runtime::metrics::Metrics;
+use crate::runtime::tasks::Tasks;
+use crate::world::{Bucket, Disk};
+
+/// All that reading a database's pages takes.
+pub(crate) struct Storage {
+    pub tasks: Tasks,
+    pub metrics: Arc<Metrics>,
+    pub store: Arc<Store>,
+    pub caches: Caches,
+    pub prefetcher: Prefetcher,
+}
+
+impl Storage {
+    pub fn new(
+        config: &Config,
+        tasks: Tasks,
+        bucket: Arc<dyn Bucket>,
+        disk: Arc<dyn Disk>,
+    ) -> Arc<Self> {
+        let metrics = Arc::new(Metrics::new());
+        Arc::new(Self {
+            store: Arc::new(Store::new(bucket, tasks.clone(), metrics.clone(), config)),
+            caches: Caches::new(config, disk, &tasks),
+            prefetcher: Prefetcher::default(),
+            tasks,
+            metrics,
+        })
+    }
+}

@@ -1,0 +1,122 @@
+//! A database's state as a stream of pages. It needs a record and a way to read the bucket, and no node.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use roost_format::{
+    Damage, DatabaseName, DatabaseRecord, LayerIndex, LayerRef, PAGE_BYTES, PackedPage, PageNo,
+    empty_database, keys,
+};
+use rustc_hash::FxHashMap;
+
+use super::store::Store;
+use crate::request::Damaged;
+use crate::runtime::purpose::Purpose;
+
+/// A stretch takes at most one read of each layer, of no more than this many pages.
+const STRETCH_PAGES: u32 = 512;
+const STRETCHES_AT_ONCE: usize = 4;
+const INDEXES_AT_ONCE: usize = 16;
+
+/// These pages as they lie in a SQLite file.
+pub fn unpack_all(pages: &[PackedPage]) -> Result<Bytes, Damage> {
+    let mut bytes = Vec::with_capacity(pages.len() * PAGE_BYTES);
+    for page in pages {
+        bytes.extend_from_slice(&*page.unpack()?);
+    }
+    Ok(bytes.into())
+}
+
+/// What a record holds, with its layers. Commits that are still only in a log are no part of it.
+pub struct StoredPages {
+    page_count: u32,
+    name: DatabaseName,
+    inline: FxHashMap<PageNo, PackedPage>,
+    /// Newest first.
+    layers: Vec<(LayerRef, LayerIndex)>,
+    store: Arc<Store>,
+    why: Purpose,
+}
+
+impl StoredPages {
+    /// Reads the layers' indexes. A database that has no pages yet is given an empty database's one.
+    pub(crate) async fn open(
+        record: &DatabaseRecord,
+        store: Arc<Store>,
+        why: Purpose,
+    ) -> Result<Self, Damaged> {
+        let open = |&layer: &LayerRef| {
+            let (key, store) = (keys::layer(&record.name, layer.id), store.clone());
+            async move {
+                let check = |head: &Bytes| layer.index(head).map_err(Damaged::at(&key));
+                let head = 0..layer.index_bytes.into();
+                Ok::<_, Damaged>((
+                    layer,
+                    store.read_layer(why, &record.name, &layer, head, check).await?,
+                ))
+            }
+        };
+        let opening: Vec<_> = record.layers.iter().map(open).collect();
+        let layers = stream::iter(opening).buffered(INDEXES_AT_ONCE).try_collect().await?;
+        let blank =
+            (record.page_count == 0).then(|| (PageNo(1), PackedPage::pack(&empty_database())));
+        Ok(Self {
+            page_count: record.page_count.max(1),
+            name: record.name.clone(),
+            inline: record.pages.iter().cloned().chain(blank).collect(),
+            layers,
+            store,
+            why,
+        })
+    }
+
+    pub fn page_count(&self) -> u32 {
+        self.page_count
+    }
+
+    /// Every page in order, a stretch at a time, each held against its checksum.
+    pub fn stretches(
+        self: Arc<Self>,
+    ) -> impl Stream<Item = Result<Vec<PackedPage>, Damaged>> + Send + use<> {
+        let firsts = (1..=self.page_count).step_by(STRETCH_PAGES as usize);
+        stream::iter(firsts)
+            .map(move |first| self.clone().stretch(first))
+            .buffered(STRETCHES_AT_ONCE)
+    }
+
+    async fn stretch(self: Arc<Self>, first: u32) -> Result<Vec<PackedPage>, Damaged> {
+        let numbers = (first..=self.page_count).take(STRETCH_PAGES as usize).map(PageNo);
+        let mut pages: Vec<_> = numbers.map(|n| (n, self.inline.get(&n).cloned())).collect();
+        for (layer, index) in &self.layers {
+            let missing = pages.iter_mut().filter(|(_, page)| page.is_none());
+            let wanted: Vec<_> = missing
+                .filter_map(|(number, page)| Some((index.position(*number)?, page)))
+                .collect();
+            let (Some((lowest, _)), Some((highest, _))) = (wanted.first(), wanted.last()) else {
+                continue;
+            };
+            let span = index.place(*lowest..highest + 1);
+            let at =
+                |offset, damage| Damaged { key: keys::layer_at(&self.name, layer, offset), damage };
+            let positions: Vec<_> = wanted.iter().map(|&(position, _)| position).collect();
+            let check = |bytes: &Bytes| -> Result<Vec<_>, _> {
+                if bytes.len() as u64 != span.end - span.start {
+                    return Err(at(span.start, Damage::Malformed));
+                }
+                let verify = |&position: &usize| {
+                    let Range { start, end } = index.place(position..position + 1);
+                    let within = (start - span.start) as usize..(end - span.start) as usize;
+                    index.verify(position, bytes.slice(within)).map_err(|damage| at(start, damage))
+                };
+                positions.iter().map(verify).collect()
+            };
+            let intact =
+                self.store.read_layer(self.why, &self.name, layer, span.clone(), check).await?;
+            wanted.into_iter().zip(intact).for_each(|((_, page), intact)| *page = Some(intact));
+        }
+        let whole: Option<_> = pages.into_iter().map(|(_, page)| page).collect();
+        whole.ok_or_else(|| Damaged::at(&keys::database(&self.name))(Damage::Malformed))
+    }
+}

@@ -1,0 +1,110 @@
+//! Reading a database's record, and bringing a copy of it up to date with commits from a log.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use roost_breaks::broken;
+use roost_format::{
+    Changes, Damage, DatabaseName, DatabaseRecord, LogRecord, PackedPage, Page, PageNo, keys,
+};
+use roost_protocol::idempotency::IdempotencyIndex;
+use rustc_hash::FxHashSet;
+
+use super::store::Store;
+use crate::request::Damaged;
+use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::Tasks;
+use crate::world::Condition;
+
+/// Replaying this many commits takes about a millisecond.
+const COMMITS_PER_TURN: usize = 128;
+
+/// Compressing this many pages takes about a millisecond.
+const PAGES_PER_TURN: usize = 64;
+
+pub(crate) async fn is_marked(store: &Store, why: Purpose, name: &DatabaseName) -> bool {
+    // A mark is empty, so anything else may be a proxy's page.
+    let check = |mark: &Bytes| if mark.is_empty() { Ok(()) } else { Err(Damage::Malformed) };
+    store.get_checked(why, &keys::creation_marker(name), None, check).await.is_some()
+}
+
+pub(crate) async fn read_record(
+    store: &Store,
+    why: Purpose,
+    name: &DatabaseName,
+) -> Result<(DatabaseRecord, Condition), Damaged> {
+    read_record_or_mark(store, why, name, is_marked(store, why, name)).await
+}
+
+pub(crate) async fn read_record_or_mark(
+    store: &Store,
+    why: Purpose,
+    name: &DatabaseName,
+    is_marked: impl Future<Output = bool>,
+) -> Result<(DatabaseRecord, Condition), Damaged> {
+    let key = keys::database(name);
+    let mut found = store.read::<DatabaseRecord>(why, &key).await?;
+    if found.is_none() && is_marked.await {
+        // Someone may have created both since the first read. A record is older than its mark.
+        let again = store.read(why, &key).await?;
+        found = Some(again.ok_or_else(|| Damaged::at(&key)(Damage::Missing))?);
+    }
+    match found {
+        Some((record, _)) if record.name != *name => {
+            Err(Damaged { key, damage: Damage::Misplaced })
+        }
+        Some((record, version)) => Ok((record, Condition::Matches(version))),
+        None => Ok((DatabaseRecord::unused(name.clone()), Condition::Absent)),
+    }
+}
+
+/// The first change to a page after a checkpoint is logged whole, so this reads no layer.
+pub(crate) async fn replay(
+    tasks: &Tasks,
+    record: &mut DatabaseRecord,
+    log: &[LogRecord],
+) -> Result<(), Damage> {
+    let (mut pages, mut idempotency_records) = (BTreeMap::new(), IdempotencyIndex::default());
+    for (count, logged) in (1..).zip(log) {
+        let commit = logged.commit()?;
+        let applied = Changes::from_bytes(commit.changes).apply(&mut pages);
+        record.page_count = applied.map_err(|_| Damage::Malformed)?;
+        (record.txid, record.age) = (logged.txid, commit.age);
+        if !broken!(KeysDroppedAtAFailover) {
+            idempotency_records.insert(commit.idempotency_record, commit.age);
+        }
+        if count % COMMITS_PER_TURN == 0 {
+            tasks.yield_now().await;
+        }
+    }
+    idempotency_records.close_block();
+    record
+        .idempotency_records
+        .extend(idempotency_records.blocks_from(0).map(|(_, block)| block.clone()));
+    let mut inline = pack_pages(tasks, pages.into_iter().rev().collect()).await;
+    inline.append(&mut record.pages);
+    let mut is_new = is_new_to(record.page_count);
+    inline.retain(|(number, _)| is_new(*number));
+    record.pages = inline;
+    Ok(())
+}
+
+pub(crate) async fn pack_pages(
+    tasks: &Tasks,
+    pages: Vec<(PageNo, Page)>,
+) -> Vec<(PageNo, PackedPage)> {
+    let mut packed = Vec::with_capacity(pages.len());
+    for (number, page) in pages {
+        packed.push((number, PackedPage::pack(&page)));
+        if packed.len() % PAGES_PER_TURN == 0 {
+            tasks.yield_now().await;
+        }
+    }
+    packed
+}
+
+/// Given versions of pages, newest first, tells which are the current ones of a database of this size.
+pub(crate) fn is_new_to(page_count: u32) -> impl FnMut(PageNo) -> bool {
+    let mut seen = FxHashSet::default();
+    move |number| number.0 <= page_count && seen.insert(number)
+}

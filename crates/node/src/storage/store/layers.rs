@@ -1,0 +1,96 @@
+//! Reading and writing a layer as one range of bytes, however many objects it is stored as.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use roost_format::{DatabaseName, LayerRef, NewLayer, keys};
+
+use super::confirm::Piece;
+use super::{Store, Written};
+use crate::request::Damaged;
+use crate::runtime::purpose::Purpose;
+use crate::world::Condition;
+
+/// Several uploads fill a fast link better than one. Many would crowd the log out of a narrow one.
+const PARTS_AT_ONCE: usize = 4;
+
+/// How the writes of a layer's parts ended.
+pub(crate) struct LayerWritten {
+    /// Something else has the key of a part, so the layer must not be named.
+    pub is_taken: bool,
+    /// A part was sent more than once, so a late copy may bring it back after its deletion.
+    pub was_repeated: bool,
+}
+
+impl Store {
+    /// What `check` makes of some bytes of a layer, once they pass it or are confirmed to be the bucket's.
+    pub async fn read_layer<T>(
+        &self,
+        why: Purpose,
+        name: &DatabaseName,
+        layer: &LayerRef,
+        place: Range<u64>,
+        check: impl Fn(&Bytes) -> Result<T, Damaged>,
+    ) -> Result<T, Damaged> {
+        let mut doubt = self.doubt(why);
+        loop {
+            let pieces = self.pieces(why, name, layer, place.clone()).await?;
+            let damaged = match check(&joined(&pieces)) {
+                Ok(checked) => return Ok(checked),
+                Err(damaged) => damaged,
+            };
+            if Box::pin(doubt.are_as_stored(&pieces)).await {
+                return Err(damaged);
+            }
+        }
+    }
+
+    /// Some bytes of a layer that a record names, unchecked.
+    pub async fn layer_range(
+        &self,
+        why: Purpose,
+        name: &DatabaseName,
+        layer: &LayerRef,
+        place: Range<u64>,
+    ) -> Result<Bytes, Damaged> {
+        Ok(joined(&self.pieces(why, name, layer, place).await?))
+    }
+
+    async fn pieces(
+        &self,
+        why: Purpose,
+        name: &DatabaseName,
+        layer: &LayerRef,
+        place: Range<u64>,
+    ) -> Result<Vec<Piece>, Damaged> {
+        let read = |(part, within)| self.piece(why, keys::part(name, part), within);
+        try_join_all(layer.locate(place).map(read)).await
+    }
+
+    /// Creates every part. They may land in any order, since no record names the layer until all have.
+    pub async fn write_layer(
+        &self,
+        why: Purpose,
+        name: &DatabaseName,
+        layer: &NewLayer,
+    ) -> LayerWritten {
+        let write = |(part, bytes)| async move {
+            self.write_noting_copies(why, &keys::part(name, part), bytes, Condition::Absent).await
+        };
+        let writes: Vec<_> = layer.parts().map(write).collect();
+        let ended: Vec<_> = stream::iter(writes).buffer_unordered(PARTS_AT_ONCE).collect().await;
+        LayerWritten {
+            is_taken: ended.iter().any(|(written, _)| matches!(written, Written::Lost(_))),
+            was_repeated: ended.iter().any(|&(_, was_repeated)| was_repeated),
+        }
+    }
+}
+
+fn joined(pieces: &[Piece]) -> Bytes {
+    match pieces {
+        [only] => only.bytes.clone(),
+        _ => pieces.iter().map(|piece| &piece.bytes[..]).collect::<Vec<_>>().concat().into(),
+    }
+}

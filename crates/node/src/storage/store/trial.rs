@@ -1,0 +1,235 @@
+//! The requests that are overdue, and harmless ones like them, by which a node compares itself
+//! with a peer. [`roost_protocol::health`] says why.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roost_format::{Cell, DatabaseName, TermId, bundle, keys};
+use roost_protocol::budget::Priority;
+use roost_protocol::health::{ALLOWED, MAX_TRIAL_BYTES, Wait};
+use serde::{Deserialize, Serialize};
+
+use super::retry::BYTES_PER_S;
+use super::{Fingerprint, Store};
+use crate::runtime::metrics::{Trip, Verb};
+use crate::runtime::purpose::Purpose;
+use crate::world::{BucketError, Condition, Instant, Progress, Put, Runtime};
+
+/// For each verb. When the bucket fails, every request does.
+const LOGGED_EVERY: Duration = Duration::from_secs(10);
+/// Of a record, or a segment. The size of a whole object is not known until it has been read.
+pub(super) const USUAL_BYTES: u64 = 16 << 10;
+
+/// A request that changes nothing, and travels as an overdue one does: same verb, prefix and size.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Trial {
+    is_write: bool,
+    key: String,
+    bytes: u64,
+    /// For a read whose replies were garbled. It is not enough that the trial gets one.
+    expected: Option<Expected>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Expected {
+    /// The whole object, which may have changed since, passes its own checksums.
+    Intact,
+    /// This part of an object that never changes is as a peer has read it.
+    Part(Range<u64>, Fingerprint),
+}
+
+impl Expected {
+    fn is_met_by(&self, bytes: &Bytes) -> bool {
+        match self {
+            Self::Intact => roost_format::is_intact(bytes) || bundle::check(bytes).is_ok(),
+            Self::Part(_, peers) => *peers == Fingerprint::of(Some(bytes)),
+        }
+    }
+}
+
+impl Trial {
+    pub fn of_write(key: &str, wait: Wait) -> Self {
+        Self {
+            is_write: true,
+            key: key.to_owned(),
+            bytes: wait.bytes.min(MAX_TRIAL_BYTES),
+            expected: None,
+        }
+    }
+
+    /// Like a wake's read, its claim, and a segment of `term`'s log.
+    pub fn of_every_commit(term: TermId) -> Vec<Self> {
+        let record = keys::database(&"trial".parse().expect("a valid name"));
+        let requests = [(false, record.clone()), (true, record), (true, keys::cell(term, Cell(0)))];
+        requests
+            .map(|(is_write, key)| Self { is_write, key, bytes: USUAL_BYTES, expected: None })
+            .into()
+    }
+
+    fn of_read(key: &str, wait: Wait) -> Self {
+        let bytes = if wait.bytes == 0 { MAX_TRIAL_BYTES } else { wait.bytes.min(MAX_TRIAL_BYTES) };
+        Self { is_write: false, key: key.to_owned(), bytes, expected: None }
+    }
+
+    pub fn upload_bytes(&self) -> u64 {
+        if self.is_write { self.bytes } else { 0 }
+    }
+
+    /// A write of this size, beside the same key.
+    pub fn with_upload(&self, bytes: u64) -> Self {
+        Self { is_write: true, key: self.key.clone(), bytes, expected: None }
+    }
+
+    fn range(&self) -> Option<Range<u64>> {
+        match &self.expected {
+            None => Some(0..self.bytes),
+            Some(Expected::Intact) => None,
+            Some(Expected::Part(range, _)) => Some(range.clone()),
+        }
+    }
+
+    fn is_valid(&self) -> bool {
+        let is_plain = |part: &str| part.parse::<DatabaseName>().is_ok();
+        self.bytes <= MAX_TRIAL_BYTES && self.key.split('/').all(is_plain)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Overdue(Mutex<Entries>);
+
+#[derive(Default)]
+struct Entries {
+    next_id: u64,
+    /// With no trial for a request that no database is waiting for.
+    requests: BTreeMap<u64, (Verb, Option<Trial>)>,
+    logged: BTreeMap<Verb, Instant>,
+}
+
+/// Lists a request as overdue until it is dropped.
+pub(super) struct Entry<'a>(&'a Overdue, u64);
+
+impl Entry<'_> {
+    pub fn expect(&self, expected: Expected) {
+        if let Some((_, Some(trial))) = self.0.0.lock().requests.get_mut(&self.1) {
+            trial.expected = Some(expected);
+        }
+    }
+}
+
+impl Drop for Entry<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().requests.remove(&self.1);
+    }
+}
+
+impl Overdue {
+    /// Also logs it, unless another of its verb has been logged lately.
+    pub fn enter(
+        &self,
+        (why, verb, key): (Purpose, Verb, &str),
+        wait: Wait,
+        error: Option<&BucketError>,
+        now: Instant,
+    ) -> Entry<'_> {
+        let trial = match verb {
+            _ if why == Purpose::Cleanup => None,
+            Verb::Get => Some(Trial::of_read(key, wait)),
+            Verb::Put => Some(Trial::of_write(key, wait)),
+            Verb::List | Verb::Delete => None,
+        };
+        let entries = &mut *self.0.lock();
+        if entries.logged.get(&verb).is_none_or(|&logged| now - logged >= LOGGED_EVERY) {
+            entries.logged.insert(verb, now);
+            let error = error.map_or("no answer".into(), BucketError::to_string);
+            let (waited_ms, others) =
+                ((now - wait.since).as_millis() as u64, entries.requests.len());
+            tracing::warn!(
+                ?verb,
+                key,
+                error,
+                waited_ms,
+                others,
+                "a request to the bucket is overdue"
+            );
+        }
+        entries.next_id += 1;
+        entries.requests.insert(entries.next_id, (verb, trial));
+        Entry(self, entries.next_id)
+    }
+}
+
+impl Store {
+    /// One for each overdue request that a database may be waiting for.
+    pub fn trials(&self) -> Vec<Trial> {
+        self.overdue.0.lock().requests.values().filter_map(|(_, trial)| trial.clone()).collect()
+    }
+
+    pub fn bytes_in_flight(&self) -> u64 {
+        self.bytes_in_flight.load(Ordering::Relaxed)
+    }
+
+    pub fn is_failing_to_delete(&self) -> bool {
+        self.overdue.0.lock().requests.values().any(|(verb, _)| *verb == Verb::Delete)
+    }
+
+    pub fn is_overdue(&self, wait: Wait) -> bool {
+        wait.is_overdue(self.tasks.now(), self.transfer_time(wait.bytes))
+    }
+
+    /// By the speed that this node's transfers have had lately.
+    pub fn transfer_time(&self, bytes: u64) -> Duration {
+        self.latency.lock().transfer_time(bytes, BYTES_PER_S)
+    }
+
+    pub fn allowed_for(&self, trial: &Trial) -> Duration {
+        ALLOWED + self.transfer_time(trial.bytes)
+    }
+
+    /// Whether the store itself answers the trial in the time `allowed`. It is made once, on the
+    /// log's runtime, which no load on the node can hold up.
+    pub async fn passes(&self, trial: &Trial, allowed: Duration) -> bool {
+        let Some(version) = self.some_version.get().filter(|_| trial.is_valid()) else {
+            return false;
+        };
+        let progress = Progress::default();
+        let request = async {
+            if !trial.is_write {
+                let read =
+                    self.bucket.download(Runtime::Log, &trial.key, trial.range(), progress.clone());
+                return match read.await?.zip(trial.expected.as_ref()) {
+                    Some((found, expected)) if !expected.is_met_by(&found.bytes) => {
+                        Err(BucketError::Failed("the reply is garbled".into()))
+                    }
+                    _ => Ok(()),
+                };
+            }
+            // A swap of an object that does not exist: the store takes the bytes, and then refuses.
+            let (key, when) = (format!("{}~trial", trial.key), Condition::Matches(version.clone()));
+            match self
+                .bucket
+                .put(Runtime::Log, &key, vec![0; trial.bytes as usize].into(), when)
+                .await
+            {
+                Put::Lost | Put::Won(_) => Ok(()),
+                Put::TryAgain(error) | Put::Unknown(error) => Err(error),
+            }
+        };
+        let verb = if trial.is_write { Verb::Put } else { Verb::Get };
+        // A read's range may be far larger than its object.
+        let cost = self.cost(
+            Trip::For(Purpose::Lease, verb),
+            1,
+            if trial.is_write { trial.bytes } else { 0 },
+        );
+        cost.pacer.spend(Priority::Now, 1).await;
+        let began = self.tasks.now();
+        let answer =
+            self.tasks.within(allowed, self.attempt(Priority::Now, cost, &progress, request));
+        // After a pause of the process, the answer and the timer are ready together.
+        matches!(answer.await, Some(Ok(()))) && self.tasks.now() - began <= allowed
+    }
+}

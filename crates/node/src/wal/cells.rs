@@ -1,0 +1,111 @@
+//! What a term knows of the objects in its ring, which it needs to take their places.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use roost_breaks::broken;
+use roost_format::bundle::{Label, Segment};
+use roost_format::{Cell, Damage, Ring, Slot, TermId, TermRecord, TermState, keys};
+
+use crate::runtime::purpose::Purpose;
+use crate::storage::store::{Store, Written};
+use crate::world::{Condition, Object};
+
+pub(super) struct Cells {
+    term: TermId,
+    ring: Ring,
+    /// What each cell was last known to hold, and the first slot that may take its place.
+    known: Mutex<Vec<(Slot, Condition)>>,
+}
+
+pub(super) enum Fate {
+    Landed,
+    /// Refused, or in doubt. Later segments make up for it.
+    Failed,
+    Sealed,
+}
+
+impl Cells {
+    pub fn new(term: TermId, ring: Ring) -> Self {
+        let known = vec![(Slot(0), Condition::Absent); ring.cells() as usize];
+        Self { term, ring, known: Mutex::new(known) }
+    }
+
+    /// One attempt, and another if the cell held something unexpected.
+    ///
+    /// It replaces only a segment of an earlier round, so it can undo neither a seal
+    /// nor a later segment, however late it lands.
+    pub async fn write(&self, store: &Store, segment: Segment) -> Fate {
+        let (slot, cell) = (segment.slot, self.ring.cell(segment.slot));
+        let (key, bytes) = (keys::cell(self.term, cell), segment.encode(self.term));
+        loop {
+            let (free_from, when) = self.known.lock()[usize::from(cell.0)].clone();
+            if free_from > slot {
+                return Fate::Failed;
+            }
+            let now_holds = match store.write_segment(&key, bytes.clone(), when).await {
+                None => return Fate::Failed,
+                Some(Written::Won(version)) => {
+                    self.learn(cell, slot.next(), Condition::Matches(version));
+                    return Fate::Landed;
+                }
+                Some(Written::Lost(None)) => Condition::Absent,
+                Some(Written::Lost(Some(found))) => match Label::of(&found.bytes) {
+                    // An earlier round's write had been left in doubt, and did land. A spell of
+                    // those would otherwise come back, a round later, as a spell with no read lease.
+                    Ok(label) if label.gives_way_to(self.term, slot) => {
+                        Condition::Matches(found.version)
+                    }
+                    // This write took so long that the ring has come round.
+                    Ok(Label::Segment(term, _)) if term == self.term => return Fate::Failed,
+                    Ok(Label::Seal) if broken!(ASealGivesWay) => Condition::Matches(found.version),
+                    Ok(Label::Seal) => return Fate::Sealed,
+                    // Damage. A sealer could not tell that it was to a needless segment.
+                    other => match self.open_watermark(store).await {
+                        Some(_) if matches!(other, Err(Damage::Newer(_))) => return Fate::Failed,
+                        Some(watermark) if slot >= watermark => Condition::Matches(found.version),
+                        Some(_) => return Fate::Failed,
+                        None => return Fate::Sealed,
+                    },
+                },
+            };
+            self.learn(cell, slot, now_holds);
+        }
+    }
+
+    /// Splits the ring's slots from `watermark` on into those that have landed, and the others, each
+    /// with the condition on which it was last known to be free.
+    pub fn recall(&self, watermark: Slot) -> (Vec<Slot>, BTreeMap<Slot, Condition>) {
+        let (known, mut landed, mut free) = (self.known.lock(), Vec::new(), BTreeMap::new());
+        for slot in (watermark.0..self.ring.end(watermark).0).map(Slot) {
+            let (free_from, when) = &known[usize::from(self.ring.cell(slot).0)];
+            if *free_from > slot {
+                landed.push(slot);
+            } else {
+                free.insert(slot, when.clone());
+            }
+        }
+        (landed, free)
+    }
+
+    /// The watermark, if the term is still open. Then nothing that was found before now was a seal, and
+    /// no slot from the watermark on had been replaced by a later one.
+    async fn open_watermark(&self, store: &Store) -> Option<Slot> {
+        let key = keys::term(self.term);
+        let (record, _) = store.read::<TermRecord>(Purpose::Lease, &key).await.ok()??;
+        (record.state == TermState::Open).then_some(record.watermark)
+    }
+
+    fn learn(&self, cell: Cell, free_from: Slot, holds: Condition) {
+        let known = &mut self.known.lock()[usize::from(cell.0)];
+        if known.0 <= free_from {
+            *known = (free_from, holds);
+        }
+    }
+}
+
+/// Whether a slot whose cell holds this has yet to be written.
+pub(crate) fn is_free(term: TermId, slot: Slot, found: Option<&Object>) -> bool {
+    let gives_way = |label: Label| label.gives_way_to(term, slot);
+    found.is_none_or(|found| Label::of(&found.bytes).is_ok_and(gives_way))
+}

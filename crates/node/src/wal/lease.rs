@@ -1,0 +1,90 @@
+//! A term's record as its holder keeps it. Each renewal publishes the packs and the watermark, and one
+//! that fails means that the term is being sealed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roost_format::{Stored, TermRecord, keys};
+use tokio::sync::Notify;
+
+use super::Wal;
+use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::{unless, until};
+use crate::storage::store::Written;
+use crate::world::{Condition, Version};
+
+/// Some stores refuse to write one key more often.
+const MIN_GAP: Duration = Duration::from_secs(1);
+
+pub(crate) struct Lease {
+    state: Mutex<State>,
+    changed: Notify,
+    renewed: Notify,
+}
+
+struct State {
+    /// What the next renewal will say.
+    next: TermRecord,
+    published: (TermRecord, Version),
+}
+
+impl Lease {
+    pub fn new(record: &TermRecord, version: Version) -> Self {
+        let state = State { next: record.revised(), published: (record.clone(), version) };
+        Self { state: Mutex::new(state), changed: Notify::new(), renewed: Notify::new() }
+    }
+
+    /// Returns once a swap of the record has made the change known.
+    pub async fn publish(&self, change: impl FnOnce(&mut TermRecord)) {
+        self.hasten(self.amend(change)).await;
+    }
+
+    /// Leaves the change to the next renewal, and returns the revision that will have it.
+    pub fn amend(&self, change: impl FnOnce(&mut TermRecord)) -> u64 {
+        let next = &mut self.state.lock().next;
+        change(next);
+        next.revision
+    }
+
+    /// Returns once the revision is published.
+    pub async fn hasten(&self, revision: u64) {
+        if self.state.lock().next.revision == revision {
+            self.changed.notify_one();
+        }
+        until(&self.renewed, || self.has_published(revision).then_some(())).await;
+    }
+
+    pub fn has_published(&self, revision: u64) -> bool {
+        self.state.lock().published.0.revision >= revision
+    }
+
+    pub fn published(&self) -> (TermRecord, Version) {
+        self.state.lock().published.clone()
+    }
+}
+
+/// How often packs are rolled. The lease is renewed with each, or a little later without one.
+pub(super) fn period(lease: Duration) -> Duration {
+    (lease * 3 / 10).clamp(MIN_GAP, Duration::from_secs(3))
+}
+
+pub(super) async fn keep(wal: Arc<Wal>) {
+    let (lease, cluster, key) = (&wal.lease, &wal.cluster, keys::term(wal.id));
+    loop {
+        wal.tasks.sleep(MIN_GAP).await;
+        unless(lease.changed.notified(), wal.tasks.sleep(period(cluster.config.lease))).await;
+        let record = {
+            let next = &mut lease.state.lock().next;
+            std::mem::replace(next, next.revised())
+        };
+        let when = Condition::Matches(lease.state.lock().published.1.clone());
+        let version = match cluster.store.write(Purpose::Lease, &key, record.encode(), when).await {
+            Written::Won(won) => won,
+            Written::Lost(_) => return wal.tasks.end(),
+        };
+        cluster.roster.learn(record.clone());
+        lease.state.lock().published = (record, version);
+        lease.renewed.notify_waiters();
+    }
+}

@@ -1,0 +1,111 @@
+//! The write-ahead log of one term: writing it, holding its lease, the output gate and compaction,
+//! and reading the log of a term that is over.
+
+mod cells;
+mod compactor;
+mod garbage;
+mod gate;
+mod lease;
+pub(crate) mod mend;
+mod overflow;
+pub(crate) mod recovery;
+mod shipper;
+
+use std::sync::Arc;
+
+use futures::future::join;
+use parking_lot::Mutex;
+use roost_format::{LogRecord, TermId, keys};
+use roost_protocol::custody::Serials;
+use roost_protocol::intake::MAX_INLINE_BYTES;
+use tokio_util::sync::CancellationToken;
+
+pub(crate) use self::cells::is_free;
+pub(crate) use self::compactor::pack_for_another;
+use self::garbage::Series;
+pub(crate) use self::gate::Gate;
+use self::lease::Lease;
+use self::overflow::Overflows;
+use self::shipper::Shipper;
+pub(crate) use self::shipper::{Look, ReadLeaseNeeded, Remembered};
+use crate::cluster::Cluster;
+use crate::cluster::membership::Reserved;
+use crate::runtime::tasks::Tasks;
+use crate::world::Runtime;
+
+/// The log of the term that this node holds.
+pub(crate) struct Wal {
+    pub id: TermId,
+    /// The term's. Ending them ends the term.
+    pub tasks: Tasks,
+    pub lease: Lease,
+    pub log: Shipper,
+    pub serials: Mutex<Serials>,
+    /// Cancelled when the term must be given up.
+    pub contradicted: CancellationToken,
+    cluster: Arc<Cluster>,
+    /// As of the latest renewal.
+    packs: Mutex<Series>,
+    overflows: Overflows,
+}
+
+impl Wal {
+    pub fn new(cluster: &Arc<Cluster>, Reserved { record, version }: &Reserved) -> Arc<Self> {
+        let (id, tasks) = (record.member.term, cluster.tasks.subgroup());
+        Arc::new(Self {
+            id,
+            lease: Lease::new(record, version.clone()),
+            log: Shipper::new(record, tasks.clone(), cluster.config.lease),
+            serials: Mutex::default(),
+            contradicted: CancellationToken::new(),
+            cluster: cluster.clone(),
+            packs: Mutex::default(),
+            overflows: Overflows::new(id),
+            tasks,
+        })
+    }
+
+    /// Begins to write. The term must be listed among the members by now.
+    pub fn start(self: &Arc<Self>) {
+        self.tasks.spawn(Runtime::Log, lease::keep(self.clone()));
+        self.tasks.spawn(Runtime::Log, shipper::ship(self.clone()));
+        self.tasks.spawn(Runtime::Background, compactor::compact(self.clone()));
+        self.tasks.spawn(Runtime::Background, self.clone().collect_garbage());
+    }
+
+    /// For when the bucket contradicts what this term knows. Its successors start from the bucket alone.
+    pub fn give_up(&self, why: &str) {
+        tracing::warn!(term = %self.id, why, "giving up this term, which has probably been sealed");
+        self.contradicted.cancel();
+    }
+
+    /// Puts a commit in the log, and opens `gate` when it is durable.
+    pub fn append(self: &Arc<Self>, commit: LogRecord, gate: Arc<Gate>) {
+        if commit.stored_bytes() <= MAX_INLINE_BYTES {
+            return self.log.append(commit, gate);
+        }
+        let (pointer, objects) = self.overflows.split(&commit, &gate);
+        self.log.append(pointer.clone(), gate);
+        let wal = self.clone();
+        self.tasks.spawn(Runtime::Requests, async move {
+            if wal.overflows.upload(&wal.cluster.store, objects).await {
+                wal.log.handle_uploaded(&pointer);
+            } else {
+                wal.give_up("an overflow object's key was taken");
+            }
+        });
+    }
+
+    async fn collect_garbage(self: Arc<Self>) {
+        let (store, tasks, id) = (&self.cluster.store, &self.tasks, self.id);
+        let pack = |number| keys::pack(compactor::own_pack(id, number));
+        let overflow = |number| keys::overflow_object(id, number);
+        join(
+            garbage::collect(store, tasks, keys::packs(id), pack, || self.packs.lock().clone()),
+            garbage::collect(store, tasks, keys::overflow(id), overflow, || {
+                self.overflows.series()
+            }),
+        )
+        .await;
+    }
+}

@@ -1,0 +1,270 @@
+//! Reading a database's commits out of the packs that a dead term left.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{join, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use quick_cache::UnitWeighter;
+use roost_format::bundle::{Index, Label, Run};
+use roost_format::{
+    Damage, DatabaseRecord, LogRecord, Overflow, PackId, PackRef, TermId, TermRecord, keys,
+};
+use roost_protocol::shares::{Share, Shares};
+use tokio::sync::{Notify, Semaphore};
+
+use super::mend::Attempts;
+use crate::cluster::Cluster;
+use crate::request::Damaged;
+use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::until;
+use crate::storage::cache;
+use crate::storage::cache::{BlockKey, Caches};
+use crate::storage::store::Store;
+
+/// A larger piece is read in parts of this size.
+const BLOCK_BYTES: u64 = 512 << 10;
+const BLOCKS_AT_ONCE: u64 = 64;
+const INDEXES_KEPT: usize = 512;
+/// Overflow objects have turns of their own, so that no small database waits behind a large one.
+const OVERFLOW_READS: usize = 8;
+
+pub(crate) struct RecoveryLogs {
+    /// Of the packs that have been read lately. Each is fetched once however many want it.
+    indexes: cache::Memory<PackId, Arc<Shares>, UnitWeighter>,
+    /// The last packs that sealers have told of.
+    expected: cache::Memory<TermId, PackRef, UnitWeighter>,
+    foretold: Notify,
+    overflow_reads: Semaphore,
+    pub mending: Attempts,
+}
+
+pub(crate) enum Unreadable {
+    /// The term's record has changed since it was read, and so may the database's have.
+    Stale,
+    Damaged(Damaged),
+}
+
+impl Default for RecoveryLogs {
+    fn default() -> Self {
+        Self {
+            indexes: cache::new(INDEXES_KEPT, INDEXES_KEPT as u64, UnitWeighter),
+            expected: cache::new(INDEXES_KEPT, INDEXES_KEPT as u64, UnitWeighter),
+            foretold: Notify::new(),
+            mending: Attempts::default(),
+            overflow_reads: Semaphore::new(OVERFLOW_READS),
+        }
+    }
+}
+
+impl RecoveryLogs {
+    pub fn expect(&self, last_pack: PackRef) {
+        self.expected.insert(last_pack.id.term, last_pack);
+        self.foretold.notify_waiters();
+    }
+
+    /// Brings into the cache what [`Self::commits`] will want once `sealing` is fenced.
+    pub async fn read_ahead(
+        &self,
+        cluster: &Cluster,
+        caches: &Caches,
+        sealing: &TermRecord,
+        database: &DatabaseRecord,
+    ) {
+        let (store, blocks) = (&cluster.store, Some(caches));
+        let frozen = self.packed(store, blocks, Purpose::Recovery, sealing, database);
+        let last = async {
+            let pack = until(&self.foretold, || self.expected.get(&sealing.member.term)).await;
+            self.records(store, blocks, Purpose::Recovery, &pack, database).await
+        };
+        let _ = join(frozen, last).await;
+    }
+
+    /// The commits that follow `database` in `dead`'s packs.
+    pub async fn commits(
+        &self,
+        cluster: &Cluster,
+        caches: &Caches,
+        why: Purpose,
+        dead: &TermRecord,
+        database: &DatabaseRecord,
+    ) -> Result<Vec<LogRecord>, Unreadable> {
+        // A sweep wants a few databases from all over the pack, and no client should queue behind it.
+        let blocks = (why == Purpose::Recovery).then_some(caches);
+        match self.packed(&cluster.store, blocks, why, dead, database).await {
+            Ok(records) => {
+                let why = if why == Purpose::Recovery { Purpose::Claim } else { why };
+                self.following(&cluster.store, why, dead.member.term, database, records).await
+            }
+            Err(damaged) if is_dropped(cluster, dead, &damaged).await => Err(Unreadable::Stale),
+            Err(damaged) => Err(Unreadable::Damaged(damaged)),
+        }
+    }
+
+    /// Those of `term`'s `records` that follow `database`, in order, with their overflow read back.
+    /// It stops at the first that is missing, since nothing after a gap was ever durable.
+    pub async fn following(
+        &self,
+        store: &Store,
+        why: Purpose,
+        term: TermId,
+        database: &DatabaseRecord,
+        records: Vec<LogRecord>,
+    ) -> Result<Vec<LogRecord>, Unreadable> {
+        let mut by_txid: BTreeMap<_, _> = records.into_iter().map(|r| (r.txid, r)).collect();
+        let txids = std::iter::successors(Some(database.txid.next()), |txid| Some(txid.next()));
+        let mut commits: Vec<_> = txids.map_while(|txid| by_txid.remove(&txid)).collect();
+        let follow = async |pointer: &mut LogRecord| {
+            *pointer = self.follow(store, why, term, pointer).await?;
+            Ok::<_, Damaged>(())
+        };
+        let pointers = commits.iter_mut().filter(|commit| commit.overflow().is_some());
+        let reads: Vec<_> = pointers.map(&follow).collect();
+        match stream::iter(reads).buffer_unordered(OVERFLOW_READS).try_collect().await {
+            Ok(()) => Ok(commits),
+            // Overflow objects are deleted only after a swap of the database's record.
+            Err(damaged) => {
+                let key = keys::database(&database.name);
+                let now = store.read::<DatabaseRecord>(why, &key).await.ok().flatten();
+                let is_stale = now.is_some_and(|(now, _)| {
+                    (now.epoch, now.revision) > (database.epoch, database.revision)
+                });
+                Err(if is_stale { Unreadable::Stale } else { Unreadable::Damaged(damaged) })
+            }
+        }
+    }
+
+    /// The commit that a pointer in `term`'s log points to.
+    async fn follow(
+        &self,
+        store: &Store,
+        why: Purpose,
+        term: TermId,
+        pointer: &LogRecord,
+    ) -> Result<LogRecord, Damaged> {
+        let read = async |number| {
+            let _turn = self.overflow_reads.acquire().await;
+            let key = keys::overflow_object(term, number);
+            store.piece(why, key, 0..Overflow::OBJECT_BYTES as u64).await
+        };
+        let numbers = pointer.overflow().map_or(0..0, Overflow::objects);
+        let first_key = keys::overflow_object(term, numbers.start);
+        let mut doubt = store.doubt(why);
+        loop {
+            let reads: Vec<_> = numbers.clone().map(&read).collect();
+            let pieces: Vec<_> =
+                stream::iter(reads).buffered(OVERFLOW_READS / 2).try_collect().await?;
+            let objects: Vec<_> = pieces.iter().map(|piece| piece.bytes.clone()).collect();
+            let joined = pointer.join(&objects);
+            if joined.is_ok() || doubt.are_as_stored(&pieces).await {
+                return joined.map_err(Damaged::at(&first_key));
+            }
+        }
+    }
+
+    /// The runs in `term`'s packs that `database` may need. With `blocks`, neighbours share reads.
+    pub async fn packed(
+        &self,
+        store: &Store,
+        blocks: Option<&Caches>,
+        why: Purpose,
+        term: &TermRecord,
+        database: &DatabaseRecord,
+    ) -> Result<Vec<LogRecord>, Damaged> {
+        if let Some(loss) = term.loss_of(&database.name) {
+            return Err(Damaged::at(&term.key_of(loss.slot))(Damage::Checksum));
+        }
+        let reads = term.packs.iter().map(|pack| self.records(store, blocks, why, pack, database));
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+    }
+
+    pub(crate) async fn index(
+        &self,
+        store: &Store,
+        why: Purpose,
+        pack: &PackRef,
+    ) -> Result<Arc<Shares>, Damaged> {
+        let fetch = async { Ok(Arc::new(Shares::new(index_of(store, why, pack).await?.runs))) };
+        self.indexes.get_or_insert_async(&pack.id, fetch).await
+    }
+
+    async fn records(
+        &self,
+        store: &Store,
+        blocks: Option<&Caches>,
+        why: Purpose,
+        pack: &PackRef,
+        database: &DatabaseRecord,
+    ) -> Result<Vec<LogRecord>, Damaged> {
+        let index = self.index(store, why, pack).await?;
+        let is_needed = |run: &Run| run.epoch == database.epoch && run.last > database.txid;
+        let mut records = Vec::new();
+        for Share { run, place, piece } in index.of(&database.name) {
+            if !is_needed(run) {
+                continue;
+            }
+            let check = |bytes: &Bytes| run.records(bytes.clone());
+            let shared = match blocks {
+                Some(blocks) => {
+                    Some(read_shared(store, blocks, why, pack.id, place, &piece).await?)
+                }
+                None => None,
+            };
+            records.extend(match shared.and_then(|bytes| check(&bytes).ok()) {
+                Some(intact) => intact,
+                None => store.read_range(why, &keys::pack(pack.id), place.clone(), check).await?,
+            });
+        }
+        Ok(records)
+    }
+}
+
+/// Whether `damaged` is only a pack that a sweep has deleted since `dead` was read.
+pub(crate) async fn is_dropped(cluster: &Cluster, dead: &TermRecord, damaged: &Damaged) -> bool {
+    damaged.damage == Damage::Missing
+        && cluster.read_term(dead.member.term).await.is_some_and(|(now, _)| now.packs != dead.packs)
+}
+
+pub(crate) async fn index_of(
+    store: &Store,
+    why: Purpose,
+    pack: &PackRef,
+) -> Result<Index, Damaged> {
+    let key = keys::pack(pack.id);
+    let index = store.read_range(why, &key, 0..pack.head_bytes, |head| Index::decode(head)).await?;
+    if index.label != Label::Pack(pack.id) {
+        return Err(Damaged::at(&key)(Damage::Misplaced));
+    }
+    Ok(index)
+}
+
+/// The bytes at `place`. The rest of `piece` is wanted by this successor's other claims, so they share reads.
+async fn read_shared(
+    store: &Store,
+    blocks: &Caches,
+    why: Purpose,
+    pack: PackId,
+    place: &Range<u64>,
+    piece: &Range<u64>,
+) -> Result<Bytes, Damaged> {
+    let key = keys::pack(pack);
+    let part_of = async |block: u64| {
+        let start = piece.start + block * BLOCK_BYTES;
+        let fetch = store.range(why, &key, start..piece.end.min(start + BLOCK_BYTES));
+        let bytes = blocks.block(BlockKey::Pack(pack, start), fetch).await?;
+        let within = |offset: u64| (offset.saturating_sub(start) as usize).min(bytes.len());
+        Ok::<_, Damaged>(bytes.slice(within(place.start)..within(place.end)))
+    };
+    let (start, end) = (place.start - piece.start, (place.end - piece.start).div_ceil(BLOCK_BYTES));
+    let mut parts = Vec::new();
+    for first in (start / BLOCK_BYTES..end).step_by(BLOCKS_AT_ONCE as usize) {
+        parts.extend(try_join_all((first..end.min(first + BLOCKS_AT_ONCE)).map(&part_of)).await?);
+        // The pack ends before its index says so.
+        if parts.last().is_some_and(Bytes::is_empty) {
+            break;
+        }
+    }
+    Ok(parts.concat().into())
+}

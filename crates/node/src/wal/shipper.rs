@@ -1,0 +1,280 @@
+//! Runs a term's [`Log`] against the bucket.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roost_breaks::broken;
+use roost_format::bundle::Segment;
+use roost_format::{LogRecord, Slot, TermRecord};
+use roost_protocol::health::Wait;
+use roost_protocol::intake::Intake;
+use roost_protocol::log::{Log, READ_LEASE, Step};
+use roost_protocol::suspicion::Sighting;
+use tokio::sync::Notify;
+
+use super::Wal;
+use super::cells::{Cells, Fate};
+use super::gate::Gate;
+use crate::runtime::tasks::{Tasks, unless, until};
+use crate::world::{Condition, Instant, Runtime};
+
+pub(crate) struct Shipper {
+    state: Mutex<State>,
+    cells: Cells,
+    /// What the log last showed, apart from it so that reads never wait for its lock.
+    read_lease: Mutex<ReadLease>,
+    work_arrived: Notify,
+    landed: Notify,
+    filling_up: Notify,
+    /// However a request arrived, a node that is cut off answers nothing after this.
+    oldest_read_lease: Duration,
+    tasks: Tasks,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ReadLeaseNeeded {
+    arrived: Instant,
+    landed_to: Slot,
+}
+
+struct State {
+    intake: Intake<Arc<Gate>>,
+    log: Log<Arc<Gate>>,
+    /// Waiting for the next pack, durable or not, so that no record can hold the watermark back. Each
+    /// is with the first slot that it could be sent in.
+    unpacked: Vec<(Slot, (LogRecord, Arc<Gate>))>,
+    /// In a pack that the term's record does not name yet.
+    unpublished: Vec<(LogRecord, Arc<Gate>)>,
+    /// While the shipper keeps its pace, appending needs to wake no thread.
+    idle: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct ReadLease {
+    sent: Option<Instant>,
+    lease_expiry: Instant,
+    landed_to: Slot,
+    renounced: bool,
+}
+
+impl Shipper {
+    pub fn new(record: &TermRecord, tasks: Tasks, lease: Duration) -> Self {
+        let log = Log::new(record.ring, tasks.now());
+        Self {
+            state: Mutex::new(State {
+                intake: Intake::default(),
+                log,
+                unpacked: Vec::new(),
+                unpublished: Vec::new(),
+                idle: false,
+            }),
+            cells: Cells::new(record.member.term, record.ring),
+            read_lease: Mutex::default(),
+            work_arrived: Notify::new(),
+            landed: Notify::new(),
+            filling_up: Notify::new(),
+            oldest_read_lease: lease * 9 / 10,
+            tasks,
+        }
+    }
+
+    /// `gate` is opened when the record is durable. A pointer waits for [`Self::handle_uploaded`].
+    pub(super) fn append(&self, record: LogRecord, gate: Arc<Gate>) {
+        self.take_in(|intake| intake.offer(record, gate));
+    }
+
+    pub(super) fn handle_uploaded(&self, pointer: &LogRecord) {
+        self.take_in(|intake| intake.handle_uploaded(&pointer.name, pointer.txid));
+    }
+
+    /// Appends to the log whatever `step` lets through the intake.
+    fn take_in<R>(&self, step: impl FnOnce(&mut Intake<Arc<Gate>>) -> R)
+    where
+        R: IntoIterator<Item = (LogRecord, Arc<Gate>)>,
+    {
+        self.give_work(|State { intake, log, unpacked, .. }| {
+            for (record, gate) in step(intake) {
+                unpacked.push((log.next_slot(), (record.clone(), gate.clone())));
+                log.append(record, gate);
+            }
+            if intake.is_filling_up() {
+                self.filling_up.notify_waiters();
+            }
+        });
+    }
+
+    /// Returns once the next pack is worth writing before its usual time.
+    pub(super) async fn filling_up(&self) {
+        until(&self.filling_up, || self.state.lock().intake.is_filling_up().then_some(())).await;
+    }
+
+    /// What a request that arrives now needs of a read lease. A strict one trusts no clock, and asks for
+    /// a segment that is sent after it.
+    pub fn need_read_lease(&self, strict: bool) -> ReadLeaseNeeded {
+        let landed_to =
+            if strict { self.give_work(|state| state.log.want_segment()) } else { Slot(0) };
+        ReadLeaseNeeded { arrived: self.tasks.now(), landed_to }
+    }
+
+    /// Whether the log has landed lately. A read may need a fresher read lease than this does.
+    pub fn has_read_lease(&self) -> bool {
+        let ReadLease { sent, renounced, .. } = *self.read_lease.lock();
+        let oldest = READ_LEASE.min(self.oldest_read_lease);
+        !renounced && sent.is_some_and(|sent| self.tasks.now() - sent < oldest)
+    }
+
+    /// Returns once it is certain that no other node served this term's databases before the request arrived.
+    pub async fn until_leased(&self, needed: ReadLeaseNeeded) {
+        if !self.has(needed) {
+            until(&self.landed, || self.has(needed).then_some(())).await;
+        }
+    }
+
+    /// Lets nothing through the gate ever again, which is what a seal otherwise waits to be sure of.
+    pub fn renounce(&self) {
+        self.read_lease.lock().renounced = true;
+    }
+
+    pub fn healthy_since(&self) -> Option<Instant> {
+        self.state.lock().log.healthy_since(self.tasks.now())
+    }
+
+    pub fn oldest_wait(&self) -> Option<Wait> {
+        self.state.lock().log.oldest_wait()
+    }
+
+    pub fn landed_to(&self) -> Slot {
+        self.read_lease.lock().landed_to
+    }
+
+    pub fn read_lease_age(&self) -> Option<Duration> {
+        self.read_lease.lock().sent.map(|sent| self.tasks.now() - sent)
+    }
+
+    pub fn room(&self) -> u64 {
+        self.state.lock().log.room()
+    }
+
+    /// A new watermark, and the records that must be packed before it is published.
+    ///
+    /// Those that came after the newest landed segment was sent stay behind. So no commit enters
+    /// the bucket unless the log was alive after it ran, whatever this node's clock says.
+    pub(super) fn take_unpacked(&self) -> (Vec<(LogRecord, Arc<Gate>)>, Slot) {
+        let mut state = self.state.lock();
+        let watermark = state.log.landed_to();
+        let count = state.unpacked.partition_point(|&(first_slot, _)| first_slot < watermark);
+        state.unpublished = state.unpacked.drain(..count).map(|(_, record)| record).collect();
+        (state.unpublished.clone(), watermark)
+    }
+
+    pub(super) fn handle_published(&self, watermark: Slot, bytes_per_s: Option<f64>) {
+        let packed = {
+            let mut state = self.state.lock();
+            state.log.handle_published(watermark, self.tasks.now());
+            std::mem::take(&mut state.unpublished)
+        };
+        let bytes = packed.iter().map(|(record, _)| record.stored_bytes()).sum();
+        self.take_in(|intake| intake.handle_packed(bytes, bytes_per_s));
+    }
+
+    /// What a sealer would find from `watermark` on, as far as the holder knows.
+    ///
+    /// While a record is not durable, only the segments can say whether it is in the log.
+    pub fn recall(&self, watermark: Slot) -> (Look, Remembered) {
+        let state = self.state.lock();
+        let (landed, free) = self.cells.recall(watermark);
+        let sighting = Sighting { newest: landed.last().copied(), at: self.tasks.now() };
+        let mut remembered = Remembered::default();
+        if state.log.is_all_durable() {
+            let unpublished = state.unpublished.iter().filter(|_| !broken!(ADrainForgetsAPack));
+            let recent = unpublished.chain(state.unpacked.iter().map(|(_, record)| record));
+            let needed = recent.filter(|(record, gate)| gate.needs_log_for(record.txid));
+            remembered =
+                Remembered { landed, records: needed.map(|(record, _)| record.clone()).collect() };
+        }
+        (Look { sighting, free }, remembered)
+    }
+
+    fn has(&self, needed: ReadLeaseNeeded) -> bool {
+        let read_lease = *self.read_lease.lock();
+        let is_fresh = |sent| {
+            needed.arrived < read_lease.lease_expiry
+                && self.tasks.now() - sent < self.oldest_read_lease
+                || broken!(NoReadLease)
+        };
+        !read_lease.renounced
+            && read_lease.landed_to >= needed.landed_to
+            && read_lease.sent.is_some_and(is_fresh)
+    }
+
+    fn give_work<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        if std::mem::take(&mut state.idle) {
+            self.work_arrived.notify_one();
+        }
+        work(&mut state)
+    }
+
+    fn handle_landed(&self, slot: Slot) {
+        let durable = {
+            let mut state = self.state.lock();
+            let durable = state.log.handle_landed(slot, self.tasks.now());
+            let mut read_lease = self.read_lease.lock();
+            (read_lease.sent, read_lease.landed_to) =
+                (state.log.read_lease(), state.log.landed_to());
+            read_lease.lease_expiry = state.log.lease_expiry();
+            durable
+        };
+        durable.iter().for_each(|(record, gate)| gate.open_to(record.txid));
+        self.landed.notify_waiters();
+    }
+}
+
+pub(super) async fn ship(wal: Arc<Wal>) {
+    let (shipper, tasks) = (&wal.log, &wal.tasks);
+    loop {
+        let (gap, now) = (wal.cluster.store.segment_gap(), tasks.now());
+        let (is_slow, link) = (wal.cluster.store.is_slow(), wal.cluster.store.link());
+        let step = {
+            let mut state = shipper.state.lock();
+            state.log.set_bucket_is_slow(is_slow);
+            state.log.set_link(&link);
+            let step = state.log.poll(now, gap);
+            state.idle = matches!(step, Step::Idle(_));
+            step
+        };
+        match step {
+            Step::Send(segment) => tasks.spawn(Runtime::Log, send(wal.clone(), segment)),
+            Step::Pace(due) => tasks.sleep(due - now).await,
+            Step::Idle(due) => {
+                unless(shipper.work_arrived.notified(), tasks.sleep(due - now)).await;
+            }
+        }
+    }
+}
+
+async fn send(wal: Arc<Wal>, segment: Segment) {
+    let slot = segment.slot;
+    match wal.log.cells.write(&wal.cluster.store, segment).await {
+        Fate::Landed => wal.log.handle_landed(slot),
+        Fate::Failed => wal.log.state.lock().log.handle_failed(slot),
+        Fate::Sealed => wal.tasks.end(),
+    }
+}
+
+/// What is known of a log's slots before they are sealed.
+pub(crate) struct Look {
+    pub sighting: Sighting,
+    /// The slots that were found free, and the condition on which a seal would take each.
+    pub free: BTreeMap<Slot, Condition>,
+}
+
+/// What a holder need not read back from its own log.
+#[derive(Default)]
+pub(crate) struct Remembered {
+    pub landed: Vec<Slot>,
+    /// All that those slots hold and that neither a published pack nor a checkpoint does.
+    pub records: Vec<LogRecord>,
+}
