@@ -15,7 +15,7 @@ pub const RULES: [(&str, Checker); 12] = [
     ("a record names only what is there", references),
     ("a term never says that the record in the bucket is superseded", supersession),
     ("a wake is counted by its database before its term", wakes),
-    ("a term changes layers only of a database that it lists as gc_intents", tidiness),
+    ("a term changes layers only of a database for which it has a GC intent", tidiness),
     ("a creation marker comes after its record, and before its database sleeps", births),
     ("nothing that a record names is deleted, nor a seal", deletions),
     ("a segment or seal takes the place only of a segment below the watermark", reuse),
