@@ -138,8 +138,15 @@ impl Handler {
         drop(headers);
         let (body, _charge) = self.memory.read(&name, body).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
-        let request =
-            Request { name: name.clone(), caller, endpoint, body, idempotency_key, strict };
+        let request = Request {
+            name: name.clone(),
+            tenant: name.clone().into(),
+            caller,
+            endpoint,
+            body,
+            idempotency_key,
+            strict,
+        };
         let answer = self.node.request(request).await?;
         let mut reply = reply(content_type, self.memory.hold(&name, answer)?);
         if wants_route && let Some(nodes) = self.node.way_to(&name) {

@@ -18,6 +18,7 @@ mod ring;
 mod seal_note;
 pub mod seed;
 mod superseded;
+mod tenant;
 mod term;
 
 pub use changes::{BadChanges, Changes, ChangesBuilder, MAX_CHANGED_PAGES, MAX_CHANGES_BYTES};
@@ -36,4 +37,5 @@ pub use page::{PAGE_BYTES, PackedPage, Page, PageNo, empty_database};
 pub use ring::{Cell, Ring};
 pub use seal_note::{Reason, SealNote};
 pub use superseded::Superseded;
+pub use tenant::Tenant;
 pub use term::{FleetRecord, Loss, Member, PackId, PackRef, TermRecord, TermState};

@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use roost_engine::Caller;
-use roost_format::{Damage, DatabaseName, Epoch, TxId};
+use roost_format::{Damage, DatabaseName, Epoch, Tenant, TxId};
 use roost_hrana::Endpoint;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug)]
 pub struct Request {
     pub name: DatabaseName,
+    pub tenant: Tenant,
     pub caller: Caller,
     pub endpoint: Endpoint,
     pub body: Bytes,

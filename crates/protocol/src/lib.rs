@@ -18,6 +18,7 @@ pub mod peer_clock;
 pub mod placement;
 pub mod quarantine;
 pub mod scan;
+pub mod scheduler;
 pub mod seal;
 pub mod shares;
 pub mod shedding;

@@ -64,6 +64,7 @@ impl<'a> Work<'a> {
                     let memory = self.handler.memory.clone();
                     let request = Request {
                         name: name.clone(),
+                        tenant: name.clone().into(),
                         caller,
                         endpoint,
                         body,

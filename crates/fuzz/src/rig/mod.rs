@@ -83,8 +83,10 @@ impl Drop for Rig {
 }
 
 pub fn request(name: &str, body: impl Into<Bytes>) -> Request {
-    let (name, body) = (name.parse().expect("the name is valid"), body.into());
+    let (name, body) =
+        (name.parse::<roost_format::DatabaseName>().expect("the name is valid"), body.into());
     Request {
+        tenant: name.clone().into(),
         name,
         caller: Caller::ANY_WRITER,
         endpoint: Endpoint::PipelineV3,

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_engine::Caller;
-use roost_format::{Crash, DatabaseName, PackRef, PartId, RequestKey, Slot, TermId, TermRecord};
+use roost_format::{
+    Crash, DatabaseName, PackRef, PartId, RequestKey, Slot, Tenant, TermId, TermRecord,
+};
 use roost_hrana::Endpoint;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -57,6 +59,7 @@ pub(crate) struct Pong {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Call {
     pub name: DatabaseName,
+    pub tenant: Tenant,
     pub work: Work,
     pub addressee: Addressee,
     /// On the receiver's clock. Nothing of the call is published after it.

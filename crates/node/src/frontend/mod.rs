@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roost_engine::continues_a_stream;
 use roost_format::{DatabaseName, RequestKey};
+use roost_protocol::scheduler::Account;
 
 use self::files::Transfers;
 use crate::cluster::Cluster;
@@ -89,7 +90,8 @@ impl Frontend {
             key_is_clients: request.idempotency_key.is_some(),
             strict: request.strict,
         };
-        let outcome = router::route(self, name.clone(), Work::Sql(sql), arrived).await?;
+        let account = Account { tenant: request.tenant.clone(), database: name.clone() };
+        let outcome = router::route(self, account, Work::Sql(sql), arrived).await?;
         if let Some(member) = member {
             member.leave_answered();
         }
@@ -117,7 +119,7 @@ impl Frontend {
         self: &Arc<Self>,
         name: &DatabaseName,
     ) -> Result<Option<Description>, Failure> {
-        match router::route(self, name.clone(), Work::Describe, self.tasks.now()).await {
+        match router::route(self, Account::own(name), Work::Describe, self.tasks.now()).await {
             Ok(Outcome::Described(description)) => Ok(description),
             Ok(_) | Err(Failure::OutcomeUnknown(_)) => {
                 Err(Failure::retry("The database's owner did not answer"))

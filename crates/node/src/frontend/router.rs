@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use roost_breaks::broken;
-use roost_format::{DatabaseName, TermId, TermState};
+use roost_format::{TermId, TermState};
+use roost_protocol::scheduler::Account;
 
 use super::Frontend;
 use crate::cluster::envelope::ask;
@@ -52,7 +53,7 @@ impl Hop {
 /// One request's way through the fleet.
 struct Journey<'a> {
     frontend: &'a Arc<Frontend>,
-    name: DatabaseName,
+    account: Account,
     work: Work,
     void_at: Instant,
     next: Hop,
@@ -67,7 +68,7 @@ struct Journey<'a> {
 /// It is no `async fn`, whose task would hold the work both as its argument and in the journey.
 pub(crate) fn route(
     frontend: &Arc<Frontend>,
-    name: DatabaseName,
+    account: Account,
     work: Work,
     arrived: Instant,
 ) -> impl Future<Output = Result<Outcome, Failure>> {
@@ -75,7 +76,7 @@ pub(crate) fn route(
     let patience = frontend.config.patience.saturating_sub(now - arrived);
     let mut journey = Journey {
         frontend,
-        name,
+        account,
         work,
         void_at: now + patience.saturating_sub(VOID_EARLY),
         next: Hop::Home { not: None },
@@ -190,14 +191,17 @@ impl Journey<'_> {
 
     fn next_peer(&self) -> Option<Arc<Peer>> {
         match &self.next {
-            Hop::Home { .. } => self.frontend.cluster.roster.view().home(&self.name).cloned(),
+            Hop::Home { .. } => {
+                self.frontend.cluster.roster.view().home(&self.account.database).cloned()
+            }
             Hop::Owner(peer) | Hop::Guessed(peer) => Some(peer.clone()),
         }
     }
 
     async fn attempt(&mut self, peer: &Peer) -> Outcome {
         let call = Call {
-            name: self.name.clone(),
+            name: self.account.database.clone(),
+            tenant: self.account.tenant.clone(),
             work: self.work.clone(),
             addressee: self.next.addressee(),
             deadline: self.void_at,

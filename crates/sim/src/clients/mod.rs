@@ -197,6 +197,7 @@ impl Clients {
     fn request(&self, name: &DatabaseName, body: Bytes, manner: Manner) -> Request {
         Request {
             name: name.clone(),
+            tenant: name.clone().into(),
             caller: Caller::ANY_WRITER,
             endpoint: Endpoint::PipelineV3,
             body,

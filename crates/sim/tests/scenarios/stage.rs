@@ -39,6 +39,7 @@ pub fn sleepy() -> Config {
 pub fn pipeline(database: usize, body: impl Into<Bytes>) -> Request {
     Request {
         name: name(database),
+        tenant: name(database).into(),
         caller: Caller::ANY_WRITER,
         endpoint: Endpoint::PipelineV3,
         body: body.into(),

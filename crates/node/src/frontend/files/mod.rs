@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use roost_format::DatabaseName;
+use roost_protocol::scheduler::Account;
 
 pub use self::export::Export;
 use self::turns::{Turn, Turns};
@@ -82,8 +83,13 @@ async fn ask(
     what: AdminOp,
 ) -> Result<Answer, Failure> {
     let changes = matches!(what, AdminOp::Replace(..));
-    match router::route(frontend, name.clone(), Work::Admin(Box::new(what)), frontend.tasks.now())
-        .await
+    match router::route(
+        frontend,
+        Account::own(name),
+        Work::Admin(Box::new(what)),
+        frontend.tasks.now(),
+    )
+    .await
     {
         Ok(Outcome::Admin(answer)) => Ok(*answer),
         Ok(_) | Err(Failure::OutcomeUnknown(_)) if !changes => {

@@ -62,6 +62,7 @@ impl Errand {
                 let (endpoint, idempotency_key) = (Endpoint::PipelineV3, Some(key));
                 return node
                     .request(Request {
+                        tenant: name.clone().into(),
                         name,
                         caller: Caller::ANY_WRITER,
                         endpoint,

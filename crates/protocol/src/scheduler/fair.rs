@@ -1,0 +1,216 @@
+//! Hierarchical start-time fair queueing (Goyal, Vin and Cheng, 1996), with costs that may be
+//! learned afterwards.
+//!
+//! Each *flow* has a tag: the service that it has had, in any unit of cost. The waiting flow with
+//! the lowest tag goes next, and that tag becomes the queue's *virtual time*. A flow that was idle
+//! starts from the virtual time, so it saves up no credit, and goes ahead of all that have had more
+//! than their share. Tenants are the flows of the queue, and databases are the flows of a tenant.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::Hash;
+
+use roost_format::{DatabaseName, Tenant};
+use rustc_hash::FxHashMap;
+
+use super::Account;
+
+/// A database's items leave in the order in which they came.
+pub struct FairQueue<T> {
+    tenants: Level<Tenant, Level<DatabaseName, VecDeque<(u64, T)>>>,
+    len: usize,
+}
+
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
+        Self { tenants: Level::default(), len: 0 }
+    }
+}
+
+impl<T> FairQueue<T> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// The account is charged `cost` when the item leaves.
+    pub fn push(&mut self, account: &Account, cost: u64, item: T) {
+        let databases = self.tenants.wait(&account.tenant);
+        databases.wait(&account.database).push_back((cost, item));
+        self.len += 1;
+    }
+
+    pub fn pop(&mut self) -> Option<(Account, T)> {
+        let (tenant, (database, item)) = self.tenants.serve(|databases| {
+            let next = databases.serve(|items| {
+                let (cost, item) = items.pop_front().expect("a flow that waits has an item");
+                Served { cost, has_more: !items.is_empty(), item: (cost, item) }
+            });
+            let (database, (cost, item)) = next.expect("a tenant that waits has a database");
+            Served { cost, has_more: !databases.waiting.is_empty(), item: (database, item) }
+        })?;
+        self.len -= 1;
+        Some((Account { tenant, database }, item))
+    }
+
+    /// For work that has cost more than was known when it left the queue. While nobody waits
+    /// nothing is scarce, and nothing is counted.
+    pub fn charge(&mut self, account: &Account, cost: u64) {
+        if !self.is_empty() {
+            self.tenants.charge(&account.tenant, cost).charge(&account.database, cost);
+        }
+    }
+}
+
+/// A flow's tag, and a number that puts equal tags in order of arrival.
+type Place = (u64, u64);
+
+struct Level<K, V> {
+    virtual_time: u64,
+    flows: FxHashMap<K, Flow<V>>,
+    waiting: BTreeMap<Place, K>,
+    arrivals: u64,
+    /// How many flows were left when idle ones were last forgotten.
+    flows_kept: usize,
+}
+
+#[derive(Default)]
+struct Flow<V> {
+    tag: u64,
+    place: Option<Place>,
+    content: V,
+}
+
+struct Served<T> {
+    cost: u64,
+    has_more: bool,
+    item: T,
+}
+
+impl<K, V> Default for Level<K, V> {
+    fn default() -> Self {
+        let (flows, waiting) = Default::default();
+        Self { virtual_time: 0, flows, waiting, arrivals: 0, flows_kept: 0 }
+    }
+}
+
+impl<K: Clone + Eq + Hash, V: Default> Level<K, V> {
+    /// Has the flow wait, unless it does already.
+    fn wait(&mut self, key: &K) -> &mut V {
+        self.forget_idle_flows();
+        let flow = self.flows.entry(key.clone()).or_default();
+        if flow.place.is_none() {
+            flow.tag = flow.tag.max(self.virtual_time);
+            self.arrivals += 1;
+            self.waiting.insert(*flow.place.insert((flow.tag, self.arrivals)), key.clone());
+        }
+        &mut flow.content
+    }
+
+    fn serve<T>(&mut self, take: impl FnOnce(&mut V) -> Served<T>) -> Option<(K, T)> {
+        let ((tag, _), key) = self.waiting.pop_first()?;
+        assert!(tag >= self.virtual_time, "virtual time never goes back");
+        self.virtual_time = tag;
+        let flow = self.flows.get_mut(&key).expect("a flow that waits is not forgotten");
+        let Served { cost, has_more, item } = take(&mut flow.content);
+        (flow.tag, flow.place) = (tag + cost, None);
+        if has_more {
+            self.wait(&key);
+        }
+        Some((key, item))
+    }
+
+    fn charge(&mut self, key: &K, cost: u64) -> &mut V {
+        self.forget_idle_flows();
+        let flow = self.flows.entry(key.clone()).or_default();
+        flow.tag = flow.tag.max(self.virtual_time) + cost;
+        if let Some(place) = &mut flow.place {
+            self.waiting.remove(place);
+            place.0 = flow.tag;
+            self.waiting.insert(*place, key.clone());
+        }
+        &mut flow.content
+    }
+
+    /// Keeps the flows that wait, and as many of the idle ones that are furthest ahead of their
+    /// share, or a few. Any other starts from the virtual time again, which is little to forgive.
+    fn forget_idle_flows(&mut self) {
+        const FEW: usize = 64;
+        if self.flows.len() < 2 * self.flows_kept.max(FEW) {
+            return;
+        }
+        let idle = self.flows.values().filter(|flow| flow.place.is_none());
+        let mut tags: Vec<_> = idle.map(|flow| flow.tag).collect();
+        tags.sort_unstable_by(|a, b| b.cmp(a));
+        let forgiven = tags.get(self.waiting.len().max(FEW)).map_or(0, |&tag| tag);
+        let forgiven = forgiven.max(self.virtual_time);
+        self.flows.retain(|_, flow| flow.place.is_some() || flow.tag > forgiven);
+        self.flows_kept = self.flows.len();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn account(tenant: &str, database: impl ToString) -> Account {
+        Account { tenant: tenant.parse().unwrap(), database: database.to_string().parse().unwrap() }
+    }
+
+    fn count(queue: &mut FairQueue<char>, pops: usize, wanted: char) -> usize {
+        (0..pops).filter(|_| queue.pop().unwrap().1 == wanted).count()
+    }
+
+    #[test]
+    fn a_tenant_gains_nothing_by_having_many_databases() {
+        let mut queue = FairQueue::default();
+        for n in 0..1000 {
+            queue.push(&account("many", n), 1, 'm');
+            queue.push(&account("one", 0), 1, 'o');
+        }
+        assert_eq!(count(&mut queue, 1000, 'o'), 500);
+    }
+
+    #[test]
+    fn databases_of_one_tenant_share_by_cost() {
+        let mut queue = FairQueue::default();
+        for _ in 0..1000 {
+            queue.push(&account("t", "heavy"), 9, 'h');
+            queue.push(&account("t", "light"), 1, 'l');
+        }
+        assert_eq!(count(&mut queue, 1000, 'l'), 900);
+    }
+
+    #[test]
+    fn a_cost_that_is_learned_afterwards_delays_what_already_waits() {
+        let mut queue = FairQueue::default();
+        for _ in 0..100 {
+            queue.push(&account("heavy", 0), 1, 'h');
+            queue.push(&account("light", 0), 1, 'l');
+        }
+        queue.charge(&account("heavy", 0), 50);
+        assert_eq!(count(&mut queue, 50, 'l'), 50);
+    }
+
+    #[test]
+    fn a_newcomer_goes_ahead_of_a_backlog_and_has_saved_no_credit() {
+        let mut queue = FairQueue::default();
+        (0..200).for_each(|_| queue.push(&account("old", 0), 1, 'o'));
+        count(&mut queue, 100, 'o');
+        (0..100).for_each(|_| queue.push(&account("new", 0), 1, 'n'));
+        assert_eq!(count(&mut queue, 1, 'n'), 1);
+        assert_eq!(count(&mut queue, 20, 'n'), 10);
+    }
+
+    #[test]
+    fn tenants_that_have_left_are_forgotten() {
+        let mut queue = FairQueue::default();
+        for n in 0..10_000 {
+            queue.push(&account(&format!("t{n}"), 0), 1 + n % 7, ());
+            queue.pop();
+        }
+        assert!(queue.tenants.flows.len() <= 256);
+    }
+}
