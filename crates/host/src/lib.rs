@@ -3,6 +3,7 @@
 
 mod bucket;
 mod disk;
+mod memory;
 mod network;
 mod port;
 mod rest;
@@ -12,6 +13,7 @@ pub use bucket::{
     BadLocation, CloudBucket, Location, OnProbation, ProbeError, outcome, probe, settings,
 };
 pub use disk::ScratchFile;
+pub use memory::memory_limit_bytes;
 pub use network::{MAX_MESSAGE_BYTES, PeerKey, PeerServer, PeerStream, TcpNetwork};
 pub use port::{Listener, Port};
 pub use runtimes::{Handles, Runtimes};

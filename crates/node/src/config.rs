@@ -12,6 +12,8 @@ pub struct Config {
     pub address: String,
     pub lease: Duration,
     pub ring: Ring,
+    /// All that the process may hold.
+    pub memory_bytes: u64,
     /// Memory for what is cached. The commits that wait for a checkpoint are held in proportion.
     pub cache_bytes: u64,
     pub disk_bytes: u64,
@@ -40,6 +42,7 @@ impl Config {
             address: address.into(),
             lease: Duration::from_secs(10),
             ring: roost_protocol::log::RING,
+            memory_bytes: 4096 << 20,
             cache_bytes: 512 << 20,
             disk_bytes: 4096 << 20,
             slice_bytes: 16 << 20,

@@ -15,7 +15,7 @@ use roost_format::keys;
 use roost_host::settings::{Finding, Grade, Review, Survey, Witness};
 use roost_host::{
     CloudBucket, Handles, Location, OnProbation, PeerServer, Port, Runtimes, ScratchFile,
-    TcpNetwork,
+    TcpNetwork, memory_limit_bytes,
 };
 use roost_node::world::World;
 use roost_node::{Config, Node};
@@ -58,6 +58,10 @@ pub struct Args {
     /// How to write logs to standard error; ROOST_LOG=debug writes more
     #[arg(long, env = "ROOST_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
     pub log_format: crate::logs::Format,
+    /// All the memory that the process may hold, in MiB [default: the cgroup's limit, or else the
+    /// machine's memory]
+    #[arg(long, env = "ROOST_MEMORY_MB", value_name = "N")]
+    memory_mb: Option<u32>,
     /// Memory for cached pages, in MiB
     #[arg(long, env = "ROOST_CACHE_MB", value_name = "N", default_value_t = 512)]
     cache_mb: u32,
@@ -213,6 +217,8 @@ impl Args {
             bucket_reads_per_s: self.bucket_reads_per_s,
             ..Config::new(name, address)
         };
+        let given = self.memory_mb.map(|mb| u64::from(mb) << 20);
+        config.memory_bytes = given.or_else(memory_limit_bytes).unwrap_or(config.memory_bytes);
         config.limits.allows_vectors = self.sqlite_vec;
         config
     }
