@@ -26,6 +26,8 @@ pub struct Config {
     pub bucket_reads_per_s: f64,
     /// A database that nobody has used for this long is put to sleep.
     pub sleep_after: Duration,
+    /// Whether this node passes databases on when it has more load than its peers.
+    pub rebalance: bool,
     /// How long a request is held and retried before its client is told to come back.
     pub patience: Duration,
     /// How many requests may begin while the threads go once through their queue.
@@ -50,6 +52,7 @@ impl Config {
             bucket_writes_per_s: 3500.0,
             bucket_reads_per_s: 5500.0,
             sleep_after: Duration::from_secs(60),
+            rebalance: true,
             patience: Duration::from_secs(20),
             requests_per_round: 128,
             max_gc_intents: 4096,

@@ -9,6 +9,7 @@ use std::thread::available_parallelism;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use clap::ArgAction;
 use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
 use roost_cli::Place;
 use roost_format::keys;
@@ -77,6 +78,9 @@ pub struct Args {
     /// Threads for requests and their SQL [default: the cores, up to 8]
     #[arg(long, env = "ROOST_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// Whether to pass databases to peers that have less load. Failovers and drains do not depend on it
+    #[arg(long, env = "ROOST_REBALANCE", value_name = "on|off", default_value = "on", action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    rebalance: bool,
     /// Let SQL use sqlite-vec. Only for SQL that you trust: a hostile query can crash the node or
     /// read its memory
     #[arg(long, env = "ROOST_SQLITE_VEC", value_parser = BoolishValueParser::new())]
@@ -215,6 +219,7 @@ impl Args {
             disk_bytes: u64::from(self.disk_mb) << 20,
             bucket_writes_per_s: self.bucket_writes_per_s,
             bucket_reads_per_s: self.bucket_reads_per_s,
+            rebalance: self.rebalance,
             ..Config::new(name, address)
         };
         let given = self.memory_mb.map(|mb| u64::from(mb) << 20);

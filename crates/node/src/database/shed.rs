@@ -12,6 +12,9 @@ use crate::cluster::membership::announce;
 const TICK: Duration = Duration::from_millis(500);
 
 pub(super) async fn shed_when_overloaded(term: &Term) {
+    if !term.service.config.rebalance {
+        return;
+    }
     let mut shedding = Shedding::default();
     loop {
         term.tasks.sleep(TICK).await;
