@@ -9,6 +9,7 @@ use roost_format::{
     keys,
 };
 use roost_protocol::merge;
+use roost_protocol::ownership::LostSwap;
 
 use super::gc::GcIntent;
 use super::open::{Base, MaintenanceLock};
@@ -108,8 +109,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, the
         Written::Won(version) => base.version = version,
         Written::Lost(found) => {
             let found = found.and_then(|object| DatabaseRecord::decode(&object.bytes).ok());
-            if then == Then::Release && found.is_some_and(|found| found.epoch > record.epoch) {
-                // Our release landed and was claimed at once, or else we are sealed and pack no more.
+            if LostSwap::of(&record, found.as_ref()) == LostSwap::Overtaken {
                 term.wal.serials.lock().retire(old.record.serial);
                 database.gate.mark_checkpointed(record.txid);
                 gc_intent.inspect(|gc_intent| gc_intent.search_at(term.tasks.now()));
@@ -144,7 +144,7 @@ pub(super) async fn swap(
     let (key, bytes) = (keys::database(&record.name), record.encode());
     let is_older = |bytes: &[u8]| {
         DatabaseRecord::decode(bytes)
-            .is_ok_and(|found| (found.epoch, found.revision) < (record.epoch, record.revision))
+            .is_ok_and(|found| LostSwap::of(record, Some(&found)) == LostSwap::SetBack)
     };
     let mut when = Condition::Matches(from);
     loop {

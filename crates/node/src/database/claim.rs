@@ -16,6 +16,7 @@ use roost_protocol::budget::Priority;
 use roost_protocol::custody::{Custody, Logged};
 use roost_protocol::misses;
 use roost_protocol::misses::Urgency;
+use roost_protocol::ownership;
 
 use super::home::Home;
 use super::open::OpenDatabase;
@@ -56,7 +57,7 @@ pub(super) async fn wake(
         let (mut record, when) = read.ok_or(Absent::HomeMoved)??;
         steps.end("record");
         let previous = record.owner;
-        if let Some(owner) = previous.filter(|&owner| owner != term.id)
+        if let Some(owner) = ownership::predecessor(&record, term.id)
             && is_in_office(service, owner).await
         {
             return Err(Absent::OwnedBy(owner));
@@ -73,8 +74,7 @@ pub(super) async fn wake(
         let open = |layer| Layer::open(&service.storage, name, layer, age_at_checkpoint);
         let heads = try_join_all(record.layers.iter().copied().map(open));
         let claim = async {
-            // A record that names this term without our holding it is from a claim that served nothing.
-            let commits = match previous.filter(|&owner| owner != term.id) {
+            let commits = match ownership::predecessor(&record, term.id) {
                 None => 0,
                 Some(dead) => {
                     let inherited =
@@ -238,12 +238,7 @@ async fn swap(
     record: &mut DatabaseRecord,
     when: Condition,
 ) -> Written {
-    (record.epoch, record.revision) =
-        if broken!(ReusedEpoch) && record.owner.is_some() && record.revision > 0 {
-            (record.epoch, record.revision + 1)
-        } else {
-            (record.epoch.next(), 0)
-        };
+    ownership::begin_epoch(record);
     service.store.write(why, &keys::database(&record.name), record.encode(), when).await
 }
 

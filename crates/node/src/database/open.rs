@@ -13,6 +13,7 @@ use roost_format::{
     LogRecord, MAX_INLINE_BYTES, RequestKey, TxId,
 };
 use roost_protocol::idempotency::IdempotencyIndex;
+use roost_protocol::ownership::is_ruled_out;
 use tokio::sync::Notify;
 
 use super::Term;
@@ -245,9 +246,7 @@ impl OpenDatabase {
     /// Whether the swaps of this epoch have ruled out every reference to a layer, and nothing reads it.
     pub fn is_done_with(&self, id: LayerId) -> bool {
         let state = self.state.lock();
-        let record = &state.base.image.record;
-        (id.epoch, id.number) <= (record.epoch, record.revision)
-            && !record.names(id)
+        is_ruled_out(id, &state.base.image.record)
             && state.dropped.iter().filter_map(Weak::upgrade).all(|layer| layer.reference.id != id)
     }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_format::{DatabaseName, PartId, keys};
+use roost_protocol::ownership::is_orphan;
 
 use super::Service;
 use super::claim::release;
@@ -41,8 +42,7 @@ async fn try_to_remove(service: &Arc<Service>, name: &DatabaseName) -> Result<bo
     let listed = service.store.list(Purpose::Cleanup, &keys::layers(name), None).await;
     let (record, when) = read_record(&service.store, Purpose::Cleanup, name).await?;
     let mut strays: Vec<_> = listed.iter().filter_map(|key| keys::part_of(name, key)).collect();
-    // One of a later epoch means that this record is an older copy, which is no reason to lose more.
-    strays.retain(|part| part.layer.epoch <= record.epoch && !record.names(part.layer));
+    strays.retain(|part| is_orphan(part.layer, &record));
     if strays.is_empty() {
         return Ok(true);
     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roost_breaks::broken;
 use roost_format::{DatabaseRecord, IdempotencyBlock, IdempotencyRecord, Stored};
+use roost_protocol::ownership::LostSwap;
 
 use super::checkpoint::swap;
 use super::gc::GcIntent;
@@ -92,7 +93,7 @@ pub(super) async fn replace(
         let spill = Spill::write(term, Purpose::Claim, &mut record).await;
         if let Written::Lost(found) = swap(term, Purpose::Claim, &record, base.version).await {
             let found = found.and_then(|object| DatabaseRecord::decode(&object.bytes).ok());
-            if found.is_none_or(|found| found.epoch <= record.epoch) {
+            if LostSwap::of(&record, found.as_ref()) != LostSwap::Overtaken {
                 term.wal.give_up("a database's record was changed by another");
                 return false;
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::{Either, pending};
 use roost_breaks::broken;
 use roost_format::{DatabaseName, DatabaseRecord, PAGE_BYTES, TxId};
+use roost_protocol::read_lease;
 
 use super::open::{OpenDatabase, Ungated};
 use super::table::{Absent, IfUnused};
@@ -16,7 +17,6 @@ use crate::runtime::purpose::Purpose;
 use crate::runtime::scheduler;
 use crate::runtime::tasks::unless;
 use crate::storage::record::read_record;
-use crate::wal::ReadLeaseNeeded;
 use crate::world::{Condition, HangUp, Instant};
 
 /// How long a call waits for a read lease before it goes back to its router, which sends it again if its
@@ -148,7 +148,7 @@ pub(super) async fn pass_gate(
     term: &Term,
     database: &OpenDatabase,
     needs: Option<TxId>,
-    read_lease: ReadLeaseNeeded,
+    read_lease: read_lease::Needed,
 ) {
     if let Some(txid) = needs
         && !broken!(AcknowledgeBeforeThePut)

@@ -27,7 +27,7 @@ pub(crate) use self::gate::Gate;
 use self::lease::Lease;
 use self::overflow::Overflows;
 use self::shipper::Shipper;
-pub(crate) use self::shipper::{Look, ReadLeaseNeeded, Remembered};
+pub(crate) use self::shipper::{Look, Remembered};
 use crate::cluster::Cluster;
 use crate::cluster::membership::Reserved;
 use crate::runtime::tasks::Tasks;

@@ -10,7 +10,8 @@ use roost_format::bundle::Segment;
 use roost_format::{LogRecord, Slot, TermRecord};
 use roost_protocol::health::Wait;
 use roost_protocol::intake::Intake;
-use roost_protocol::log::{Log, READ_LEASE, Step};
+use roost_protocol::log::{Log, Step};
+use roost_protocol::read_lease::{Needed, ReadLease};
 use roost_protocol::suspicion::Sighting;
 use tokio::sync::Notify;
 
@@ -23,20 +24,11 @@ use crate::world::{Condition, Instant, Runtime};
 pub(crate) struct Shipper {
     state: Mutex<State>,
     cells: Cells,
-    /// What the log last showed, apart from it so that reads never wait for its lock.
     read_lease: Mutex<ReadLease>,
     work_arrived: Notify,
     landed: Notify,
     filling_up: Notify,
-    /// However a request arrived, a node that is cut off answers nothing after this.
-    oldest_read_lease: Duration,
     tasks: Tasks,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct ReadLeaseNeeded {
-    arrived: Instant,
-    landed_to: Slot,
 }
 
 struct State {
@@ -51,14 +43,6 @@ struct State {
     idle: bool,
 }
 
-#[derive(Clone, Copy, Default)]
-struct ReadLease {
-    sent: Option<Instant>,
-    lease_expiry: Instant,
-    landed_to: Slot,
-    renounced: bool,
-}
-
 impl Shipper {
     pub fn new(record: &TermRecord, tasks: Tasks, lease: Duration) -> Self {
         let log = Log::new(record.ring, tasks.now());
@@ -71,11 +55,10 @@ impl Shipper {
                 idle: false,
             }),
             cells: Cells::new(record.member.term, record.ring),
-            read_lease: Mutex::default(),
+            read_lease: Mutex::new(ReadLease::new(lease)),
             work_arrived: Notify::new(),
             landed: Notify::new(),
             filling_up: Notify::new(),
-            oldest_read_lease: lease * 9 / 10,
             tasks,
         }
     }
@@ -112,21 +95,19 @@ impl Shipper {
 
     /// What a request that arrives now needs of a read lease. A strict one trusts no clock, and asks for
     /// a segment that is sent after it.
-    pub fn need_read_lease(&self, strict: bool) -> ReadLeaseNeeded {
+    pub fn need_read_lease(&self, strict: bool) -> Needed {
         let landed_to =
             if strict { self.give_work(|state| state.log.want_segment()) } else { Slot(0) };
-        ReadLeaseNeeded { arrived: self.tasks.now(), landed_to }
+        Needed { arrived: self.tasks.now(), landed_to }
     }
 
     /// Whether the log has landed lately. A read may need a fresher read lease than this does.
     pub fn has_read_lease(&self) -> bool {
-        let ReadLease { sent, renounced, .. } = *self.read_lease.lock();
-        let oldest = READ_LEASE.min(self.oldest_read_lease);
-        !renounced && sent.is_some_and(|sent| self.tasks.now() - sent < oldest)
+        self.read_lease.lock().is_recent(self.tasks.now())
     }
 
     /// Returns once it is certain that no other node served this term's databases before the request arrived.
-    pub async fn until_leased(&self, needed: ReadLeaseNeeded) {
+    pub async fn until_leased(&self, needed: Needed) {
         if !self.has(needed) {
             until(&self.landed, || self.has(needed).then_some(())).await;
         }
@@ -134,7 +115,7 @@ impl Shipper {
 
     /// Lets nothing through the gate ever again, which is what a seal otherwise waits to be sure of.
     pub fn renounce(&self) {
-        self.read_lease.lock().renounced = true;
+        self.read_lease.lock().renounce();
     }
 
     pub fn healthy_since(&self) -> Option<Instant> {
@@ -146,11 +127,11 @@ impl Shipper {
     }
 
     pub fn landed_to(&self) -> Slot {
-        self.read_lease.lock().landed_to
+        self.read_lease.lock().landed_to()
     }
 
     pub fn read_lease_age(&self) -> Option<Duration> {
-        self.read_lease.lock().sent.map(|sent| self.tasks.now() - sent)
+        self.read_lease.lock().age(self.tasks.now())
     }
 
     pub fn room(&self) -> u64 {
@@ -197,16 +178,9 @@ impl Shipper {
         (Look { sighting, free }, remembered)
     }
 
-    fn has(&self, needed: ReadLeaseNeeded) -> bool {
+    fn has(&self, needed: Needed) -> bool {
         let read_lease = *self.read_lease.lock();
-        let is_fresh = |sent| {
-            needed.arrived < read_lease.lease_expiry
-                && self.tasks.now() - sent < self.oldest_read_lease
-                || broken!(NoReadLease)
-        };
-        !read_lease.renounced
-            && read_lease.landed_to >= needed.landed_to
-            && read_lease.sent.is_some_and(is_fresh)
+        read_lease.covers(needed, self.tasks.now())
     }
 
     fn give_work<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
@@ -221,10 +195,7 @@ impl Shipper {
         let durable = {
             let mut state = self.state.lock();
             let durable = state.log.handle_landed(slot, self.tasks.now());
-            let mut read_lease = self.read_lease.lock();
-            (read_lease.sent, read_lease.landed_to) =
-                (state.log.read_lease(), state.log.landed_to());
-            read_lease.lease_expiry = state.log.lease_expiry();
+            self.read_lease.lock().renew(&state.log);
             durable
         };
         durable.iter().for_each(|(record, gate)| gate.open_to(record.txid));
