@@ -61,6 +61,10 @@ When you add a file, add its line here.
 - [reading-without-a-node](reading-without-a-node.md): `verify` and `export` read the bucket with no fleet running.
 - [doctor](doctor.md): Finding a bucket that will lose data later: its settings, rare races, and unsynced disks.
 
+## The code
+
+- [layers](layers.md): Standard names, and the node's modules as layers with no cycle.
+
 ## Testing
 
 - [simulator](simulator.md): The real node under deterministic simulation.

@@ -59,5 +59,5 @@ We hoped to delete the older rule, "it answers, but its log is silent". It has t
 
 ## Denied deletes
 
-These stopped a node by another way. Undeleted layers filled the term's list of untidy databases, checkpoints waited for room in it, and uncheckpointed commits then made the node refuse
+These stopped a node by another way. Undeleted layers filled the term's list of GC intents, checkpoints waited for room in it, and uncheckpointed commits then made the node refuse
 everything. A handover cannot help when the policy is the same for all. Garbage is the lesser harm, so a node whose deletes fail now takes databases off the list, and remembers their layers in memory.

@@ -19,7 +19,7 @@ and was replaced may pass for lost, as it does in `Store::write`.
 | | 4 slots, 1 commit, 2 sealers | 635,195 | 4.2 |
 | conformance | every run of 6 events | 201,294 | 4.3 |
 | read leases | a ring of 3, 5 slots, a clock a tenth slower | 427,176 | 2.6 |
-| | 3 slots, each with either trust | 480,133 | 2.3 |
+| | 3 slots, each with either length of lease | 480,133 | 2.3 |
 | | 5 slots, strict reads, no clocks | 17,400 | 0.1 |
 | packs | 3 commits, 2 sealers, a successor, the sweep | 3,058,453 | 14 |
 | ownership | 2 terms, 3 commits, 3 epochs with 2 checkpoints each, the sweep | 5,604,486 | 15.1 |
@@ -29,7 +29,7 @@ and was replaced may pass for lost, as it does in `Store::write`.
 | **with `--ignored`** | | | |
 | log | 4 slots, 3 commits, 1 sealer | 2,370,014 | 6.7 |
 | | 4 slots, 2 commits, 2 sealers | 9,712,632 | 62 |
-| read leases | 5 slots, each with either trust | 8,857,947 | 45 |
+| read leases | 5 slots, each with either length of lease | 8,857,947 | 45 |
 | conformance | every run of 7 events | 2,091,338 | 60 |
 | ownership | 3 terms, with the sweep | 34,702,352 | 177 |
 
@@ -77,7 +77,7 @@ a read lease dated from its resend, and one trusted for 1.85 s. In `Suspicion`: 
 ## What was learned
 
 - **The margin for clocks is exactly a tenth.** A holder at 90% of the sealer's rate is safe, and one at 89% is not.
-- **Layers could leak**, until [terms listed their untidy databases](garbage.md). The model's shortest way was: an owner writes a layer
+- **Layers could leak**, until [terms published GC intents](garbage.md). The model's shortest way was: an owner writes a layer
   and is replaced before it names it; the swap that replaced it lands, loses its reply and is itself replaced, so it passes for lost
   and starts no search. A claim of a released database does not search either, so the layer stays until a later takeover. By reading,
   the same goes for layers dropped by a release that passes for lost, and those in a garbage collector's queue when its process ends.

@@ -43,7 +43,7 @@ A busy log has a new read lease every 50 ms and trusted each for 1.8 s.
 |---|---|
 | Halve the constant | An idle log would need twice the heartbeats, and a slow bucket would leave reads without a read lease. |
 | Put the owner's clock in segments, and count from the last send | Gains the 0.1 to 0.5 s until the first sight, and makes safety depend on what pings say of a clock. |
-| **Each segment states its trust** | Built: 0.9 s while read leases are fresh, and otherwise 1.8. |
+| **Each segment states its read lease** | Built: 0.9 s while read leases are fresh, and otherwise 1.8. |
 
 The cost is that when a busy log stalls, reads begin to wait after 0.9 s and not 1.8. Commits are waiting by then anyway. Pings and `/ready` still go by 1.8 s, so nobody is suspected sooner.
 

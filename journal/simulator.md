@@ -51,7 +51,7 @@ That was before the log had a ring. The breaks that concern the log were then ru
 | a claim before the seal ends | 242 | | |
 
 All 31 were run again, those of the log and the seal after the seal was shortened, each until a batch of seeds caught it, and all were caught. One needed over 300 seeds: a layer that is written before
-its database is listed as untidy leaves an orphan only if its writer dies just then. A rule now looks at every swap that changes layers, and catches it in 9 seeds of 12.
+its GC intent is published leaves an orphan only if its writer dies just then. A rule now looks at every swap that changes layers, and catches it in 9 seeds of 12.
 
 ## Rare paths
 

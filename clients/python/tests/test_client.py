@@ -104,8 +104,8 @@ async def test_the_async_client_does_all_the_same(
 
 def test_every_id_has_a_valid_name_of_its_own(client: roost.Client) -> None:
     ids = ["", ".", "a", "A", "a\n", "a/b", "a_b", "é", "\ud800", "x" * 64, "x" * 65, "x" * 9999]
-    ids += [roost.database_name("", database_id) for database_id in ids]
-    names = {client.database(roost.database_name("p" * 57, database_id)).name for database_id in ids}
+    ids += [roost.database_name("", entity_id) for entity_id in ids]
+    names = {client.database(roost.database_name("p" * 57, entity_id)).name for entity_id in ids}
     assert len(names) == len(set(ids))
 
 

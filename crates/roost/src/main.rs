@@ -17,7 +17,7 @@ const _: () = assert!(!roost_breaks::COMPILED, "deliberate breaks are for the si
 #[global_allocator]
 static ALLOCATOR: roost_engine::Recycler = roost_engine::Recycler;
 
-/// A small, durable SQLite database for every database, on a fleet that shares only a bucket.
+/// A small, durable SQLite database for every entity, on a fleet that shares only a bucket.
 #[derive(Parser)]
 #[command(name = "roost", version)]
 struct Cli {

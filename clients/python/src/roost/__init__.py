@@ -1,4 +1,4 @@
-"""A client for Roost: a small, durable SQLite database for every database."""
+"""A client for Roost: a small, durable SQLite database for every entity."""
 
 from ._async import AsyncClient, AsyncDatabase, AsyncTransaction
 from ._errors import Error, NotExecuted, OutcomeUnknown, Rejected, SqlError, TransactionLost

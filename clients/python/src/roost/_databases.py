@@ -23,8 +23,8 @@ class Databases:
         self._prefix = prefix
         self._strict = strict
 
-    def database(self, database_id: object) -> Operations:
-        name = database_name(self._prefix, str(database_id))
+    def database(self, entity_id: object) -> Operations:
+        name = database_name(self._prefix, str(entity_id))
         return Operations(self._client._fleet, name, self._strict)
 
     def run(self, plan: Plan[T]) -> T:
