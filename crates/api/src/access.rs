@@ -6,8 +6,8 @@ use std::sync::Arc;
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
-use roost_format::{DatabaseName, Sender};
-use roost_node::Caller;
+use roost_format::{DatabaseName, Sender, Tenant};
+use roost_node::{Account, Caller};
 
 use crate::browser;
 use crate::token::{BadToken, Scope, UnixTime, Verifier};
@@ -36,7 +36,7 @@ impl Guard {
     pub fn admit(&self, token: Option<&str>, client: IpAddr) -> Result<Access, Denied> {
         let Self::Tokens(verifier) = self else {
             let sender = Sender::Address(client.to_canonical());
-            return Ok(Access::new(Scope::Admin, Caller { sender, ..Caller::ANY_WRITER }));
+            return Ok(Access::new(Scope::Admin, None, Caller { sender, ..Caller::ANY_WRITER }));
         };
         let token = token.filter(|token| !token.is_empty()).ok_or(Denied::NoToken)?;
         Ok(verifier.verify(token, UnixTime::now())?)
@@ -55,36 +55,42 @@ impl Guard {
 #[derive(Clone, Debug)]
 pub struct Access {
     scope: Scope,
+    /// `None` if each database is its own.
+    tenant: Option<Tenant>,
     caller: Caller,
 }
 
 impl Access {
-    pub(crate) fn new(scope: Scope, caller: Caller) -> Self {
-        Self { scope, caller }
+    pub(crate) fn new(scope: Scope, tenant: Option<Tenant>, caller: Caller) -> Self {
+        Self { scope, tenant, caller }
     }
 
     pub fn caller(&self) -> Caller {
         self.caller
     }
 
-    pub fn read(&self, name: &DatabaseName) -> Result<(), Denied> {
+    /// Like the other checks of a database, it returns who pays for the request.
+    pub fn read(&self, name: &DatabaseName) -> Result<Account, Denied> {
         let is_covered = match &self.scope {
             Scope::Database(only) => only == name,
             Scope::Prefix(prefix) => name.as_str().starts_with(prefix.as_str()),
             Scope::Admin => true,
         };
-        if is_covered { Ok(()) } else { Err(Denied::OtherDatabase(name.clone())) }
+        if !is_covered {
+            return Err(Denied::OtherDatabase(name.clone()));
+        }
+        let tenant = self.tenant.clone().unwrap_or_else(|| name.clone().into());
+        Ok(Account { tenant, database: name.clone() })
     }
 
-    pub fn write(&self, name: &DatabaseName) -> Result<(), Denied> {
-        self.read(name)?;
-        if self.caller.read_only { Err(Denied::ReadOnly) } else { Ok(()) }
+    pub fn write(&self, name: &DatabaseName) -> Result<Account, Denied> {
+        let account = self.read(name)?;
+        if self.caller.read_only { Err(Denied::ReadOnly) } else { Ok(account) }
     }
 
     /// Whether SQL writes is known only as it runs, so the engine is told who is asking.
-    pub fn sql(&self, name: &DatabaseName) -> Result<Caller, Denied> {
-        self.read(name)?;
-        Ok(self.caller())
+    pub fn sql(&self, name: &DatabaseName) -> Result<(Caller, Tenant), Denied> {
+        Ok((self.caller, self.read(name)?.tenant))
     }
 
     /// For looking at the fleet, which a read-only admin token may do too.

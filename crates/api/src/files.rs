@@ -9,7 +9,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Response};
 use http_body_util::{BodyExt, Either, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
 use roost_format::DatabaseName;
-use roost_node::{Caller, Failure};
+use roost_node::{Account, Caller, Failure};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{Instant, timeout_at};
@@ -48,24 +48,25 @@ impl Handler {
         activity: &Activity,
     ) -> Result<Reply, Problem> {
         let access = self.guard.admit_bearer(headers, activity.client())?;
-        match operation {
+        let account = match operation {
             Operation::Export | Operation::Fork => access.read(&name)?,
             Operation::Delete | Operation::Import => access.write(&name)?,
-        }
+        };
         let key = idempotency_key(headers, access.caller())?;
         let transfer = activity.begin_transfer();
         match operation {
-            Operation::Delete => self.node.delete(&name, key.as_deref()).await?,
-            Operation::Import => self.import(&name, access.caller(), key.as_deref(), body).await?,
+            Operation::Delete => self.node.delete(&account, key.as_deref()).await?,
+            Operation::Import => {
+                self.import(&account, access.caller(), key.as_deref(), body).await?
+            }
             Operation::Fork => {
                 let (body, _charge) = self.memory.read(&name, body).await?;
                 let Fork { to } = serde_json::from_slice(&body).or(Err(Problem::BadFork))?;
-                let from = std::mem::replace(&mut name, to.parse()?);
-                access.write(&name)?;
-                self.node.fork(&from, &name, key.as_deref()).await?;
+                name = to.parse()?;
+                self.node.fork(&account, &access.write(&name)?, key.as_deref()).await?;
             }
             Operation::Export => {
-                let file = self.node.export(&name).await?;
+                let file = self.node.export(&account).await?;
                 drop(transfer);
                 // A client that has stopped reading does not count as using its connection.
                 let activity = activity.clone();
@@ -85,7 +86,7 @@ impl Handler {
 
     async fn import(
         &self,
-        name: &DatabaseName,
+        account: &Account,
         caller: Caller,
         key: Option<&str>,
         body: &mut Incoming,
@@ -104,6 +105,6 @@ impl Handler {
             let owed = owed.saturating_sub(chunk.len());
             Ok::<_, Problem>(Some((chunk, (chunks, owed, due))))
         });
-        self.node.import(name, caller, key, pin!(chunks)).await
+        self.node.import(account, caller, key, pin!(chunks)).await
     }
 }

@@ -9,7 +9,7 @@ use http_body_util::{Either, Full, StreamBody};
 use hyper::body::{Body, Frame, Incoming};
 use roost_format::DatabaseName;
 use roost_hrana::Endpoint;
-use roost_node::{Caller, Failure, Node, Request};
+use roost_node::{Account, Caller, Failure, Node, Request};
 use serde::Serialize;
 use serde_json::json;
 
@@ -85,10 +85,7 @@ impl Handler {
                 socket::accept(name, head, activity)
             }
             // Boxed, so that its size is not added to that of every request's task.
-            Route::Describe(name) => {
-                access()?.read(&name)?;
-                Box::pin(self.describe(name)).await
-            }
+            Route::Describe(name) => Box::pin(self.describe(access()?.read(&name)?)).await,
             Route::Whole(operation, name) => {
                 Box::pin(self.whole((operation, name), &head.headers, body, activity)).await
             }
@@ -131,22 +128,15 @@ impl Handler {
         body: &mut Incoming,
         activity: &Activity,
     ) -> Result<Reply, Problem> {
-        let caller = self.guard.admit_bearer(&headers, activity.client())?.sql(&name)?;
+        let (caller, tenant) = self.guard.admit_bearer(&headers, activity.client())?.sql(&name)?;
         let (idempotency_key, strict) = (idempotency_key(&headers, caller)?, is_strict(&headers)?);
         let wants_route = headers.contains_key(&ROOST_ROUTE);
         // They can be large, and are not counted.
         drop(headers);
         let (body, _charge) = self.memory.read(&name, body).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
-        let request = Request {
-            name: name.clone(),
-            tenant: name.clone().into(),
-            caller,
-            endpoint,
-            body,
-            idempotency_key,
-            strict,
-        };
+        let request =
+            Request { name: name.clone(), tenant, caller, endpoint, body, idempotency_key, strict };
         let answer = self.node.request(request).await?;
         let mut reply = reply(content_type, self.memory.hold(&name, answer)?);
         if wants_route && let Some(nodes) = self.node.way_to(&name) {
@@ -155,8 +145,9 @@ impl Handler {
         Ok(reply)
     }
 
-    async fn describe(&self, name: DatabaseName) -> Result<Reply, Problem> {
-        let found = self.node.describe(&name).await?;
+    async fn describe(&self, account: Account) -> Result<Reply, Problem> {
+        let found = self.node.describe(&account).await?;
+        let name = account.database;
         let Some(found) = found else { return Err(Failure::no_database(&name).into()) };
         Ok(json_reply(&json!({
             "name": name,

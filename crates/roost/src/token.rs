@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use roost_api::token::{Claims, KeyId, Scope, SigningKey, UnixTime};
-use roost_format::DatabaseName;
+use roost_format::{DatabaseName, Tenant};
 use serde_json::json;
 
 use crate::security::{parse_keys, read};
@@ -55,6 +55,9 @@ struct Create {
     /// It may change nothing
     #[arg(long)]
     read_only: bool,
+    /// Whose share of the fleet its requests use [default: its --prefix or --db]
+    #[arg(long, env = "ROOST_TENANT", value_name = "NAME")]
+    tenant: Option<Tenant>,
     /// How long it is good for, as in 15m, 12h or 30d
     #[arg(long, env = "ROOST_EXPIRES_IN", value_name = "TIME", default_value = "1h")]
     expires_in: humantime::Duration,
@@ -135,6 +138,7 @@ fn create(args: Create, as_json: bool) -> Result<()> {
     let claims = Claims {
         scope,
         read_only: args.read_only,
+        tenant: args.tenant,
         subject: args.subject.map(Into::into),
         not_before: None,
         expires: UnixTime(UnixTime::now().0.saturating_add(args.expires_in.as_secs())),
@@ -172,6 +176,8 @@ fn decode(token: &str, keys_file: Option<&Path>, as_json: bool) -> Result<()> {
             if keys_file.is_some() { "no key there" } else { "not checked; pass --keys" };
         println!("covers     {covers}");
         println!("access     {}", if claims.read_only { "read-only" } else { "read-write" });
+        let tenant = claims.effective_tenant();
+        println!("tenant     {}", tenant.as_ref().map_or("each database", Tenant::as_str));
         println!("subject    {}", claims.subject.as_deref().unwrap_or("none").escape_debug());
         println!("sender     {sender}");
         println!("expires    {}", date(claims.expires));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use bytes::Bytes;
-use roost_format::DatabaseName;
+use roost_format::{DatabaseName, Tenant};
 use roost_hrana::socket::{Call, Session, StreamId};
 use roost_node::{Caller, Failure, Request, baton_holds_connection};
 use tokio::task::JoinSet;
@@ -25,12 +25,12 @@ pub struct Work<'a> {
     /// Each is a task, since SQL runs in its caller's and streams should run side by side.
     calls: JoinSet<Ended>,
     /// Only a baton's own caller can close its stream, and a hello may since have named another.
-    holders: BTreeMap<StreamId, Caller>,
+    holders: BTreeMap<StreamId, (Caller, Tenant)>,
 }
 
 struct Ended {
     stream: StreamId,
-    caller: Caller,
+    holder: (Caller, Tenant),
     outcome: Result<Bytes, Failure>,
 }
 
@@ -49,7 +49,7 @@ impl<'a> Work<'a> {
     }
 
     /// Asked afresh for each call, since tokens expire.
-    pub fn caller(&self) -> Result<Caller, Denied> {
+    pub fn caller(&self) -> Result<(Caller, Tenant), Denied> {
         let token = self.token.as_ref().and_then(Option::as_deref);
         self.handler.guard.admit(token, self.client)?.sql(&self.name)
     }
@@ -58,13 +58,13 @@ impl<'a> Work<'a> {
         while let Some(Call { stream, endpoint, body, is_release }) = self.session.poll_call() {
             let holder = is_release.then(|| self.holders.remove(&stream)).flatten();
             match holder.map_or_else(|| self.caller(), Ok) {
-                Ok(caller) => {
+                Ok((caller, tenant)) => {
                     let (node, name, strict) =
                         (self.handler.node.clone(), self.name.clone(), self.strict);
                     let memory = self.handler.memory.clone();
                     let request = Request {
                         name: name.clone(),
-                        tenant: name.clone().into(),
+                        tenant: tenant.clone(),
                         caller,
                         endpoint,
                         body,
@@ -74,7 +74,7 @@ impl<'a> Work<'a> {
                     self.calls.spawn(async move {
                         let reply = node.request(request).await;
                         let outcome = reply.and_then(|reply| memory.hold(&name, reply));
-                        Ended { stream, caller, outcome }
+                        Ended { stream, holder: (caller, tenant), outcome }
                     });
                 }
                 Err(denied) => {
@@ -88,7 +88,7 @@ impl<'a> Work<'a> {
     /// Never returns if there is none.
     pub async fn end_call(&mut self) {
         // A task is cancelled only when the runtime stops.
-        let Some(Ok(Ended { stream, caller, outcome })) = self.calls.join_next().await else {
+        let Some(Ok(Ended { stream, holder, outcome })) = self.calls.join_next().await else {
             return std::future::pending().await;
         };
         if outcome.is_ok() {
@@ -97,7 +97,7 @@ impl<'a> Work<'a> {
         let outcome = outcome.map_err(|failure| Problem::from(failure).into_refusal());
         self.session.handle_outcome(stream, outcome, |baton| {
             let holds = baton_holds_connection(baton);
-            self.holders.extend(holds.then_some((stream, caller)));
+            self.holders.extend(holds.then_some((stream, holder.clone())));
             holds
         });
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use roost_format::DatabaseName;
+use roost_format::{DatabaseName, Tenant};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -44,6 +44,7 @@ pub enum Scope {
 pub struct Claims {
     pub scope: Scope,
     pub read_only: bool,
+    pub tenant: Option<Tenant>,
     pub subject: Option<Arc<str>>,
     pub not_before: Option<UnixTime>,
     pub expires: UnixTime,
@@ -69,7 +70,22 @@ impl Claims {
             _ => return Err(wrong("it must have exactly one of `db`, `prefix` and `admin`")),
         };
         let read_only = matches!(wire.access, Mode::Ro);
-        Ok(Self { scope, read_only, subject: wire.sub, not_before: wire.nbf, expires: wire.exp })
+        Ok(Self {
+            scope,
+            read_only,
+            tenant: wire.tenant,
+            subject: wire.sub,
+            not_before: wire.nbf,
+            expires: wire.exp,
+        })
+    }
+
+    /// Whose share the token's requests use. With `None`, each database is its own tenant.
+    pub fn effective_tenant(&self) -> Option<Tenant> {
+        self.tenant.clone().or_else(|| match &self.scope {
+            Scope::Database(name) | Scope::Prefix(name) => Some(name.clone().into()),
+            Scope::Admin => None,
+        })
     }
 
     pub fn check_time(&self, now: UnixTime) -> Result<(), BadToken> {
@@ -94,6 +110,8 @@ struct Wire {
     admin: bool,
     access: Mode,
     #[serde(skip_serializing_if = "Option::is_none")]
+    tenant: Option<Tenant>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     sub: Option<Arc<str>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     nbf: Option<UnixTime>,
@@ -110,14 +128,24 @@ enum Mode {
 }
 
 impl From<Claims> for Wire {
-    fn from(Claims { scope, read_only, subject, not_before, expires }: Claims) -> Self {
+    fn from(Claims { scope, read_only, tenant, subject, not_before, expires }: Claims) -> Self {
         let (db, prefix, admin) = match scope {
             Scope::Database(name) => (Some(name), None, false),
             Scope::Prefix(prefix) => (None, Some(prefix), false),
             Scope::Admin => (None, None, true),
         };
         let access = if read_only { Mode::Ro } else { Mode::Rw };
-        Self { db, prefix, admin, access, sub: subject, nbf: not_before, exp: expires, aud: None }
+        Self {
+            db,
+            prefix,
+            admin,
+            access,
+            tenant,
+            sub: subject,
+            nbf: not_before,
+            exp: expires,
+            aud: None,
+        }
     }
 }
 
@@ -140,10 +168,26 @@ mod tests {
             json!({ "db": "a", "admin": true, "access": "rw", "exp": 9 }),
             json!({ "db": "*", "access": "rw", "exp": 9 }),
             json!({ "prefix": "", "access": "rw", "exp": 9 }),
+            json!({ "db": "a", "tenant": "", "access": "rw", "exp": 9 }),
             json!({ "admin": "false", "access": "rw", "exp": 9 }),
             json!({ "admin": false, "access": "rw", "exp": 9 }),
         ] {
             assert!(Claims::from_json(json.clone()).is_err(), "{json}");
+        }
+    }
+
+    #[test]
+    fn a_token_that_names_no_tenant_is_charged_to_its_prefix_or_database() {
+        for (mut json, tenant) in [
+            (json!({ "db": "acme.1", "tenant": "t" }), Some("t")),
+            (json!({ "admin": true, "tenant": "t" }), Some("t")),
+            (json!({ "db": "acme.1" }), Some("acme.1")),
+            (json!({ "prefix": "acme." }), Some("acme.")),
+            (json!({ "admin": true }), None),
+        ] {
+            (json["access"], json["exp"]) = (json!("rw"), json!(9));
+            let found = Claims::from_json(json).unwrap().effective_tenant();
+            assert_eq!(found.as_ref().map(Tenant::as_str), tenant);
         }
     }
 

@@ -64,6 +64,7 @@ impl Verifier {
         claims.check_time(now)?;
         Ok(Access::new(
             claims.scope.clone(),
+            claims.effective_tenant(),
             Caller { subject, read_only: claims.read_only, sender },
         ))
     }
@@ -81,6 +82,7 @@ mod tests {
         let token = key.sign(&Claims {
             scope: Scope::Admin,
             read_only: false,
+            tenant: None,
             subject: None,
             not_before: None,
             expires: UnixTime(10),

@@ -9,7 +9,7 @@ use roost_fuzz::bytes::mutate;
 use roost_fuzz::rig::{Objects, Rig, request, rows};
 use roost_fuzz::{Dice, fuzz, tree, within_memory};
 use roost_hrana::{Endpoint, Pipeline};
-use roost_node::{Caller, Failure, Node, Request};
+use roost_node::{Account, Caller, Failure, Node, Request};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
@@ -89,7 +89,9 @@ fn a_body_is_answered_in_json_or_is_refused_and_changes_nothing() {
         let bodies: Vec<_> = (0..REQUESTS_PER_NODE).map(|_| bad_body(dice)).collect();
         Rig::run(dice.random(), Objects::new(), async |rig| {
             let node = start(&rig).await;
-            let txid = async || node.describe(&NAME.parse().unwrap()).await.unwrap().unwrap().txid;
+            let txid = async || {
+                node.describe(&Account::own(&NAME.parse().unwrap())).await.unwrap().unwrap().txid
+            };
             for (endpoint, body) in bodies {
                 let (before, parses) = (txid().await, Pipeline::parse(endpoint, &body).is_ok());
                 match node.request(Request { endpoint, ..request(NAME, body) }).await {

@@ -4,6 +4,7 @@ use futures::future::join_all;
 use rand::{RngExt, SeedableRng};
 use roost_fuzz::rig::{Objects, Rig, rows};
 use roost_fuzz::{Dice, fuzz};
+use roost_node::Account;
 
 #[test]
 fn garbled_messages_harm_no_node_and_the_fleet_serves_again_once_they_stop() {
@@ -18,7 +19,7 @@ fn garbled_messages_harm_no_node_and_the_fleet_serves_again_once_they_stop() {
             let use_all = async |sql: &str| {
                 let each = (0..9).map(async |client: usize| {
                     let (node, name) = (&nodes[client % 3], format!("e{client}"));
-                    node.describe(&name.parse().unwrap()).await.ok();
+                    node.describe(&Account::own(&name.parse().unwrap())).await.ok();
                     rows(node, &name, sql).await
                 });
                 join_all(each).await

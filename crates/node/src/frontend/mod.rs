@@ -117,9 +117,9 @@ impl Frontend {
     /// `None` if the database has never been used, or is deleted. One that is asleep stays so.
     pub async fn describe(
         self: &Arc<Self>,
-        name: &DatabaseName,
+        account: &Account,
     ) -> Result<Option<Description>, Failure> {
-        match router::route(self, Account::own(name), Work::Describe, self.tasks.now()).await {
+        match router::route(self, account.clone(), Work::Describe, self.tasks.now()).await {
             Ok(Outcome::Described(description)) => Ok(description),
             Ok(_) | Err(Failure::OutcomeUnknown(_)) => {
                 Err(Failure::retry("The database's owner did not answer"))

@@ -12,6 +12,7 @@ use futures::Stream;
 use futures::future::join;
 use roost_engine::{Caller, Engine};
 use roost_format::{Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, Reason};
+use roost_protocol::scheduler::Account;
 
 use self::observe::History;
 use crate::cluster::membership::fleet_record;
@@ -91,13 +92,14 @@ impl Node {
     }
 
     /// `None` if the database has never been used, or is deleted. One that is asleep stays so.
-    pub async fn describe(&self, name: &DatabaseName) -> Result<Option<Description>, Failure> {
-        self.0.frontend.describe(name).await
+    pub async fn describe(&self, account: &Account) -> Result<Option<Description>, Failure> {
+        self.0.frontend.describe(account).await
     }
 
     pub async fn list(&self, query: &ListingQuery) -> Result<Listing, Failure> {
         // One that cannot be asked is better listed than hidden.
-        let exists = |name| async move { !matches!(self.describe(&name).await, Ok(None)) };
+        let exists =
+            |name| async move { !matches!(self.describe(&Account::own(&name)).await, Ok(None)) };
         inspector::list(&self.0.store, &self.0.tasks, query, exists).await
     }
 
@@ -108,12 +110,12 @@ impl Node {
         found.await.ok_or_else(|| Failure::retry("The bucket did not answer"))?
     }
 
-    pub async fn delete(&self, name: &DatabaseName, key: Option<&str>) -> Result<(), Failure> {
-        self.0.frontend.delete(name, key).await
+    pub async fn delete(&self, account: &Account, key: Option<&str>) -> Result<(), Failure> {
+        self.0.frontend.delete(account, key).await
     }
 
-    pub async fn export(&self, name: &DatabaseName) -> Result<Export, Failure> {
-        self.0.frontend.export(name).await
+    pub async fn export(&self, account: &Account) -> Result<Export, Failure> {
+        self.0.frontend.export(account).await
     }
 
     /// The most that a file may have.
@@ -124,19 +126,19 @@ impl Node {
     /// Replaces the database, if there is one. Nothing changes until the whole file has been checked.
     pub async fn import<E: From<Failure>>(
         &self,
-        name: &DatabaseName,
+        account: &Account,
         caller: Caller,
         key: Option<&str>,
         file: impl Stream<Item = Result<Bytes, E>> + Unpin,
     ) -> Result<(), E> {
-        self.0.frontend.import(name, caller, key, file).await
+        self.0.frontend.import(account, caller, key, file).await
     }
 
     /// Copies one state of `from` to `to`, which must not exist. The key belongs to `to`.
     pub async fn fork(
         &self,
-        from: &DatabaseName,
-        to: &DatabaseName,
+        from: &Account,
+        to: &Account,
         key: Option<&str>,
     ) -> Result<(), Failure> {
         self.0.frontend.fork(from, to, key).await

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use roost_format::{DatabaseName, Epoch};
 use roost_hrana::Endpoint;
 use roost_node::world::Runtime;
-use roost_node::{Caller, Failure, Request};
+use roost_node::{Account, Caller, Failure, Request};
 
 pub(crate) use self::hostile::Hostile;
 pub(crate) use self::load::Load;
@@ -140,7 +140,7 @@ impl Clients {
         let via = self.sim().dice().pick(&self.fleet.machines());
         let Some((process, node)) = self.fleet.network.listener(via) else { return };
         let asked = name.clone();
-        let describe = async move { node.describe(&asked).await };
+        let describe = async move { node.describe(&Account::own(&asked)).await };
         if let Some(Ok(Some(found))) =
             self.sim().call(process, Some(Runtime::Requests), describe).await
         {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_format::bundle::Index;
 use roost_format::{DatabaseRecord, IdempotencyBlock, Stored, keys};
-use roost_node::Config;
+use roost_node::{Account, Config};
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::BucketFault;
@@ -32,7 +32,8 @@ async fn tell(stage: &Stage, rows: usize) {
 }
 
 async fn delete(stage: &Stage) {
-    let delete = async |node: roost_node::Node| node.delete(&name(DOOMED), None).await;
+    let delete =
+        async |node: roost_node::Node| node.delete(&Account::own(&name(DOOMED)), None).await;
     stage.call(stage.running()[0], delete).await.unwrap();
 }
 
@@ -129,7 +130,8 @@ fn deleted_data_goes_although_its_owner_dies_as_the_deletion_lands() {
             stage.bucket.inject(Some(stage.owner(DOOMED)), BucketFault::StallUnder("layers/"));
         let (replaced, other) =
             (stage.audit.next(Moment::Replaced), stage.all_but(stage.owner(DOOMED))[0]);
-        let delete = async |node: roost_node::Node| node.delete(&name(DOOMED), None).await;
+        let delete =
+            async |node: roost_node::Node| node.delete(&Account::own(&name(DOOMED)), None).await;
         let crash = async { stage.crash(replaced.await) };
         futures::future::join(stage.call(other, delete), crash).await.0.unwrap();
         expect_it_to_go(&stage).await;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::future::join;
 use futures::stream;
-use roost_node::{Config, Failure, Node};
+use roost_node::{Account, Config, Failure, Node};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
@@ -83,7 +83,7 @@ fn an_import_that_needs_a_hung_disk_is_refused_and_not_left_waiting() {
         let _hung = stage.disk(NODE).inject(DiskFault::Hung);
         let file = stream::iter([Ok::<_, Failure>(Bytes::from(vec![0; 1 << 20]))]);
         let import = stage.call(NODE, async |node: Node| {
-            node.import(&name(0), roost_node::Caller::ANY_WRITER, None, file).await
+            node.import(&Account::own(&name(0)), roost_node::Caller::ANY_WRITER, None, file).await
         });
         let ended = stage.sim.within(seconds(6), import).await;
         assert!(matches!(ended, Some(Err(Unanswered::Failed(Failure::Retry(_))))), "{ended:?}");

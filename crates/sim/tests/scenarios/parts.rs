@@ -3,7 +3,7 @@
 use futures::future::join;
 use futures::stream;
 use roost_format::keys;
-use roost_node::{Caller, Config, Failure, Node, Request};
+use roost_node::{Account, Caller, Config, Failure, Node, Request};
 use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
 use roost_sim::world::{BucketFault, Climate};
@@ -124,7 +124,9 @@ fn an_import_spills_the_idempotency_records_that_it_carries_over_and_they_still_
             replies.push(stage.request(node, keyed(number)).await.unwrap());
         }
         let file = stream::iter([Ok::<_, Failure>(roost_format::empty_database().to_vec().into())]);
-        let import = async |node: Node| node.import(&name(0), Caller::ANY_WRITER, None, file).await;
+        let import = async |node: Node| {
+            node.import(&Account::own(&name(0)), Caller::ANY_WRITER, None, file).await
+        };
         stage.call(node, import).await.unwrap();
 
         assert_eq!(stage.times(Moment::Spilled), 1);

@@ -3,7 +3,7 @@
 use futures::future::join;
 use futures::{StreamExt, stream};
 use roost_format::keys;
-use roost_node::{Config, Export, Failure, Node};
+use roost_node::{Account, Config, Export, Failure, Node};
 use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
 use roost_sim::world::Machine;
@@ -26,7 +26,10 @@ async fn write_blobs(stage: &Stage, bytes: usize) {
 }
 
 async fn begin_export(stage: &Stage, via: Machine, database: usize) -> Export {
-    stage.call(via, async move |node: Node| node.export(&name(database)).await).await.unwrap()
+    stage
+        .call(via, async move |node: Node| node.export(&Account::own(&name(database))).await)
+        .await
+        .unwrap()
 }
 
 async fn finish(export: Export) -> Result<Vec<u8>, Failure> {
@@ -38,7 +41,7 @@ async fn import(stage: &Stage, via: Machine, file: &[u8]) -> bool {
     let file = stream::iter([Ok::<_, Failure>(file.to_vec().into())]);
     stage
         .call(via, async |node: Node| {
-            node.import(&name(1), roost_node::Caller::ANY_WRITER, None, file).await
+            node.import(&Account::own(&name(1)), roost_node::Caller::ANY_WRITER, None, file).await
         })
         .await
         .is_ok()
@@ -71,7 +74,10 @@ fn a_slow_export_keeps_its_layers_through_merges_and_breaks_off_at_a_deletion() 
         stage.until(|| unnamed_layers(&stage, 0) == 0).await;
 
         let doomed = begin_export(&stage, via, 0).await;
-        stage.call(via, async |node: Node| node.delete(&name(0), None).await).await.unwrap();
+        stage
+            .call(via, async |node: Node| node.delete(&Account::own(&name(0)), None).await)
+            .await
+            .unwrap();
         stage.until(|| unnamed_layers(&stage, 0) == 0).await;
         assert!(matches!(finish(doomed).await, Err(Failure::Retry(_))));
     });

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_format::{Damage, DatabaseName, DatabaseRecord, PAGE_BYTES, PackedPage, TxId, keys};
+use roost_protocol::scheduler::Account;
 use tokio::sync::mpsc;
 
 use super::{ask, refused, stay, take_turn};
@@ -37,15 +38,16 @@ pub struct Export {
 /// A durable state, whose layers its owner keeps for as long as someone stays.
 pub(super) struct Snapshot {
     frontend: Arc<Frontend>,
+    account: Account,
     pub record: DatabaseRecord,
     pub pages: Arc<StoredPages>,
 }
 
 impl Frontend {
-    pub async fn export(self: &Arc<Self>, name: &DatabaseName) -> Result<Export, Failure> {
+    pub async fn export(self: &Arc<Self>, account: &Account) -> Result<Export, Failure> {
         let frontend = self;
-        let turn = take_turn(frontend, &frontend.transfers.exports, name).await?;
-        let snapshot = Snapshot::take(frontend, name).await?;
+        let turn = take_turn(frontend, &frontend.transfers.exports, &account.database).await?;
+        let snapshot = Snapshot::take(frontend, account).await?;
         let txid = snapshot.record.txid;
         let len_bytes = u64::from(snapshot.pages.page_count()) * PAGE_BYTES as u64;
         let (sender, receiver) = mpsc::channel(4);
@@ -69,22 +71,28 @@ impl Frontend {
 }
 
 impl Snapshot {
-    pub async fn take(frontend: &Arc<Frontend>, name: &DatabaseName) -> Result<Self, Failure> {
-        let record = match ask(frontend, name, AdminOp::Snapshot).await? {
+    pub async fn take(frontend: &Arc<Frontend>, account: &Account) -> Result<Self, Failure> {
+        let name = &account.database;
+        let record = match ask(frontend, account, AdminOp::Snapshot).await? {
             Answer::Snapshot(record) => record,
             other => return Err(refused(name, &other)),
         };
         let open = StoredPages::open(&record, frontend.store.clone(), Purpose::Upkeep);
         let opened = frontend.tasks.within(frontend.config.patience, open);
         match opened.await.ok_or_else(stalled)? {
-            Ok(pages) => Ok(Self { frontend: frontend.clone(), record, pages: Arc::new(pages) }),
+            Ok(pages) => Ok(Self {
+                frontend: frontend.clone(),
+                account: account.clone(),
+                record,
+                pages: Arc::new(pages),
+            }),
             Err(damaged) => Err(explain(frontend.clone(), name.clone(), damaged).await),
         }
     }
 
     pub async fn while_staying<T>(&self, work: impl Future<Output = T>) -> T {
         let staying = async {
-            stay(&self.frontend, &self.record.name, Pin::to(&self.record)).await;
+            stay(&self.frontend, &self.account, Pin::to(&self.record)).await;
             // The layers may well outlast their owner.
             std::future::pending::<()>().await;
         };

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_engine::{Caller, ImportError, Imported, Spool as _};
-use roost_format::{Activity, DatabaseName, Fingerprint, PAGE_BYTES, PackedPage};
+use roost_format::{Activity, Fingerprint, PAGE_BYTES, PackedPage};
+use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
 
 use super::export::Snapshot;
@@ -29,12 +30,12 @@ impl Frontend {
     /// Replaces the database, if there is one. Nothing changes until the whole file has been checked.
     pub async fn import<E: From<Failure>>(
         self: &Arc<Self>,
-        name: &DatabaseName,
+        account: &Account,
         caller: Caller,
         key: Option<&str>,
         mut file: impl Stream<Item = Result<Bytes, E>> + Unpin,
     ) -> Result<(), E> {
-        let (frontend, name) = (self.clone(), name.clone());
+        let (frontend, account, name) = (self.clone(), account.clone(), account.database.clone());
         let turn = take_turn(&frontend, &frontend.transfers.imports, &name).await?;
         let (mut spool, mut hash) = (Spool::new(&frontend), blake3::Hasher::new());
         while let Some(chunk) = file.try_next().await? {
@@ -60,7 +61,7 @@ impl Frontend {
                 checked.map_err(|error| failure(&frontend, error))?;
             let spool = Arc::new(Mutex::new(spool));
             let read = || std::future::ready(Ok(pack(&frontend, &spool, page_count)));
-            replace(&frontend, &name, replacement, read).await?;
+            replace(&frontend, &account, replacement, read).await?;
             frontend.quarantine.release_database(&name).await;
             Ok(())
         };
@@ -70,14 +71,17 @@ impl Frontend {
     /// Copies one state of `from` to `to`, which must not exist. The key belongs to `to`.
     pub async fn fork(
         self: &Arc<Self>,
-        from: &DatabaseName,
-        to: &DatabaseName,
+        from: &Account,
+        to: &Account,
         key: Option<&str>,
     ) -> Result<(), Failure> {
         let (frontend, from, to) = (self.clone(), from.clone(), to.clone());
-        let turn = take_turn(&frontend, &frontend.transfers.copies, &from).await?;
-        let replacement =
-            Replacement::new(frontend.request_key(key), AdminKind::Fork, from.as_str().as_bytes());
+        let turn = take_turn(&frontend, &frontend.transfers.copies, &from.database).await?;
+        let replacement = Replacement::new(
+            frontend.request_key(key),
+            AdminKind::Fork,
+            from.database.as_str().as_bytes(),
+        );
         let work = async move {
             let _turn = turn;
             replace(&frontend, &to, replacement, || copy(&frontend, &from)).await
@@ -87,9 +91,9 @@ impl Frontend {
 }
 
 /// The pages are copied as they are packed, and no layer is shared, so each database's are its own to delete.
-async fn copy(frontend: &Arc<Frontend>, from: &DatabaseName) -> Result<Stretches, Failure> {
+async fn copy(frontend: &Arc<Frontend>, from: &Account) -> Result<Stretches, Failure> {
     // The copy would crash a node too.
-    frontend.quarantine.holds().check_database(from)?;
+    frontend.quarantine.holds().check_database(&from.database)?;
     let snapshot = Snapshot::take(frontend, from).await?;
     let (page_count, pages) = (snapshot.pages.page_count(), snapshot.stretches());
     let staying = async move { snapshot.while_staying(std::future::pending()).await };

@@ -57,13 +57,13 @@ impl Default for Transfers {
 impl Frontend {
     pub async fn delete(
         self: &Arc<Self>,
-        name: &DatabaseName,
+        account: &Account,
         key: Option<&str>,
     ) -> Result<(), Failure> {
         let replacement = Replacement::new(self.request_key(key), AdminKind::Delete, b"");
-        let answer = ask(self, name, AdminOp::Replace(replacement, Arc::default())).await?;
-        conclude(name, &answer)?;
-        self.quarantine.release_database(name).await;
+        let answer = ask(self, account, AdminOp::Replace(replacement, Arc::default())).await?;
+        conclude(&account.database, &answer)?;
+        self.quarantine.release_database(&account.database).await;
         Ok(())
     }
 }
@@ -79,13 +79,13 @@ async fn take_turn(
 
 async fn ask(
     frontend: &Arc<Frontend>,
-    name: &DatabaseName,
+    account: &Account,
     what: AdminOp,
 ) -> Result<Answer, Failure> {
     let changes = matches!(what, AdminOp::Replace(..));
     match router::route(
         frontend,
-        Account::own(name),
+        account.clone(),
         Work::Admin(Box::new(what)),
         frontend.tasks.now(),
     )
@@ -118,10 +118,10 @@ fn refused(name: &DatabaseName, answer: &Answer) -> Failure {
 }
 
 /// Returns once the pin is known to be over. While the owner cannot be asked, it may not be.
-async fn stay(frontend: &Arc<Frontend>, name: &DatabaseName, pin: Pin) {
+async fn stay(frontend: &Arc<Frontend>, account: &Account, pin: Pin) {
     loop {
         frontend.tasks.sleep(Pin::LASTS / 4).await;
-        if let Ok(Answer::EpochOver) = ask(frontend, name, AdminOp::Stay(pin)).await {
+        if let Ok(Answer::EpochOver) = ask(frontend, account, AdminOp::Stay(pin)).await {
             return;
         }
     }

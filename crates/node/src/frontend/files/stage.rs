@@ -9,9 +9,10 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use roost_format::{
-    DatabaseName, DatabaseRecord, LayerId, LayerRef, NewLayer, PAGE_BYTES, PackedPage, PageNo, keys,
+    DatabaseRecord, LayerId, LayerRef, NewLayer, PAGE_BYTES, PackedPage, PageNo, keys,
 };
 use roost_protocol::budget::Priority;
+use roost_protocol::scheduler::Account;
 
 use super::{ask, conclude, stay};
 use crate::cluster::admin::{AdminOp, Answer, Contents, Pin, Replacement};
@@ -40,25 +41,26 @@ pub(super) struct Stretches {
 /// `read` is not called for a repeat, whose source may be gone by now.
 pub(super) async fn replace<F: Future<Output = Result<Stretches, Failure>>>(
     frontend: &Arc<Frontend>,
-    name: &DatabaseName,
+    account: &Account,
     replacement: Replacement,
     read: impl Fn() -> F,
 ) -> Result<(), Failure> {
+    let name = &account.database;
     for _ in 0..MAX_TRIES {
-        let pin = match ask(frontend, name, AdminOp::Prepare(replacement)).await? {
+        let pin = match ask(frontend, account, AdminOp::Prepare(replacement)).await? {
             Answer::Ready(pin) => pin,
             ended => return conclude(name, &ended),
         };
-        let mut stage = Stage::new(frontend, name, pin);
+        let mut stage = Stage::new(frontend, account, pin);
         let write = async { stage.write(read().await?).await };
-        let contents = match unless(stay(frontend, name, pin), write).await {
+        let contents = match unless(stay(frontend, account, pin), write).await {
             Some(Ok(contents)) => contents,
             Some(Err(Halt::Failed(failure))) => return Err(failure),
             Some(Err(Halt::EpochOver)) | None => continue,
         };
         // From here on the layers may be named, and are not this node's to delete.
         let written = std::mem::take(&mut stage.unoffered);
-        match ask(frontend, name, AdminOp::Replace(replacement, contents.into())).await? {
+        match ask(frontend, account, AdminOp::Replace(replacement, contents.into())).await? {
             Answer::EpochOver => stage.unoffered = written,
             ended => return conclude(name, &ended),
         }
@@ -79,7 +81,7 @@ impl From<Failure> for Halt {
 
 struct Stage<'a> {
     frontend: &'a Arc<Frontend>,
-    name: &'a DatabaseName,
+    account: &'a Account,
     pin: Pin,
     was_written_once: bool,
     next: LayerId,
@@ -89,9 +91,9 @@ struct Stage<'a> {
 }
 
 impl<'a> Stage<'a> {
-    fn new(frontend: &'a Arc<Frontend>, name: &'a DatabaseName, pin: Pin) -> Self {
+    fn new(frontend: &'a Arc<Frontend>, account: &'a Account, pin: Pin) -> Self {
         let next = LayerId::drawn(pin.epoch, frontend.tasks.random());
-        Self { frontend, name, pin, was_written_once: true, next, unoffered: Vec::new() }
+        Self { frontend, account, pin, was_written_once: true, next, unoffered: Vec::new() }
     }
 
     async fn write(&mut self, source: Stretches) -> Result<Contents, Halt> {
@@ -107,7 +109,7 @@ impl<'a> Stage<'a> {
     ) -> Result<Contents, Halt> {
         let least_bytes = page_count as usize * PAGE_BYTES / MAX_SLICES;
         let slice_bytes = self.frontend.config.slice_bytes.max(least_bytes);
-        let mut record = DatabaseRecord::unused(self.name.clone());
+        let mut record = DatabaseRecord::unused(self.account.database.clone());
         let (mut numbers, mut slice, mut bytes) = ((1..).map(PageNo), Vec::new(), 0);
         while let Some(stretch) = stretches.try_next().await? {
             for (page, number) in stretch.into_iter().zip(&mut numbers) {
@@ -135,7 +137,7 @@ impl<'a> Stage<'a> {
     async fn write_layer(&mut self, pages: Vec<(PageNo, PackedPage)>) -> Result<LayerRef, Halt> {
         if self.unoffered.is_empty()
             && !matches!(
-                ask(self.frontend, self.name, AdminOp::Announce(self.pin)).await?,
+                ask(self.frontend, self.account, AdminOp::Announce(self.pin)).await?,
                 Answer::Ready(_)
             )
         {
@@ -146,11 +148,12 @@ impl<'a> Stage<'a> {
         let layer = NewLayer::new(self.next, pages, Vec::new()).in_parts_of(config.part_bytes);
         let limit = config.patience + TIME_PER_MIB * (layer.bytes.len() >> 20) as u32;
         let earlier = self.unoffered.len();
-        self.unoffered.extend(layer.reference.parts().map(|part| keys::part(self.name, part)));
+        self.unoffered
+            .extend(layer.reference.parts().map(|part| keys::part(&self.account.database, part)));
         // Giving this write up is harmless, since nothing will name the layer then.
         let write = async {
             store.writes.spend(Priority::Checkpoint, 0).await;
-            store.write_layer(Purpose::Upkeep, self.name, &layer).await
+            store.write_layer(Purpose::Upkeep, &self.account.database, &layer).await
         };
         match tasks.within(limit, write).await {
             Some(LayerWritten { is_taken: false, was_repeated }) => {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use roost_format::DatabaseName;
 use roost_hrana::Endpoint;
-use roost_node::{Caller, Failure, Node, Request};
+use roost_node::{Account, Caller, Failure, Node, Request};
 
 use crate::record::Logs;
 use crate::{Fleet, Unanswered};
@@ -73,19 +73,23 @@ impl Errand {
                     .await;
             }
             Deed::Export => {
-                let export = node.export(&name).await?;
+                let export = node.export(&Account::own(&name)).await?;
                 let file = export.chunks.try_collect::<Vec<_>>().await?.concat();
                 assert_eq!(file.len() as u64, export.len_bytes);
                 return Ok(file.into());
             }
-            Deed::Describe => drop(node.describe(&name).await?.ok_or(Failure::no_database(&name))?),
-            Deed::Delete => node.delete(&name, Some(&key)).await?,
-            Deed::Fork { to } => node.fork(&name, &to, Some(&key)).await?,
+            Deed::Describe => drop(
+                node.describe(&Account::own(&name)).await?.ok_or(Failure::no_database(&name))?,
+            ),
+            Deed::Delete => node.delete(&Account::own(&name), Some(&key)).await?,
+            Deed::Fork { to } => {
+                node.fork(&Account::own(&name), &Account::own(&to), Some(&key)).await?
+            }
             Deed::Import(file) => {
                 let pieces: Vec<_> =
                     file.chunks(50_000).map(|piece| file.slice_ref(piece)).collect();
                 node.import(
-                    &name,
+                    &Account::own(&name),
                     Caller::ANY_WRITER,
                     Some(&key),
                     stream::iter(pieces.into_iter().map(Ok::<_, Failure>)),
