@@ -18,6 +18,7 @@ use roost_lab::data::{Model, Recipe, sql};
 use roost_lab::history::*;
 use roost_lab::load::{self, Node, Options, Part, Progress};
 use roost_lab::timeline::Timeline;
+use roost_lab::tokens::Tokens;
 use roost_lab::workload::Workload;
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
@@ -53,7 +54,13 @@ fn main() -> Result<()> {
         .collect::<Result<Vec<Node>>>()?;
     let names: Vec<String> = nodes.iter().map(|node| node.name.clone()).collect();
 
-    let options = Options { nodes, start: Instant::now(), part: Part::WHOLE, threads: None };
+    let options = Options {
+        nodes,
+        tokens: Tokens::default(),
+        start: Instant::now(),
+        part: Part::WHOLE,
+        threads: None,
+    };
     let mut history = load::run(&workload, &options, &Progress::default())?;
     print_load(&workload, &history, options.start.elapsed())?;
     responder.wait()?;

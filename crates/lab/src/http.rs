@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use http::Request;
+use http::header::AUTHORIZATION;
+use http::{HeaderValue, Request};
 use http_body_util::{BodyExt, Full};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -14,13 +15,20 @@ use hyper_util::rt::TokioExecutor;
 const GET_LIMIT: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
-pub struct Http(Client<HttpConnector, Full<Bytes>>);
+pub struct Http {
+    client: Client<HttpConnector, Full<Bytes>>,
+    token: Option<HeaderValue>,
+}
 
 impl Http {
-    pub fn new() -> Self {
+    /// `token` is the `Authorization` header of every request.
+    pub fn new(token: Option<&HeaderValue>) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
-        Self(Client::builder(TokioExecutor::new()).build(connector))
+        Self {
+            client: Client::builder(TokioExecutor::new()).build(connector),
+            token: token.cloned(),
+        }
     }
 
     pub async fn get(&self, address: SocketAddr, path: &str) -> Result<Bytes> {
@@ -29,8 +37,9 @@ impl Http {
     }
 
     /// The reply's body, if its status is a success.
-    pub async fn send(&self, request: Request<Full<Bytes>>) -> Result<Bytes> {
-        let reply = self.0.request(request).await?;
+    pub async fn send(&self, mut request: Request<Full<Bytes>>) -> Result<Bytes> {
+        request.headers_mut().extend(self.token.clone().map(|token| (AUTHORIZATION, token)));
+        let reply = self.client.request(request).await?;
         let status = reply.status();
         let body = reply.into_body().collect().await?.to_bytes();
         ensure!(status.is_success(), "{status}: {}", String::from_utf8_lossy(&body));

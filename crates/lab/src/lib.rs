@@ -15,6 +15,7 @@ mod sample;
 mod seed;
 mod threads;
 pub mod timeline;
+pub mod tokens;
 mod trouble;
 mod wire;
 pub mod workload;

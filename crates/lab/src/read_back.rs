@@ -15,6 +15,7 @@ use crate::data::Recipe;
 use crate::data::sql::{self, Statement, Value};
 use crate::history::{DatabaseHistory, FinalState, History, LedgerEntry, Op, ReadBack};
 use crate::threads;
+use crate::tokens::Tokens;
 use crate::wire::{self, Error, Link, Message, Rows};
 use crate::workload::Workload;
 
@@ -34,6 +35,7 @@ pub fn run(
     workload: &Workload,
     history: &mut History,
     nodes: &[SocketAddr],
+    tokens: &Tokens,
     bar: &ProgressBar,
 ) -> Result<()> {
     ensure!(!nodes.is_empty(), "reading back needs a node");
@@ -45,7 +47,7 @@ pub fn run(
 
     threads::on_each(threads, async |_| {
         let links = nodes.iter().copied().map(Link::new).collect();
-        let reader = Reader { workload, links, last_answer: &last_answer };
+        let reader = Reader { workload, tokens, links, last_answer: &last_answer };
         let databases = std::iter::from_fn(|| unread.lock().expect("no holder panics").next());
         let read = async |database: &mut DatabaseHistory| {
             let result = reader.read(database).await;
@@ -61,6 +63,7 @@ pub fn run(
 
 struct Reader<'a> {
     workload: &'a Workload,
+    tokens: &'a Tokens,
     links: Vec<Link>,
     last_answer: &'a Mutex<Instant>,
 }
@@ -108,8 +111,12 @@ impl Reader<'_> {
         let mut last_failure = None;
         while began.min(*last_answer()).elapsed() < PATIENCE {
             let link = self.links.choose(&mut rand::rng()).expect("there is a node");
-            let message =
-                Message { database, key: None, body: wire::transaction(false, statements) };
+            let message = Message {
+                database,
+                token: self.tokens.admin(),
+                key: None,
+                body: wire::transaction(false, statements),
+            };
             match link.send(message, Instant::now() + ATTEMPT_TIMEOUT).await {
                 Ok(reply) => {
                     *last_answer() = Instant::now();

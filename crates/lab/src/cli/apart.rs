@@ -13,12 +13,15 @@ use tokio_util::sync::CancellationToken;
 
 use super::options::{ReportArgs, WorkloadArgs};
 use super::progress::{Step, apply_load};
-use super::steps::{HEAD_START, check_history, load_nodes, read_databases_back, seed_bucket};
+use super::steps::{
+    HEAD_START, check_history, check_runaways, load_nodes, read_databases_back, seed_bucket,
+};
 use crate::history::History;
 use crate::load::{self, Part};
 use crate::report::{Evidence, Report};
 use crate::sample::{self, Watched};
 use crate::timeline::Timeline;
+use crate::tokens::Tokens;
 use crate::trouble::Troubles;
 use crate::workload::Workload;
 use crate::{inflicted, seed};
@@ -54,6 +57,8 @@ pub struct Load {
     nodes: Vec<SocketAddr>,
     #[command(flatten)]
     names: Names,
+    #[command(flatten)]
+    key: Key,
     /// Where the history goes
     #[arg(long, value_name = "FILE")]
     history: PathBuf,
@@ -81,6 +86,8 @@ pub struct Watch {
     nodes: Vec<SocketAddr>,
     #[command(flatten)]
     names: Names,
+    #[command(flatten)]
+    key: Key,
     /// When warm-up begins
     #[arg(long, value_name = "UNIX_SECONDS")]
     start_at: u64,
@@ -103,6 +110,8 @@ pub struct Check {
     nodes: Vec<SocketAddr>,
     #[command(flatten)]
     names: Names,
+    #[command(flatten)]
+    key: Key,
     /// The faults that were inflicted from outside, with their Unix times [default: none]
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
@@ -137,6 +146,23 @@ impl Names {
     }
 }
 
+#[derive(clap::Args)]
+struct Key {
+    /// The fleet's signing key, if the workload has tenants. The roost beside this program signs with it
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+}
+
+impl Key {
+    fn tokens(&self, workload: &Workload) -> Result<Tokens> {
+        let Some(key) = &self.key else {
+            ensure!(!workload.needs_keys(), "the workload has tenants, so give --key");
+            return Ok(Tokens::default());
+        };
+        Tokens::sign(workload, &std::env::current_exe()?.with_file_name("roost"), key)
+    }
+}
+
 /// The one use of the wall clock: from then on each machine goes by its own monotonic one.
 fn instant_of(unix_s: u64) -> Result<Instant> {
     let start = SystemTime::UNIX_EPOCH + Duration::from_secs(unix_s);
@@ -159,6 +185,7 @@ impl Load {
         ensure!(self.nodes.len() == names.len(), "the workload has {} nodes", names.len());
         let options = load::Options {
             nodes: load_nodes(&names, &self.nodes),
+            tokens: self.key.tokens(&workload)?,
             start: self.start_at.map_or(Ok(Instant::now() + HEAD_START), instant_of)?,
             part: self.part,
             threads: self.threads,
@@ -173,10 +200,11 @@ impl Watch {
         let nodes = workload.nodes_ever();
         ensure!(self.nodes.len() == nodes, "the workload has {nodes} nodes");
         let names = self.names.of(&workload)?;
+        let tokens = self.key.tokens(&workload)?;
         let (start, stop) = (instant_of(self.start_at)?, CancellationToken::new());
         let watch = async {
             Control::new(self.test_bucket).set_config(&workload.bucket).await?;
-            Watched::watch(self.test_bucket, &names, &self.nodes, start, &stop).await
+            Watched::watch(self.test_bucket, &names, &self.nodes, &tokens, start, &stop).await
         };
         let end = async {
             tokio::time::sleep_until((start + workload.length() + WATCH_TRAIL).into()).await;
@@ -217,13 +245,19 @@ impl Check {
             watched.observations.stored_bytes = Some(stored_bytes);
         }
         if !self.nodes.is_empty() {
-            read_databases_back(&workload, &mut history, &self.nodes)?;
+            read_databases_back(
+                &workload,
+                &mut history,
+                &self.nodes,
+                &self.key.tokens(&workload)?,
+            )?;
         }
         if let Some(bucket) = &bucket {
             troubles.note(runtime.block_on(sample::ensure_bucket_never_failed(bucket)));
         }
 
         let verdict = check_history(&workload, &names, &history, &timeline);
+        check_runaways(&history, &troubles);
         let troubles = troubles.into_list();
         let report = Report::new(Evidence {
             workload: &workload,

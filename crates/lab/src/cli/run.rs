@@ -78,6 +78,7 @@ pub fn run(args: Args) -> Result<bool> {
 
     let Record { history, timeline, observations } = &record;
     let verdict = steps::check_history(&workload, &names, history, timeline);
+    steps::check_runaways(history, &troubles);
     let troubles = troubles.into_list();
     let report = Report::new(Evidence {
         workload: &workload,
@@ -137,7 +138,13 @@ impl Run<'_> {
         let Self { workload, fleet, troubles, runtime } = self;
         let start = Instant::now() + HEAD_START;
         let nodes = steps::load_nodes(&fleet.names(), &fleet.client_addresses());
-        let options = load::Options { nodes, start, part: load::Part::WHOLE, threads: None };
+        let options = load::Options {
+            nodes,
+            tokens: fleet.tokens.clone(),
+            start,
+            part: load::Part::WHOLE,
+            threads: None,
+        };
         let (progress, load_over) = (load::Progress::default(), CancellationToken::new());
         let injector = Injector::new(workload, fleet, start);
 
@@ -171,8 +178,12 @@ impl Run<'_> {
         })?;
         step.done(format_args!("{} nodes on empty disks", fleet.nodes.len()));
 
-        let read =
-            steps::read_databases_back(workload, &mut record.history, &fleet.client_addresses());
+        let read = steps::read_databases_back(
+            workload,
+            &mut record.history,
+            &fleet.client_addresses(),
+            &fleet.tokens,
+        );
         for node in &fleet.nodes {
             troubles.note(node.ensure_no_crash());
         }

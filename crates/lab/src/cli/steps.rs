@@ -3,11 +3,13 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 
 use super::progress::Step;
 use crate::history::History;
 use crate::timeline::Timeline;
+use crate::tokens::Tokens;
+use crate::trouble::Troubles;
 use crate::workload::Workload;
 use crate::{check, load, read_back, seed};
 
@@ -36,11 +38,20 @@ pub fn read_databases_back(
     workload: &Workload,
     history: &mut History,
     nodes: &[SocketAddr],
+    tokens: &Tokens,
 ) -> Result<()> {
     let step = Step::counted("Read back");
-    read_back::run(workload, history, nodes, &step.bar)?;
+    read_back::run(workload, history, nodes, tokens, &step.bar)?;
     step.done(format_args!("{} databases", history.databases.len()));
     Ok(())
+}
+
+pub fn check_runaways(history: &History, troubles: &Troubles) {
+    for (group, endings) in &history.runaways {
+        for (ending, count) in endings.iter().filter(|(ending, _)| ending.is_unexpected()) {
+            troubles.note(Err(anyhow!("the runaways of {group} got {ending}, {count} times")));
+        }
+    }
 }
 
 pub fn check_history(

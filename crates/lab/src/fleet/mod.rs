@@ -33,7 +33,8 @@ use self::proxy::Links;
 use self::shim::Shim;
 use crate::http::Http;
 use crate::timeline::FaultKind;
-use crate::workload::Workload;
+use crate::tokens::{self, Tokens};
+use crate::workload::{self, Workload};
 
 pub const BUCKET_NAME: &str = "lab";
 
@@ -96,6 +97,7 @@ pub struct Fleet {
     /// The nodes that will join later come last.
     pub nodes: Vec<Node>,
     pub bucket: Control,
+    pub tokens: Tokens,
     cores: usize,
     threads_per_node: usize,
     bucket_process: Mutex<Process>,
@@ -132,6 +134,14 @@ impl Fleet {
         let cuts_peers = workload.faults.iter().any(|fault| {
             matches!(fault.kind, FaultKind::Cut | FaultKind::CutPeers | FaultKind::CutLink)
         });
+        let mut settings = settings(&workload.fleet, threads_per_node);
+        let mut tokens = Tokens::default();
+        if workload.needs_keys() {
+            let [private, public] = ["roost.key", "roost.pub"].map(|name| janitor.dir().join(name));
+            tokens::generate_keys(&paths.roost, &private, &public)?;
+            tokens = Tokens::sign(workload, &paths.roost, &private)?;
+            settings.push(format!("--keys={}", public.display()));
+        }
         Ok(Self {
             nodes: lay_out_nodes(workload, &network, janitor.dir(), &paths.logs)?,
             bucket,
@@ -139,15 +149,10 @@ impl Fleet {
             threads_per_node,
             bucket_process,
             founders: workload.fleet.nodes,
-            settings: vec![
-                format!("--bucket=s3://{BUCKET_NAME}"),
-                format!("--lease={}ms", (workload.fleet.lease_s * 1000.0).round()),
-                format!("--cache-mb={}", workload.fleet.cache_mb),
-                format!("--disk-mb={}", workload.fleet.disk_mb),
-                format!("--threads={threads_per_node}"),
-            ],
+            settings,
             links: cuts_peers.then(Links::default),
-            http: Http::new(),
+            http: Http::new(tokens.admin()),
+            tokens,
             paths,
             config: workload.bucket,
             janitor,
@@ -307,6 +312,19 @@ impl Fleet {
 
 pub fn node_name(index: usize) -> String {
     format!("n{index}")
+}
+
+fn settings(fleet: &workload::Fleet, threads: usize) -> Vec<String> {
+    let mut settings = vec![
+        format!("--bucket=s3://{BUCKET_NAME}"),
+        format!("--lease={}ms", (fleet.lease_s * 1000.0).round()),
+        format!("--cache-mb={}", fleet.cache_mb),
+        format!("--disk-mb={}", fleet.disk_mb),
+        format!("--threads={threads}"),
+    ];
+    settings.extend(fleet.memory_mb.map(|mb| format!("--memory-mb={mb}")));
+    settings.extend((!fleet.rebalance).then(|| "--rebalance=off".to_owned()));
+    settings
 }
 
 fn lay_out_nodes(

@@ -1,14 +1,16 @@
-//! A history on disk: a header, then one length-prefixed postcard value for each database.
+//! A history on disk: a header, then length-prefixed postcard values: the runaways, and each database.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::History;
 
-const HEADER: &[u8; 16] = b"roost history 2\n";
+const HEADER: &[u8; 16] = b"roost history 3\n";
 
 impl History {
     pub fn save(&self, path: &Path) -> Result<()> {
@@ -23,27 +25,35 @@ impl History {
 
     fn write_to(&self, mut file: impl Write) -> Result<()> {
         file.write_all(HEADER)?;
+        write_value(&mut file, &self.runaways)?;
         file.write_all(&(self.databases.len() as u64).to_le_bytes())?;
         for database in &self.databases {
-            let bytes = postcard::to_stdvec(database)?;
-            file.write_all(&(bytes.len() as u64).to_le_bytes())?;
-            file.write_all(&bytes)?;
+            write_value(&mut file, database)?;
         }
         Ok(file.flush()?)
     }
 
     fn read_from(mut file: impl BufRead) -> Result<Self> {
         ensure!(read_array(&mut file)? == *HEADER, "it is not a history of this version");
-        let mut history = Self::default();
-        let mut bytes = Vec::new();
+        let mut history = Self { runaways: read_value(&mut file)?, ..Self::default() };
         for _ in 0..u64::from_le_bytes(read_array(&mut file)?) {
-            let length = u64::from_le_bytes(read_array(&mut file)?);
-            bytes.clear();
-            file.by_ref().take(length).read_to_end(&mut bytes)?;
-            history.databases.push(postcard::from_bytes(&bytes)?);
+            history.databases.push(read_value(&mut file)?);
         }
         Ok(history)
     }
+}
+
+fn write_value(file: &mut impl Write, value: &impl Serialize) -> Result<()> {
+    let bytes = postcard::to_stdvec(value)?;
+    file.write_all(&(bytes.len() as u64).to_le_bytes())?;
+    Ok(file.write_all(&bytes)?)
+}
+
+fn read_value<T: DeserializeOwned>(file: &mut impl Read) -> Result<T> {
+    let length = u64::from_le_bytes(read_array(file)?);
+    let mut bytes = Vec::new();
+    file.take(length).read_to_end(&mut bytes)?;
+    Ok(postcard::from_bytes(&bytes)?)
 }
 
 fn read_array<const N: usize>(file: &mut impl Read) -> Result<[u8; N]> {
@@ -68,7 +78,8 @@ mod tests {
             done: Time::from_secs(61.0),
             outcome: Outcome::Unanswered,
         });
-        let history = History { databases: vec![database; 2] };
+        let runaways = [("cpu".into(), [(Ending::NoReply, 3)].into())].into();
+        let history = History { databases: vec![database; 2], runaways };
         let mut bytes = Vec::new();
         history.write_to(&mut bytes).unwrap();
 

@@ -3,15 +3,18 @@
 //! It is kept by database, because every promise is about one database: the check needs no global
 //! order, and the histories of several machines join without comparing their clocks.
 
+mod ending;
 mod file;
 mod request;
 mod time;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roost_format::DatabaseName;
 use serde::{Deserialize, Serialize};
 
+pub use ending::{Ending, Endings};
 pub use request::{
     Complaint, FailedAttempt, Failure, NodeNo, Op, Outcome, Request, RequestNo, Role, Seen,
 };
@@ -21,6 +24,8 @@ pub use time::Time;
 pub struct History {
     /// Every database that was sent a request.
     pub databases: Vec<DatabaseHistory>,
+    /// By the name of the group. Its databases are not among those above.
+    pub runaways: BTreeMap<String, Endings>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,6 +88,12 @@ impl History {
     /// Adds the history of another part of the same load.
     pub fn join(&mut self, other: Self) {
         self.databases.extend(other.databases);
+        for (group, endings) in other.runaways {
+            let ours = self.runaways.entry(group).or_default();
+            for (ending, count) in endings {
+                *ours.entry(ending).or_default() += count;
+            }
+        }
     }
 
     /// The sizes at the end of all the databases that were touched.

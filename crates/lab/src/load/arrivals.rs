@@ -15,7 +15,7 @@ use crate::timeline::FaultKind;
 use crate::workload::{Group, ReadMix, Workload, WriteMix};
 
 /// The part of warm-up over which databases are brought in. The rest lets their wakes finish.
-const RAMP: f64 = 0.8;
+pub const RAMP: f64 = 0.8;
 
 /// The work that one arrival starts.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -8,6 +8,7 @@ use rand::RngExt;
 use roost_format::DatabaseName;
 use tokio::time::sleep_until;
 
+use super::Shared;
 use super::lane::Lane;
 use crate::data::Recipe;
 use crate::data::sql::{self, Statement};
@@ -162,7 +163,9 @@ impl<'a> Call<'a> {
     ) -> Result<Answer, Error> {
         let Attempt { node, link, commits, key } = how;
         let sent = self.lane.now();
-        let message = Message { database: &self.name, key, body };
+        let Shared { workload, options, .. } = self.lane.shared;
+        let token = options.tokens.of_group(&workload.groups[usize::from(self.id.group)].name);
+        let message = Message { database: &self.name, token, key, body };
         let result = link.send(message, self.lane.instant(deadline)).await;
         if let Err(Error::Failed(failure)) = result {
             let (request, ended) = (self.number, self.lane.now());

@@ -11,6 +11,7 @@ mod lane;
 mod probes;
 mod progress;
 mod roster;
+mod runaway;
 #[cfg(test)]
 mod tests;
 
@@ -26,6 +27,7 @@ pub use progress::Progress;
 use crate::data::Names;
 use crate::history::{History, NodeNo};
 use crate::threads;
+use crate::tokens::Tokens;
 use crate::workload::Workload;
 use balancer::Balancer;
 use lane::Lane;
@@ -40,6 +42,7 @@ const MAX_IN_FLIGHT: usize = 400_000;
 pub struct Options {
     /// All the nodes of the workload in order, including those that join later.
     pub nodes: Vec<Node>,
+    pub tokens: Tokens,
     /// When warm-up begins.
     pub start: Instant,
     pub part: Part,
@@ -108,16 +111,23 @@ pub fn run(workload: &Workload, options: &Options, progress: &Progress) -> Resul
     };
     let lanes = options.threads.unwrap_or_else(|| lanes_for(workload, options.part)).max(1);
 
-    let histories = shared.balancer.watching(options, || {
-        threads::on_each(lanes, async |lane| {
-            let share = Share { part: options.part, lane, lanes };
-            Ok(Lane::new(&shared, share).run(MAX_IN_FLIGHT / lanes).await)
-        })
-    })?;
+    let run_thread = async |thread: usize| {
+        let mut history = History::default();
+        if let Some(group) = thread.checked_sub(lanes).map(|index| &workload.runaways[index]) {
+            history.runaways.insert(group.name.clone(), runaway::run(&shared, group).await);
+        } else {
+            let share = Share { part: options.part, lane: thread, lanes };
+            history.databases = Lane::new(&shared, share).run(MAX_IN_FLIGHT / lanes).await;
+        }
+        Ok(history)
+    };
+    let threads = lanes + workload.runaways.len();
+    let parts = shared.balancer.watching(options, || threads::on_each(threads, run_thread))?;
     ensure!(!progress.is_stopped(), "the load was stopped");
-    let mut databases: Vec<_> = histories.into_iter().flatten().collect();
-    databases.sort_unstable_by_key(|database| database.id);
-    Ok(History { databases })
+    let mut history = History::default();
+    parts.into_iter().for_each(|part| history.join(part));
+    history.databases.sort_unstable_by_key(|database| database.id);
+    Ok(history)
 }
 
 fn lanes_for(workload: &Workload, part: Part) -> usize {

@@ -41,7 +41,13 @@ fn run_against(write: &str, script: Script) -> (History, Vec<Received>) {
     });
 
     let nodes = ["a", "b"].map(|name| Node { name: name.into(), address }).into();
-    let options = Options { nodes, start: Instant::now(), part: Part::WHOLE, threads: Some(2) };
+    let options = Options {
+        nodes,
+        tokens: Tokens::default(),
+        start: Instant::now(),
+        part: Part::WHOLE,
+        threads: Some(2),
+    };
     let history = run(&workload.unwrap(), &options, &Progress::default()).unwrap();
     (history, log.lock().unwrap().clone())
 }

@@ -272,7 +272,10 @@ mod tests {
             requests,
             ..DatabaseHistory::new(DatabaseId { group: 0, number: 0 }, "agent".parse().unwrap())
         };
-        let history = History { databases: requests.into_iter().map(database).collect() };
+        let history = History {
+            databases: requests.into_iter().map(database).collect(),
+            ..History::default()
+        };
         let mut figures = Figures::default();
         Clients::new(&workload, &history, &moved).add_figures(&workload, &mut figures);
         move |name| figures.get(name).0

@@ -83,6 +83,18 @@ fn measure(
     figures.add("terms_lost", if_watched(timeline.term_losses.len()));
     figures.add("healthy_takeovers", if_watched(timeline.healthy_takeovers().count()));
     clients.add_figures(workload, &mut figures);
+    for group in &workload.runaways {
+        let endings = history.runaways.get(&group.name).into_iter().flatten();
+        let (mut successes, mut attempts) = (0, 0);
+        for (ending, count) in endings {
+            attempts += count;
+            successes += if ending.is_success() { *count } else { 0 };
+        }
+        for (name, count) in [("attempts", attempts), ("successes", successes)] {
+            let per_s = count as f64 / workload.duration_s;
+            figures.add(format!("runaway_{}_{name}_per_s", group.name), per_s);
+        }
+    }
     let unwatched = Observations::default();
     let observations = observations.unwrap_or(&unwatched);
     costs::add_figures(workload, observations, history.live_bytes(), &mut figures);

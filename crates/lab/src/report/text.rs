@@ -37,6 +37,10 @@ impl Display for Summary<'_> {
         if verdict.violations > 0 {
             writeln!(f, "! {}", report.violations_by_rule())?;
         }
+        for (group, endings) in &report.evidence.history.runaways {
+            let counts = endings.iter().map(|(ending, count)| format!("{ending}: {count}"));
+            writeln!(f, "runaway {group}  {}", counts.collect::<Vec<_>>().join(", "))?;
+        }
         for judgement in &report.judgements {
             let (word, bounds) = (report.outcome(judgement).word(), judgement.bounds());
             writeln!(f, "{word:6} {} {} ({bounds})", judgement.field, judgement.figure)?;

@@ -15,6 +15,7 @@ use super::{Observations, Sample, TermNews, bare_put, each_period, terms};
 use crate::fleet::View;
 use crate::http::Http;
 use crate::timeline::Timeline;
+use crate::tokens::Tokens;
 
 #[derive(Serialize, Deserialize)]
 pub struct Watched {
@@ -30,10 +31,11 @@ impl Watched {
         bucket: SocketAddr,
         names: &[String],
         nodes: &[SocketAddr],
+        tokens: &Tokens,
         origin: Instant,
         stop: &CancellationToken,
     ) -> Result<Self> {
-        let (control, http) = (Control::new(bucket), Http::new());
+        let (control, http) = (Control::new(bucket), Http::new(tokens.admin()));
         let view = async |node: usize| View::of(&http, nodes[node]).await.ok();
         // Lives cannot be told apart from here, but a new one shows as a count that has fallen.
         let look = async |node| Some((0, view(node).await?));

@@ -35,7 +35,7 @@ pub async fn probe(
     origin: Instant,
     stop: &CancellationToken,
 ) -> Result<Vec<BarePut>> {
-    let http = Http::new();
+    let http = Http::new(None);
     let (mut flying, mut landed) = (JoinSet::new(), Vec::new());
     let mut ticks = tokio::time::interval(PERIOD);
     for number in 0.. {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use h2::client::{ResponseFuture, SendRequest};
-use http::header::CONTENT_TYPE;
+use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::uri::Authority;
 use http::{HeaderName, HeaderValue, Method, StatusCode, Uri};
 use roost_format::DatabaseName;
@@ -46,6 +46,8 @@ enum State {
 /// A pipeline for one database.
 pub struct Message<'a> {
     pub database: &'a DatabaseName,
+    /// The whole of an `Authorization` header.
+    pub token: Option<&'a HeaderValue>,
     pub key: Option<&'a HeaderValue>,
     pub body: Bytes,
 }
@@ -57,14 +59,20 @@ impl Link {
     }
 
     pub async fn send(&self, message: Message<'_>, deadline: Instant) -> Result<Reply, Error> {
-        let mut sender = self.sender(deadline).await.map_err(Error::Failed)?;
-        let response =
-            self.post(&mut sender, message).map_err(|_| Error::Failed(Failure::Broken))?;
-        match timeout_at(deadline, receive(response)).await {
-            Ok(Ok((status, body))) => Reply::parse(status, &body),
-            Ok(Err(_)) => Err(Error::Failed(Failure::Broken)),
-            Err(_) => Err(Error::Failed(Failure::TimedOut)),
-        }
+        let (status, body) = self.exchange(message, deadline).await.map_err(Error::Failed)?;
+        Reply::parse(status, &body)
+    }
+
+    /// Sends a pipeline, and leaves the reply unread.
+    pub async fn exchange(
+        &self,
+        message: Message<'_>,
+        deadline: Instant,
+    ) -> Result<(StatusCode, Vec<u8>), Failure> {
+        let mut sender = self.sender(deadline).await?;
+        let response = self.post(&mut sender, message).map_err(|_| Failure::Broken)?;
+        let reply = timeout_at(deadline, receive(response)).await.map_err(|_| Failure::TimedOut)?;
+        reply.map_err(|_| Failure::Broken)
     }
 
     pub async fn is_ready(&self, deadline: Instant) -> bool {
@@ -82,6 +90,9 @@ impl Link {
         let path = ["/db/", message.database.as_str(), "/v3/pipeline"].concat();
         let mut request = self.request(Method::POST, path);
         request.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if let Some(token) = message.token {
+            request.headers_mut().insert(AUTHORIZATION, token.clone());
+        }
         if let Some(key) = message.key {
             request.headers_mut().insert(IDEMPOTENCY_KEY, key.clone());
         }

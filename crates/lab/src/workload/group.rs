@@ -13,6 +13,7 @@ const MAX_NAME_BYTES: usize = 64;
 #[serde(deny_unknown_fields)]
 pub struct Group {
     pub name: String,
+    pub tenant: Option<String>,
     pub stored: u32,
     pub active: u32,
     pub size_kb: Sizes,
@@ -84,8 +85,7 @@ impl Sizes {
 
 impl Group {
     pub(super) fn validate(&self, fleet: &Fleet) -> Result<()> {
-        self.name.parse::<DatabaseName>()?;
-        ensure!(self.name.len() <= MAX_NAME_BYTES, "the name is over {MAX_NAME_BYTES} bytes");
+        validate_name(&self.name)?;
         ensure!((1..=self.stored).contains(&self.active), "active must be from 1 to stored");
         ensure!(self.size_kb.is_valid(), "size_kb needs 0 < min <= median <= max");
         ensure!(self.payload_bytes.is_valid(), "payload_bytes needs 0 < min <= median <= max");
@@ -108,6 +108,12 @@ impl Group {
         ensure!(is_mix(&reads, self.reads_per_s), "read_mix needs positive weights");
         Ok(())
     }
+}
+
+pub(super) fn validate_name(name: &str) -> Result<()> {
+    name.parse::<DatabaseName>()?;
+    ensure!(name.len() <= MAX_NAME_BYTES, "the name is over {MAX_NAME_BYTES} bytes");
+    Ok(())
 }
 
 fn is_mix(weights: &[f64], rate: f64) -> bool {

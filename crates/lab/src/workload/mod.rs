@@ -3,6 +3,7 @@
 mod draw;
 mod fault;
 mod group;
+mod runaway;
 mod scale;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,11 +12,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use roost_bucket::BucketConfig;
+use roost_format::Tenant;
 use serde::Deserialize;
 
 pub use fault::Fault;
 pub use group::{Group, ReadMix, Sizes, WriteMix};
+pub use runaway::{Runaway, RunawayGroup};
 
+use self::runaway::AnyGroup;
 use crate::history::DatabaseId;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -28,8 +32,14 @@ pub struct Workload {
     pub fleet: Fleet,
     #[serde(default)]
     pub bucket: BucketConfig,
+    /// As the file lists them. Parsing sorts them into the next two.
     #[serde(rename = "group")]
+    unsorted_groups: Vec<AnyGroup>,
+    /// The groups whose requests are timed and checked.
+    #[serde(skip)]
     pub groups: Vec<Group>,
+    #[serde(skip)]
+    pub runaways: Vec<RunawayGroup>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
     /// Marks by the name of the report's field.
@@ -52,6 +62,10 @@ pub struct Fleet {
     pub cache_mb: u64,
     #[serde(default = "default_disk_mb")]
     pub disk_mb: u64,
+    /// By default the node finds its own limit.
+    pub memory_mb: Option<u64>,
+    #[serde(default = "default_rebalance")]
+    pub rebalance: bool,
 }
 
 /// Inclusive bounds on one field of the report.
@@ -78,6 +92,10 @@ fn default_disk_mb() -> u64 {
     4096
 }
 
+fn default_rebalance() -> bool {
+    true
+}
+
 impl Workload {
     pub fn from_file(path: &Path) -> Result<Self> {
         let read = || Self::parse(&std::fs::read_to_string(path)?);
@@ -85,7 +103,13 @@ impl Workload {
     }
 
     pub fn parse(text: &str) -> Result<Self> {
-        let workload: Self = toml::from_str(text)?;
+        let mut workload: Self = toml::from_str(text)?;
+        for group in std::mem::take(&mut workload.unsorted_groups) {
+            match group {
+                AnyGroup::Timed(group) => workload.groups.push(*group),
+                AnyGroup::Runaway(group) => workload.runaways.push(group),
+            }
+        }
         workload.validate()?;
         Ok(workload)
     }
@@ -105,6 +129,17 @@ impl Workload {
         named.map(|node| node + 1).fold(self.fleet.nodes, usize::max)
     }
 
+    /// The name of every group, runaways included, and its tenant if it has one.
+    pub fn tenants(&self) -> impl Iterator<Item = (&str, Option<&str>)> {
+        let timed = self.groups.iter().map(|group| (&*group.name, group.tenant.as_deref()));
+        timed.chain(self.runaways.iter().map(|group| (&*group.name, group.tenant.as_deref())))
+    }
+
+    /// A tenant is a claim in a token, so a fleet with tenants has keys.
+    pub fn needs_keys(&self) -> bool {
+        self.tenants().any(|(_, tenant)| tenant.is_some())
+    }
+
     /// The database whose owner a fault with `owner_of` strikes.
     pub fn first_database_of(&self, group: &str) -> Option<DatabaseId> {
         let group = self.groups.iter().position(|known| known.name == group)?;
@@ -118,12 +153,19 @@ impl Workload {
         ensure!(self.fleet.nodes > 0, "a fleet needs a node");
         ensure!(self.fleet.threads != Some(0), "a node needs a thread");
         ensure!(self.nodes_ever() <= usize::from(u16::MAX), "too many nodes");
-        ensure!((1..=256).contains(&self.groups.len()), "a workload has 1 to 256 groups");
+        ensure!((1..=256).contains(&self.groups.len()), "a workload has 1 to 256 timed groups");
         self.bucket.validate()?;
 
         let mut names = BTreeSet::new();
+        for (name, tenant) in self.tenants() {
+            ensure!(names.insert(name), "two groups are named {name}");
+            let tenant = tenant.map(str::parse::<Tenant>).transpose();
+            tenant.with_context(|| format!("the tenant of group {name}"))?;
+        }
+        for group in &self.runaways {
+            group.validate().with_context(|| format!("in group {}", group.name))?;
+        }
         for group in &self.groups {
-            ensure!(names.insert(&group.name), "two groups are named {}", group.name);
             group.validate(&self.fleet).with_context(|| format!("in group {}", group.name))?;
         }
         for fault in &self.faults {
@@ -177,6 +219,8 @@ mod tests {
             (r#""freeze""#, "'slow_route'", "needs factor"),
             (r#""freeze""#, "'bucket_errors'\nstatus = 404", "needs requests"),
             (r#""freeze""#, "'bucket_errors'\nrequests = 'all'\nstatus = 200", "status"),
+            ("zipf = 0.6", "runaway = 'cpu'", "unknown field"),
+            ("zipf = 0.6", "tenant = ''", "tenant"),
             ("at_s = 22", "at_s = 46", "at_s"),
             ("write_mix = { interactive = 1 }", "", "write_mix"),
         ] {

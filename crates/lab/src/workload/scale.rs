@@ -28,6 +28,9 @@ impl Workload {
             group.writes_per_s *= scale;
             group.reads_per_s *= scale;
         }
+        for group in &mut self.runaways {
+            group.active = shrink(group.active);
+        }
         for field in TOTAL_MARKS {
             if let Some(mark) = self.expect.get_mut(field) {
                 mark.min = mark.min.map(|total| total * scale);

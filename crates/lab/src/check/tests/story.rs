@@ -143,8 +143,10 @@ impl Story {
     }
 
     pub fn verdict(&self, read_back: ReadBack) -> Verdict {
-        let history =
-            History { databases: vec![DatabaseHistory { read_back, ..self.database.clone() }] };
+        let history = History {
+            databases: vec![DatabaseHistory { read_back, ..self.database.clone() }],
+            ..History::default()
+        };
         check(self.workload, &nodes(), &history, &self.timeline)
     }
 
