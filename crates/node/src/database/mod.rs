@@ -29,7 +29,7 @@ use crate::cluster::messages::{Call, Outcome};
 use crate::config::Config;
 use crate::request::Failure;
 use crate::runtime::metrics::Metrics;
-use crate::runtime::scheduler::Lines;
+use crate::runtime::scheduler::{CpuMeter, Lines};
 use crate::runtime::tasks::{Tasks, unless};
 use crate::storage::Storage;
 use crate::storage::store::Store;
@@ -49,6 +49,7 @@ pub(crate) struct Service {
     pub cluster: Arc<Cluster>,
     pub engine: Engine,
     pub lines: Arc<Lines>,
+    pub cpu_meter: Arc<CpuMeter>,
     pub recovery_logs: RecoveryLogs,
     term: Mutex<Option<Arc<Term>>>,
 }
@@ -61,6 +62,7 @@ impl Service {
             metrics: storage.metrics.clone(),
             store: storage.store.clone(),
             lines: Arc::new(Lines::new(cluster.config.requests_per_round)),
+            cpu_meter: Arc::default(),
             recovery_logs: RecoveryLogs::default(),
             term: Mutex::default(),
             storage,

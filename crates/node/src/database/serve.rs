@@ -1,5 +1,6 @@
 //! A call, from its arrival at the owner to its reply.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use futures::future::{Either, pending};
 use roost_breaks::broken;
 use roost_format::{DatabaseName, DatabaseRecord, PAGE_BYTES, TxId};
 use roost_protocol::read_lease;
+use roost_protocol::scheduler::Account;
 
 use super::open::{OpenDatabase, Ungated};
 use super::table::{Absent, IfUnused};
@@ -100,7 +102,15 @@ async fn run(
         // Any other request runs on, so that its repeat finds the work done.
         let hang_up =
             if request.may_open_transaction() { hang_up } else { Either::Left(pending()) };
-        let executed = unless(hang_up, in_use.execute(term, sql, &request, call.deadline)).await;
+        let account = Account { tenant: call.tenant.clone(), database: call.name.clone() };
+        let mut execute = Box::pin(in_use.execute(term, sql, &request, call.deadline));
+        let metered = poll_fn(|context| {
+            let began = term.tasks.now();
+            let polled = execute.as_mut().poll(context);
+            term.service.cpu_meter.record(&account, term.tasks.now() - began);
+            polled
+        });
+        let executed = unless(hang_up, metered).await;
         (Arc::clone(&in_use), executed.unwrap_or_else(|| Err(hung_up())))
     };
     drop(request);

@@ -210,6 +210,7 @@ impl Server {
         let Self { tasks, service, failover, .. } = &**self;
         tasks.spawn(Runtime::Log, self.quarantine.clone().follow());
         tasks.spawn(Runtime::Log, send_markers(service.lines.clone(), tasks.clone()));
+        tasks.spawn(Runtime::Background, service.cpu_meter.clone().keep_sampling(tasks.clone()));
         tasks.spawn(Runtime::Background, prefetch(service.storage.clone()));
         tasks.spawn(Runtime::Background, observe::keep_history(self.clone()));
         tasks.spawn(Runtime::Requests, dialling::watch(self.cluster.clone()));

@@ -11,12 +11,14 @@
 
 mod admission;
 mod lines;
+mod meter;
 mod places;
 mod shares;
 mod windows;
 
 pub(crate) use self::admission::{Admission, Refusals};
 pub(crate) use self::lines::{Lines, send_markers};
+pub(crate) use self::meter::CpuMeter;
 use self::places::Place;
 pub(crate) use self::places::Places;
 pub use self::shares::Shares;

@@ -1,0 +1,100 @@
+//! How much CPU time each account's requests have taken at this node, as their owner.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roost_protocol::scheduler::Account;
+use rustc_hash::FxHashMap;
+
+use crate::runtime::tasks::Tasks;
+
+/// Every request comes here, so they should seldom meet at a lock.
+const SHARDS: usize = 32;
+const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+/// The weight of the latest sample in the moving average, which so looks back about four seconds.
+const SMOOTHING: f64 = 0.25;
+/// An account that has used nothing for this many samples is forgotten.
+const IDLE_SAMPLES_KEPT: u32 = 30;
+
+/// It counts the time in which a request had a thread: parsing, SQL and publishing its commit.
+/// Receiving the request, writing the log and checkpoints are not counted.
+#[derive(Default)]
+pub(crate) struct CpuMeter([Mutex<FxHashMap<Account, Entry>>; SHARDS]);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct CpuUsage {
+    /// Of late, as a moving average. 1.0 is one thread's whole time.
+    pub cores: f64,
+    /// It starts from zero again after half a minute without a request.
+    pub total: Duration,
+}
+
+#[derive(Default)]
+struct Entry {
+    usage: CpuUsage,
+    since_sample: Duration,
+    idle_samples: u32,
+}
+
+impl CpuMeter {
+    pub fn record(&self, account: &Account, time: Duration) {
+        let mut shard = self.0[account.database.spread() as usize % SHARDS].lock();
+        let entry = match shard.get_mut(account) {
+            Some(entry) => entry,
+            None => shard.entry(account.clone()).or_default(),
+        };
+        entry.usage.total += time;
+        entry.since_sample += time;
+    }
+
+    /// Every account that has had a request lately, in no order. It takes time in proportion.
+    #[allow(dead_code, reason = "nothing reads the meter yet")]
+    pub fn usage(&self) -> Vec<(Account, CpuUsage)> {
+        let mut all = Vec::new();
+        for shard in &self.0 {
+            all.extend(shard.lock().iter().map(|(account, entry)| (account.clone(), entry.usage)));
+        }
+        all
+    }
+
+    /// Keeps the averages up to date, for as long as the node runs.
+    pub async fn keep_sampling(self: Arc<Self>, tasks: Tasks) {
+        let mut sampled = tasks.now();
+        loop {
+            tasks.sleep(SAMPLE_EVERY).await;
+            let now = tasks.now();
+            self.sample(now - std::mem::replace(&mut sampled, now));
+        }
+    }
+
+    fn sample(&self, elapsed: Duration) {
+        for shard in &self.0 {
+            shard.lock().retain(|_, entry| {
+                let used = std::mem::take(&mut entry.since_sample);
+                entry.usage.cores +=
+                    SMOOTHING * (used.div_duration_f64(elapsed) - entry.usage.cores);
+                entry.idle_samples = if used.is_zero() { entry.idle_samples + 1 } else { 0 };
+                entry.idle_samples < IDLE_SAMPLES_KEPT
+            });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_account_shows_its_steady_use_and_is_forgotten_once_idle() {
+        let (meter, account) = (CpuMeter::default(), Account::own(&"busy".parse().unwrap()));
+        for _ in 0..40 {
+            meter.record(&account, SAMPLE_EVERY / 2);
+            meter.sample(SAMPLE_EVERY);
+        }
+        let [(_, usage)] = meter.usage()[..] else { panic!("one account has been busy") };
+        assert!((usage.cores - 0.5).abs() < 0.01 && usage.total == SAMPLE_EVERY * 20, "{usage:?}");
+        (0..IDLE_SAMPLES_KEPT).for_each(|_| meter.sample(SAMPLE_EVERY));
+        assert_eq!(meter.usage(), []);
+    }
+}
