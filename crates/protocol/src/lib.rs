@@ -10,6 +10,7 @@ pub mod idempotency;
 pub mod intake;
 pub mod latency;
 pub mod log;
+pub mod maintenance;
 pub mod mending;
 pub mod merge;
 pub mod misses;

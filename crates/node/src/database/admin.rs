@@ -5,11 +5,11 @@ use std::sync::Arc;
 use futures::channel::oneshot;
 use roost_breaks::broken;
 use roost_format::{DatabaseName, DatabaseRecord, Stored, keys};
+use roost_protocol::maintenance::MIN_SWAP_GAP;
 
 use super::Term;
 use super::checkpoint::{Then, checkpoint};
 use super::gc::GcIntent;
-use super::maintenance::MIN_SWAP_GAP;
 use super::open::{MaintenanceLock, OpenDatabase};
 use super::replace::{recall, replace};
 use super::serve::{admit, pass_gate};

@@ -1,0 +1,167 @@
+//! Which of a node's open databases to checkpoint, to put to sleep, or to move.
+//!
+//! The node asks twice a second, with the standing of all its databases, so that none needs a timer of
+//! its own. A plan is only good for its round: what is not begun by the next is planned again.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use roost_format::TermId;
+
+/// Some stores refuse to write one key more often.
+pub const MIN_SWAP_GAP: Duration = Duration::from_secs(1);
+/// A move delays the database's requests by a few round trips, so only some go at a time.
+pub const MOVES_PER_ROUND: usize = 12;
+/// More than a round can begin.
+const MAX_JOBS: usize = 1024;
+
+/// One open database, as a plan sees it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Standing {
+    /// Since its last request.
+    pub idle: Duration,
+    /// Since its record was last written.
+    pub since_swap: Duration,
+    pub uncheckpointed_bytes: u64,
+    /// An earlier job is still under way.
+    pub is_in_maintenance: bool,
+    /// No transaction or transfer would be lost if its epoch ended.
+    pub may_leave: bool,
+    /// Its home, if that is another node which could take it now.
+    pub home_elsewhere: Option<TermId>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// A database that has been idle for this long is put to sleep.
+    pub sleep_after: Duration,
+    /// One database is checkpointed when it alone has more than this.
+    pub checkpoint_at_bytes: u64,
+    /// Beyond this much in all, the largest are checkpointed.
+    pub uncheckpointed_target_bytes: u64,
+    /// How many databases may be sent to any one node in this round.
+    pub moves_per_home: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Job {
+    Checkpoint,
+    Sleep,
+    MoveTo(TermId),
+}
+
+/// The jobs that are due, most pressing first, each with its index in `databases`.
+///
+/// A round may get no further than its first job, so the kinds take turns, and `round` decides which begins.
+pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, Job)> {
+    let (mut sleeps, mut moves, mut staying) = (Vec::new(), Vec::new(), Vec::new());
+    let mut unattended_bytes = 0;
+    for (index, database) in databases.iter().enumerate() {
+        if database.is_in_maintenance {
+            continue;
+        }
+        unattended_bytes += database.uncheckpointed_bytes;
+        if database.since_swap < MIN_SWAP_GAP {
+            continue;
+        }
+        if database.idle >= limits.sleep_after && database.may_leave {
+            sleeps.push((index, Job::Sleep));
+        } else if let Some(home) = destination(database, &moves, limits) {
+            moves.push((index, Job::MoveTo(home)));
+        } else if database.uncheckpointed_bytes > 0 {
+            staying.push((index, database.uncheckpointed_bytes));
+        }
+    }
+    let mut kinds = [checkpoints(staying, unattended_bytes, limits), sleeps, moves];
+    kinds.rotate_left((round % 3) as usize);
+    let mut jobs: Vec<_> =
+        kinds.into_iter().flat_map(|kind| kind.into_iter().enumerate()).collect();
+    jobs.sort_by_key(|&(turn, _)| turn);
+    jobs.into_iter().map(|(_, job)| job).take(MAX_JOBS).collect()
+}
+
+/// Where a database should go, given the moves that are planned already.
+fn destination(database: &Standing, moves: &[(usize, Job)], limits: &Limits) -> Option<TermId> {
+    let home = database.home_elsewhere?;
+    let to_home = moves.iter().filter(|(_, job)| *job == Job::MoveTo(home)).count();
+    let has_room = moves.len() < MOVES_PER_ROUND && to_home < limits.moves_per_home;
+    // A release is put off while the database is in use, and its checkpoints must not be with it.
+    let is_ready =
+        database.may_leave && database.uncheckpointed_bytes <= limits.checkpoint_at_bytes;
+    (has_room && is_ready).then_some(home)
+}
+
+/// The largest first, because they free the most for one write.
+fn checkpoints(
+    mut candidates: Vec<(usize, u64)>,
+    mut unattended_bytes: u64,
+    limits: &Limits,
+) -> Vec<(usize, Job)> {
+    candidates.sort_by_key(|&(_, bytes)| Reverse(bytes));
+    let due = candidates.into_iter().take_while(|&(_, bytes)| {
+        let is_due = unattended_bytes > limits.uncheckpointed_target_bytes
+            || bytes > limits.checkpoint_at_bytes;
+        unattended_bytes -= bytes;
+        is_due
+    });
+    due.map(|(index, _)| (index, Job::Checkpoint)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMITS: Limits = Limits {
+        sleep_after: Duration::from_secs(60),
+        checkpoint_at_bytes: 100,
+        uncheckpointed_target_bytes: 150,
+        moves_per_home: 2,
+    };
+
+    fn with_bytes(uncheckpointed_bytes: u64) -> Standing {
+        let since_swap = MIN_SWAP_GAP;
+        Standing { since_swap, uncheckpointed_bytes, may_leave: true, ..Standing::default() }
+    }
+
+    fn idle() -> Standing {
+        Standing { idle: LIMITS.sleep_after, ..with_bytes(0) }
+    }
+
+    fn at_home_on(home: u64) -> Standing {
+        Standing { home_elsewhere: Some(TermId(home)), ..with_bytes(0) }
+    }
+
+    #[test]
+    fn the_largest_are_checkpointed_until_the_rest_fit_the_target() {
+        let jobs = plan(&[50, 90, 20, 80, 60].map(with_bytes), &LIMITS, 0);
+        assert_eq!(jobs, [(1, Job::Checkpoint), (3, Job::Checkpoint)]);
+        assert_eq!(plan(&[30, 101].map(with_bytes), &LIMITS, 0), [(1, Job::Checkpoint)]);
+    }
+
+    #[test]
+    fn a_database_in_maintenance_or_just_written_is_left_alone() {
+        let busy = Standing { is_in_maintenance: true, ..with_bytes(999) };
+        let just_written = Standing { since_swap: Duration::ZERO, ..idle() };
+        assert_eq!(plan(&[busy, just_written, with_bytes(90)], &LIMITS, 0), []);
+    }
+
+    #[test]
+    fn a_database_that_may_not_leave_is_still_checkpointed() {
+        let held = Standing { may_leave: false, uncheckpointed_bytes: 101, ..idle() };
+        assert_eq!(plan(&[held], &LIMITS, 0), [(0, Job::Checkpoint)]);
+    }
+
+    #[test]
+    fn no_home_is_sent_more_than_it_can_claim() {
+        let jobs = plan(&[7, 7, 7, 8].map(at_home_on), &LIMITS, 0);
+        let [to_7, to_8] = [7, 8].map(|home| Job::MoveTo(TermId(home)));
+        assert_eq!(jobs, [(0, to_7), (1, to_7), (3, to_8)]);
+    }
+
+    #[test]
+    fn every_kind_of_job_comes_first_in_some_round() {
+        let databases = [with_bytes(200), with_bytes(200), idle(), idle(), at_home_on(7)];
+        let firsts = [0, 1, 2].map(|round| plan(&databases, &LIMITS, round)[0].1);
+        assert_eq!(firsts, [Job::Checkpoint, Job::Sleep, Job::MoveTo(TermId(7))]);
+    }
+}
