@@ -5,6 +5,9 @@
 //! the lowest tag goes next, and that tag becomes the queue's *virtual time*. A flow that was idle
 //! starts from the virtual time, so it saves up no credit, and goes ahead of all that have had more
 //! than their share. Tenants are the flows of the queue, and databases are the flows of a tenant.
+//!
+//! Virtual time also runs with the service that is given, as in WF²Q+. Otherwise an endless stream of
+//! new flows, such as a flood of creations, would hold it still, and no flow would get a second turn.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::Hash;
@@ -42,6 +45,16 @@ impl<T> FairQueue<T> {
         self.len += 1;
     }
 
+    /// The item that [`Self::pop`] would give, and its cost.
+    pub fn peek(&self) -> Option<(u64, &T)> {
+        self.tenants.first()?.first()?.front().map(|(cost, item)| (*cost, item))
+    }
+
+    pub fn is_waiting(&self, account: &Account) -> bool {
+        let databases = self.tenants.flows.get(&account.tenant).map(|flow| &flow.content.flows);
+        databases.and_then(|it| it.get(&account.database)).is_some_and(|flow| flow.place.is_some())
+    }
+
     pub fn pop(&mut self) -> Option<(Account, T)> {
         let (tenant, (database, item)) = self.tenants.serve(|databases| {
             let next = databases.serve(|items| {
@@ -69,6 +82,8 @@ type Place = (u64, u64);
 
 struct Level<K, V> {
     virtual_time: u64,
+    /// Service that was too little to move the virtual time yet.
+    remainder: u64,
     flows: FxHashMap<K, Flow<V>>,
     waiting: BTreeMap<Place, K>,
     arrivals: u64,
@@ -92,7 +107,7 @@ struct Served<T> {
 impl<K, V> Default for Level<K, V> {
     fn default() -> Self {
         let (flows, waiting) = Default::default();
-        Self { virtual_time: 0, flows, waiting, arrivals: 0, flows_kept: 0 }
+        Self { virtual_time: 0, remainder: 0, flows, waiting, arrivals: 0, flows_kept: 0 }
     }
 }
 
@@ -111,15 +126,22 @@ impl<K: Clone + Eq + Hash, V: Default> Level<K, V> {
 
     fn serve<T>(&mut self, take: impl FnOnce(&mut V) -> Served<T>) -> Option<(K, T)> {
         let ((tag, _), key) = self.waiting.pop_first()?;
-        assert!(tag >= self.virtual_time, "virtual time never goes back");
-        self.virtual_time = tag;
         let flow = self.flows.get_mut(&key).expect("a flow that waits is not forgotten");
         let Served { cost, has_more, item } = take(&mut flow.content);
+        // Shared with one more flow than there is, so that a newcomer still starts ahead of a backlog.
+        let (service, flows) = (self.remainder + cost, self.waiting.len() as u64 + 2);
+        self.virtual_time = tag.max(self.virtual_time + service / flows);
+        self.remainder = service % flows;
         (flow.tag, flow.place) = (tag + cost, None);
         if has_more {
-            self.wait(&key);
+            self.arrivals += 1;
+            self.waiting.insert(*flow.place.insert((flow.tag, self.arrivals)), key.clone());
         }
         Some((key, item))
+    }
+
+    fn first(&self) -> Option<&V> {
+        self.waiting.first_key_value().map(|(_, key)| &self.flows[key].content)
     }
 
     fn charge(&mut self, key: &K, cost: u64) -> &mut V {
@@ -202,6 +224,18 @@ mod tests {
         (0..100).for_each(|_| queue.push(&account("new", 0), 1, 'n'));
         assert_eq!(count(&mut queue, 1, 'n'), 1);
         assert_eq!(count(&mut queue, 20, 'n'), 10);
+    }
+
+    #[test]
+    fn a_stream_of_new_databases_starves_none_that_has_had_a_turn() {
+        let mut queue = FairQueue::default();
+        (0..100).for_each(|_| queue.push(&account("t", "old"), 1, 'o'));
+        (0..9).for_each(|n| queue.push(&account("t", n), 1, 'n'));
+        let turns = (9..1000).map(|n| {
+            queue.push(&account("t", n), 1, 'n');
+            count(&mut queue, 1, 'o')
+        });
+        assert!(turns.sum::<usize>() >= 20);
     }
 
     #[test]
