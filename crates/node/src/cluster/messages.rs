@@ -8,6 +8,7 @@ use roost_format::{
     Crash, DatabaseName, PackRef, PartId, RequestKey, Slot, Tenant, TermId, TermRecord,
 };
 use roost_hrana::Endpoint;
+use roost_protocol::scheduler::Account;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +65,12 @@ pub(crate) struct Call {
     pub addressee: Addressee,
     /// On the receiver's clock. Nothing of the call is published after it.
     pub deadline: Instant,
+}
+
+impl Call {
+    pub fn account(&self) -> Account {
+        Account { tenant: self.tenant.clone(), database: self.name.clone() }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -22,6 +22,7 @@ use crate::storage::record::read_record;
 use crate::world::{Condition, Runtime};
 
 pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Result<Answer, Absent> {
+    let account = call.account();
     let _inside = term.admission.admit(&call.name, 0)?;
     admit(term, false, call.deadline).await?;
     // Beside the time that any of these takes, it costs nothing to trust no clock.
@@ -33,7 +34,7 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
             _ => reserve(term, &call.name).await,
         }
     }
-    let database = term.databases.enter(term, &call.name, call.addressee, IfUnused::Refuse).await?;
+    let database = term.databases.enter(term, &account, call.addressee, IfUnused::Refuse).await?;
     let answer = match what {
         AdminOp::Snapshot if !database.exists() => Answer::Missing,
         AdminOp::Snapshot => Answer::Snapshot(snapshot(term, &database).await?),

@@ -43,7 +43,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, the
     cut.pages.sort_by_key(|&(number, changed, _)| std::cmp::Reverse((changed, number)));
     let changed = cut.pages.into_iter().map(|(number, _, page)| (number, page)).collect();
     let mut record = DatabaseRecord {
-        name: database.name.clone(),
+        name: database.account.database.clone(),
         epoch: database.epoch,
         owner: (then == Then::Keep).then_some(term.id),
         revision: old.record.revision + 1,

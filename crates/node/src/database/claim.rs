@@ -17,6 +17,7 @@ use roost_protocol::custody::{Custody, Logged};
 use roost_protocol::misses;
 use roost_protocol::misses::Urgency;
 use roost_protocol::ownership;
+use roost_protocol::scheduler::Account;
 
 use super::home::Home;
 use super::open::OpenDatabase;
@@ -39,11 +40,11 @@ const NEXT_TERM_EXPECTED: Duration = Duration::from_secs(5);
 /// Three round trips to the first commit: the record, then its swap beside the layers' heads, then the log.
 pub(super) async fn wake(
     term: &Term,
-    name: &DatabaseName,
+    account: &Account,
     may_claim: bool,
     looks_new: bool,
 ) -> Result<OpenDatabase, Absent> {
-    let service = &term.service;
+    let (service, name) = (&term.service, &account.database);
     let home = may_claim.then(|| Home::of(term, name));
     let home = home.as_ref();
     let home_moves = || until(&service.cluster.roster.changed, || home?.has_moved().then_some(()));
@@ -111,7 +112,7 @@ pub(super) async fn wake(
                 }
                 marker::mark_soon(term, &record);
                 let age = record.age;
-                let database = OpenDatabase::new(term, record, version, layers);
+                let database = OpenDatabase::new(term, account.clone(), record, version, layers);
                 if misses::is_busy(commits, age.0.saturating_sub(age_at_checkpoint.0)) {
                     database.image().prefetch(Urgency::Now);
                 }

@@ -14,6 +14,7 @@ use roost_format::{
 };
 use roost_protocol::idempotency::IdempotencyIndex;
 use roost_protocol::ownership::is_ruled_out;
+use roost_protocol::scheduler::Account;
 use tokio::sync::Notify;
 
 use super::Term;
@@ -40,6 +41,8 @@ const MAX_UNCHECKPOINTED_BYTES: u64 = 256 << 20;
 
 pub(super) struct OpenDatabase {
     pub name: DatabaseName,
+    /// Who pays for its upkeep: the tenant of the request that woke it.
+    pub account: Account,
     pub epoch: Epoch,
     pub engine: Database,
     pub gate: Arc<Gate>,
@@ -117,6 +120,7 @@ impl OpenDatabase {
     /// `layers` are the record's, each with its idempotency records.
     pub fn new(
         term: &Term,
+        account: Account,
         mut record: DatabaseRecord,
         version: Version,
         layers: Vec<(Arc<Layer>, Vec<IdempotencyBlock>)>,
@@ -148,6 +152,7 @@ impl OpenDatabase {
         Self {
             engine: term.service.engine.open(name.clone(), epoch, txid, page_count, image.clone()),
             name,
+            account,
             epoch,
             gate: Arc::new(Gate::new(txid)),
             state: Mutex::new(State {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::{Either, pending};
 use roost_breaks::broken;
-use roost_format::{DatabaseName, DatabaseRecord, PAGE_BYTES, TxId};
+use roost_format::{DatabaseRecord, PAGE_BYTES, TxId};
 use roost_protocol::read_lease;
 use roost_protocol::scheduler::Account;
 
@@ -35,7 +35,7 @@ pub(crate) async fn serve(term: &Arc<Term>, call: Call, hang_up: Option<HangUp>)
     }
     let served = match &call.work {
         Work::Sql(sql) => run(term, &call, sql, hang_up).await,
-        Work::Describe => Box::pin(describe(term, &call.name, call.addressee)).await,
+        Work::Describe => Box::pin(describe(term, &call.account(), call.addressee)).await,
         Work::Admin(what) => {
             let answer = Box::pin(admin::serve(term, &call, what)).await;
             answer.map(|answer| Outcome::Admin(Box::new(answer)))
@@ -84,7 +84,8 @@ async fn run(
         let mut hang_up = hang_up.map_or(Either::Left(pending()), Either::Right);
         let hung_up = || Failure::unknown("Its caller hung up");
         // A failover outlasts several attempts of each request, and only the last is worth running.
-        let entered = term.databases.enter(term, &call.name, call.addressee, if_unused);
+        let account = call.account();
+        let entered = term.databases.enter(term, &account, call.addressee, if_unused);
         let in_use = unless(&mut hang_up, entered).await.ok_or_else(hung_up)??;
         // The others may all be waiting for a transaction, so that never waits for them.
         let _place = if request.in_transaction() {
@@ -170,9 +171,10 @@ pub(super) async fn pass_gate(
 
 async fn describe(
     term: &Arc<Term>,
-    name: &DatabaseName,
+    account: &Account,
     addressee: Addressee,
 ) -> Result<Outcome, Absent> {
+    let name = &account.database;
     let size_bytes = |page_count| u64::from(page_count) * PAGE_BYTES as u64;
     if term.databases.open_database(name).is_none() {
         let (record, when) = read_record(&term.service.store, Purpose::Claim, name).await?;
@@ -191,7 +193,7 @@ async fn describe(
         }
     }
     let database =
-        Arc::clone(&*term.databases.enter(term, name, addressee, IfUnused::Refuse).await?);
+        Arc::clone(&*term.databases.enter(term, account, addressee, IfUnused::Refuse).await?);
     // The size is read first, so that the gate covers the commit that it comes from.
     let (page_count, txid) = (database.engine.page_count(), database.engine.txid());
     pass_gate(term, &database, Some(txid), term.wal.log.need_read_lease(false)).await;

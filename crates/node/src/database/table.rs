@@ -10,6 +10,7 @@ use futures::future::Shared;
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{DatabaseName, TermId};
+use roost_protocol::scheduler::Account;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::open::OpenDatabase;
@@ -112,10 +113,11 @@ impl Table {
     pub(super) async fn enter(
         &self,
         term: &Arc<Term>,
-        name: &DatabaseName,
+        account: &Account,
         addressee: Addressee,
         if_unused: IfUnused,
     ) -> Result<InUse, Absent> {
+        let name = &account.database;
         // Whether the change that is waited for began after this call did.
         let mut is_news = false;
         loop {
@@ -124,7 +126,7 @@ impl Table {
                 let (change, is_ours) = match table.seats.get(name) {
                     Some(Seat::Held(held)) => return Ok(InUse(held.clone())),
                     Some(Seat::Changing(change)) => (change.clone(), false),
-                    None => (table.begin_wake(term, name, addressee, if_unused)?, true),
+                    None => (table.begin_wake(term, account, addressee, if_unused)?, true),
                 };
                 match if_unused {
                     IfUnused::Create | IfUnused::Expect => _ = table.not_to_create.remove(name),
@@ -267,10 +269,11 @@ impl Seats {
     fn begin_wake(
         &mut self,
         term: &Arc<Term>,
-        name: &DatabaseName,
+        account: &Account,
         addressee: Addressee,
         if_unused: IfUnused,
     ) -> Result<Change, Absent> {
+        let name = &account.database;
         if let (Some(&owner), Addressee::Home { not }) = (self.elsewhere.get(name), addressee)
             && let Some(peer) = term.service.cluster.roster.peer(owner)
         {
@@ -296,10 +299,11 @@ impl Seats {
         self.seats.insert(name.clone(), Seat::Changing(change.clone()));
 
         // A task of its own, because a claim must be seen through even if its client leaves.
-        let (owner, name, looks_new) = (term.clone(), name.clone(), if_unused == IfUnused::Expect);
+        let (owner, account, name) = (term.clone(), account.clone(), name.clone());
+        let (may_claim, looks_new) = (addressee != Addressee::Owner, if_unused == IfUnused::Expect);
         term.tasks.spawn(Runtime::Requests, async move {
             let began = owner.tasks.now();
-            let woken = claim::wake(&owner, &name, addressee != Addressee::Owner, looks_new).await;
+            let woken = claim::wake(&owner, &account, may_claim, looks_new).await;
             if woken.is_ok() {
                 owner.service.metrics.wakes.observe((owner.tasks.now() - began).as_secs_f64());
             }
