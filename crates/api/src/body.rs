@@ -1,14 +1,13 @@
-//! Reading request bodies, within limits for each, for each database and for all together.
+//! Reading request bodies, and charging them and replies to the node's memory.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body;
-use roost_format::DatabaseName;
-use roost_node::{Failure, Shares};
+use roost_node::Failure;
+use roost_protocol::scheduler::memory::{Charge, Holder, Use};
+use roost_protocol::scheduler::tuning::REQUEST_BYTES;
 use tokio::time::timeout;
 
 use crate::problem::Problem;
@@ -17,119 +16,29 @@ pub const MAX_BODY_BYTES: usize = 32 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_DISCARDED_BYTES: usize = 4 * MAX_BODY_BYTES;
 
-const MAX_BYTES_IN_MEMORY: usize = 512 << 20;
-/// Large bodies stop here, so that a few uploads cannot shut out everyday requests.
-const MAX_BYTES_FOR_LARGE: usize = MAX_BYTES_IN_MEMORY / 2;
-/// The same two for one database, so that it cannot get the others refused.
-const MAX_DATABASE_BYTES: usize = 160 << 20;
-const MAX_DATABASE_BYTES_FOR_LARGE: usize = MAX_BYTES_FOR_LARGE / 2;
-const SMALL_BYTES: usize = 64 << 10;
-/// What a waiting request costs beyond its body. Counting it also bounds the number of requests.
-const REQUEST_BYTES: usize = 4 << 10;
-
-/// Counts the bytes of all requests and replies that are in memory.
-#[derive(Clone, Default)]
-pub struct Memory(Arc<Counts>);
-
-#[derive(Default)]
-struct Counts {
-    all: AtomicUsize,
-    by_database: Shares,
+/// A body is charged as it arrives, not as it is announced, so promising one reserves nothing.
+pub async fn read(holder: &Holder, body: &mut impl Chunks) -> Result<(Bytes, Charge), Problem> {
+    if body.size_hint().lower() > MAX_BODY_BYTES as u64 {
+        return Err(Problem::TooLarge);
+    }
+    let mut charge = holder.charge(Use::Requests, 0);
+    let bytes = timeout(BODY_TIMEOUT, collect(body, &mut charge)).await;
+    Ok((bytes.map_err(|_| Problem::BodyTooSlow)??, charge))
 }
 
-/// A share of [`Memory`], given back when dropped.
-pub struct Charge {
-    memory: Memory,
-    name: DatabaseName,
-    bytes: usize,
-}
-
-impl Memory {
-    pub fn charge(&self, name: &DatabaseName) -> Charge {
-        Charge { memory: self.clone(), name: name.clone(), bytes: 0 }
+/// Charges a reply until its client has taken it, so clients that read slowly hold back later
+/// requests. The size of those already admitted was not known, so a reply with no room is dropped.
+pub fn hold(holder: &Holder, reply: Bytes) -> Result<Bytes, Failure> {
+    // It takes no more than its request was charged, and is not worth a doubt.
+    if reply.len() <= REQUEST_BYTES {
+        return Ok(holder.charge(Use::Requests, reply.len()).attach_to(reply));
     }
-
-    /// A body is charged as it arrives, not as it is announced, so promising one reserves nothing.
-    pub async fn read(
-        &self,
-        name: &DatabaseName,
-        body: &mut impl Chunks,
-    ) -> Result<(Bytes, Charge), Problem> {
-        if body.size_hint().lower() > MAX_BODY_BYTES as u64 {
-            return Err(Problem::TooLarge);
-        }
-        let mut charge = self.charge(name);
-        charge.try_add(REQUEST_BYTES)?;
-        let bytes = timeout(BODY_TIMEOUT, collect(body, &mut charge)).await;
-        Ok((bytes.map_err(|_| Problem::BodyTooSlow)??, charge))
-    }
-
-    /// Counts a large reply until its client has taken it, so clients that read slowly hold back later
-    /// requests. The size of those already admitted was not known, so a reply with no room is dropped.
-    pub fn hold(&self, name: &DatabaseName, reply: Bytes) -> Result<Bytes, Failure> {
-        struct Held {
-            reply: Bytes,
-            _charge: Charge,
-        }
-        impl AsRef<[u8]> for Held {
-            fn as_ref(&self) -> &[u8] {
-                &self.reply
-            }
-        }
-
-        if reply.len() <= REQUEST_BYTES {
-            return Ok(reply);
-        }
-        let mut charge = self.charge(name);
-        let (all, databases) = charge.add(reply.len());
-        if all > 2 * MAX_BYTES_IN_MEMORY || databases > MAX_DATABASE_BYTES {
-            let message = "Too many large replies are unread, so this one was dropped. The request \
-                may have committed: send it again with the same Idempotency-Key, or look.";
-            return Err(Failure::OutcomeUnknown(message.to_owned()));
-        }
-        Ok(Bytes::from_owner(Held { reply, _charge: charge }))
-    }
-}
-
-impl Charge {
-    /// Fails if it has grown and there is no room, but the bytes are counted either way.
-    pub fn resize(&mut self, bytes: usize) -> Result<(), Problem> {
-        if bytes > self.bytes {
-            return self.try_add(bytes - self.bytes);
-        }
-        self.remove(self.bytes - bytes);
-        Ok(())
-    }
-
-    fn try_add(&mut self, bytes: usize) -> Result<(), Problem> {
-        let (all, databases) = self.add(bytes);
-        let has_room = if self.bytes > SMALL_BYTES {
-            all <= MAX_BYTES_FOR_LARGE && databases <= MAX_DATABASE_BYTES_FOR_LARGE
-        } else {
-            all <= MAX_BYTES_IN_MEMORY && databases <= MAX_DATABASE_BYTES
-        };
-        if has_room { Ok(()) } else { Err(Problem::Full) }
-    }
-
-    /// Returns what the node has now, and what the database has.
-    fn add(&mut self, bytes: usize) -> (usize, usize) {
-        self.bytes += bytes;
-        let Counts { all, by_database } = &*self.memory.0;
-        (all.fetch_add(bytes, Relaxed) + bytes, by_database.add(&self.name, bytes))
-    }
-
-    fn remove(&mut self, bytes: usize) {
-        if bytes > 0 {
-            self.bytes -= bytes;
-            self.memory.0.all.fetch_sub(bytes, Relaxed);
-            self.memory.0.by_database.remove(&self.name, bytes);
-        }
-    }
-}
-
-impl Drop for Charge {
-    fn drop(&mut self) {
-        self.remove(self.bytes);
+    match holder.try_charge(Use::Requests, reply.len()) {
+        Ok(charge) => Ok(charge.attach_to(reply)),
+        Err(refusal) => Err(Failure::OutcomeUnknown(format!(
+            "{refusal}, so its reply was dropped. The request may have committed: send it again \
+             with the same Idempotency-Key, or look."
+        ))),
     }
 }
 
@@ -144,7 +53,7 @@ async fn collect(body: &mut impl Chunks, charge: &mut Charge) -> Result<Bytes, P
         if bytes.len() + chunk.len() > MAX_BODY_BYTES {
             return Err(Problem::TooLarge);
         }
-        charge.try_add(chunk.len())?;
+        charge.try_resize(bytes.len() + chunk.len()).map_err(Failure::from)?;
         if bytes.is_empty() && body.is_end_stream() {
             // The usual case, a body in one piece, needs no copy.
             return Ok(chunk);
@@ -172,10 +81,13 @@ pub async fn discard(body: &mut impl Chunks) {
 #[cfg(test)]
 mod tests {
     use std::convert::Infallible;
+    use std::sync::Arc;
 
     use futures::{Stream, stream};
     use http_body_util::{Full, StreamBody};
     use hyper::body::Frame;
+    use roost_node::Account;
+    use roost_protocol::scheduler::memory::Ledger;
 
     use super::*;
 
@@ -183,42 +95,47 @@ mod tests {
         StreamBody::new(futures::StreamExt::map(chunks, |c| Ok::<_, Infallible>(Frame::data(c))))
     }
 
-    fn name(number: usize) -> DatabaseName {
-        format!("db{number}").parse().unwrap()
+    fn holder(ledger: &Arc<Ledger>, number: usize) -> Holder {
+        ledger.holder(&Account::own(&format!("db{number}").parse().unwrap()))
+    }
+
+    fn ledger() -> Arc<Ledger> {
+        Ledger::new(1 << 30)
+    }
+
+    fn is_refused<T>(read: Result<T, Problem>) -> bool {
+        matches!(read, Err(Problem::Node(Failure::Overloaded(_))))
     }
 
     #[tokio::test]
     async fn large_bodies_leave_room_for_small_ones_and_give_their_room_back() {
-        let memory = Memory::default();
+        let (ledger, mut held) = (ledger(), Vec::new());
         let large = Full::new(Bytes::from(vec![0; MAX_BODY_BYTES]));
-        let mut held = Vec::new();
-        while let Ok(body) = memory.read(&name(held.len()), &mut large.clone()).await {
+        while let Ok(body) = read(&holder(&ledger, held.len()), &mut large.clone()).await {
             held.push(body);
         }
-        assert!(matches!(memory.read(&name(0), &mut large.clone()).await, Err(Problem::Full)));
-        assert!(memory.read(&name(0), &mut Full::new(Bytes::from("{}"))).await.is_ok());
+        assert!(is_refused(read(&holder(&ledger, 0), &mut large.clone()).await));
+        assert!(read(&holder(&ledger, 0), &mut Full::new(Bytes::from("{}"))).await.is_ok());
         held.clear();
-        assert_eq!(memory.0.all.load(Relaxed), 0);
+        assert_eq!(ledger.held_bytes(Use::Requests), 0);
     }
 
     #[tokio::test]
     async fn replies_that_nobody_takes_hold_back_their_own_database_alone() {
-        let (memory, reply) = (Memory::default(), Bytes::from(vec![0; MAX_BODY_BYTES]));
-        let held: Vec<_> =
-            std::iter::from_fn(|| memory.hold(&name(0), reply.clone()).ok()).collect();
-        assert!(matches!(memory.read(&name(0), &mut Full::default()).await, Err(Problem::Full)));
-        assert!(memory.read(&name(1), &mut Full::new(reply)).await.is_ok());
+        let (ledger, reply) = (ledger(), Bytes::from(vec![0; MAX_BODY_BYTES]));
+        let [greedy, neighbour] = [0, 1].map(|number| holder(&ledger, number));
+        let held = Vec::from_iter(std::iter::from_fn(|| hold(&greedy, reply.clone()).ok()));
+        let large = Full::new(reply);
+        assert!(is_refused(read(&greedy, &mut large.clone()).await));
+        assert!(read(&neighbour, &mut large.clone()).await.is_ok());
         drop(held);
-        assert!(memory.read(&name(0), &mut Full::default()).await.is_ok());
+        assert!(read(&greedy, &mut large.clone()).await.is_ok());
     }
 
     #[tokio::test]
     async fn an_endless_body_is_cut_off() {
         let mut endless = streamed(stream::repeat(Bytes::from(vec![0; 1 << 20])));
-        assert!(matches!(
-            Memory::default().read(&name(0), &mut endless).await,
-            Err(Problem::TooLarge)
-        ));
+        assert!(matches!(read(&holder(&ledger(), 0), &mut endless).await, Err(Problem::TooLarge)));
         discard(&mut endless).await;
     }
 
@@ -226,7 +143,7 @@ mod tests {
     async fn a_body_that_stops_coming_is_given_up() {
         let mut stalled = streamed(stream::pending());
         assert!(matches!(
-            Memory::default().read(&name(0), &mut stalled).await,
+            read(&holder(&ledger(), 0), &mut stalled).await,
             Err(Problem::BodyTooSlow)
         ));
     }

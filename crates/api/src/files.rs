@@ -14,6 +14,7 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{Instant, timeout_at};
 
+use crate::body;
 use crate::handler::{Handler, Reply, idempotency_key, json_reply};
 use crate::problem::Problem;
 use crate::server::Activity;
@@ -60,7 +61,8 @@ impl Handler {
                 self.import(&account, access.caller(), key.as_deref(), body).await?
             }
             Operation::Fork => {
-                let (body, _charge) = self.memory.read(&name, body).await?;
+                let (body, _charge) =
+                    body::read(&self.node.memory().holder(&account), body).await?;
                 let Fork { to } = serde_json::from_slice(&body).or(Err(Problem::BadFork))?;
                 name = to.parse()?;
                 self.node.fork(&account, &access.write(&name)?, key.as_deref()).await?;

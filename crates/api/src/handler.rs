@@ -15,7 +15,7 @@ use serde_json::json;
 
 use crate::access::Guard;
 use crate::admin::Errors;
-use crate::body::{self, Memory};
+use crate::body;
 use crate::listing;
 use crate::problem::Problem;
 use crate::route::Route;
@@ -40,20 +40,13 @@ type Frames = BoxStream<'static, Result<Frame<Bytes>, Failure>>;
 pub struct Handler {
     pub node: Node,
     pub guard: Guard,
-    pub memory: Memory,
     pub streams: NodeStreams,
     pub errors: Errors,
 }
 
 impl Handler {
     pub fn new(node: Node, guard: Guard) -> Self {
-        Self {
-            node,
-            guard,
-            memory: Memory::default(),
-            streams: NodeStreams::default(),
-            errors: Errors::default(),
-        }
+        Self { node, guard, streams: NodeStreams::default(), errors: Errors::default() }
     }
 
     pub async fn handle(&self, request: http::Request<Incoming>, activity: &Activity) -> Reply {
@@ -133,12 +126,14 @@ impl Handler {
         let wants_route = headers.contains_key(&ROOST_ROUTE);
         // They can be large, and are not counted.
         drop(headers);
-        let (body, _charge) = self.memory.read(&name, body).await?;
+        let account = Account { tenant: tenant.clone(), database: name.clone() };
+        let holder = self.node.memory().holder(&account);
+        let (body, _charge) = body::read(&holder, body).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
         let request =
             Request { name: name.clone(), tenant, caller, endpoint, body, idempotency_key, strict };
         let answer = self.node.request(request).await?;
-        let mut reply = reply(content_type, self.memory.hold(&name, answer)?);
+        let mut reply = reply(content_type, body::hold(&holder, answer)?);
         if wants_route && let Some(nodes) = self.node.way_to(&name) {
             reply.headers_mut().insert(&ROOST_ROUTE, route(nodes));
         }

@@ -47,8 +47,6 @@ pub enum Problem {
     BodyBroken,
     #[error("the body took too long to arrive, so nothing was executed; send the request again")]
     BodyTooSlow,
-    #[error("this node is too busy, so nothing was executed; send the request again")]
-    Full,
     #[error("this node is starting, stopping or cut off; use another")]
     NotReady,
     #[error(transparent)]
@@ -77,9 +75,7 @@ impl Problem {
             Self::NotReady | Self::Node(Failure::Retry(_)) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "RETRY")
             }
-            Self::Full | Self::Node(Failure::Overloaded(_)) => {
-                (StatusCode::TOO_MANY_REQUESTS, "OVERLOADED")
-            }
+            Self::Node(Failure::Overloaded(_)) => (StatusCode::TOO_MANY_REQUESTS, "OVERLOADED"),
             Self::Node(Failure::OutcomeUnknown(_)) => {
                 (StatusCode::GATEWAY_TIMEOUT, "OUTCOME_UNKNOWN")
             }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use roost_format::Ring;
+use roost_protocol::scheduler::tuning;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -58,6 +59,11 @@ impl Config {
             max_gc_intents: 4096,
             limits: roost_engine::Limits::default(),
         }
+    }
+
+    /// What is left to charge to tenants.
+    pub(crate) fn ledger_bytes(&self) -> usize {
+        tuning::ledger_bytes(self.memory_bytes, self.page_cache_bytes() + self.block_cache_bytes())
     }
 
     pub(crate) fn page_cache_bytes(&self) -> u64 {

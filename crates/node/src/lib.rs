@@ -41,7 +41,6 @@ pub use inspector::{
 pub use request::{Damaged, Description, Failure, Request};
 pub use roost_engine::{Caller, Subject, baton_holds_connection};
 pub use roost_protocol::scheduler::Account;
-pub use runtime::scheduler::Shares;
 pub use server::Node;
 pub use server::observe::{
     Fleet, FleetNode, Levels, Load, Point, Rates, State, Survey, SurveyedNode, Takeover,

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use roost_engine::Caller;
 use roost_format::{Damage, DatabaseName, Epoch, Tenant, TxId};
 use roost_hrana::Endpoint;
+use roost_protocol::scheduler::memory::OverShare;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug)]
@@ -129,5 +130,11 @@ impl From<Damaged> for Failure {
 impl From<roost_engine::BadRequest> for Failure {
     fn from(bad: roost_engine::BadRequest) -> Self {
         Self::BadRequest { code: bad.code.to_owned(), message: bad.message }
+    }
+}
+
+impl From<OverShare> for Failure {
+    fn from(refusal: OverShare) -> Self {
+        Self::overloaded(&refusal.to_string())
     }
 }

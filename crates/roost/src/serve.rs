@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::ArgAction;
 use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
+use clap::value_parser;
 use roost_cli::Place;
 use roost_format::keys;
 use roost_host::settings::{Finding, Grade, Review, Survey, Witness};
@@ -61,11 +62,12 @@ pub struct Args {
     pub log_format: crate::logs::Format,
     /// All the memory that the process may hold, in MiB [default: the cgroup's limit, or else the
     /// machine's memory]
-    #[arg(long, env = "ROOST_MEMORY_MB", value_name = "N")]
+    #[arg(long, env = "ROOST_MEMORY_MB", value_name = "N", value_parser = value_parser!(u32).range(256..))]
     memory_mb: Option<u32>,
-    /// Memory for cached pages, in MiB
-    #[arg(long, env = "ROOST_CACHE_MB", value_name = "N", default_value_t = 512)]
-    cache_mb: u32,
+    /// The part of that for cached pages and recent commits, in MiB [default: 512, or a quarter of
+    /// the memory if that is less]
+    #[arg(long, env = "ROOST_CACHE_MB", value_name = "N")]
+    cache_mb: Option<u32>,
     /// Disk for cached pages, in MiB
     #[arg(long, env = "ROOST_DISK_MB", value_name = "N", default_value_t = 4096)]
     disk_mb: u32,
@@ -106,7 +108,7 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
     let bind = |address| Port::bind(address).with_context(|| format!("cannot listen on {address}"));
     let (client_port, peer_port) = (bind(args.listen)?, bind(args.peer_listen)?);
     let (client_address, peer_address) = (client_port.address()?, peer_port.address()?);
-    let config = args.config(peer_address);
+    let config = args.config(peer_address)?;
     let name = config.name.clone();
 
     let network = Arc::new(TcpNetwork::new(args.peer_listen.ip(), &handles));
@@ -210,22 +212,25 @@ impl Args {
         Ok(())
     }
 
-    fn config(&self, peer_address: SocketAddr) -> Config {
+    fn config(&self, peer_address: SocketAddr) -> Result<Config> {
         let address = self.advertise.clone().unwrap_or_else(|| peer_address.to_string());
         let name = self.name.clone().unwrap_or_else(|| address.clone());
         let mut config = Config {
             lease: self.lease,
-            cache_bytes: u64::from(self.cache_mb) << 20,
             disk_bytes: u64::from(self.disk_mb) << 20,
             bucket_writes_per_s: self.bucket_writes_per_s,
             bucket_reads_per_s: self.bucket_reads_per_s,
             rebalance: self.rebalance,
             ..Config::new(name, address)
         };
-        let given = self.memory_mb.map(|mb| u64::from(mb) << 20);
-        config.memory_bytes = given.or_else(memory_limit_bytes).unwrap_or(config.memory_bytes);
+        let bytes = |mb: Option<u32>| mb.map(|mb| u64::from(mb) << 20);
+        let memory =
+            bytes(self.memory_mb).or_else(memory_limit_bytes).unwrap_or(config.memory_bytes);
+        let cache = bytes(self.cache_mb).unwrap_or(config.cache_bytes.min(memory / 4));
+        ensure!(cache <= memory / 2, "--cache-mb may be half of the node's {} MiB", memory >> 20);
+        (config.memory_bytes, config.cache_bytes) = (memory, cache);
         config.limits.allows_vectors = self.sqlite_vec;
-        config
+        Ok(config)
     }
 }
 

@@ -7,13 +7,14 @@ use std::time::Duration;
 use roost_hrana::socket::{
     ClientMessage, CloseCode, Farewell, Frame, MAX_MESSAGE_BYTES, hello_answer,
 };
+use roost_protocol::scheduler::memory::{Charge, Use};
+use roost_protocol::scheduler::tuning::SOCKET_BYTES;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::wire::Wire;
 use super::work::Work;
-use crate::body::Charge;
 use crate::problem::Problem;
 
 /// Shorter than load balancers' idle timeouts. Tokens and cursors are looked at this often too.
@@ -146,11 +147,13 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         match ClientMessage::parse(text).map_err(|error| CloseCode::Malformed.because(error))? {
             ClientMessage::Hello { token } => {
                 self.work.token = Some(token);
-                let admitted = self.work.caller().map(drop);
+                let admitted = self.work.caller().map(|(_, tenant)| tenant);
                 let admitted = admitted.map_err(|denied| Problem::from(denied).into_refusal());
-                self.wire.send_message(&hello_answer(admitted.as_ref().copied()));
-                admitted.map_err(|refusal| CloseCode::Policy.because(refusal.message))?;
-                self.charge.get_or_insert_with(|| self.work.charge());
+                self.wire.send_message(&hello_answer(admitted.as_ref().map(drop)));
+                let tenant =
+                    admitted.map_err(|denied| CloseCode::Policy.because(denied.message))?;
+                let holder = self.work.memory_of(tenant);
+                self.charge.get_or_insert_with(|| holder.charge(Use::Requests, 0)).move_to(&holder);
                 Ok(())
             }
             ClientMessage::Request(..) if self.work.token.is_none() => {
@@ -165,13 +168,18 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
             self.wire.send_message(&answer);
         }
         // It is too late to refuse these, but they now hold back others.
-        self.count_memory().ok();
+        let bytes = self.memory_bytes();
+        self.charge.iter_mut().for_each(|charge| charge.resize(SOCKET_BYTES + bytes));
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.wire.memory_bytes() + self.work.session.memory_bytes()
     }
 
     fn count_memory(&mut self) -> Result<(), Farewell> {
-        let bytes = self.wire.memory_bytes() + self.work.session.memory_bytes();
-        match &mut self.charge {
-            Some(charge) => charge.resize(bytes).map_err(|full| CloseCode::TryLater.because(full)),
+        let bytes = self.memory_bytes();
+        match self.charge.as_mut().map(|charge| charge.try_resize(SOCKET_BYTES + bytes)) {
+            Some(charged) => charged.map_err(|refusal| CloseCode::TryLater.because(refusal)),
             None if bytes <= MAX_HELLO_BYTES => Ok(()),
             None => Err(CloseCode::Policy.because("too much came before a hello")),
         }

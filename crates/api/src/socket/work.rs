@@ -6,11 +6,12 @@ use std::net::IpAddr;
 use bytes::Bytes;
 use roost_format::{DatabaseName, Tenant};
 use roost_hrana::socket::{Call, Session, StreamId};
-use roost_node::{Caller, Failure, Request, baton_holds_connection};
+use roost_node::{Account, Caller, Failure, Request, baton_holds_connection};
+use roost_protocol::scheduler::memory::{Holder, Use};
 use tokio::task::JoinSet;
 
 use crate::access::Denied;
-use crate::body::Charge;
+use crate::body;
 use crate::handler::Handler;
 use crate::problem::Problem;
 
@@ -40,8 +41,8 @@ impl<'a> Work<'a> {
         Self { handler, name, strict, client, token: None, session, calls, holders }
     }
 
-    pub fn charge(&self) -> Charge {
-        self.handler.memory.charge(&self.name)
+    pub fn memory_of(&self, tenant: Tenant) -> Holder {
+        self.handler.node.memory().holder(&Account { tenant, database: self.name.clone() })
     }
 
     pub fn has_calls(&self) -> bool {
@@ -61,9 +62,9 @@ impl<'a> Work<'a> {
                 Ok((caller, tenant)) => {
                     let (node, name, strict) =
                         (self.handler.node.clone(), self.name.clone(), self.strict);
-                    let memory = self.handler.memory.clone();
+                    let memory = self.memory_of(tenant.clone());
                     let request = Request {
-                        name: name.clone(),
+                        name,
                         tenant: tenant.clone(),
                         caller,
                         endpoint,
@@ -72,8 +73,9 @@ impl<'a> Work<'a> {
                         strict,
                     };
                     self.calls.spawn(async move {
+                        let _body = memory.charge(Use::Requests, request.body.len());
                         let reply = node.request(request).await;
-                        let outcome = reply.and_then(|reply| memory.hold(&name, reply));
+                        let outcome = reply.and_then(|reply| body::hold(&memory, reply));
                         Ended { stream, holder: (caller, tenant), outcome }
                     });
                 }

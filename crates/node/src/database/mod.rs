@@ -23,6 +23,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use roost_engine::Engine;
 use roost_format::TermId;
+use roost_protocol::scheduler::memory::Ledger;
 
 use crate::cluster::Cluster;
 use crate::cluster::messages::{Call, Outcome};
@@ -50,6 +51,7 @@ pub(crate) struct Service {
     pub engine: Engine,
     pub lines: Arc<Lines>,
     pub cpu_meter: Arc<CpuMeter>,
+    pub memory: Arc<Ledger>,
     pub recovery_logs: RecoveryLogs,
     term: Mutex<Option<Arc<Term>>>,
 }
@@ -63,6 +65,7 @@ impl Service {
             store: storage.store.clone(),
             lines: Arc::new(Lines::new(cluster.config.requests_per_round)),
             cpu_meter: Arc::default(),
+            memory: Ledger::new(cluster.config.ledger_bytes()),
             recovery_logs: RecoveryLogs::default(),
             term: Mutex::default(),
             storage,

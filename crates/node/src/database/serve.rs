@@ -64,7 +64,10 @@ async fn run(
     hang_up: Option<HangUp>,
 ) -> Result<Outcome, Absent> {
     let arrived = term.tasks.now();
-    let _inside = term.admission.admit(&call.name, sql.body.len())?;
+    let holder = term.service.memory.holder(&call.account());
+    // A peer's call is here twice, as it came and decoded. Our own client's body is charged already.
+    let copies = if hang_up.is_some() { 2 } else { 0 };
+    let mut inside = term.admission.admit(&holder, copies * sql.body.len())?;
     // Parsed before the claim, so that bad input creates nothing.
     let Sql { caller, endpoint, body, .. } = sql;
     let request = if body.len() <= MAX_PARSED_IN_PLACE_BYTES {
@@ -117,7 +120,11 @@ async fn run(
     drop(request);
     let committed = ungated.as_ref().is_ok_and(|ungated| ungated.committed);
     let (outcome, needs) = match ungated {
-        Ok(Ungated { reply, needs, .. }) => (Outcome::Reply(reply), needs),
+        Ok(Ungated { reply, needs, .. }) => {
+            // The SQL that built it has just given back as much.
+            inside.memory.resize(inside.memory.bytes() + reply.len());
+            (Outcome::Reply(reply), needs)
+        }
         // That a key or a baton has been used before is news of a commit too.
         Err(bad @ Failure::BadRequest { .. }) => {
             (Outcome::Failed(bad), Some(database.engine.txid()))

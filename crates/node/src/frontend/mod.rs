@@ -9,6 +9,9 @@ use bytes::Bytes;
 use roost_engine::continues_a_stream;
 use roost_format::{DatabaseName, RequestKey};
 use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::memory::Use;
+use roost_protocol::scheduler::tuning::REQUEST_BYTES;
+use roost_protocol::window;
 
 use self::files::Transfers;
 use crate::cluster::Cluster;
@@ -78,9 +81,13 @@ impl Frontend {
         arrived: Instant,
     ) -> Result<Outcome, Failure> {
         let name = &request.name;
-        let inside = self.clients.admit(name, request.body.len())?;
+        let account = Account { tenant: request.tenant.clone(), database: name.clone() };
+        // Its body is charged by whoever read it.
+        let inside = self.clients.admit(&self.service.memory.holder(&account), 0)?;
+        let is_in_a_crowd =
+            inside.memory.holder().bytes_for(Use::Requests) > window::NARROWEST * REQUEST_BYTES;
         // The crowd may be waiting for the transaction that this request would end.
-        let is_held_back = inside.is_in_a_crowd && !continues_a_stream(&request.body);
+        let is_held_back = is_in_a_crowd && !continues_a_stream(&request.body);
         let member = self.wait_to_send(name, is_held_back).await?;
         let sql = Sql {
             caller: request.caller,
@@ -90,7 +97,6 @@ impl Frontend {
             key_is_clients: request.idempotency_key.is_some(),
             strict: request.strict,
         };
-        let account = Account { tenant: request.tenant.clone(), database: name.clone() };
         let outcome = router::route(self, account, Work::Sql(sql), arrived).await?;
         if let Some(member) = member {
             member.leave_answered();

@@ -13,6 +13,7 @@ use futures::future::join;
 use roost_engine::{Caller, Engine};
 use roost_format::{Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, Reason};
 use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::memory::Ledger;
 
 use self::observe::History;
 use crate::cluster::membership::fleet_record;
@@ -116,6 +117,11 @@ impl Node {
 
     pub async fn export(&self, account: &Account) -> Result<Export, Failure> {
         self.0.frontend.export(account).await
+    }
+
+    /// Whatever is held for a client outside the node, such as a body, is to be charged here.
+    pub fn memory(&self) -> &Arc<Ledger> {
+        &self.0.service.memory
     }
 
     /// The most that a file may have.

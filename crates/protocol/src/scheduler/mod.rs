@@ -4,6 +4,7 @@
 //! of each, by what their work was measured to cost.
 
 mod fair;
+pub mod memory;
 pub mod tuning;
 
 use roost_format::{DatabaseName, Tenant};

@@ -13,7 +13,6 @@ mod admission;
 mod lines;
 mod meter;
 mod places;
-mod shares;
 mod windows;
 
 pub(crate) use self::admission::{Admission, Refusals};
@@ -21,7 +20,6 @@ pub(crate) use self::lines::{Lines, send_markers};
 pub(crate) use self::meter::CpuMeter;
 use self::places::Place;
 pub(crate) use self::places::Places;
-pub use self::shares::Shares;
 pub(crate) use self::windows::Member;
 pub(crate) use self::windows::Windows;
 use super::tasks::Tasks;

@@ -1,0 +1,261 @@
+//! One ledger of a node's memory: who holds how much, and who may have more.
+//!
+//! The rule is the *dynamic threshold* of shared-buffer switches (Choudhury and Hahne, 1998): an
+//! account may grow while it holds less than a few times what is still free. With plenty free, one
+//! tenant may have most of the memory. As it fills the threshold comes down, so the largest holder
+//! is the first to be refused, and the holders that are refused always leave some for those below
+//! them. Nobody has to search for the largest, so a charge is a few atomic additions.
+//!
+//! Each [`Use`] also has a reserve that the others cannot take, shared out by the same rule. So
+//! whatever writes have left behind, there is room to read, and to checkpoint.
+//!
+//! A refusal cannot take back what an account got while there was plenty. [`Ledger::reclaim`] does.
+
+mod books;
+mod reclaim;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_format::Tenant;
+
+use self::books::{Balance, Directory, Entry, Totals};
+pub use self::reclaim::Reclaimable;
+use super::Account;
+use super::tuning::{DATABASE_WEIGHT, THRESHOLD_OF_FREE, reserved_bytes};
+
+/// What memory is held for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Use {
+    /// Until a request ends: its body, its SQL's heap and pages, its reply.
+    Requests,
+    /// Until a database sleeps: its record, its layers' indexes, its idle connections.
+    Databases,
+    /// What requests leave behind: open transactions, uncheckpointed commits, idempotency records.
+    Writes,
+    /// The copies that are made to write a checkpoint, or to replay a log.
+    Checkpoints,
+}
+
+impl Use {
+    pub const ALL: [Self; 4] = [Self::Requests, Self::Databases, Self::Writes, Self::Checkpoints];
+
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Requests => "requests",
+            Self::Databases => "databases",
+            Self::Writes => "writes",
+            Self::Checkpoints => "checkpoints",
+        }
+    }
+}
+
+/// A charge would take its account past the threshold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OverShare {
+    pub wanted_bytes: usize,
+    pub database_bytes: usize,
+    pub tenant_bytes: usize,
+}
+
+impl fmt::Display for OverShare {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [wanted, database, tenant] =
+            [self.wanted_bytes, self.database_bytes, self.tenant_bytes]
+                .map(|n| n.div_ceil(1 << 10));
+        write!(
+            f,
+            "The node is too short of memory to give {wanted} KiB to a database that holds \
+             {database} KiB, of a tenant that holds {tenant} KiB"
+        )
+    }
+}
+
+pub struct Ledger {
+    capacity_bytes: usize,
+    node: Balance,
+    tenants: Arc<Directory<Tenant, ()>>,
+    databases: Arc<Directory<Account, Above>>,
+}
+
+/// The books in which a database's charges count too.
+struct Above {
+    tenant: Arc<Entry<Tenant, ()>>,
+    ledger: Arc<Ledger>,
+}
+
+/// An account in a ledger. Cheap to clone.
+#[derive(Clone)]
+pub struct Holder(Arc<Entry<Account, Above>>);
+
+/// Bytes that are held for one use, and are given back when this is dropped.
+pub struct Charge {
+    holder: Holder,
+    purpose: Use,
+    bytes: usize,
+}
+
+impl Ledger {
+    pub fn new(capacity_bytes: usize) -> Arc<Self> {
+        let (node, tenants, databases) = Default::default();
+        Arc::new(Self { capacity_bytes, node, tenants, databases })
+    }
+
+    pub fn holder(self: &Arc<Self>, account: &Account) -> Holder {
+        let above =
+            || Above { tenant: self.tenants.entry(&account.tenant, || ()), ledger: self.clone() };
+        Holder(self.databases.entry(account, above))
+    }
+
+    pub fn capacity_bytes(&self) -> usize {
+        self.capacity_bytes
+    }
+
+    pub fn held_bytes(&self, purpose: Use) -> usize {
+        self.node.read().of(purpose)
+    }
+
+    /// Every account that holds anything, in no particular order. It visits them all.
+    pub fn holdings(&self) -> Vec<(Account, usize)> {
+        let entries = self.databases.entries().into_iter();
+        let held = entries.map(|entry| (entry.key.clone(), entry.balance.read().sum()));
+        held.filter(|&(_, bytes)| bytes > 0).collect()
+    }
+
+    fn reserve(&self, purpose: Use) -> usize {
+        reserved_bytes(purpose, self.capacity_bytes)
+    }
+
+    /// What is neither held nor reserved for another use.
+    fn free_for(&self, purpose: Use, node: &Totals) -> usize {
+        let taken = |other| match other == purpose {
+            true => node.of(other),
+            false => node.of(other).max(self.reserve(other)),
+        };
+        self.capacity_bytes.saturating_sub(Use::ALL.into_iter().map(taken).sum())
+    }
+}
+
+/// The dynamic threshold. A database counts several times over, so that one which runs away is
+/// stopped well before the other databases of its tenant are.
+fn is_within_threshold(tenant: usize, database: usize, free: usize, more: usize) -> bool {
+    let weight = (tenant + more) + DATABASE_WEIGHT * (database + more);
+    free.checked_sub(more).is_some_and(|left| weight <= left.saturating_mul(THRESHOLD_OF_FREE))
+}
+
+impl Holder {
+    pub fn account(&self) -> &Account {
+        &self.0.key
+    }
+
+    pub fn bytes_for(&self, purpose: Use) -> usize {
+        self.0.balance.read().of(purpose)
+    }
+
+    /// For memory that is in use already, and can no longer be refused. It holds back what comes next.
+    pub fn charge(&self, purpose: Use, bytes: usize) -> Charge {
+        let mut charge = Charge { holder: self.clone(), purpose, bytes: 0 };
+        charge.resize(bytes);
+        charge
+    }
+
+    pub fn try_charge(&self, purpose: Use, bytes: usize) -> Result<Charge, OverShare> {
+        self.check(purpose, bytes).map(|()| self.charge(purpose, bytes))
+    }
+
+    /// For work that has to be done some time, however large it is. If it does not fit it is
+    /// charged a quarter of its use's reserve, and the rest comes out of the process's margin. Two
+    /// such charges do not fit in the reserve together.
+    pub fn try_charge_oversized(&self, purpose: Use, bytes: usize) -> Result<Charge, OverShare> {
+        let part = bytes.min(self.0.parent.ledger.reserve(purpose) / 4);
+        self.try_charge(purpose, bytes).or_else(|_| self.try_charge(purpose, part))
+    }
+
+    /// Threads that ask at the same moment may each be given the same room, which the threshold
+    /// always leaves twice over.
+    pub fn check(&self, purpose: Use, bytes: usize) -> Result<(), OverShare> {
+        let ledger = &self.0.parent.ledger;
+        let [node, tenant, database] = self.balances().map(Balance::read);
+        let free = ledger.free_for(purpose, &node);
+        let reserved = ledger.reserve(purpose).saturating_sub(node.of(purpose));
+        if is_within_threshold(tenant.sum(), database.sum(), free, bytes)
+            || is_within_threshold(tenant.of(purpose), database.of(purpose), reserved, bytes)
+        {
+            return Ok(());
+        }
+        Err(OverShare {
+            wanted_bytes: bytes,
+            database_bytes: database.sum(),
+            tenant_bytes: tenant.sum(),
+        })
+    }
+
+    fn balances(&self) -> [&Balance; 3] {
+        let Above { tenant, ledger } = &self.0.parent;
+        [&ledger.node, &tenant.balance, &self.0.balance]
+    }
+}
+
+impl PartialEq for Holder {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl fmt::Debug for Holder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.account().fmt(f)
+    }
+}
+
+impl Charge {
+    pub fn holder(&self) -> &Holder {
+        &self.holder
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// It stays as it was if it is refused. Shrinking never is.
+    pub fn try_resize(&mut self, bytes: usize) -> Result<(), OverShare> {
+        if bytes > self.bytes {
+            self.holder.check(self.purpose, bytes - self.bytes)?;
+        }
+        self.resize(bytes);
+        Ok(())
+    }
+
+    pub fn resize(&mut self, bytes: usize) {
+        let (purpose, before) = (self.purpose, std::mem::replace(&mut self.bytes, bytes));
+        if bytes != before {
+            self.holder.balances().iter().for_each(|it| it.replace(purpose, before, bytes));
+        }
+    }
+
+    pub fn move_to(&mut self, holder: &Holder) {
+        if self.holder != *holder {
+            *self = holder.charge(self.purpose, self.bytes);
+        }
+    }
+
+    /// The same bytes, which keep this charge until the last copy of them is dropped.
+    pub fn attach_to(self, bytes: Bytes) -> Bytes {
+        struct Charged(Bytes, #[expect(dead_code, reason = "it is held")] Charge);
+        impl AsRef<[u8]> for Charged {
+            fn as_ref(&self) -> &[u8] {
+                &self.0
+            }
+        }
+        Bytes::from_owner(Charged(bytes, self))
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}

@@ -1,0 +1,101 @@
+//! Choosing who gives memory back, so that there is always some free.
+//!
+//! What databases and writes hold stays when their clients have gone, and was granted under a
+//! threshold that may have been far higher. So a tenant that is near the threshold or past it gives
+//! some back. If the node is short with no large holder to blame, it has too many small ones, and any
+//! may be asked. Either way the first to go is the holding with most bytes times idle time.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::{Holder, Ledger, Use};
+use crate::scheduler::tuning::{CROWDED_WHEN_KEPT, FREE_AT_LEAST, RECLAIM_AT_OF_FREE};
+
+/// Memory that an open database could give back.
+#[derive(Clone, Debug)]
+pub struct Reclaimable {
+    pub holder: Holder,
+    pub bytes: usize,
+    pub idle: Duration,
+    /// It is on its way back already.
+    pub is_promised: bool,
+}
+
+/// The node as it will be, once what has been chosen so far is back.
+#[derive(Clone, Copy)]
+struct Outlook {
+    capacity: usize,
+    /// By databases and writes.
+    kept: usize,
+    free: usize,
+}
+
+impl Outlook {
+    fn is_too_much(self, tenant_bytes: usize) -> bool {
+        tenant_bytes > self.free.saturating_mul(RECLAIM_AT_OF_FREE)
+    }
+
+    /// If it is requests that have filled the node, they would only take what was given back.
+    fn is_crowded(self) -> bool {
+        self.free < self.capacity / FREE_AT_LEAST && self.kept > self.capacity / CROWDED_WHEN_KEPT
+    }
+}
+
+impl Ledger {
+    /// Whether [`Self::reclaim`] might choose anything.
+    pub fn is_short(&self) -> bool {
+        let outlook = self.outlook();
+        outlook.is_crowded() || outlook.is_too_much(self.node.read().sum())
+    }
+
+    /// The positions in `offers` of those that should be given back, the most pressing first.
+    pub fn reclaim(&self, offers: &[Reclaimable]) -> Vec<usize> {
+        let mut order = Vec::from_iter(0..offers.len());
+        let waste = |offer: &Reclaimable| offer.bytes as u128 * (offer.idle.as_millis() + 1);
+        order.sort_by_key(|&at| (!offers[at].is_promised, Reverse(waste(&offers[at]))));
+
+        let (mut outlook, mut chosen, mut tenants) = (self.outlook(), vec![], FxHashMap::default());
+        for spares_small_holders in [true, false] {
+            order.retain(|&at| {
+                let Reclaimable { holder, bytes, is_promised, .. } = &offers[at];
+                let tenant = tenants
+                    .entry(&holder.account().tenant)
+                    .or_insert_with(|| holder.tenant_bytes());
+                let goes = *is_promised
+                    || outlook.is_too_much(*tenant)
+                    || outlook.is_crowded() && !spares_small_holders;
+                if goes {
+                    *tenant = tenant.saturating_sub(*bytes);
+                    outlook.kept = outlook.kept.saturating_sub(*bytes);
+                    outlook.free += bytes;
+                    chosen.extend((!is_promised).then_some(at));
+                }
+                !goes
+            });
+        }
+        chosen
+    }
+
+    fn outlook(&self) -> Outlook {
+        let node = self.node.read();
+        Outlook {
+            capacity: self.capacity_bytes,
+            kept: node.of(Use::Databases) + node.of(Use::Writes),
+            free: self.free_for(Use::Databases, &node).min(self.free_for(Use::Writes, &node)),
+        }
+    }
+}
+
+impl Holder {
+    /// Whether it may keep what only saves time, which would otherwise just be reclaimed.
+    pub fn has_plenty(&self) -> bool {
+        let outlook = self.0.parent.ledger.outlook();
+        !outlook.is_crowded() && !outlook.is_too_much(self.tenant_bytes())
+    }
+
+    fn tenant_bytes(&self) -> usize {
+        self.0.parent.tenant.balance.read().sum()
+    }
+}

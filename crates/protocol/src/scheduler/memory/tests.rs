@@ -1,0 +1,107 @@
+use std::time::Duration;
+
+use super::*;
+
+const MIB: usize = 1 << 20;
+const CAPACITY: usize = 2048 * MIB;
+
+fn holder(ledger: &Arc<Ledger>, tenant: impl ToString, database: impl ToString) -> Holder {
+    let tenant = tenant.to_string().parse().unwrap();
+    ledger.holder(&Account { tenant, database: database.to_string().parse().unwrap() })
+}
+
+/// The holders take turns until each is refused.
+fn fill(holders: &[Holder], purpose: Use, step: usize) -> Vec<Charge> {
+    let mut charges = Vec::from_iter(holders.iter().map(|holder| holder.charge(purpose, 0)));
+    let grow = |charge: &mut Charge| charge.try_resize(charge.bytes() + step).ok();
+    while charges.iter_mut().filter_map(grow).count() > 0 {}
+    charges
+}
+
+fn offer(charge: &Charge, idle_s: u64) -> Reclaimable {
+    let (holder, idle) = (charge.holder().clone(), Duration::from_secs(idle_s));
+    Reclaimable { holder, bytes: charge.bytes(), idle, is_promised: false }
+}
+
+#[test]
+fn a_tenant_gains_little_by_having_many_databases_and_leaves_room_for_others() {
+    let ledger = Ledger::new(CAPACITY);
+    let holders = Vec::from_iter((0..500).map(|n| holder(&ledger, "greedy", n)));
+    let _held = Use::ALL.map(|purpose| fill(&holders, purpose, 16 << 10));
+    for purpose in Use::ALL {
+        assert!(holders[0].check(purpose, 16 << 10).is_err());
+        assert_eq!(holder(&ledger, "calm", 0).check(purpose, 32 * MIB), Ok(()));
+    }
+}
+
+#[test]
+fn a_database_that_runs_away_leaves_room_for_the_others_of_its_tenant() {
+    let ledger = Ledger::new(CAPACITY);
+    let _held = fill(&[holder(&ledger, "t", "greedy")], Use::Writes, MIB);
+    assert_eq!(holder(&ledger, "t", "calm").check(Use::Writes, 64 * MIB), Ok(()));
+}
+
+#[test]
+fn whatever_writes_hold_there_is_room_to_wake_to_read_and_to_checkpoint() {
+    let ledger = Ledger::new(CAPACITY);
+    let holders = Vec::from_iter((0..1000).map(|n| holder(&ledger, n, n)));
+    let _held = fill(&holders, Use::Writes, 4 << 10);
+    assert!(holders[0].check(Use::Writes, 4 << 10).is_err());
+    for purpose in [Use::Databases, Use::Requests, Use::Checkpoints] {
+        assert_eq!(holders[0].check(purpose, 32 * MIB), Ok(()));
+    }
+}
+
+#[test]
+fn charges_never_add_up_to_more_than_the_capacity_and_leave_no_trace() {
+    let ledger = Ledger::new(CAPACITY);
+    let holders = Vec::from_iter((0..300).map(|n| holder(&ledger, n % 100, n)));
+    let held = Use::ALL.map(|purpose| fill(&holders, purpose, 64 << 10));
+    let total: usize = ledger.holdings().iter().map(|(_, bytes)| bytes).sum();
+    assert!((CAPACITY * 9 / 10..=CAPACITY).contains(&total), "{total}");
+    drop((held, holders));
+    assert_eq!(ledger.node.read().sum(), 0);
+    assert!(ledger.databases.entries().is_empty() && ledger.tenants.entries().is_empty());
+}
+
+#[test]
+fn work_that_could_never_fit_goes_one_at_a_time_and_small_work_beside_it() {
+    let ledger = Ledger::new(CAPACITY);
+    let holders = Vec::from_iter((0..1000).map(|n| holder(&ledger, n, n)));
+    let _held = fill(&holders, Use::Writes, 4 << 10);
+    let huge = |n: usize| holders[n].try_charge_oversized(Use::Checkpoints, CAPACITY);
+    let first = huge(0).unwrap();
+    assert!(huge(1).is_err());
+    assert_eq!(holders[2].check(Use::Checkpoints, 8 * MIB), Ok(()));
+    drop(first);
+    assert!(huge(1).is_ok());
+}
+
+#[test]
+fn a_tenant_that_came_first_gives_back_when_others_come_and_a_small_one_does_not() {
+    let ledger = Ledger::new(CAPACITY);
+    let tenant = |name| Vec::from_iter((0..50).map(|n| holder(&ledger, name, n)));
+    let calm = holder(&ledger, "calm", 0).charge(Use::Writes, 20 * MIB);
+    let first = fill(&tenant("first"), Use::Writes, MIB);
+    let _second = fill(&tenant("second"), Use::Writes, MIB);
+    let mut offers = Vec::from_iter(first.iter().map(|charge| offer(charge, 1)));
+    offers.push(offer(&calm, 1000));
+    let chosen = ledger.reclaim(&offers);
+    assert!(ledger.is_short() && (5..25).contains(&chosen.len()), "{chosen:?}");
+    assert!(!chosen.contains(&first.len()));
+
+    chosen.iter().for_each(|&at| offers[at].is_promised = true);
+    assert_eq!(ledger.reclaim(&offers), [0; 0]);
+}
+
+#[test]
+fn of_too_many_small_databases_the_idlest_go_before_any_is_refused() {
+    let ledger = Ledger::new(CAPACITY);
+    let mut charges = Vec::new();
+    while holder(&ledger, "new", "new").has_plenty() {
+        let n = charges.len();
+        charges.push(holder(&ledger, n, n).try_charge(Use::Databases, 256 << 10).unwrap());
+    }
+    let offers = Vec::from_iter((0..).zip(&charges).map(|(idle, charge)| offer(charge, idle)));
+    assert_eq!(ledger.reclaim(&offers), [charges.len() - 1]);
+}
