@@ -17,6 +17,9 @@ pub struct WorkloadArgs {
     /// Shrink counts and rates by this factor, for a small machine
     #[arg(long, value_name = "FACTOR")]
     scale: Option<f64>,
+    /// Fit a workload with [overload] to a fleet that reaches this many commits a second unharmed
+    #[arg(long, value_name = "COMMITS_PER_S")]
+    capacity: Option<f64>,
     /// Use this seed, not the workload's
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -41,6 +44,10 @@ impl WorkloadArgs {
             workload = workload.scaled(scale)?;
             departures.push(format!("Scaled to {scale} of its counts and rates."));
         }
+        if let Some(capacity) = self.capacity {
+            workload = workload.with_capacity(capacity)?;
+            departures.push(format!("Its rates were fitted to a capacity of {capacity} a second."));
+        }
         if let Some(seed) = self.seed {
             departures.push(format!("The seed is {seed}, not the workload's {}.", workload.seed));
             workload.seed = seed;
@@ -60,6 +67,10 @@ impl WorkloadArgs {
             }
         }
         if let Some(count) = self.random_faults {
+            ensure!(
+                workload.overload.is_none(),
+                "a workload with [overload] takes no other faults"
+            );
             workload = workload.with_random_faults(count)?;
             departures.push(format!("Its {count} faults were drawn from seed {}.", workload.seed));
         }

@@ -11,7 +11,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::roster::{Roster, Seat, Share};
 use crate::history::{DatabaseId, Op, Time};
-use crate::timeline::FaultKind;
 use crate::workload::{Group, ReadMix, Workload, WriteMix};
 
 /// The part of warm-up over which databases are brought in. The rest lets their wakes finish.
@@ -203,9 +202,8 @@ fn choose<T: Copy, const N: usize>(rng: &mut Xoshiro256PlusPlus, weighted: [(T, 
 }
 
 fn spikes(workload: &Workload, group: &Group) -> Vec<Spike> {
-    let planned = workload.faults.iter().filter(|fault| fault.kind == FaultKind::LoadSpike);
+    let planned = workload.faults.iter().filter(|fault| fault.spikes(group));
     planned
-        .filter(|fault| fault.group.as_ref().is_none_or(|name| *name == group.name))
         .filter_map(|fault| {
             let from = workload.warmup_s + fault.at_s;
             Some(Spike { seconds: from..from + fault.for_s?, factor: fault.factor? })

@@ -5,6 +5,7 @@ mod costs;
 mod figures;
 mod html;
 mod marks;
+mod spike;
 mod text;
 mod waits;
 
@@ -83,6 +84,7 @@ fn measure(
     figures.add("terms_lost", if_watched(timeline.term_losses.len()));
     figures.add("healthy_takeovers", if_watched(timeline.healthy_takeovers().count()));
     clients.add_figures(workload, &mut figures);
+    spike::add_figures(workload, history, &mut figures);
     for group in &workload.runaways {
         let endings = history.runaways.get(&group.name).into_iter().flatten();
         let (mut successes, mut attempts) = (0, 0);
@@ -117,7 +119,8 @@ impl<'a> Report<'a> {
 
     fn kept_promises(&self) -> bool {
         let is_zero = |name| self.figures.get(name).0 == 0.0;
-        is_zero("violations") && is_zero("unanswered") && self.evidence.troubles.is_empty()
+        let is_answered = is_zero("unanswered") || self.evidence.workload.may_leave_unanswered();
+        is_zero("violations") && is_answered && self.evidence.troubles.is_empty()
     }
 
     /// The examples alone could hide a lost write among a thousand slow failovers.
@@ -214,9 +217,8 @@ mod tests {
 
     #[test]
     fn every_mark_of_every_workload_names_a_figure() {
-        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-        for file in fs::read_dir(folder).unwrap() {
-            ensure_marks_are_known(&Workload::from_file(&file.unwrap().path()).unwrap()).unwrap();
+        for workload in Workload::all_in_the_repository() {
+            ensure_marks_are_known(&workload).unwrap();
         }
     }
 

@@ -10,11 +10,13 @@ use super::{Evidence, Report};
 const EXAMPLES_SHOWN: usize = 2;
 const EXAMPLE_CHARS: usize = 160;
 
-const HEADLINES: [&[&str]; 8] = [
+const HEADLINES: [&[&str]; 10] = [
     &["commits_per_s", "reads_per_s", "generator_lag_p99_ms"],
     &["commit_p50_ms", "commit_p99_ms", "commit_p999_ms", "bare_put_p99_ms"],
     &["read_p50_ms", "read_p99_ms", "wake_p50_ms", "wake_p99_ms"],
     &["wait_max_ms", "moved_databases", "moved_wait_max_ms", "terms_lost", "healthy_takeovers"],
+    &["goodput_per_s", "goodput_ratio", "goodput_worst_ratio", "spike_reads_per_s"],
+    &["spike_others_p99_before_ms", "spike_others_p99_during_ms", "spike_recovery_s"],
     &["bucket_writes_per_s", "bucket_reads_per_s", "bucket_throttled_fraction"],
     &["bucket_writes_per_commit", "usd_per_million_commits", "usd_per_hour"],
     &["node_cpu_us_per_request", "node_rss_mb_max", "node_disk_mb_max"],

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use roost_bucket::Requests;
 use serde::Deserialize;
 
-use super::{Workload, is_amount, is_positive};
+use super::{Group, Workload, is_amount, is_positive};
 use crate::timeline::FaultKind;
 
 /// A valid fault has exactly the fields that its kind needs.
@@ -33,6 +33,11 @@ pub struct Fault {
 impl Fault {
     pub fn may_hit(&self, node: usize) -> bool {
         self.owner_of.is_some() || self.nodes.contains(&node)
+    }
+
+    pub fn spikes(&self, group: &Group) -> bool {
+        self.kind == FaultKind::LoadSpike
+            && self.group.as_ref().is_none_or(|name| *name == group.name)
     }
 
     pub(super) fn validate(&self, workload: &Workload) -> Result<()> {

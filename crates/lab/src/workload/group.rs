@@ -84,6 +84,13 @@ impl Sizes {
 }
 
 impl Group {
+    pub(super) fn multiply_rates(&mut self, factor: f64) {
+        self.wakes_per_s *= factor;
+        self.creates_per_s *= factor;
+        self.writes_per_s *= factor;
+        self.reads_per_s *= factor;
+    }
+
     pub(super) fn validate(&self, fleet: &Fleet) -> Result<()> {
         validate_name(&self.name)?;
         ensure!((1..=self.stored).contains(&self.active), "active must be from 1 to stored");

@@ -3,6 +3,7 @@
 mod draw;
 mod fault;
 mod group;
+mod overload;
 mod runaway;
 mod scale;
 
@@ -17,6 +18,7 @@ use serde::Deserialize;
 
 pub use fault::Fault;
 pub use group::{Group, ReadMix, Sizes, WriteMix};
+pub use overload::Overload;
 pub use runaway::{Runaway, RunawayGroup};
 
 use self::runaway::AnyGroup;
@@ -42,6 +44,7 @@ pub struct Workload {
     pub runaways: Vec<RunawayGroup>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    pub overload: Option<Overload>,
     /// Marks by the name of the report's field.
     #[serde(default)]
     pub expect: BTreeMap<String, Mark>,
@@ -171,6 +174,7 @@ impl Workload {
         for fault in &self.faults {
             fault.validate(self).with_context(|| format!("in the fault at {} s", fault.at_s))?;
         }
+        self.overload.map_or(Ok(()), |overload| overload.validate(self))?;
         for (field, mark) in &self.expect {
             ensure!(mark.min.or(mark.max).is_some(), "the mark on {field} needs a min or a max");
         }
@@ -190,13 +194,23 @@ fn is_positive(value: f64) -> bool {
 mod tests {
     use super::*;
 
+    impl Workload {
+        pub fn all_in_the_repository() -> impl Iterator<Item = Self> {
+            let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+            let folders = ["workloads", "tests/faults"].map(|folder| root.join(folder));
+            let files = folders.into_iter().flat_map(|folder| folder.read_dir().unwrap());
+            files
+                .map(|file| file.unwrap().path())
+                .filter(|file| file.extension().is_some_and(|end| end == "toml"))
+                .map(|file| Self::from_file(&file).unwrap())
+        }
+    }
+
     const SMOKE: &str = include_str!("../../../../workloads/smoke.toml");
 
     #[test]
     fn every_workload_in_the_repository_is_valid_at_any_scale() {
-        let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-        for file in std::fs::read_dir(folder).unwrap() {
-            let workload = Workload::from_file(&file.unwrap().path()).unwrap();
+        for workload in Workload::all_in_the_repository() {
             for scale in [1.0, 0.1, 0.001] {
                 workload.clone().scaled(scale).unwrap().validate().unwrap();
             }

@@ -23,10 +23,10 @@ impl Workload {
             let sleepers = shrink(group.stored - group.active);
             group.active = shrink(group.active);
             group.stored = group.active + sleepers;
-            group.wakes_per_s *= scale;
-            group.creates_per_s *= scale;
-            group.writes_per_s *= scale;
-            group.reads_per_s *= scale;
+            group.multiply_rates(scale);
+        }
+        if let Some(overload) = &mut self.overload {
+            overload.capacity_per_s *= scale;
         }
         for group in &mut self.runaways {
             group.active = shrink(group.active);
