@@ -6,6 +6,10 @@
 //!
 //! A home is what the fleet's own placement says, given who was up and how much each was shedding.
 //! Both are observed, since a node may give up its term by itself, and return when it sees fit.
+//!
+//! That guess may be wrong, above all when databases move by load, and a wrong guess must not make
+//! the check blind. So a fault that finds a database *in transit*, with no owner that replies vouch
+//! for, is held to P5 whichever node it hit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
@@ -16,7 +20,7 @@ use roost_protocol::placement::Placement;
 
 use super::recovery::{FAILOVER_LIMIT, degraded_until};
 use super::subject::Subject;
-use crate::history::Time;
+use crate::history::{Request, Time};
 use crate::timeline::{FaultKind, Hit, Timeline};
 
 /// How long a node that is back may take to become a home again in the eyes of all its peers.
@@ -67,11 +71,15 @@ pub struct Ownership<'a> {
     pub tenures: Vec<Tenure>,
     /// By time.
     pub blows: Vec<Blow<'a>>,
+    /// The other faults that struck nodes, if they found it in transit or it came to their node.
+    pub suspects: Vec<&'a Hit>,
 }
 
 impl Ownership<'_> {
     pub fn is_moved(&self) -> bool {
-        self.blows.iter().any(|blow| blow.victim == Victim::Owner)
+        let owner_was_hit = self.blows.iter().any(|blow| blow.victim == Victim::Owner);
+        let mut hits = self.blows.iter().map(|blow| blow.hit).chain(self.suspects.iter().copied());
+        owner_was_hit || hits.any(|hit| came_to(hit, &self.tenures))
     }
 }
 
@@ -92,9 +100,15 @@ impl Homes {
 
     pub fn ownership<'a>(&self, subject: &Subject, timeline: &'a Timeline) -> Ownership<'a> {
         let tenures = tenures(subject);
-        let strikes = timeline.faults.iter().filter(|hit| hit.kind.strikes_nodes());
-        let blow = |hit| Some(Blow { hit, victim: self.victim(subject, &tenures, timeline, hit)? });
-        Ownership { blows: strikes.filter_map(blow).collect(), tenures }
+        let (mut blows, mut suspects) = (Vec::new(), Vec::new());
+        for hit in timeline.faults.iter().filter(|hit| hit.kind.strikes_nodes()) {
+            if let Some(victim) = self.victim(subject, &tenures, timeline, hit) {
+                blows.push(Blow { hit, victim });
+            } else if came_to(hit, &tenures) || was_in_transit(subject, &tenures, hit) {
+                suspects.push(hit);
+            }
+        }
+        Ownership { tenures, blows, suspects }
     }
 
     fn victim(
@@ -155,6 +169,25 @@ impl Era {
         };
         Some([home(false)?, home(true)?])
     }
+}
+
+/// Whether one of the fault's nodes was first seen as the owner while the fault lasted.
+fn came_to(hit: &Hit, tenures: &[Tenure]) -> bool {
+    let lasts = Time::from(hit.began)..hit.ended.map_or(Time::NEVER, Time::from);
+    tenures.iter().any(|new| hit.nodes.contains(&new.owner) && lasts.contains(&new.first_seen))
+}
+
+/// Whether the database was wanted during the fault's failover, and no owner from before the fault
+/// answered a request that was sent after it. It may then have been on its way to the node that was hit.
+fn was_in_transit(subject: &Subject, tenures: &[Tenure], hit: &Hit) -> bool {
+    let began = Time::from(hit.began);
+    let is_wanted =
+        |request: &Request| request.done > began && request.due <= began + FAILOVER_LIMIT;
+    let old_epoch = tenures.iter().rfind(|tenure| tenure.first_seen <= began).map(|old| old.epoch);
+    let has_stayed = subject
+        .sightings()
+        .any(|(number, _, epoch, _)| Some(epoch) == old_epoch && subject.earliest(number) > began);
+    !has_stayed && subject.history.requests.iter().any(is_wanted)
 }
 
 /// When each node was, or may have been, out of the fleet.

@@ -21,23 +21,29 @@ pub fn check(
     timeline: &Timeline,
     findings: &mut Findings,
 ) {
+    let mut check_failover = |hit: &Hit, until, degraded| {
+        let failover = Failover::new(subject, timeline, hit, until);
+        let late = failover.refused_past_the_limit().or_else(|| failover.kept_waiting(degraded));
+        if let Some(late) = late {
+            findings.add(Rule::SlowFailover, || {
+                let (Hit { kind, nodes, .. }, request) = (hit, subject.describe(late));
+                format!("{request} after the {kind} of {nodes:?} at {}", failover.began)
+            });
+        }
+    };
     let mut degraded = Time::START;
     for (index, blow) in ownership.blows.iter().enumerate() {
         let next_blow = ownership.blows.get(index + 1);
         let until = next_blow.map_or(Time::NEVER, |next| next.hit.began.into());
         degraded = degraded.max(degraded_until(blow.hit));
-        let failover = Failover::new(subject, timeline, blow.hit, until);
-        let late = failover.refused_past_the_limit().or_else(|| failover.kept_waiting(degraded));
-        if let Some(late) = late {
-            findings.add(Rule::SlowFailover, || {
-                let Hit { kind, nodes, .. } = blow.hit;
-                format!(
-                    "{} after the {kind} of {nodes:?} at {}",
-                    subject.describe(late),
-                    failover.began
-                )
-            });
-        }
+        check_failover(blow.hit, until, degraded);
+    }
+    // A suspect may have nothing to do with the database, so it gives no earlier blow more time.
+    // And any later fault may have hit the next owner, who is just as unknown.
+    for hit in &ownership.suspects {
+        let strikes = timeline.faults.iter().filter(|other| other.kind.strikes_nodes());
+        let next = strikes.map(|other| other.began).filter(|&began| began > hit.began).min();
+        check_failover(hit, next.map_or(Time::NEVER, Time::from), degraded_until(hit));
     }
 }
 

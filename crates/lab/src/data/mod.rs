@@ -45,7 +45,7 @@ impl<'a> Names<'a> {
     }
 
     /// The database's home before any fault.
-    pub fn first_home(&self, name: &DatabaseName) -> usize {
+    fn first_home(&self, name: &DatabaseName) -> usize {
         self.first_fleet.home(name).expect("a fleet has a node")
     }
 }

@@ -118,6 +118,17 @@ impl DatabaseHistory {
         }
     }
 
+    /// The owner that was named to the latest request to have been answered by then.
+    pub fn owner_at(&self, time: Time) -> Option<NodeNo> {
+        // Requests are entered as they fall due, near enough to skip most of a long history.
+        let earlier =
+            &self.requests[..self.requests.partition_point(|request| request.due <= time)];
+        earlier.iter().rev().find_map(|request| match request.outcome {
+            Outcome::Answered { owner, .. } if request.done <= time => Some(owner),
+            _ => None,
+        })
+    }
+
     pub fn wakes(&self) -> impl Iterator<Item = Wake> {
         let mut steps = self.requests.iter().filter(|request| request.role == Role::Wake);
         std::iter::from_fn(move || {

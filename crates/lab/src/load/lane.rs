@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use super::Shared;
 use super::arrivals::{Arrival, Arrivals, Job, write_op};
 use super::client::Call;
-use super::probes::Probes;
+use super::probes::{Probes, Target};
 use super::roster::{Seat, Share};
 use crate::history::{DatabaseHistory, DatabaseId, NodeNo, Op, Outcome, Request, Role, Time};
 use crate::wire::Link;
@@ -59,7 +59,7 @@ impl<'a> Lane<'a> {
     }
 
     pub async fn run(self, max_in_flight: usize) -> Vec<DatabaseHistory> {
-        let mut probes = Probes::planned(self.shared.workload, &self.shared.names, self.share);
+        let mut probes = Probes::planned(self.shared.workload, self.share);
         // A job ends at most a minute or so after it was due, which bounds this queue.
         let mut waiting = VecDeque::new();
         let mut in_flight = FuturesUnordered::new();
@@ -111,8 +111,13 @@ impl<'a> Lane<'a> {
         let mut next_due = Time::NEVER;
         for probes in all {
             while probes.next_due() <= now {
-                let (due, op, node) = (probes.next_due(), probes.pop(), probes.node);
-                let database = self.database_to_probe(node);
+                let (due, op) = (probes.next_due(), probes.pop());
+                let node = match probes.target {
+                    Target::Node(node) => Some(node),
+                    Target::OwnerOf(database) => self.owner_at(database, probes.strike),
+                };
+                let Some(node) = node else { continue };
+                let database = self.database_to_probe(node, probes.strike);
                 waiting.extend(database.map(|database| Task::Probe { due, database, op, node }));
             }
             next_due = next_due.min(probes.next_due());
@@ -120,19 +125,23 @@ impl<'a> Lane<'a> {
         next_due
     }
 
-    /// An active database whose home is `node`, or failing that any active one.
-    fn database_to_probe(&self, node: NodeNo) -> Option<DatabaseId> {
+    /// An active database that `node` owned when it was struck, or failing that any active one.
+    fn database_to_probe(&self, node: NodeNo, strike: Time) -> Option<DatabaseId> {
         let (arrivals, rng) = (self.arrivals.borrow(), &mut *self.rng.borrow_mut());
         let mut found = None;
         for _ in 0..4 * self.links.len() * arrivals.len() {
             let group = arrivals.choose(rng)?;
             let Some(id) = group.as_ref().and_then(|group| group.any_active(rng)) else { continue };
             found = Some(id);
-            if self.shared.names.first_home(&self.database(id).name) == usize::from(node) {
+            if self.owner_at(id, strike) == Some(node) {
                 break;
             }
         }
         found
+    }
+
+    fn owner_at(&self, database: DatabaseId, time: Time) -> Option<NodeNo> {
+        self.databases.borrow().get(&database)?.owner_at(time)
     }
 
     async fn perform(&self, task: Task) {

@@ -4,8 +4,7 @@
 use std::time::Duration;
 
 use super::roster::Share;
-use crate::data::Names;
-use crate::history::{NodeNo, Op, Time};
+use crate::history::{DatabaseId, NodeNo, Op, Time};
 use crate::timeline::FaultKind;
 use crate::workload::Workload;
 
@@ -17,9 +16,19 @@ const LEAD_S: f64 = 1.0;
 /// It goes on while the node is back but may not yet know what it has lost.
 const TRAIL_S: f64 = 5.0;
 
+/// The node that probes go to.
+#[derive(Clone, Copy)]
+pub enum Target {
+    Node(NodeNo),
+    /// Only the lane that sends this database's load knows its owner, so that lane sends all the probes.
+    OwnerOf(DatabaseId),
+}
+
 /// The probes of one lane through one node, during one fault.
 pub struct Probes {
-    pub node: NodeNo,
+    pub target: Target,
+    /// When the fault is due.
+    pub strike: Time,
     next: Time,
     end: Time,
     gap: Duration,
@@ -27,19 +36,21 @@ pub struct Probes {
 }
 
 impl Probes {
-    pub fn planned(workload: &Workload, names: &Names, share: Share) -> Vec<Self> {
+    pub fn planned(workload: &Workload, share: Share) -> Vec<Self> {
         let gap_s = 1.0 / (PER_NODE_S * share.fraction());
         let stagger_s = gap_s * share.lane as f64 / share.lanes as f64;
         let mut all = Vec::new();
         for fault in &workload.faults {
             let may_go_stale = fault.kind.strikes_nodes() || fault.kind == FaultKind::CutLink;
             let Some(for_s) = fault.for_s.filter(|_| may_go_stale) else { continue };
-            // The load cannot know whom `owner_of` will strike, so it goes by the first home.
             let aim = fault.owner_of.as_ref().and_then(|group| workload.first_database_of(group));
-            let likely_owner = aim.map(|id| names.first_home(&names.of(id)));
+            let aimed = aim.map(|id| (Target::OwnerOf(id), 1.0 / PER_NODE_S, 0.0));
+            let named =
+                fault.nodes.iter().map(|&node| (Target::Node(node as NodeNo), gap_s, stagger_s));
             let at_s = workload.warmup_s + fault.at_s;
-            all.extend(fault.nodes.iter().chain(&likely_owner).map(|&node| Self {
-                node: node as NodeNo,
+            all.extend(named.chain(aimed).map(|(target, gap_s, stagger_s)| Self {
+                target,
+                strike: Time::from_secs(at_s),
                 next: Time::from_secs(at_s - LEAD_S + stagger_s),
                 end: Time::from_secs(at_s + for_s + TRAIL_S).min(workload.length().into()),
                 gap: Duration::from_secs_f64(gap_s),

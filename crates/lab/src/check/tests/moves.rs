@@ -100,3 +100,43 @@ fn a_sleeper_is_hit_through_its_home_or_through_the_node_on_which_it_woke() {
     };
     assert_eq!(nodes_for_which(wakes_slowly), [0, STRANGER]);
 }
+
+#[test]
+fn a_move_to_a_node_that_dies_before_its_first_reply_must_end_in_time() {
+    for (wait_s, broken) in [(19.0, &[][..]), (21.0, &[Rule::SlowFailover])] {
+        let mut story = Story::new();
+        story.now = 60.0;
+        story.fault(FaultKind::Kill, &[STRANGER], None);
+        let write = story.begin(Op::Append);
+        (story.now, story.epoch) = (60.0 + wait_s, 3);
+        story.finish(write);
+        assert_eq!(story.broken(), broken);
+    }
+}
+
+#[test]
+fn a_move_to_a_degraded_node_makes_the_database_moved_and_must_not_keep_it_waiting() {
+    let mut story = Story::new();
+    story.fault(FaultKind::SlowRoute, &[STRANGER], Some(90.0));
+    story.answer(Op::Append);
+    (story.now, story.epoch, story.owners[1]) = (30.0, 2, STRANGER);
+    story.answer(Op::Append);
+    assert!(story.is_moved() && story.broken().is_empty());
+
+    let write = story.begin(Op::Append);
+    story.now += 21.0;
+    story.finish(write);
+    assert_eq!(story.broken(), [Rule::SlowFailover]);
+}
+
+#[test]
+fn a_fault_on_a_stranger_gives_a_failover_no_more_time() {
+    let mut story = Story::new();
+    story.fault(FaultKind::Kill, &[0], None);
+    let write = story.begin(Op::Append);
+    story.now += 15.0;
+    story.fault(FaultKind::Kill, &[STRANGER], None);
+    (story.now, story.epoch) = (story.now + 6.0, 2);
+    story.finish(write);
+    assert_eq!(story.broken(), [Rule::SlowFailover]);
+}
