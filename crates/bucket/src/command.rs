@@ -99,7 +99,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Some(own) => Members::new(args.members.clone(), own)?,
         None => Members::alone(args.listen),
     };
-    let server = Server::start_blocking(args.listen, &args.data, args.config(), members)?;
+    let socket = Server::bind(args.listen)?;
+    let server = Server::start_blocking(socket, &args.data, args.config(), members)?;
     server.set_settings(args.settings);
     args.also_listen.iter().try_for_each(|&address| server.also_listen(address))?;
     writeln!(io::stdout(), "listening on {}", server.address())?;

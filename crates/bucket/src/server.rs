@@ -45,22 +45,30 @@ impl Server {
         data: &Path,
         config: BucketConfig,
     ) -> anyhow::Result<Self> {
-        Self::start_member(listen, data, config, Members::alone(listen)).await
+        Self::start_member(Self::bind(listen)?, data, config, Members::alone(listen)).await
+    }
+
+    /// Takes a port. Members must know each other's before any of them starts.
+    pub fn bind(address: SocketAddr) -> anyhow::Result<TcpSocket> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address).with_context(|| format!("listening on {address}"))?;
+        Ok(socket)
     }
 
     /// Serves its share of a bucket that is spread over `members`.
     pub async fn start_member(
-        listen: SocketAddr,
+        socket: TcpSocket,
         data: &Path,
         config: BucketConfig,
         members: Members,
     ) -> anyhow::Result<Self> {
         let data = data.to_owned();
-        spawn_blocking(move || Self::start_blocking(listen, &data, config, members)).await?
+        spawn_blocking(move || Self::start_blocking(socket, &data, config, members)).await?
     }
 
     pub(crate) fn start_blocking(
-        listen: SocketAddr,
+        socket: TcpSocket,
         data: &Path,
         config: BucketConfig,
         members: Members,
@@ -73,7 +81,7 @@ impl Server {
             .thread_name("bucket")
             .enable_all()
             .build()?;
-        let listener = bind(&runtime, listen).with_context(|| format!("listening on {listen}"))?;
+        let listener = listen(&runtime, socket)?;
         let address = listener.local_addr()?;
         runtime.spawn(reclaim(bucket.clone()));
         runtime.spawn(accept(listener, bucket.clone()));
@@ -82,7 +90,7 @@ impl Server {
 
     pub(crate) fn also_listen(&self, address: SocketAddr) -> anyhow::Result<()> {
         let runtime = self.runtime.as_ref().expect("present until stopped");
-        let listener = bind(runtime, address).with_context(|| format!("listening on {address}"))?;
+        let listener = listen(runtime, Self::bind(address)?)?;
         runtime.spawn(accept(listener, self.bucket.clone()));
         Ok(())
     }
@@ -119,11 +127,8 @@ impl Drop for Server {
     }
 }
 
-fn bind(runtime: &Runtime, address: SocketAddr) -> std::io::Result<TcpListener> {
+fn listen(runtime: &Runtime, socket: TcpSocket) -> std::io::Result<TcpListener> {
     let _entered = runtime.enter();
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
     socket.listen(BACKLOG)
 }
 

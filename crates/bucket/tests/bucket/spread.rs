@@ -1,6 +1,6 @@
 //! Several members that must behave as one bucket.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,14 +18,13 @@ struct Member {
 }
 
 async fn three_members(config: BucketConfig) -> Vec<Member> {
-    // Members must know each other's ports before any of them listens.
-    let free = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let addresses: Vec<SocketAddr> = free.iter().map(|port| port.local_addr().unwrap()).collect();
+    let sockets = [(); 3].map(|()| Server::bind("127.0.0.1:0".parse().unwrap()).unwrap());
+    let addresses: Vec<SocketAddr> =
+        sockets.iter().map(|socket| socket.local_addr().unwrap()).collect();
     let mut members = Vec::new();
-    for (own, port) in free.into_iter().enumerate() {
+    for (own, socket) in sockets.into_iter().enumerate() {
         let (all, data) = (Members::new(addresses.clone(), own).unwrap(), TempDir::new().unwrap());
-        drop(port);
-        let server = Server::start_member(addresses[own], data.path(), config, all).await.unwrap();
+        let server = Server::start_member(socket, data.path(), config, all).await.unwrap();
         members.push(Member { s3: builder(&server, "alice").build().unwrap(), server, data });
     }
     members
