@@ -9,7 +9,9 @@ import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import time
+from pathlib import Path
 
 from wire import Http, bearer
 
@@ -25,6 +27,15 @@ LAST_LINES = 20
 def die_with_parent():
     """However that ends."""
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+@contextlib.contextmanager
+def run_folders(out):
+    """Empties `out`, which is for a run's record and logs, and yields a folder for its data that goes when it ends."""
+    shutil.rmtree(out, ignore_errors=True)
+    out.mkdir(parents=True)
+    with tempfile.TemporaryDirectory(prefix="roost-audit-") as data:
+        yield Path(data)
 
 
 def credentials(caller):

@@ -14,9 +14,7 @@ import multiprocessing
 import os
 import random
 import resource
-import shutil
 import sys
-import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
@@ -25,7 +23,7 @@ import doctored
 import gray_bulk  # noqa: F401 (it adds to SCENES)
 import gray_checks
 import record
-from fleet import die_with_parent, watch_machine
+from fleet import die_with_parent, run_folders, watch_machine
 from gray_clients import GrayClients
 from gray_fleet import GrayFleet
 from gray_scenes import SCENES, SETTINGS, SHORT, GrayFaults
@@ -98,10 +96,8 @@ def audit(job):
     """Plays, checks and reports one run. Returns whether it passed."""
     name, args = job
     out = args.out / f"{name}-{args.seed}"
-    shutil.rmtree(out, ignore_errors=True)
-    out.mkdir(parents=True)
-    with tempfile.TemporaryDirectory(prefix="roost-audit-") as data:
-        h = History(asyncio.run(play([SCENES[name]] if args.scenes else SHORT, args, Path(data), out)))
+    with run_folders(out) as data:
+        h = History(asyncio.run(play([SCENES[name]] if args.scenes else SHORT, args, data, out)))
     failures = []
     for check in CHECKS:
         found = list(check(h))

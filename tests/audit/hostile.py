@@ -12,10 +12,8 @@ import itertools
 import json
 import random
 import resource
-import shutil
 import signal
 import sys
-import tempfile
 import uuid
 from collections import Counter
 from pathlib import Path
@@ -23,7 +21,7 @@ from pathlib import Path
 import hostile_checks
 import record
 import wire
-from fleet import Fleet, until, watch_machine
+from fleet import Fleet, run_folders, until, watch_machine
 from hostile_scenes import Crasher, Hostile
 from hostile_sql import BREAK_A_CHECK
 
@@ -224,10 +222,8 @@ def main():
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     args.out /= f"hostile-{'long' if args.long else 'short'}-{args.seed}"
-    shutil.rmtree(args.out, ignore_errors=True)
-    args.out.mkdir(parents=True)
-    with tempfile.TemporaryDirectory(prefix="roost-audit-") as data:
-        return judge(asyncio.run(run(args, Path(data))))
+    with run_folders(args.out) as data:
+        return judge(asyncio.run(run(args, data)))
 
 
 if __name__ == "__main__":

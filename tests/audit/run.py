@@ -12,10 +12,8 @@ import gc
 import os
 import random
 import resource
-import shutil
 import signal
 import sys
-import tempfile
 from collections import Counter
 from pathlib import Path
 
@@ -29,7 +27,7 @@ import order_checks
 import record
 from clients import BULKY, BUSY, QUIET, SLEEPY, Clients
 from crowds import Crowds
-from fleet import Fleet, watch_machine
+from fleet import Fleet, run_folders, watch_machine
 from handovers import Handovers
 from history import History
 from intruders import Intruders
@@ -156,10 +154,8 @@ def main():
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     args.out /= f"{'short' if args.short else 'full'}-{args.seed}"
-    shutil.rmtree(args.out, ignore_errors=True)
-    args.out.mkdir(parents=True)
-    with tempfile.TemporaryDirectory(prefix="roost-audit-") as data:
-        return judge(asyncio.run(run(args, Path(data))))
+    with run_folders(args.out) as data:
+        return judge(asyncio.run(run(args, data)))
 
 
 if __name__ == "__main__":
