@@ -29,7 +29,7 @@ def threads(fleet):
                     fields = rest.split()
                     yield (
                         thread.name,
-                        name == "aside",
+                        name == "offload",
                         fields[0] == "R",
                         (int(fields[11]) + int(fields[12])) / TICKS_PER_S,
                     )
@@ -165,14 +165,14 @@ class Hostile:
             nonlocal longest
             at_rest = {}
             while True:
-                for id, is_aside, is_running, cpu_s in threads(self.fleet):
-                    if not is_aside:
+                for id, is_offload, is_running, cpu_s in threads(self.fleet):
+                    if not is_offload:
                         longest = max(longest, cpu_s - at_rest.setdefault(id, cpu_s))
                         at_rest[id] = at_rest[id] if is_running else cpu_s
                 await asyncio.sleep(SAMPLE_S)
 
         def still_running():
-            return sum(is_aside and is_running for _, is_aside, is_running, _ in threads(self.fleet))
+            return sum(is_offload and is_running for _, is_offload, is_running, _ in threads(self.fleet))
 
         async def is_calm():
             for _ in range(5):
