@@ -5,46 +5,45 @@
 //!
 //! - A commit over [`MAX_INLINE_BYTES`] never enters it. Its bytes go to overflow objects, and a
 //!   pointer enters once they have landed. Only that database's successor ever reads them.
-//! - The tail holds what the link to the bucket moves in a few seconds, and at most
-//!   [`MAX_TAIL_BYTES`]. As it fills, the larger commits are the first to wait for the next pack
-//!   (dynamic thresholds, as in a switch's shared buffer).
+//! - The tail holds what the link to the bucket moves in a few seconds. As it fills, the larger commits
+//!   and those of the tenants that filled it are the first to wait for the next pack (dynamic
+//!   thresholds, as in a switch's shared buffer).
 //!
 //! A commit that waits holds up the later commits of its own database, and no others.
 
 use std::collections::VecDeque;
 
 use roost_breaks::broken;
-use roost_format::{DatabaseName, LogRecord, TxId};
-use rustc_hash::FxHashSet;
+use roost_format::{DatabaseName, LogRecord, Tenant, TxId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::scheduler::bucket::LinkState;
+use crate::scheduler::tuning::bucket::{LEAST_TAIL_BYTES, TAIL_ROOM_PARTS};
 
 /// A larger commit would slow every segment that it rode in.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
-/// The log bounds its hedged copies apart from this. A node at Larkspire's peak has about a tenth of this.
-pub const MAX_TAIL_BYTES: usize = 64 << 20;
-/// Below that, the tail may hold as much as one transfer moves in this many seconds.
-const TAIL_TRANSFER_S: f64 = 4.0;
-/// An empty tail must have room for the largest commit.
-const MIN_TAIL_BYTES: usize = 2 * MAX_INLINE_BYTES * ROOM_PARTS;
-/// A commit may take one part in this many of the room that is left.
-const ROOM_PARTS: usize = 32;
-
-/// What a seal could move in good time over a link like this node's. A link is taken to be narrow
-/// until a transfer has shown otherwise.
-pub(crate) fn movable_bytes(bytes_per_s: Option<f64>) -> usize {
-    bytes_per_s.map_or(MIN_TAIL_BYTES, |rate| (rate * TAIL_TRANSFER_S) as usize)
-}
+const _: () = assert!(LEAST_TAIL_BYTES >= 2 * MAX_INLINE_BYTES * TAIL_ROOM_PARTS);
 
 /// `T` is the caller's tag on a commit, handed back when the commit may enter the log.
 pub struct Intake<T> {
+    /// Whose each commit in the tail is, and its size, in order of entry.
+    tail: VecDeque<(Tenant, usize)>,
+    bytes_by_tenant: FxHashMap<Tenant, usize>,
     tail_bytes: usize,
+    /// What a seal could move in good time.
+    movable_bytes: usize,
+    /// Never less than either of those.
     limit_bytes: usize,
     /// In order of arrival.
     waiting: VecDeque<Waiting<T>>,
     /// The databases of those.
     held_up: FxHashSet<DatabaseName>,
+    /// One of those has found no room.
+    is_full: bool,
 }
 
 struct Waiting<T> {
+    tenant: Tenant,
     record: LogRecord,
     tag: T,
     is_uploading: bool,
@@ -53,10 +52,14 @@ struct Waiting<T> {
 impl<T> Default for Intake<T> {
     fn default() -> Self {
         Self {
+            tail: VecDeque::new(),
+            bytes_by_tenant: FxHashMap::default(),
             tail_bytes: 0,
-            limit_bytes: MIN_TAIL_BYTES,
+            movable_bytes: LinkState::default().tail_bytes,
+            limit_bytes: LinkState::default().tail_bytes,
             waiting: VecDeque::new(),
             held_up: FxHashSet::default(),
+            is_full: false,
         }
     }
 }
@@ -64,16 +67,10 @@ impl<T> Default for Intake<T> {
 impl<T> Intake<T> {
     /// Returns the commit if it may enter the log at once. A database's commits must be offered in
     /// order. A pointer waits for [`Self::handle_uploaded`].
-    pub fn offer(&mut self, record: LogRecord, tag: T) -> Option<(LogRecord, T)> {
+    pub fn offer(&mut self, tenant: &Tenant, record: LogRecord, tag: T) -> Option<(LogRecord, T)> {
         assert!(record.stored_bytes() <= MAX_INLINE_BYTES, "a large commit enters as a pointer");
         let is_uploading = record.overflow().is_some() && !broken!(APointerGoesFirst);
-        let is_behind = self.held_up.contains(&record.name);
-        if !is_uploading && !is_behind && self.take_room(&record) {
-            return Some((record, tag));
-        }
-        self.held_up.insert(record.name.clone());
-        self.waiting.push_back(Waiting { record, tag, is_uploading });
-        None
+        self.let_in(Waiting { tenant: tenant.clone(), record, tag, is_uploading })
     }
 
     /// The bucket holds all overflow objects of this commit. Returns those that may now enter, in order.
@@ -83,41 +80,56 @@ impl<T> Intake<T> {
         self.release()
     }
 
-    /// Commits of this many bytes have left the tail. Returns those that may now enter, in order.
-    /// `bytes_per_s` is the speed of recent transfers.
-    pub fn handle_packed(&mut self, bytes: usize, bytes_per_s: Option<f64>) -> Vec<(LogRecord, T)> {
-        self.tail_bytes -= bytes;
-        self.limit_bytes = movable_bytes(bytes_per_s).clamp(MIN_TAIL_BYTES, MAX_TAIL_BYTES);
+    /// This many of the oldest commits have left the tail. Returns those that may now enter, in order.
+    pub fn handle_packed(&mut self, commits: usize) -> Vec<(LogRecord, T)> {
+        for (tenant, bytes) in self.tail.drain(..commits) {
+            self.tail_bytes -= bytes;
+            *self.bytes_by_tenant.get_mut(&tenant).expect("it has a commit in the tail") -= bytes;
+        }
+        self.bytes_by_tenant.retain(|_, bytes| *bytes > 0);
+        self.shrink_limit();
         self.release()
+    }
+
+    pub fn set_link(&mut self, link: LinkState) {
+        self.movable_bytes = link.tail_bytes;
+        self.shrink_limit();
     }
 
     /// Whether the next pack is worth writing before its usual time.
     pub fn is_filling_up(&self) -> bool {
-        self.tail_bytes >= self.limit_bytes / 2
+        self.is_full || self.tail_bytes >= self.limit_bytes / 2
+    }
+
+    /// A tail that is too long for the link by now keeps some of its room, for small commits.
+    fn shrink_limit(&mut self) {
+        let with_some_room = self.tail_bytes + MAX_INLINE_BYTES * TAIL_ROOM_PARTS;
+        self.limit_bytes = self.limit_bytes.min(with_some_room).max(self.movable_bytes);
     }
 
     fn release(&mut self) -> Vec<(LogRecord, T)> {
-        let mut released = Vec::new();
         self.held_up.clear();
-        for waiting in std::mem::take(&mut self.waiting) {
-            let Waiting { record, is_uploading, .. } = &waiting;
-            if !is_uploading && !self.held_up.contains(&record.name) && self.take_room(record) {
-                released.push((waiting.record, waiting.tag));
-            } else {
-                self.held_up.insert(record.name.clone());
-                self.waiting.push_back(waiting);
-            }
-        }
-        released
+        self.is_full = false;
+        std::mem::take(&mut self.waiting).into_iter().filter_map(|it| self.let_in(it)).collect()
     }
 
-    fn take_room(&mut self, record: &LogRecord) -> bool {
-        let room = self.limit_bytes.saturating_sub(self.tail_bytes);
-        let fits = record.stored_bytes() <= room / ROOM_PARTS;
-        if fits {
-            self.tail_bytes += record.stored_bytes();
+    fn let_in(&mut self, commit: Waiting<T>) -> Option<(LogRecord, T)> {
+        let Waiting { tenant, record, is_uploading, .. } = &commit;
+        if !is_uploading && !self.held_up.contains(&record.name) {
+            let (bytes, room) = (record.stored_bytes(), self.limit_bytes - self.tail_bytes);
+            let held = self.bytes_by_tenant.entry(tenant.clone()).or_default();
+            // A part of the room, which shrinks as the tenant comes to hold more than is left.
+            if bytes * TAIL_ROOM_PARTS * (room + *held) <= room * room {
+                *held += bytes;
+                self.tail_bytes += bytes;
+                self.tail.push_back((commit.tenant, bytes));
+                return Some((commit.record, commit.tag));
+            }
+            self.is_full = true;
         }
-        fits
+        self.held_up.insert(record.name.clone());
+        self.waiting.push_back(commit);
+        None
     }
 }
 
@@ -130,29 +142,61 @@ mod tests {
         released.iter().map(|(record, ())| record.txid.0).collect()
     }
 
+    fn enters(intake: &mut Intake<()>, tenant: &str, record: LogRecord) -> bool {
+        intake.offer(&tenant.parse().unwrap(), record, ()).is_some()
+    }
+
+    /// Returns how many commits of this size have entered, when one has had to wait.
+    fn fill(intake: &mut Intake<()>, bytes: u64) -> usize {
+        let commit = record("a", 1, bytes);
+        (0..).take_while(|_| enters(intake, "t", commit.clone())).count()
+    }
+
+    fn link(tail_bytes: usize) -> LinkState {
+        LinkState { tail_bytes, ..LinkState::default() }
+    }
+
     #[test]
     fn a_large_commit_holds_up_only_its_own_database_until_it_is_uploaded() {
         let mut intake = Intake::default();
         let pointer = |txid| record("a", txid, 1 << 20).split(txid).0;
-        assert!(intake.offer(pointer(1), ()).is_none());
-        assert!(intake.offer(record("a", 2, 100), ()).is_none());
-        assert!(intake.offer(pointer(3), ()).is_none());
-        assert!(intake.offer(record("b", 1, 100), ()).is_some());
+        assert!(!enters(&mut intake, "t", pointer(1)));
+        assert!(!enters(&mut intake, "t", record("a", 2, 100)));
+        assert!(!enters(&mut intake, "t", pointer(3)));
+        assert!(enters(&mut intake, "t", record("b", 1, 100)));
         let name = "a".parse().unwrap();
         assert_eq!(txids(intake.handle_uploaded(&name, TxId(3))), [0; 0]);
         assert_eq!(txids(intake.handle_uploaded(&name, TxId(1))), [1, 2, 3]);
-        assert!(intake.offer(record("a", 4, 100), ()).is_some());
+        assert!(enters(&mut intake, "t", record("a", 4, 100)));
     }
 
     #[test]
     fn a_full_tail_stops_larger_commits_first_and_a_pack_lets_them_in() {
-        let (mut intake, larger) = (Intake::default(), record("a", 1, 200_000));
-        intake.handle_packed(0, Some(80e6));
-        let entered = std::iter::from_fn(|| intake.offer(larger.clone(), ())).count();
-        assert!(intake.is_filling_up() && entered * larger.stored_bytes() <= MAX_TAIL_BYTES);
-        assert!(intake.offer(record("a", 2, 100), ()).is_none());
-        assert!(intake.offer(record("b", 1, 30_000), ()).is_some());
-        assert_eq!(txids(intake.handle_packed(MAX_TAIL_BYTES / 2, Some(5e6))), [0; 0]);
-        assert_eq!(txids(intake.handle_packed(0, Some(80e6))), [1, 2]);
+        let mut intake = Intake::default();
+        intake.set_link(link(64 << 20));
+        let entered = fill(&mut intake, 200_000);
+        assert!(intake.is_filling_up() && entered * 200_000 <= 64 << 20);
+        assert!(!enters(&mut intake, "t", record("a", 2, 100)));
+        assert!(enters(&mut intake, "t", record("b", 1, 30_000)));
+        intake.set_link(link(20 << 20));
+        assert_eq!(txids(intake.handle_packed(entered / 2)), [0; 0]);
+        intake.set_link(link(64 << 20));
+        assert_eq!(txids(intake.handle_packed(0)), [1, 2]);
+    }
+
+    #[test]
+    fn a_tenant_that_fills_the_tail_leaves_room_for_the_larger_commits_of_others() {
+        let mut intake = Intake::default();
+        fill(&mut intake, 10_000);
+        assert!(enters(&mut intake, "calm", record("b", 1, 100_000)));
+    }
+
+    #[test]
+    fn small_commits_still_enter_a_tail_that_has_become_too_long_for_its_link() {
+        let mut intake = Intake::default();
+        fill(&mut intake, 200_000);
+        intake.set_link(link(LEAST_TAIL_BYTES));
+        assert!(!enters(&mut intake, "t", record("b", 1, 100_000)));
+        assert!(enters(&mut intake, "t", record("c", 1, 10_000)));
     }
 }

@@ -1,14 +1,11 @@
 //! Roost's decisions, as small state machines. No I/O, no clock and no randomness: time is an argument.
 
 pub mod breaker;
-pub mod budget;
-mod claim_pace;
 pub mod custody;
 pub mod dialling;
 pub mod health;
 pub mod idempotency;
 pub mod intake;
-pub mod latency;
 pub mod log;
 pub mod maintenance;
 pub mod mending;

@@ -18,8 +18,7 @@ use rustc_hash::FxHashSet;
 
 use crate::Instant;
 use crate::health::Wait;
-use crate::intake::movable_bytes;
-use crate::latency::Latency;
+use crate::scheduler::bucket::LinkState;
 
 /// The owner never uses a slot more than this far past the newest that it knows has landed, so a
 /// sealer knows when it has taken every slot that could still be used.
@@ -45,16 +44,7 @@ const HEARTBEAT_RETRY: Duration = Duration::from_millis(250);
 /// A record rides in this many segments in a row. More would add bytes and hardly any speed.
 const MAX_CARRIES: u32 = 8;
 const CARRIED_BYTES: usize = 1 << 20;
-/// The most that copies, as opposed to first sends, may have in flight. On a narrow bucket copies
-/// slow everything, which would call for more copies. With this limit, slowness means fewer.
-const COPY_BYTES_IN_FLIGHT: usize = 4 << 20;
-/// A log has a gap this short only on a bucket that answers quickly, and may then have twice that.
-const QUICK_GAP: Duration = Duration::from_millis(25);
-/// The limit on a bucket that is slow, which may be for want of bandwidth that a failover will need.
-const COPY_BYTES_WHEN_SLOW: usize = 1 << 20;
-/// On a full link copies gain nothing, and a seal would have to read them all again.
-const TAIL_COPY_BYTES_WHEN_CONGESTED: usize = 2 << 20;
-/// A write that has taken this long is taken for lost, and counts against that limit no more.
+/// A write that has taken this long is taken for lost, and its copies count as in flight no more.
 const GIVEN_UP: Duration = Duration::from_secs(3);
 const SEGMENT_BYTES: usize = 4 << 20;
 /// A record that is not being carried is sent again after this, plus the time that its bytes need.
@@ -96,12 +86,11 @@ pub struct Log<T> {
     unanswered_since: Option<Instant>,
     /// The first and the latest landing of the current spell of good health.
     health: Option<(Instant, Instant)>,
-    bucket_is_slow: bool,
+    link: LinkState,
     /// The bytes of copies in each slot from the watermark on that has any, and their sum. A seal has to
     /// read them all, so the sum has a limit.
     tail_copies: VecDeque<(Slot, usize)>,
     tail_copy_bytes: usize,
-    max_tail_copy_bytes: usize,
 }
 
 struct Pending<T> {
@@ -165,10 +154,9 @@ impl<T> Log<T> {
             last_heartbeat: None,
             unanswered_since: None,
             health: None,
-            bucket_is_slow: false,
+            link: LinkState::default(),
             tail_copies: VecDeque::new(),
             tail_copy_bytes: 0,
-            max_tail_copy_bytes: movable_bytes(None),
         }
     }
 
@@ -193,11 +181,7 @@ impl<T> Log<T> {
         self.wanted_to
     }
 
-    pub fn set_bucket_is_slow(&mut self, is_slow: bool) {
-        self.bucket_is_slow = is_slow;
-    }
-
-    /// `gap` is the time between segments that the budget allows.
+    /// `gap` is the time between segments that the scheduler allows.
     pub fn poll(&mut self, now: Instant, gap: Duration) -> Step {
         let stalled_for = self.unanswered_since.map_or(Duration::ZERO, |since| now - since);
         let (room, (_, published)) = (self.room(), self.watermark);
@@ -223,7 +207,7 @@ impl<T> Log<T> {
         if now < next_beat {
             return Step::Pace(next_beat);
         }
-        let chosen = self.choose(now, gap);
+        let chosen = self.choose(now);
         if !chosen.is_empty() || self.landed_to < self.wanted_to {
             // A timer that fires a little late must not slow the pace.
             self.last_sent = Some(if now - next_beat < gap / 2 { next_beat } else { now });
@@ -288,11 +272,8 @@ impl<T> Log<T> {
     }
 
     /// Takes note of how the bucket has been doing lately.
-    pub fn set_link(&mut self, link: &Latency) {
-        self.max_tail_copy_bytes = match link.is_congested() {
-            true => TAIL_COPY_BYTES_WHEN_CONGESTED,
-            false => movable_bytes(link.bytes_per_s()),
-        };
+    pub fn set_link(&mut self, link: LinkState) {
+        self.link = link;
     }
 
     /// The slots that may be used before the watermark has to move.
@@ -347,17 +328,13 @@ impl<T> Log<T> {
     }
 
     /// The indexes of the pending records that the next segment should hold.
-    fn choose(&self, now: Instant, gap: Duration) -> Vec<usize> {
+    fn choose(&self, now: Instant) -> Vec<usize> {
         let under_way = self.flights.values().filter(|flight| flight.writes_under_way > 0);
         let recent = under_way.filter(|flight| now - flight.last_sent < GIVEN_UP);
-        let copy_limit = if self.bucket_is_slow {
-            COPY_BYTES_WHEN_SLOW
-        } else {
-            COPY_BYTES_IN_FLIGHT * if gap <= QUICK_GAP { 2 } else { 1 }
-        };
-        let copy_room = copy_limit.saturating_sub(recent.map(|f| f.copy_bytes).sum());
-        let copy_room =
-            copy_room.min(self.max_tail_copy_bytes.saturating_sub(self.tail_copy_bytes));
+        // On a narrow link copies slow everything, which would call for more copies. The window closes
+        // then, so slowness means fewer.
+        let in_window = self.link.window_bytes.saturating_sub(recent.map(|f| f.copy_bytes).sum());
+        let copy_room = in_window.min(self.link.tail_bytes.saturating_sub(self.tail_copy_bytes));
         let (mut chosen, mut bytes, mut copy_bytes) = (Vec::new(), 0, 0);
         for (index, pending) in self.pending.iter().enumerate() {
             let size = pending.record.stored_bytes();
@@ -419,7 +396,8 @@ impl<T> Log<T> {
     /// run out before an earlier one does.
     fn state_read_lease(&mut self, now: Instant) -> u16 {
         let is_fresh = |sent| now < renewal_due(sent, READ_LEASE_WHEN_BUSY);
-        let is_busy = !self.bucket_is_slow && self.read_lease.is_some_and(is_fresh);
+        let is_busy = self.link.round_trip * 2 <= READ_LEASE_WHEN_BUSY
+            && self.read_lease.is_some_and(is_fresh);
         let wanted = if is_busy { READ_LEASE_WHEN_BUSY } else { READ_LEASE };
         let duration = if broken!(TheLeaseIsNotStretched) {
             wanted

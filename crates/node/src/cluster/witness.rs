@@ -46,5 +46,5 @@ async fn ask_peers(cluster: &Arc<Cluster>, excerpt: Excerpt) -> Option<Fingerpri
 }
 
 pub(crate) async fn answer(cluster: &Cluster, excerpt: Excerpt) -> Option<Fingerprint> {
-    cluster.tasks.within(ANSWER_LIMIT, cluster.store.fingerprint(Purpose::Claim, excerpt)).await
+    cluster.tasks.within(ANSWER_LIMIT, cluster.store.fingerprint(Purpose::InTurn, excerpt)).await
 }

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use futures::channel::oneshot;
 use roost_breaks::broken;
-use roost_format::{DatabaseName, DatabaseRecord, Stored, keys};
+use roost_format::{DatabaseRecord, Stored, keys};
 use roost_protocol::maintenance::MIN_SWAP_GAP;
+use roost_protocol::scheduler::Account;
 
 use super::Term;
 use super::checkpoint::{Then, checkpoint};
@@ -28,10 +29,10 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
     // Beside the time that any of these takes, it costs nothing to trust no clock.
     let read_lease = term.wal.log.need_read_lease(true);
     // A claim would count as the name's first use.
-    if term.databases.open_database(&call.name).is_none() && is_unused(term, &call.name).await? {
+    if term.databases.open_database(&call.name).is_none() && is_unused(term, &account).await? {
         match what {
             AdminOp::Snapshot => return Ok(Answer::Missing),
-            _ => reserve(term, &call.name).await,
+            _ => reserve(term, &account).await,
         }
     }
     let database = term.databases.enter(term, &account, call.addressee, IfUnused::Refuse).await?;
@@ -73,15 +74,20 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
     Ok(answer)
 }
 
-async fn is_unused(term: &Term, name: &DatabaseName) -> Result<bool, Failure> {
-    Ok(read_record(&term.service.store, Purpose::Claim, name).await?.1 == Condition::Absent)
+async fn is_unused(term: &Term, account: &Account) -> Result<bool, Failure> {
+    Ok(read_record(&term.service.store, Purpose::Client(account), &account.database).await?.1
+        == Condition::Absent)
 }
 
 /// Gives a name a record that stands for no database. If someone else is first, theirs will do.
-async fn reserve(term: &Term, name: &DatabaseName) {
+async fn reserve(term: &Term, account: &Account) {
+    let name = &account.database;
     let void = DatabaseRecord { is_void_if_empty: true, ..DatabaseRecord::unused(name.clone()) };
     let key = keys::database(name);
-    term.service.store.write(Purpose::Claim, &key, void.encode(), Condition::Absent).await;
+    term.service
+        .store
+        .write(Purpose::Client(account), &key, void.encode(), Condition::Absent)
+        .await;
 }
 
 /// The answer to a replacement that is not to be made.
@@ -106,6 +112,8 @@ async fn snapshot(
         if lock.image().record.txid < wanted {
             let now = term.tasks.now();
             term.tasks.sleep(lock.standing(now).last_swap + MIN_SWAP_GAP - now).await;
+            let bytes = lock.standing(now).uncheckpointed_bytes;
+            let _turn = term.service.store.turn(Purpose::Client(&lock.account), bytes).await;
             if !checkpoint(&term, &lock, Then::Keep).await {
                 // The term is ending, and nothing may write the record meanwhile.
                 std::future::pending::<()>().await;

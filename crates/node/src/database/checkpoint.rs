@@ -29,11 +29,11 @@ pub(super) enum Then {
     Release,
 }
 
-/// Fails only if the bucket contradicts what this term knows, and then the term resigns.
+/// The caller has had its turn. Fails only if the bucket contradicts what this term knows, and then the term resigns.
 pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, then: Then) -> bool {
     let service = &term.service;
     // Requests queue behind a release, so it cannot be left to take its time.
-    let why = if then == Then::Release { Purpose::Claim } else { Purpose::Upkeep };
+    let why = if then == Then::Release { Purpose::InTurn } else { Purpose::Upkeep };
     let (mut cut, end_block, uncheckpointed_bytes, mut base) = database.cut();
     if !broken!(NoGateOnCheckpoints) {
         database.gate.pass(cut.txid).await;
@@ -43,7 +43,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, the
     cut.pages.sort_by_key(|&(number, changed, _)| std::cmp::Reverse((changed, number)));
     let changed = cut.pages.into_iter().map(|(number, _, page)| (number, page)).collect();
     let mut record = DatabaseRecord {
-        name: database.account.database.clone(),
+        name: database.name.clone(),
         epoch: database.epoch,
         owner: (then == Then::Keep).then_some(term.id),
         revision: old.record.revision + 1,
@@ -94,7 +94,8 @@ pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, the
             term.wal.give_up("a layer's key was taken");
             return false;
         }
-        let layer = Layer::written(&service.storage, &record.name, new, then == Then::Keep).await;
+        let layer =
+            Layer::written(&service.storage, &database.account, new, then == Then::Keep).await;
         layers.insert(0, Stock { layer, first_block, live: Vec::new() });
     }
     record.layers = layers.iter().map(|stock| stock.layer.reference).collect();
@@ -137,7 +138,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, the
 /// An owner knows better than a record that someone has removed or set back, and writes over it.
 pub(super) async fn swap(
     term: &Term,
-    why: Purpose,
+    why: Purpose<'_>,
     record: &DatabaseRecord,
     from: Version,
 ) -> Written {
@@ -238,7 +239,10 @@ fn merge_count(
     }
 }
 
-async fn live_pages(layers: &[Stock], why: Purpose) -> Result<Vec<(PageNo, PackedPage)>, Damaged> {
+async fn live_pages(
+    layers: &[Stock],
+    why: Purpose<'_>,
+) -> Result<Vec<(PageNo, PackedPage)>, Damaged> {
     let mut pages = Vec::new();
     for Stock { layer, live, .. } in layers {
         let numbers = live.iter().map(|&position| layer.index.page_at(position));

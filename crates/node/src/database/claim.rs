@@ -12,19 +12,19 @@ use roost_breaks::broken;
 use roost_format::{
     Damage, DatabaseName, DatabaseRecord, Stored, TermId, TermRecord, TermState, keys,
 };
-use roost_protocol::budget::Priority;
 use roost_protocol::custody::{Custody, Logged};
 use roost_protocol::misses;
 use roost_protocol::misses::Urgency;
 use roost_protocol::ownership;
 use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::tuning::bucket::LONGEST_WAIT_OF_PATIENCE;
 
 use super::home::Home;
 use super::open::OpenDatabase;
 use super::spill::Spill;
 use super::table::Absent;
 use super::{Service, Term, marker};
-use crate::request::Damaged;
+use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
 use crate::runtime::tasks::{unless, until};
@@ -32,9 +32,10 @@ use crate::storage::layer::Layer;
 use crate::storage::record::{read_record, read_record_or_mark, replay};
 use crate::storage::store::{Store, Written};
 use crate::wal::recovery::Unreadable;
-use crate::world::{Condition, Version};
+use crate::world::{Condition, Instant, Version};
 
 const SEAL_EXPECTED: Duration = Duration::from_secs(1);
+const LINE_LOOKED_AT_EVERY: Duration = Duration::from_secs(1);
 const NEXT_TERM_EXPECTED: Duration = Duration::from_secs(5);
 
 /// Three round trips to the first commit: the record, then its swap beside the layers' heads, then the log.
@@ -50,12 +51,14 @@ pub(super) async fn wake(
     let home_moves = || until(&service.cluster.roster.changed, || home?.has_moved().then_some(()));
     let is_misled =
         || until(&service.cluster.roster.changed, || home?.has_moved_from_newcomer().then_some(()));
+    let began = service.tasks.now();
+    let is_over_its_share = || until_over_its_share(service, account, began);
     loop {
         let mut steps = Steps::begin(&service.tasks);
-        let is_marked = marker::look_for_mark(term, name, looks_new);
-        let read = read_record_or_mark(&service.store, Purpose::Claim, name, is_marked);
-        let read = unless(home_moves(), read).await;
-        let (mut record, when) = read.ok_or(Absent::HomeMoved)??;
+        let is_marked = marker::look_for_mark(term, account, looks_new);
+        let read = read_record_or_mark(&service.store, Purpose::Client(account), name, is_marked);
+        let read = unless(is_over_its_share(), unless(home_moves(), read)).await;
+        let (mut record, when) = read.ok_or_else(over_its_share)?.ok_or(Absent::HomeMoved)??;
         steps.end("record");
         let previous = record.owner;
         if let Some(owner) = ownership::predecessor(&record, term.id)
@@ -72,14 +75,15 @@ pub(super) async fn wake(
         let is_failover = (previous.and_then(|owner| service.cluster.roster.record(owner)))
             .is_some_and(|owner| owner.state.is_being_sealed());
         let age_at_checkpoint = record.age;
-        let open = |layer| Layer::open(&service.storage, name, layer, age_at_checkpoint);
+        let open = |layer| Layer::open(&service.storage, account, layer, age_at_checkpoint);
         let heads = try_join_all(record.layers.iter().copied().map(open));
         let claim = async {
-            let commits = match ownership::predecessor(&record, term.id) {
+            let dead = ownership::predecessor(&record, term.id);
+            let why = dead.map_or(Purpose::Client(account), |_| Purpose::Recovery(account));
+            let commits = match dead {
                 None => 0,
                 Some(dead) => {
-                    let inherited =
-                        inherit(service, Purpose::Recovery, dead, &mut record, &mut steps);
+                    let inherited = inherit(service, why, dead, &mut record, &mut steps);
                     match unless(is_misled(), inherited).await.ok_or(Absent::HomeMoved)? {
                         Ok(commits) => commits,
                         Err(Unreadable::Stale) => return Ok(None),
@@ -90,7 +94,10 @@ pub(super) async fn wake(
             if broken!(ReusedEpoch) && previous.is_some() {
                 record.revision = 0;
             }
-            let spill = Box::pin(Spill::write(term, Purpose::Claim, &mut record)).await;
+            let spill = Box::pin(Spill::write(term, why, &mut record)).await;
+            // Once the swap has been sent, it must be seen through.
+            let turn = service.store.turn(why, record.inline_bytes() as u64);
+            let _turn = unless(is_over_its_share(), turn).await.ok_or_else(over_its_share)?;
             let version = take(term, &mut record, when).await;
             steps.end("swap");
             Ok(version.map(|version| (version, commits, spill.map(Spill::named))))
@@ -102,7 +109,7 @@ pub(super) async fn wake(
                 if let Some((layer, idempotency_records)) = spilled {
                     layers.insert(
                         0,
-                        (Layer::spilled(&service.storage, name, layer), idempotency_records),
+                        (Layer::spilled(&service.storage, account, layer), idempotency_records),
                     );
                 }
                 steps.end("layers");
@@ -110,7 +117,7 @@ pub(super) async fn wake(
                 if is_failover {
                     service.storage.prefetcher.make_way(service.tasks.now());
                 }
-                marker::mark_soon(term, &record);
+                marker::mark_soon(term, account, &record);
                 let age = record.age;
                 let database = OpenDatabase::new(term, account.clone(), record, version, layers);
                 if misses::is_busy(commits, age.0.saturating_sub(age_at_checkpoint.0)) {
@@ -120,7 +127,7 @@ pub(super) async fn wake(
             }
             // Unless the record is still ours, the next owner may have merged the layer away.
             (Ok(Some((version, ..))), Err(damaged)) => {
-                if read_record(&service.store, Purpose::Claim, name).await?.1
+                if read_record(&service.store, Purpose::Client(account), name).await?.1
                     == Condition::Matches(version)
                 {
                     return Err(damaged.into());
@@ -128,6 +135,24 @@ pub(super) async fn wake(
             }
         }
     }
+}
+
+/// Returns if a wake is still in line for the bucket when its first caller's time is nearly up. The line
+/// is fair, so its tenant is asking for more than its share, and would otherwise fill the node with wakes.
+async fn until_over_its_share(service: &Service, account: &Account, began: Instant) {
+    let due = began + service.config.patience.mul_f64(LONGEST_WAIT_OF_PATIENCE);
+    loop {
+        service.tasks.sleep((due - service.tasks.now()).max(LINE_LOOKED_AT_EVERY)).await;
+        if service.store.is_holding_back(account) {
+            return;
+        }
+    }
+}
+
+fn over_its_share() -> Failure {
+    Failure::overloaded(
+        "This tenant is opening databases faster than its share of the bucket allows",
+    )
 }
 
 /// Whether callers should be sent to `owner`. One that does not answer is probably about to be
@@ -195,7 +220,7 @@ pub(super) async fn release(
         return Ok(false);
     };
     let spill_and_swap = async {
-        let spill = Spill::write(&term, Purpose::Upkeep, &mut record).await;
+        let spill = Spill::write(&term, Purpose::Cleanup, &mut record).await;
         let has_won = swap_to_released(service, record, when).await;
         spill.filter(|_| has_won).map(Spill::named);
         has_won
@@ -206,16 +231,16 @@ pub(super) async fn release(
 async fn swap_to_released(service: &Service, mut record: DatabaseRecord, when: Condition) -> bool {
     record.owner = None;
     marker::make_sure(service, &mut record).await;
-    service.store.writes.spend(Priority::Checkpoint, 0).await;
-    matches!(swap(service, Purpose::Upkeep, &mut record, when).await, Written::Won(_))
+    let account = Account::own(&record.name);
+    matches!(swap(service, Purpose::Background(&account), &mut record, when).await, Written::Won(_))
 }
 
-/// The claim itself. `None` if the record has changed since it was read.
+/// The claim itself, which has had its turn. `None` if the record has changed since it was read.
 async fn take(term: &Term, record: &mut DatabaseRecord, when: Condition) -> Option<Version> {
     let own_earlier = (record.owner == Some(term.id)).then_some(record.serial);
     (record.owner, record.serial) = (Some(term.id), term.wal.serials.lock().issue());
     record.wakes += 1;
-    let written = swap(&term.service, Purpose::Claim, record, when).await;
+    let written = swap(&term.service, Purpose::InTurn, record, when).await;
     let mut serials = term.wal.serials.lock();
     match written {
         Written::Won(version) => {
@@ -235,7 +260,7 @@ async fn take(term: &Term, record: &mut DatabaseRecord, when: Condition) -> Opti
 /// The swap that begins a new epoch.
 async fn swap(
     service: &Service,
-    why: Purpose,
+    why: Purpose<'_>,
     record: &mut DatabaseRecord,
     when: Condition,
 ) -> Written {
@@ -249,7 +274,7 @@ async fn swap(
 /// All the work is done while the sealer waits out the last read lease, so only the swap is left after that.
 async fn inherit(
     service: &Service,
-    why: Purpose,
+    why: Purpose<'_>,
     dead: TermId,
     record: &mut DatabaseRecord,
     steps: &mut Steps<'_>,
@@ -264,10 +289,10 @@ async fn inherit(
     };
     // It goes on beside the read that counts, which would otherwise begin its fetches anew.
     let read_ahead = async {
-        if known.state == TermState::Sealing && why == Purpose::Recovery {
+        if known.state == TermState::Sealing && matches!(why, Purpose::Recovery(_)) {
             service
                 .recovery_logs
-                .read_ahead(&service.cluster, &service.storage.caches, &known, record)
+                .read_ahead(&service.cluster, &service.storage.caches, why, &known, record)
                 .await;
         }
         std::future::pending::<()>().await;
@@ -302,7 +327,7 @@ async fn inherit(
 
 /// Usually the record was replaced just after it was read. If it is still there, it has been put
 /// back, and replaying the log onto it would give an older state than clients have seen.
-async fn why_superseded(store: &Store, why: Purpose, record: &DatabaseRecord) -> Unreadable {
+async fn why_superseded(store: &Store, why: Purpose<'_>, record: &DatabaseRecord) -> Unreadable {
     match read_record(store, why, &record.name).await {
         Ok((now, _)) if now != *record => Unreadable::Stale,
         Ok(_) => Unreadable::Damaged(Damaged::at(&keys::database(&record.name))(Damage::Older)),

@@ -84,7 +84,7 @@ impl GcIntent {
     }
 
     /// False if something else has the layer's key.
-    pub async fn write_layer(&self, term: &Term, why: Purpose, layer: &NewLayer) -> bool {
+    pub async fn write_layer(&self, term: &Term, why: Purpose<'_>, layer: &NewLayer) -> bool {
         let written = term.service.store.write_layer(why, &self.0.name, layer).await;
         if written.was_repeated {
             self.search_at(term.tasks.now() + LATE_WRITES);

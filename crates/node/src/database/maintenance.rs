@@ -3,68 +3,53 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_protocol::budget::Priority;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use roost_protocol::maintenance::{self, Job, Limits, MOVES_PER_ROUND};
-use tokio::sync::Semaphore;
 
 use super::Term;
 use super::checkpoint::{Then, checkpoint};
 use super::gc::GcIntent;
 use super::open::{MaintenanceLock, OpenDatabase};
 use super::shed::shed_when_overloaded;
+use crate::runtime::purpose::Purpose;
+use crate::storage::store::Store;
 use crate::world::Runtime;
 
 const ROUND: Duration = Duration::from_millis(500);
-/// With a round trip each, these set how much one node can take in.
-const CHECKPOINTS_AT_ONCE: usize = 256;
-/// One that may hold megabytes, or that shares a slow bucket with clients, counts as this many.
-const HEAVY_CHECKPOINT: u32 = 4;
-const LIGHT_PAGES: u32 = 256;
 /// Checkpoints that touch layers wait for a renewal, so this many rounds of them are made ready.
 const ROUNDS_AHEAD: usize = 8;
 /// How much of its budget a node that is filling up spends on it.
 const MOVES_OF_SHARE: f64 = 0.35;
-/// On a slow bucket a node has room for about 100 claims a second, whatever its budget.
-const MOVES_PER_S_WHEN_SLOW: f64 = 35.0;
 
 pub(crate) async fn maintain(term: Arc<Term>) {
     futures::future::join(run_checkpoints(&term), shed_when_overloaded(&term)).await;
 }
 
 async fn run_checkpoints(term: &Arc<Term>) {
-    let running = Arc::new(Semaphore::new(CHECKPOINTS_AT_ONCE));
-    let writes = &term.service.store.writes;
     loop {
         let next_round = term.tasks.now() + ROUND;
-        let begin_checkpoints = async {
-            for (database, job) in plan(term) {
-                let then = if job == Job::Checkpoint { Then::Keep } else { Then::Release };
-                let is_heavy =
-                    database.engine.page_count() > LIGHT_PAGES || term.service.store.is_slow();
-                let weight = if is_heavy { HEAVY_CHECKPOINT } else { 1 };
-                let permit =
-                    running.clone().acquire_many_owned(weight).await.expect("never closed");
-                writes.spend(Priority::Checkpoint, 0).await;
-                let Some(lock) = MaintenanceLock::begin(database) else { continue };
-                term.tasks.spawn(Runtime::Background, {
-                    let term = term.clone();
-                    async move {
-                        let work = checkpoint(&term, &lock, then);
-                        match then {
-                            Then::Keep => _ = work.await,
-                            Then::Release => term.databases.vacate(&lock, work).await,
-                        }
-                        drop(permit);
-                    }
-                });
-                // The checkpoint pays for its writes as it makes them, and should before the next begins.
-                term.tasks.sleep(Duration::from_secs_f64(1.0 / writes.share())).await;
-            }
-        };
+        let jobs = plan(term).into_iter().map(|(database, job)| begin(term, database, job));
         // A round's plan is stale by the next, but its first checkpoint must get its turn however late.
-        term.tasks.within(ROUND * 3, begin_checkpoints).await;
+        let begin_all = jobs.collect::<FuturesUnordered<_>>().count();
+        term.tasks.within(ROUND * 3, begin_all).await;
         term.tasks.sleep(next_round - term.tasks.now()).await;
     }
+}
+
+/// A job has its turn before it takes any memory, or closes its database.
+async fn begin(term: &Arc<Term>, database: Arc<OpenDatabase>, job: Job) {
+    let bytes = database.standing(term.tasks.now()).uncheckpointed_bytes;
+    let turn = term.service.store.turn(Purpose::Background(&database.account), bytes).await;
+    let Some(lock) = MaintenanceLock::begin(database) else { return };
+    let owner = term.clone();
+    term.tasks.spawn(Runtime::Background, async move {
+        match job {
+            Job::Checkpoint => _ = checkpoint(&owner, &lock, Then::Keep).await,
+            _ => owner.databases.vacate(&lock, checkpoint(&owner, &lock, Then::Release)).await,
+        }
+        drop(turn);
+    });
 }
 
 /// Takes stock of every open database, and returns what is due.
@@ -118,12 +103,11 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
 /// own budget. In a large fleet that is less than one a round, so the fraction is drawn.
 fn moves_per_home(term: &Term, nodes: usize) -> usize {
     // A move would put a database that is being served into a line of claims, twice.
-    if term.service.store.writes.is_throttled() || term.service.store.has_long_line() {
+    let Store { writes, reads, .. } = &*term.service.store;
+    if writes.is_throttled() || writes.clients_waiting() + reads.clients_waiting() > 0 {
         return 0;
     }
-    let most = if term.service.store.is_slow() { MOVES_PER_S_WHEN_SLOW } else { f64::INFINITY };
-    let by_all =
-        (term.service.store.writes.share() * MOVES_OF_SHARE).min(most) * ROUND.as_secs_f64();
+    let by_all = writes.share() * MOVES_OF_SHARE * ROUND.as_secs_f64();
     let fraction = (term.tasks.random() % 1024) as f64 / 1024.0;
     (by_all / (nodes.max(2) - 1) as f64 + fraction) as usize
 }

@@ -313,7 +313,7 @@ impl OpenDatabase {
             state.idempotency_records.insert(idempotency_record.clone(), age);
             let commit = Commit { age, idempotency_record, changes };
             let record = LogRecord::new(self.name.clone(), self.epoch, txid, &commit);
-            term.wal.append(record, self.gate.clone());
+            term.wal.append(&self.account, record, self.gate.clone());
         });
         let txid = published.map_err(|_| ExecuteError::Closed)?;
         Ok(Ungated { reply: executed.reply, needs: Some(txid), committed: true })

@@ -90,8 +90,9 @@ pub(super) async fn replace(
             ..old.clone()
         };
         marker::make_sure(&term.service, &mut record).await;
-        let spill = Spill::write(term, Purpose::Claim, &mut record).await;
-        if let Written::Lost(found) = swap(term, Purpose::Claim, &record, base.version).await {
+        let why = Purpose::Client(&database.account);
+        let spill = Spill::write(term, why, &mut record).await;
+        if let Written::Lost(found) = swap(term, why, &record, base.version).await {
             let found = found.and_then(|object| DatabaseRecord::decode(&object.bytes).ok());
             if LostSwap::of(&record, found.as_ref()) != LostSwap::Overtaken {
                 term.wal.give_up("a database's record was changed by another");

@@ -184,7 +184,8 @@ async fn describe(
     let name = &account.database;
     let size_bytes = |page_count| u64::from(page_count) * PAGE_BYTES as u64;
     if term.databases.open_database(name).is_none() {
-        let (record, when) = read_record(&term.service.store, Purpose::Claim, name).await?;
+        let (record, when) =
+            read_record(&term.service.store, Purpose::Client(account), name).await?;
         let is_void = record.owner.is_none() && !record.exists_with(record.page_count);
         if when == Condition::Absent || is_void {
             return Ok(Outcome::Described(None));

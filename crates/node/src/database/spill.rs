@@ -54,7 +54,7 @@ impl Spill {
 
     /// Moves the idempotency records and the colder pages of an oversized record to a new layer, on top of
     /// its others. The record must still bear the epoch that is ending.
-    pub async fn write(term: &Term, why: Purpose, record: &mut DatabaseRecord) -> Option<Self> {
+    pub async fn write(term: &Term, why: Purpose<'_>, record: &mut DatabaseRecord) -> Option<Self> {
         let Term { service, tasks, .. } = term;
         if !Self::is_needed(record, &service.config) {
             return None;

@@ -138,9 +138,6 @@ impl Taker<'_> {
             };
             held = match store.write(Purpose::Seal, &key, bundle::seal(), when).await {
                 Written::Won(version) => return seal(version),
-                Written::Lost(Some(full)) if bundle::check(&full.bytes).is_err() => {
-                    self.read(slot, &key).await
-                }
                 // The write of an earlier round may land first, and then the slot is still free.
                 Written::Lost(instead) => self.judge(slot, instead),
             };

@@ -18,6 +18,7 @@ use quick_cache::UnitWeighter;
 use roost_format::{
     Damage, DatabaseName, DatabaseRecord, LayerId, PAGE_BYTES, PackedPage, TermId, keys,
 };
+use roost_protocol::scheduler::Account;
 
 pub use self::check::{TermVerdict, Verdict};
 pub(crate) use self::listing::list;
@@ -38,7 +39,7 @@ use crate::wal::recovery::RecoveryLogs;
 use crate::world::{Bucket, Condition, Host};
 
 /// Nothing here is as pressing as a client's request.
-const WHY: Purpose = Purpose::Cleanup;
+const WHY: Purpose<'_> = Purpose::Cleanup;
 const LOGS_KEPT: usize = 512;
 
 /// It sees every commit that was acknowledged before it was made, and only durable ones.
@@ -133,7 +134,8 @@ impl Inspector {
     ) -> Result<BoxStream<'static, Result<Bytes, Damaged>>, Damaged> {
         let key = keys::database(&state.record.name);
         let unpack = move |pages: Vec<PackedPage>| unpack_all(&pages).map_err(Damaged::at(&key));
-        let pages = Arc::new(StoredPages::open(&state.record, self.store.clone(), WHY).await?);
+        let account = Account::own(&state.record.name);
+        let pages = Arc::new(StoredPages::open(&state.record, self.store.clone(), &account).await?);
         Ok(pages.stretches().and_then(move |pages| std::future::ready(unpack(pages))).boxed())
     }
 

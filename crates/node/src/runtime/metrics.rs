@@ -36,8 +36,8 @@ pub(crate) enum Verb {
 
 /// What a request to the bucket is for.
 #[derive(Clone, Copy)]
-pub(crate) enum Trip {
-    For(Purpose, Verb),
+pub(crate) enum Trip<'a> {
+    For(Purpose<'a>, Verb),
     Segment,
 }
 
@@ -180,12 +180,12 @@ impl Metrics {
         self.seals[reason as usize].inc();
     }
 
-    pub fn count_trip(&self, trip: Trip, requests: usize, answer: Answer, took: Duration) {
+    pub fn count_trip(&self, trip: Trip<'_>, requests: u64, answer: Answer, took: Duration) {
         let (purpose, verb) = match trip {
-            Trip::For(purpose, verb) => (purpose as usize, verb),
+            Trip::For(purpose, verb) => (label_of(purpose), verb),
             Trip::Segment => (PURPOSES.len() - 1, Verb::Put),
         };
-        self.bucket_requests[purpose][verb as usize][answer as usize].inc_by(requests as u64);
+        self.bucket_requests[purpose][verb as usize][answer as usize].inc_by(requests);
         self.bucket_waits[purpose].observe(took.as_secs_f64());
     }
 
@@ -205,6 +205,18 @@ impl Metrics {
     pub(crate) fn throttled(&self) -> u64 {
         let by_verb = self.bucket_requests.iter().flatten();
         by_verb.map(|by| by[Answer::Throttled as usize].get()).sum()
+    }
+}
+
+/// Its place in [`PURPOSES`].
+fn label_of(purpose: Purpose<'_>) -> usize {
+    match purpose {
+        Purpose::Lease => 0,
+        Purpose::Seal => 1,
+        Purpose::Client(_) | Purpose::InTurn => 2,
+        Purpose::Recovery(_) => 3,
+        Purpose::Upkeep | Purpose::Background(_) => 4,
+        Purpose::Cleanup => 5,
     }
 }
 

@@ -1,38 +1,56 @@
-//! Why a request is made, which decides its runtime, its turn in the budget, and how soon it is sent again.
+//! Why a request is made, which decides its runtime, its line, who pays, and how soon it is sent again.
 
-use roost_protocol::budget::Priority;
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::bucket::Priority;
 
 use crate::world::Runtime;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Purpose {
+pub(crate) enum Purpose<'a> {
     /// Leases, and the term records of others.
     Lease,
     /// Looking at a peer's log, and taking its slots.
     Seal,
-    /// Anything that a client is waiting for.
-    Claim,
-    /// A read of a dead term's packs. Many claims wait for each, so it goes ahead of their line.
-    Recovery,
+    /// Taking a database over from a dead term.
+    Recovery(&'a Account),
+    /// Anything else that a client is waiting for.
+    Client(&'a Account),
+    /// The same, for work that has had its turn, or that is too rare to need one.
+    InTurn,
     /// Packs, and checkpoints and sweeps that have had their turn.
     Upkeep,
+    /// Checkpoints that wait for their turn, transfers, and prefetch that is pressing.
+    Background(&'a Account),
     Cleanup,
 }
 
-impl Purpose {
+impl<'a> Purpose<'a> {
     pub fn runtime(self) -> Runtime {
         match self {
             Self::Lease | Self::Seal => Runtime::Log,
-            Self::Claim | Self::Recovery => Runtime::Requests,
-            Self::Upkeep | Self::Cleanup => Runtime::Background,
+            Self::Recovery(_) | Self::Client(_) | Self::InTurn => Runtime::Requests,
+            Self::Upkeep | Self::Background(_) | Self::Cleanup => Runtime::Background,
         }
     }
 
     pub fn priority(self) -> Priority {
         match self {
-            Self::Lease | Self::Seal | Self::Upkeep => Priority::Now,
-            Self::Claim | Self::Recovery => Priority::Claim,
+            Self::Lease | Self::InTurn | Self::Upkeep => Priority::Vital,
+            Self::Seal => Priority::Seal,
+            Self::Recovery(_) => Priority::Failover,
+            Self::Client(_) => Priority::Client,
+            Self::Background(_) => Priority::Upkeep,
             Self::Cleanup => Priority::Cleanup,
+        }
+    }
+
+    /// `None` for the node's own work.
+    pub fn account(self) -> Option<&'a Account> {
+        match self {
+            Self::Recovery(account) | Self::Client(account) | Self::Background(account) => {
+                Some(account)
+            }
+            _ => None,
         }
     }
 }

@@ -120,10 +120,11 @@ impl Image {
     pub async fn explain(&self, damaged: Damaged) -> SourceError {
         let name = &self.record.name;
         if damaged.damage == Damage::Missing
+            && let Some(layer) = self.layers.first()
             && let Ok(Some((now, _))) = self
                 .storage
                 .store
-                .read::<DatabaseRecord>(Purpose::Claim, &keys::database(name))
+                .read::<DatabaseRecord>(Purpose::Client(&layer.account), &keys::database(name))
                 .await
             && !now.names_key(&damaged.key)
         {

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_format::{
-    Age, Damage, DatabaseName, IdempotencyBlock, LayerIndex, LayerRef, NewLayer, PackedPage, keys,
+    Age, Damage, IdempotencyBlock, LayerIndex, LayerRef, NewLayer, PackedPage, keys,
 };
 use roost_protocol::idempotency::has_expired;
 use roost_protocol::scan::{CHUNK_PAGES, Extent};
+use roost_protocol::scheduler::Account;
 
 use super::Storage;
 use super::cache::{BlockKey, DiskPlace, SourceId};
@@ -28,7 +29,7 @@ pub(crate) struct Layer {
     pub index: LayerIndex,
     pub source: SourceId,
     storage: Arc<Storage>,
-    name: DatabaseName,
+    pub account: Account,
     on_disk: Mutex<Vec<Option<DiskPlace>>>,
     retired: OnceLock<Delete>,
 }
@@ -50,10 +51,11 @@ impl Layer {
     /// Also returns its idempotency records, unless they have expired by `age`.
     pub async fn open(
         storage: &Arc<Storage>,
-        name: &DatabaseName,
+        account: &Account,
         reference: LayerRef,
         age: Age,
     ) -> Result<(Arc<Self>, Vec<IdempotencyBlock>), Damaged> {
+        let name = &account.database;
         let key = keys::layer(name, reference.id);
         let with_idempotency_records = has_live_idempotency_records(&reference, age);
         let end = if with_idempotency_records {
@@ -70,19 +72,21 @@ impl Layer {
             };
             Ok((index, idempotency_records.map_err(Damaged::at(&key))?))
         };
-        let (index, idempotency_records) =
-            storage.store.read_layer(Purpose::Claim, name, &reference, 0..end, check).await?;
-        Ok((Self::new(storage, name, reference, index), idempotency_records))
+        let (index, idempotency_records) = storage
+            .store
+            .read_layer(Purpose::Client(account), name, &reference, 0..end, check)
+            .await?;
+        Ok((Self::new(storage, account, reference, index), idempotency_records))
     }
 
     /// A layer that has just been written, and goes straight to the disk if it is still of use here.
     pub async fn written(
         storage: &Arc<Storage>,
-        name: &DatabaseName,
+        account: &Account,
         new: NewLayer,
         keep: bool,
     ) -> Arc<Self> {
-        let layer = Self::new(storage, name, new.reference, new.index);
+        let layer = Self::new(storage, account, new.reference, new.index);
         if keep {
             layer.keep_on_disk(&layer.all_chunks(&new.bytes)).await;
         }
@@ -90,8 +94,8 @@ impl Layer {
     }
 
     /// The same for a layer that requests are waiting for, so it does not wait for the disk.
-    pub fn spilled(storage: &Arc<Storage>, name: &DatabaseName, new: NewLayer) -> Arc<Self> {
-        let layer = Self::new(storage, name, new.reference, new.index);
+    pub fn spilled(storage: &Arc<Storage>, account: &Account, new: NewLayer) -> Arc<Self> {
+        let layer = Self::new(storage, account, new.reference, new.index);
         layer.keep_on_disk_later(layer.all_chunks(&new.bytes));
         layer
     }
@@ -103,7 +107,7 @@ impl Layer {
 
     fn new(
         storage: &Arc<Storage>,
-        name: &DatabaseName,
+        account: &Account,
         reference: LayerRef,
         index: LayerIndex,
     ) -> Arc<Self> {
@@ -113,7 +117,7 @@ impl Layer {
             index,
             source: storage.caches.new_source(),
             storage: storage.clone(),
-            name: name.clone(),
+            account: account.clone(),
             retired: OnceLock::new(),
         })
     }
@@ -121,7 +125,7 @@ impl Layer {
     /// Blames the object in which the page at `position` begins.
     pub fn damaged(&self, position: usize, damage: Damage) -> Damaged {
         let offset = self.index.place(position..position + 1).start;
-        Damaged { key: keys::layer_at(&self.name, &self.reference, offset), damage }
+        Damaged { key: keys::layer_at(&self.account.database, &self.reference, offset), damage }
     }
 
     /// A swap of ours has taken it out of the record. `delete` is called when its last reader is done.
@@ -161,7 +165,7 @@ impl Layer {
         self: Arc<Self>,
         chunks: Range<usize>,
     ) -> Result<Span, Damaged> {
-        let span = self.fetch(chunks, Purpose::Claim).await?;
+        let span = self.fetch(chunks, Purpose::Client(&self.account)).await?;
         // Otherwise the scan would push everything else off the disk, and then its own start.
         if self.fits_on_disk() {
             self.keep_on_disk_later(span.clone());
@@ -173,7 +177,7 @@ impl Layer {
     pub async fn pages(
         &self,
         positions: &[usize],
-        why: Purpose,
+        why: Purpose<'_>,
     ) -> Result<Vec<PackedPage>, Damaged> {
         let by_chunk = positions.chunk_by(|a, b| a / CHUNK_PAGES == b / CHUNK_PAGES);
         let reads: Vec<_> = by_chunk.map(|positions| self.pages_of_chunk(positions, why)).collect();
@@ -183,7 +187,7 @@ impl Layer {
     async fn pages_of_chunk(
         &self,
         positions: &[usize],
-        why: Purpose,
+        why: Purpose<'_>,
     ) -> Result<Vec<PackedPage>, Damaged> {
         let chunk = positions[0] / CHUNK_PAGES;
         let pick = |span: Span| -> Result<Vec<_>, _> {
@@ -194,7 +198,10 @@ impl Layer {
         }
         let check = |bytes: &Bytes| pick(Span::of_chunk(chunk, bytes.clone()));
         let place = self.place(chunk..chunk + 1);
-        self.storage.store.read_layer(why, &self.name, &self.reference, place, check).await
+        self.storage
+            .store
+            .read_layer(why, &self.account.database, &self.reference, place, check)
+            .await
     }
 
     /// Stretches of chunks, each fit for one read, that cover what is not on the disk and could be.
@@ -207,7 +214,7 @@ impl Layer {
     }
 
     /// Brings a span to the disk. False if the object is gone or the disk is of no use.
-    pub async fn prefetch(&self, span: Range<usize>, why: Purpose) -> bool {
+    pub async fn prefetch(&self, span: Range<usize>, why: Purpose<'_>) -> bool {
         if self.storage.caches.disk.bypassed().contains(&true) {
             return false;
         }
@@ -227,9 +234,13 @@ impl Layer {
         Some(first..missing.next_back().unwrap_or(first) + 1)
     }
 
-    async fn fetch(&self, chunks: Range<usize>, why: Purpose) -> Result<Span, Damaged> {
+    async fn fetch(&self, chunks: Range<usize>, why: Purpose<'_>) -> Result<Span, Damaged> {
         let place = self.place(chunks.clone());
-        let bytes = self.storage.store.layer_range(why, &self.name, &self.reference, place).await?;
+        let bytes = self
+            .storage
+            .store
+            .layer_range(why, &self.account.database, &self.reference, place)
+            .await?;
         Ok(Span { chunks, bytes })
     }
 
@@ -242,12 +253,18 @@ impl Layer {
         };
         self.storage
             .store
-            .read_layer(Purpose::Claim, &self.name, &self.reference, place, verify)
+            .read_layer(
+                Purpose::Client(&self.account),
+                &self.account.database,
+                &self.reference,
+                place,
+                verify,
+            )
             .await
     }
 
     async fn fetch_on_miss(self: &Arc<Self>, chunk: usize) -> Result<Bytes, Damaged> {
-        let span = self.fetch(chunk..chunk + 1, Purpose::Claim).await?;
+        let span = self.fetch(chunk..chunk + 1, Purpose::Client(&self.account)).await?;
         self.keep_on_disk_later(span.clone());
         Ok(span.bytes)
     }

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_format::{
-    Damage, DatabaseName, DatabaseRecord, LayerIndex, LayerRef, PAGE_BYTES, PackedPage, PageNo,
-    empty_database, keys,
+    Damage, DatabaseRecord, LayerIndex, LayerRef, PAGE_BYTES, PackedPage, PageNo, empty_database,
+    keys,
 };
+use roost_protocol::scheduler::Account;
 use rustc_hash::FxHashMap;
 
 use super::store::Store;
@@ -32,12 +33,11 @@ pub fn unpack_all(pages: &[PackedPage]) -> Result<Bytes, Damage> {
 /// What a record holds, with its layers. Commits that are still only in a log are no part of it.
 pub struct StoredPages {
     page_count: u32,
-    name: DatabaseName,
+    account: Account,
     inline: FxHashMap<PageNo, PackedPage>,
     /// Newest first.
     layers: Vec<(LayerRef, LayerIndex)>,
     store: Arc<Store>,
-    why: Purpose,
 }
 
 impl StoredPages {
@@ -45,8 +45,9 @@ impl StoredPages {
     pub(crate) async fn open(
         record: &DatabaseRecord,
         store: Arc<Store>,
-        why: Purpose,
+        account: &Account,
     ) -> Result<Self, Damaged> {
+        let why = Purpose::Background(account);
         let open = |&layer: &LayerRef| {
             let (key, store) = (keys::layer(&record.name, layer.id), store.clone());
             async move {
@@ -64,11 +65,10 @@ impl StoredPages {
             (record.page_count == 0).then(|| (PageNo(1), PackedPage::pack(&empty_database())));
         Ok(Self {
             page_count: record.page_count.max(1),
-            name: record.name.clone(),
+            account: account.clone(),
             inline: record.pages.iter().cloned().chain(blank).collect(),
             layers,
             store,
-            why,
         })
     }
 
@@ -87,6 +87,7 @@ impl StoredPages {
     }
 
     async fn stretch(self: Arc<Self>, first: u32) -> Result<Vec<PackedPage>, Damaged> {
+        let (name, why) = (&self.account.database, Purpose::Background(&self.account));
         let numbers = (first..=self.page_count).take(STRETCH_PAGES as usize).map(PageNo);
         let mut pages: Vec<_> = numbers.map(|n| (n, self.inline.get(&n).cloned())).collect();
         for (layer, index) in &self.layers {
@@ -98,8 +99,7 @@ impl StoredPages {
                 continue;
             };
             let span = index.place(*lowest..highest + 1);
-            let at =
-                |offset, damage| Damaged { key: keys::layer_at(&self.name, layer, offset), damage };
+            let at = |offset, damage| Damaged { key: keys::layer_at(name, layer, offset), damage };
             let positions: Vec<_> = wanted.iter().map(|&(position, _)| position).collect();
             let check = |bytes: &Bytes| -> Result<Vec<_>, _> {
                 if bytes.len() as u64 != span.end - span.start {
@@ -112,11 +112,10 @@ impl StoredPages {
                 };
                 positions.iter().map(verify).collect()
             };
-            let intact =
-                self.store.read_layer(self.why, &self.name, layer, span.clone(), check).await?;
+            let intact = self.store.read_layer(why, name, layer, span.clone(), check).await?;
             wanted.into_iter().zip(intact).for_each(|((_, page), intact)| *page = Some(intact));
         }
         let whole: Option<_> = pages.into_iter().map(|(_, page)| page).collect();
-        whole.ok_or_else(|| Damaged::at(&keys::database(&self.name))(Damage::Malformed))
+        whole.ok_or_else(|| Damaged::at(&keys::database(name))(Damage::Malformed))
     }
 }

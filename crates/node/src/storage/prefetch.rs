@@ -59,12 +59,12 @@ impl Prefetcher {
 
 pub(crate) async fn prefetch(storage: Arc<Storage>) {
     let Prefetcher { now, later } = &storage.prefetcher;
-    let urgent = join_all((0..URGENT_READS).map(|_| now.work(&storage, Purpose::Upkeep)));
-    join(urgent, later.work(&storage, Purpose::Cleanup)).await;
+    let urgent = join_all((0..URGENT_READS).map(|_| now.work(&storage, Urgency::Now)));
+    join(urgent, later.work(&storage, Urgency::Later)).await;
 }
 
 impl Queue {
-    async fn work(&self, storage: &Storage, why: Purpose) {
+    async fn work(&self, storage: &Storage, urgency: Urgency) {
         loop {
             let (wanted, span) = until(&self.added, || self.spans.lock().pop_front()).await;
             while self.is_within(BACKLOG_TIME, storage.tasks.now()) {
@@ -74,6 +74,10 @@ impl Queue {
             let Some(layer) = wanted.upgrade() else { continue };
             let Some(span) = layer.missing_of(span) else { continue };
             let (began, place) = (storage.tasks.now(), layer.place(span.clone()));
+            let why = match urgency {
+                Urgency::Now => Purpose::Background(&layer.account),
+                Urgency::Later => Purpose::Cleanup,
+            };
             if !layer.prefetch(span, why).await {
                 self.spans.lock().retain(|(other, _)| !other.ptr_eq(&wanted));
             }

@@ -22,7 +22,7 @@ const COMMITS_PER_TURN: usize = 128;
 /// Compressing this many pages takes about a millisecond.
 const PAGES_PER_TURN: usize = 64;
 
-pub(crate) async fn is_marked(store: &Store, why: Purpose, name: &DatabaseName) -> bool {
+pub(crate) async fn is_marked(store: &Store, why: Purpose<'_>, name: &DatabaseName) -> bool {
     // A mark is empty, so anything else may be a proxy's page.
     let check = |mark: &Bytes| if mark.is_empty() { Ok(()) } else { Err(Damage::Malformed) };
     store.get_checked(why, &keys::creation_marker(name), None, check).await.is_some()
@@ -30,7 +30,7 @@ pub(crate) async fn is_marked(store: &Store, why: Purpose, name: &DatabaseName) 
 
 pub(crate) async fn read_record(
     store: &Store,
-    why: Purpose,
+    why: Purpose<'_>,
     name: &DatabaseName,
 ) -> Result<(DatabaseRecord, Condition), Damaged> {
     read_record_or_mark(store, why, name, is_marked(store, why, name)).await
@@ -38,7 +38,7 @@ pub(crate) async fn read_record(
 
 pub(crate) async fn read_record_or_mark(
     store: &Store,
-    why: Purpose,
+    why: Purpose<'_>,
     name: &DatabaseName,
     is_marked: impl Future<Output = bool>,
 ) -> Result<(DatabaseRecord, Condition), Damaged> {

@@ -63,7 +63,7 @@ pub(super) async fn compact(wal: Arc<Wal>) {
             records.pop();
         }
         if broken!(ReuseBeforeTheWatermarkIsPublished) {
-            wal.log.handle_published(watermark, None);
+            wal.log.handle_published(watermark);
         }
         let now = wal.tasks.now();
         keep_needed(&mut records);
@@ -94,7 +94,7 @@ pub(super) async fn compact(wal: Arc<Wal>) {
         wal.lease
             .publish(|record| (record.packs, record.watermark) = (references, watermark))
             .await;
-        wal.log.handle_published(watermark, wal.cluster.store.link().bytes_per_s());
+        wal.log.handle_published(watermark);
         *wal.packs.lock() = Series { written: packs_written, needed };
     }
 }
@@ -115,7 +115,7 @@ fn stored_bytes(records: &[(LogRecord, Arc<Gate>)]) -> u64 {
 /// one piece. `None` if something else already has the key of one of the objects.
 async fn write_pack(
     cluster: &Cluster,
-    why: Purpose,
+    why: Purpose<'_>,
     term: TermId,
     mut next_id: impl FnMut() -> PackId,
     mut records: Vec<&LogRecord>,

@@ -83,13 +83,13 @@ async fn content_of(
 ) -> Option<Bytes> {
     let key = sealed.key_of(slot);
     // It needs no confirming: a read that fails its checksum only leaves the loss standing.
-    let mut found = cluster.store.get(Purpose::Claim, &key, None).await?;
+    let mut found = cluster.store.get(Purpose::InTurn, &key, None).await?;
     while is_free(sealed.member.term, slot, Some(&found)) {
         if !mending.was_free(slot, &found.version.0) {
             return None;
         }
         let when = Condition::Matches(found.version);
-        found = match cluster.store.write(Purpose::Claim, &key, bundle::seal(), when).await {
+        found = match cluster.store.write(Purpose::InTurn, &key, bundle::seal(), when).await {
             Written::Won(_) => return Some(bundle::seal()),
             Written::Lost(instead) => instead?,
         };

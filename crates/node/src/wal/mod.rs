@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use roost_format::{LogRecord, TermId, keys};
 use roost_protocol::custody::Serials;
 use roost_protocol::intake::MAX_INLINE_BYTES;
+use roost_protocol::scheduler::Account;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::cells::is_free;
@@ -80,15 +81,15 @@ impl Wal {
     }
 
     /// Puts a commit in the log, and opens `gate` when it is durable.
-    pub fn append(self: &Arc<Self>, commit: LogRecord, gate: Arc<Gate>) {
+    pub fn append(self: &Arc<Self>, payer: &Account, commit: LogRecord, gate: Arc<Gate>) {
         if commit.stored_bytes() <= MAX_INLINE_BYTES {
-            return self.log.append(commit, gate);
+            return self.log.append(&payer.tenant, commit, gate);
         }
         let (pointer, objects) = self.overflows.split(&commit, &gate);
-        self.log.append(pointer.clone(), gate);
-        let wal = self.clone();
+        self.log.append(&payer.tenant, pointer.clone(), gate);
+        let (wal, payer) = (self.clone(), payer.clone());
         self.tasks.spawn(Runtime::Requests, async move {
-            if wal.overflows.upload(&wal.cluster.store, objects).await {
+            if wal.overflows.upload(&wal.cluster.store, &payer, objects).await {
                 wal.log.handle_uploaded(&pointer);
             } else {
                 wal.give_up("an overflow object's key was taken");

@@ -9,10 +9,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use roost_format::{LogRecord, Overflow, TermId, keys};
-use tokio::sync::Semaphore;
+use roost_protocol::scheduler::Account;
 
 use super::garbage::Series;
 use super::gate::Gate;
@@ -20,15 +20,9 @@ use crate::runtime::purpose::Purpose;
 use crate::storage::store::{Store, Written};
 use crate::world::Condition;
 
-/// Each upload takes as much of a narrow link as a segment does.
-const UPLOADS: usize = 8;
-/// One commit leaves half of them to the others.
-const UPLOADS_PER_COMMIT: usize = UPLOADS / 2;
-
 pub(super) struct Overflows {
     term: TermId,
     state: Mutex<State>,
-    uploads: Semaphore,
 }
 
 #[derive(Default)]
@@ -40,7 +34,7 @@ struct State {
 
 impl Overflows {
     pub fn new(term: TermId) -> Self {
-        Self { term, state: Mutex::default(), uploads: Semaphore::new(UPLOADS) }
+        Self { term, state: Mutex::default() }
     }
 
     /// Returns the commit's pointer, and the objects to [upload](Self::upload), by their numbers.
@@ -54,15 +48,13 @@ impl Overflows {
     }
 
     /// False if something else has one of the keys.
-    pub async fn upload(&self, store: &Store, objects: Vec<(u64, Bytes)>) -> bool {
+    pub async fn upload(&self, store: &Store, payer: &Account, objects: Vec<(u64, Bytes)>) -> bool {
         let write = async |(number, bytes)| {
-            let _turn = self.uploads.acquire().await;
             let key = keys::overflow_object(self.term, number);
-            store.write(Purpose::Claim, &key, bytes, Condition::Absent).await
+            store.write(Purpose::Client(payer), &key, bytes, Condition::Absent).await
         };
-        let writes: Vec<_> = objects.into_iter().map(&write).collect();
-        let written = stream::iter(writes).buffer_unordered(UPLOADS_PER_COMMIT);
-        written.all(|written| std::future::ready(matches!(written, Written::Won(_)))).await
+        let written = join_all(objects.into_iter().map(&write)).await;
+        written.iter().all(|written| matches!(written, Written::Won(_)))
     }
 
     pub fn series(&self) -> Series {

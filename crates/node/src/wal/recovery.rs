@@ -6,14 +6,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::UnitWeighter;
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
     Damage, DatabaseRecord, LogRecord, Overflow, PackId, PackRef, TermId, TermRecord, keys,
 };
 use roost_protocol::shares::{Share, Shares};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 
 use super::mend::Attempts;
 use crate::cluster::Cluster;
@@ -26,10 +25,9 @@ use crate::storage::store::Store;
 
 /// A larger piece is read in parts of this size.
 const BLOCK_BYTES: u64 = 512 << 10;
+/// A forged index could name more blocks than there is memory to wait for.
 const BLOCKS_AT_ONCE: u64 = 64;
 const INDEXES_KEPT: usize = 512;
-/// Overflow objects have turns of their own, so that no small database waits behind a large one.
-const OVERFLOW_READS: usize = 8;
 
 pub(crate) struct RecoveryLogs {
     /// Of the packs that have been read lately. Each is fetched once however many want it.
@@ -37,7 +35,6 @@ pub(crate) struct RecoveryLogs {
     /// The last packs that sealers have told of.
     expected: cache::Memory<TermId, PackRef, UnitWeighter>,
     foretold: Notify,
-    overflow_reads: Semaphore,
     pub mending: Attempts,
 }
 
@@ -54,7 +51,6 @@ impl Default for RecoveryLogs {
             expected: cache::new(INDEXES_KEPT, INDEXES_KEPT as u64, UnitWeighter),
             foretold: Notify::new(),
             mending: Attempts::default(),
-            overflow_reads: Semaphore::new(OVERFLOW_READS),
         }
     }
 }
@@ -70,14 +66,15 @@ impl RecoveryLogs {
         &self,
         cluster: &Cluster,
         caches: &Caches,
+        why: Purpose<'_>,
         sealing: &TermRecord,
         database: &DatabaseRecord,
     ) {
         let (store, blocks) = (&cluster.store, Some(caches));
-        let frozen = self.packed(store, blocks, Purpose::Recovery, sealing, database);
+        let frozen = self.packed(store, blocks, why, sealing, database);
         let last = async {
             let pack = until(&self.foretold, || self.expected.get(&sealing.member.term)).await;
-            self.records(store, blocks, Purpose::Recovery, &pack, database).await
+            self.records(store, blocks, why, &pack, database).await
         };
         let _ = join(frozen, last).await;
     }
@@ -87,15 +84,14 @@ impl RecoveryLogs {
         &self,
         cluster: &Cluster,
         caches: &Caches,
-        why: Purpose,
+        why: Purpose<'_>,
         dead: &TermRecord,
         database: &DatabaseRecord,
     ) -> Result<Vec<LogRecord>, Unreadable> {
         // A sweep wants a few databases from all over the pack, and no client should queue behind it.
-        let blocks = (why == Purpose::Recovery).then_some(caches);
+        let blocks = matches!(why, Purpose::Recovery(_)).then_some(caches);
         match self.packed(&cluster.store, blocks, why, dead, database).await {
             Ok(records) => {
-                let why = if why == Purpose::Recovery { Purpose::Claim } else { why };
                 self.following(&cluster.store, why, dead.member.term, database, records).await
             }
             Err(damaged) if is_dropped(cluster, dead, &damaged).await => Err(Unreadable::Stale),
@@ -108,7 +104,7 @@ impl RecoveryLogs {
     pub async fn following(
         &self,
         store: &Store,
-        why: Purpose,
+        why: Purpose<'_>,
         term: TermId,
         database: &DatabaseRecord,
         records: Vec<LogRecord>,
@@ -122,8 +118,8 @@ impl RecoveryLogs {
         };
         let pointers = commits.iter_mut().filter(|commit| commit.overflow().is_some());
         let reads: Vec<_> = pointers.map(&follow).collect();
-        match stream::iter(reads).buffer_unordered(OVERFLOW_READS).try_collect().await {
-            Ok(()) => Ok(commits),
+        match try_join_all(reads).await {
+            Ok(_) => Ok(commits),
             // Overflow objects are deleted only after a swap of the database's record.
             Err(damaged) => {
                 let key = keys::database(&database.name);
@@ -140,12 +136,11 @@ impl RecoveryLogs {
     async fn follow(
         &self,
         store: &Store,
-        why: Purpose,
+        why: Purpose<'_>,
         term: TermId,
         pointer: &LogRecord,
     ) -> Result<LogRecord, Damaged> {
         let read = async |number| {
-            let _turn = self.overflow_reads.acquire().await;
             let key = keys::overflow_object(term, number);
             store.piece(why, key, 0..Overflow::OBJECT_BYTES as u64).await
         };
@@ -154,8 +149,7 @@ impl RecoveryLogs {
         let mut doubt = store.doubt(why);
         loop {
             let reads: Vec<_> = numbers.clone().map(&read).collect();
-            let pieces: Vec<_> =
-                stream::iter(reads).buffered(OVERFLOW_READS / 2).try_collect().await?;
+            let pieces = try_join_all(reads).await?;
             let objects: Vec<_> = pieces.iter().map(|piece| piece.bytes.clone()).collect();
             let joined = pointer.join(&objects);
             if joined.is_ok() || doubt.are_as_stored(&pieces).await {
@@ -169,7 +163,7 @@ impl RecoveryLogs {
         &self,
         store: &Store,
         blocks: Option<&Caches>,
-        why: Purpose,
+        why: Purpose<'_>,
         term: &TermRecord,
         database: &DatabaseRecord,
     ) -> Result<Vec<LogRecord>, Damaged> {
@@ -183,7 +177,7 @@ impl RecoveryLogs {
     pub(crate) async fn index(
         &self,
         store: &Store,
-        why: Purpose,
+        why: Purpose<'_>,
         pack: &PackRef,
     ) -> Result<Arc<Shares>, Damaged> {
         let fetch = async { Ok(Arc::new(Shares::new(index_of(store, why, pack).await?.runs))) };
@@ -194,7 +188,7 @@ impl RecoveryLogs {
         &self,
         store: &Store,
         blocks: Option<&Caches>,
-        why: Purpose,
+        why: Purpose<'_>,
         pack: &PackRef,
         database: &DatabaseRecord,
     ) -> Result<Vec<LogRecord>, Damaged> {
@@ -229,7 +223,7 @@ pub(crate) async fn is_dropped(cluster: &Cluster, dead: &TermRecord, damaged: &D
 
 pub(crate) async fn index_of(
     store: &Store,
-    why: Purpose,
+    why: Purpose<'_>,
     pack: &PackRef,
 ) -> Result<Index, Damaged> {
     let key = keys::pack(pack.id);
@@ -244,7 +238,7 @@ pub(crate) async fn index_of(
 async fn read_shared(
     store: &Store,
     blocks: &Caches,
-    why: Purpose,
+    why: Purpose<'_>,
     pack: PackId,
     place: &Range<u64>,
     piece: &Range<u64>,

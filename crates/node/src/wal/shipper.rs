@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::bundle::Segment;
-use roost_format::{LogRecord, Slot, TermRecord};
+use roost_format::{LogRecord, Slot, Tenant, TermRecord};
 use roost_protocol::health::Wait;
 use roost_protocol::intake::Intake;
 use roost_protocol::log::{Log, Step};
@@ -64,8 +64,8 @@ impl Shipper {
     }
 
     /// `gate` is opened when the record is durable. A pointer waits for [`Self::handle_uploaded`].
-    pub(super) fn append(&self, record: LogRecord, gate: Arc<Gate>) {
-        self.take_in(|intake| intake.offer(record, gate));
+    pub(super) fn append(&self, tenant: &Tenant, record: LogRecord, gate: Arc<Gate>) {
+        self.take_in(|intake| intake.offer(tenant, record, gate));
     }
 
     pub(super) fn handle_uploaded(&self, pointer: &LogRecord) {
@@ -150,14 +150,13 @@ impl Shipper {
         (state.unpublished.clone(), watermark)
     }
 
-    pub(super) fn handle_published(&self, watermark: Slot, bytes_per_s: Option<f64>) {
+    pub(super) fn handle_published(&self, watermark: Slot) {
         let packed = {
             let mut state = self.state.lock();
             state.log.handle_published(watermark, self.tasks.now());
             std::mem::take(&mut state.unpublished)
         };
-        let bytes = packed.iter().map(|(record, _)| record.stored_bytes()).sum();
-        self.take_in(|intake| intake.handle_packed(bytes, bytes_per_s));
+        self.take_in(|intake| intake.handle_packed(packed.len()));
     }
 
     /// What a sealer would find from `watermark` on, as far as the holder knows.
@@ -207,11 +206,11 @@ pub(super) async fn ship(wal: Arc<Wal>) {
     let (shipper, tasks) = (&wal.log, &wal.tasks);
     loop {
         let (gap, now) = (wal.cluster.store.segment_gap(), tasks.now());
-        let (is_slow, link) = (wal.cluster.store.is_slow(), wal.cluster.store.link());
+        let link = wal.cluster.store.link();
         let step = {
             let mut state = shipper.state.lock();
-            state.log.set_bucket_is_slow(is_slow);
-            state.log.set_link(&link);
+            state.intake.set_link(link);
+            state.log.set_link(link);
             let step = state.log.poll(now, gap);
             state.idle = matches!(step, Step::Idle(_));
             step

@@ -84,14 +84,14 @@ fn a_large_commit_that_stalls_is_sent_again() {
 
 #[test]
 fn on_a_bucket_that_answers_nothing_the_copies_in_flight_are_bounded() {
-    copies_stay_within(COPY_BYTES_IN_FLIGHT, proven_log());
+    copies_stay_within(LinkState::default().window_bytes, proven_log());
 }
 
 #[test]
-fn a_slow_bucket_gets_fewer_copies() {
+fn a_narrow_link_gets_fewer_copies() {
     let mut log = proven_log();
-    log.set_bucket_is_slow(true);
-    copies_stay_within(COPY_BYTES_WHEN_SLOW, log);
+    log.set_link(LinkState { window_bytes: 1 << 20, ..LinkState::default() });
+    copies_stay_within(1 << 20, log);
 }
 
 fn copies_stay_within(limit: usize, mut log: Log<String>) {

@@ -3,6 +3,7 @@
 //! Each resource has one bounded queue. It is fair between tenants, and then between the databases
 //! of each, by what their work was measured to cost.
 
+pub mod bucket;
 mod fair;
 pub mod memory;
 pub mod tuning;

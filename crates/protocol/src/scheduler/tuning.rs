@@ -1,5 +1,7 @@
 //! Every number by which the scheduler decides when work waits, and when it is refused.
 
+pub mod bucket;
+
 pub use self::memory::*;
 
 /// See [`Ledger`](super::memory::Ledger).

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use roost_protocol::intake::MAX_TAIL_BYTES;
+use roost_protocol::scheduler::tuning::bucket::MOST_TAIL_BYTES;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Climate};
@@ -82,7 +82,7 @@ fn without_packs_the_tail_stops_growing_and_small_commits_still_get_in() {
         let packed =
             stage.bucket.keys("packs/").into_iter().map(|key| stage.bucket.bytes(&key).len());
         // A sealer may write its pack twice, and the owner's own may land late.
-        assert!(packed.sum::<usize>() <= 3 * MAX_TAIL_BYTES);
+        assert!(packed.sum::<usize>() <= 3 * MOST_TAIL_BYTES);
     });
 }
 

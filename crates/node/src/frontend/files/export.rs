@@ -77,7 +77,7 @@ impl Snapshot {
             Answer::Snapshot(record) => record,
             other => return Err(refused(name, &other)),
         };
-        let open = StoredPages::open(&record, frontend.store.clone(), Purpose::Upkeep);
+        let open = StoredPages::open(&record, frontend.store.clone(), account);
         let opened = frontend.tasks.within(frontend.config.patience, open);
         match opened.await.ok_or_else(stalled)? {
             Ok(pages) => Ok(Self {

@@ -11,7 +11,6 @@ use futures::stream::BoxStream;
 use roost_format::{
     DatabaseRecord, LayerId, LayerRef, NewLayer, PAGE_BYTES, PackedPage, PageNo, keys,
 };
-use roost_protocol::budget::Priority;
 use roost_protocol::scheduler::Account;
 
 use super::{ask, conclude, stay};
@@ -151,10 +150,8 @@ impl<'a> Stage<'a> {
         self.unoffered
             .extend(layer.reference.parts().map(|part| keys::part(&self.account.database, part)));
         // Giving this write up is harmless, since nothing will name the layer then.
-        let write = async {
-            store.writes.spend(Priority::Checkpoint, 0).await;
-            store.write_layer(Purpose::Upkeep, &self.account.database, &layer).await
-        };
+        let write =
+            store.write_layer(Purpose::Background(self.account), &self.account.database, &layer);
         match tasks.within(limit, write).await {
             Some(LayerWritten { is_taken: false, was_repeated }) => {
                 self.was_written_once &= !was_repeated;

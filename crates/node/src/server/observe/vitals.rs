@@ -147,7 +147,7 @@ fn gauges(server: &Server) -> Registry {
         "budget",
         &[("writes", store.writes.share()), ("reads", store.reads.share())],
     );
-    let waiting = store.writes.claims_waiting() + store.reads.claims_waiting();
+    let waiting = store.writes.clients_waiting() + store.reads.clients_waiting();
     gauge("roost_claims_waiting", "Requests in line for the budget.", waiting as f64);
 
     let usage = server.service.storage.caches.usage();

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
-use roost_format::{Damage, Stored, is_intact};
+use roost_format::{Damage, Stored, bundle, is_intact};
 use roost_protocol::health::Wait;
 use serde::{Deserialize, Serialize};
 
@@ -59,7 +59,7 @@ impl Fingerprint {
 /// The attempts at one read that have failed their check.
 pub(crate) struct Doubt<'a> {
     store: &'a Store,
-    why: Purpose,
+    why: Purpose<'a>,
     since: Instant,
     pause: Duration,
     overdue: Option<Entry<'a>>,
@@ -107,7 +107,7 @@ impl Store {
 
     pub async fn read<T: Stored>(
         &self,
-        why: Purpose,
+        why: Purpose<'_>,
         key: &str,
     ) -> Result<Option<(T, Version)>, Damaged> {
         let found = self.get_checked(why, key, None, |bytes| T::decode(bytes)).await;
@@ -118,7 +118,7 @@ impl Store {
     /// What `check` makes of part of an object that some record says is there, and that never changes.
     pub async fn read_range<T>(
         &self,
-        why: Purpose,
+        why: Purpose<'_>,
         key: &str,
         range: Range<u64>,
         check: impl Fn(&Bytes) -> Result<T, Damage>,
@@ -130,7 +130,7 @@ impl Store {
     /// Reads until the bytes pass `check`, or are confirmed to be the bucket's.
     pub async fn get_checked<T>(
         &self,
-        why: Purpose,
+        why: Purpose<'_>,
         key: &str,
         range: Option<Range<u64>>,
         check: impl Fn(&Bytes) -> Result<T, Damage>,
@@ -150,10 +150,20 @@ impl Store {
         }
     }
 
-    /// The outcome of a record's write that was refused, when what was read in its place failed its
-    /// checksum. That may have been our own record, garbled on the way back.
-    pub(super) async fn confirm_loss(&self, why: Purpose, key: &str, ours: &Bytes) -> Written {
-        let check = |bytes: &Bytes| is_intact(bytes).then_some(()).ok_or(Damage::Checksum);
+    /// The outcome of a write that was refused, given what was `found` in its place. If that fails the
+    /// checksums that ours has, it may be ours after all, or a rival's, garbled on the way back.
+    pub(super) async fn confirm_loss(
+        &self,
+        why: Purpose<'_>,
+        key: &str,
+        ours: &Bytes,
+        found: Object,
+    ) -> Written {
+        let of_a_record = |bytes: &Bytes| is_intact(bytes).then_some(()).ok_or(Damage::Checksum);
+        let check = [of_a_record, bundle::check].into_iter().find(|check| check(ours).is_ok());
+        let Some(check) = check.filter(|check| check(&found.bytes).is_err()) else {
+            return Written::Lost(Some(found));
+        };
         match self.get_checked(why, key, None, check).await.map(|(found, _)| found) {
             Some(found) if found.bytes == ours => Written::Won(found.version),
             found => Written::Lost(found),
@@ -163,7 +173,7 @@ impl Store {
     /// The same as [`Self::range`], with all that a [`Doubt`] needs to know of it.
     pub async fn piece(
         &self,
-        why: Purpose,
+        why: Purpose<'_>,
         key: String,
         range: Range<u64>,
     ) -> Result<Piece, Damaged> {
@@ -171,11 +181,11 @@ impl Store {
     }
 
     /// For a check that spans several reads, and so cannot be left to [`Self::get_checked`].
-    pub fn doubt(&self, why: Purpose) -> Doubt<'_> {
+    pub fn doubt<'a>(&'a self, why: Purpose<'a>) -> Doubt<'a> {
         Doubt { store: self, why, since: self.tasks.now(), pause: FIRST_PAUSE, overdue: None }
     }
 
-    pub async fn fingerprint(&self, why: Purpose, excerpt: Excerpt) -> Fingerprint {
+    pub async fn fingerprint(&self, why: Purpose<'_>, excerpt: Excerpt) -> Fingerprint {
         let Excerpt { key, range, split } = excerpt;
         let read = |range| self.get(why, &key, Some(range));
         let (head, rest) = join(read(range.start..split), read(split..range.end)).await;
@@ -183,7 +193,7 @@ impl Store {
         Fingerprint::of(bytes.as_deref())
     }
 
-    async fn second_read(&self, why: Purpose, excerpt: Excerpt) -> Fingerprint {
+    async fn second_read(&self, why: Purpose<'_>, excerpt: Excerpt) -> Fingerprint {
         if let Some(witness) = self.witness.get()
             && let Some(peers) = witness(excerpt.clone()).await
         {

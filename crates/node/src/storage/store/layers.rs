@@ -28,7 +28,7 @@ impl Store {
     /// What `check` makes of some bytes of a layer, once they pass it or are confirmed to be the bucket's.
     pub async fn read_layer<T>(
         &self,
-        why: Purpose,
+        why: Purpose<'_>,
         name: &DatabaseName,
         layer: &LayerRef,
         place: Range<u64>,
@@ -50,7 +50,7 @@ impl Store {
     /// Some bytes of a layer that a record names, unchecked.
     pub async fn layer_range(
         &self,
-        why: Purpose,
+        why: Purpose<'_>,
         name: &DatabaseName,
         layer: &LayerRef,
         place: Range<u64>,
@@ -60,7 +60,7 @@ impl Store {
 
     async fn pieces(
         &self,
-        why: Purpose,
+        why: Purpose<'_>,
         name: &DatabaseName,
         layer: &LayerRef,
         place: Range<u64>,
@@ -72,7 +72,7 @@ impl Store {
     /// Creates every part. They may land in any order, since no record names the layer until all have.
     pub async fn write_layer(
         &self,
-        why: Purpose,
+        why: Purpose<'_>,
         name: &DatabaseName,
         layer: &NewLayer,
     ) -> LayerWritten {

@@ -1,28 +1,28 @@
-//! The bucket as the rest of the node uses it: one budget, one way to retry, and one way to write.
+//! The bucket as the rest of the node uses it: one scheduler, one way to retry, and one way to write.
 
 mod confirm;
 mod layers;
-mod pacer;
+mod queues;
 mod retry;
 mod trial;
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_breaks::broken;
-use roost_format::{Damage, is_intact};
-use roost_protocol::budget::Priority;
-use roost_protocol::latency::Latency;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use roost_format::Damage;
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::bucket::{LinkState, Priority};
+use roost_protocol::scheduler::tuning::bucket::{MOST_IN_FLIGHT, SEGMENTS_IN_FLIGHT};
 
 pub(crate) use self::confirm::{Excerpt, Fingerprint, Witness};
 pub(crate) use self::layers::LayerWritten;
-use self::pacer::Pacer;
-use self::retry::{Cost, HEDGE_BYTES, MAX_HEDGES, MAX_RETRIED_READS};
+use self::queues::{LinkQueue, RateQueue, Room, Turn};
+use self::retry::Cost;
 use self::trial::Overdue;
 pub(crate) use self::trial::Trial;
 use crate::config::Config;
@@ -41,18 +41,6 @@ pub(crate) const LATE_WRITES: Duration = Duration::from_secs(360);
 /// What every store gives in one reply to a listing.
 pub(crate) const PAGE_KEYS: usize = 1000;
 
-/// At most this many segments are sent in the time that a slow request takes.
-const SEGMENTS_IN_FLIGHT: u32 = 12;
-/// Each request in flight is a connection, and on a narrow bucket takes as much as a segment does.
-const MAX_CLAIM_REQUESTS: usize = 128;
-/// The same for reads of a dead term's packs, which are large.
-const MAX_RECOVERY_REQUESTS: usize = 32;
-/// A seal of a busy log makes about 150, and a node may be making several.
-const MAX_SEAL_REQUESTS: usize = 128;
-/// On a bucket this slow, a request for a claim counts as two, and a read of a pack as four.
-const SLOW_BUCKET: Duration = Duration::from_millis(450);
-/// Commits then give up a tenth of a second each, so that databases that are down come back seconds sooner.
-const SEGMENT_GAP_WHEN_SWAMPED: Duration = Duration::from_millis(250);
 /// Deletes go in small batches, because the bucket counts each key.
 const DELETE_BATCH_S: f64 = 0.25;
 /// On the shortest budget deletes get one turn a second, and must still outrun what is written.
@@ -72,18 +60,13 @@ pub(crate) enum Written {
 pub(crate) struct Store {
     bucket: Arc<dyn Bucket>,
     tasks: Tasks,
-    pub writes: Pacer,
-    pub reads: Pacer,
+    pub writes: Arc<RateQueue>,
+    pub reads: Arc<RateQueue>,
+    in_flight: Arc<LinkQueue>,
+    /// For the requests that are no tenant's.
+    own_account: Account,
     metrics: Arc<Metrics>,
-    latency: Mutex<Latency>,
-    claim_requests: Semaphore,
-    recovery_requests: Semaphore,
-    seal_requests: Semaphore,
-    retried_reads: Semaphore,
-    hedges: Semaphore,
     overdue: Overdue,
-    bytes_in_flight: AtomicU64,
-    seal_bytes_in_flight: AtomicU64,
     /// Of any object. A trial needs one that the store takes for well formed.
     some_version: OnceLock<Version>,
     witness: OnceLock<Witness>,
@@ -99,19 +82,13 @@ impl Store {
     ) -> Self {
         Self {
             bucket,
-            writes: Pacer::new(config.bucket_writes_per_s, tasks.clone()),
-            reads: Pacer::new(config.bucket_reads_per_s, tasks.clone()),
+            writes: RateQueue::new(config.bucket_writes_per_s, tasks.clone()),
+            reads: RateQueue::new(config.bucket_reads_per_s, tasks.clone()),
             tasks,
             metrics,
-            latency: Mutex::default(),
-            claim_requests: Semaphore::new(MAX_CLAIM_REQUESTS),
-            recovery_requests: Semaphore::new(MAX_RECOVERY_REQUESTS),
-            seal_requests: Semaphore::new(MAX_SEAL_REQUESTS),
-            retried_reads: Semaphore::new(MAX_RETRIED_READS),
-            hedges: Semaphore::new(MAX_HEDGES as usize),
+            in_flight: Arc::default(),
+            own_account: Account::own(&"roost".parse().expect("a valid name")),
             overdue: Overdue::default(),
-            bytes_in_flight: AtomicU64::new(0),
-            seal_bytes_in_flight: AtomicU64::new(0),
             some_version: OnceLock::new(),
             witness: OnceLock::new(),
             damage_logged: Mutex::default(),
@@ -130,51 +107,60 @@ impl Store {
 
     /// Takes this node's share of the limits, from the terms that are open and being sealed.
     pub fn share_among(&self, open: usize, being_sealed: usize) {
-        self.writes.share_among(open, being_sealed);
-        self.reads.share_among(open, being_sealed);
+        // In a restart, the terms that are being sealed stand for nodes that are about to join.
+        for queue in [&self.writes, &self.reads] {
+            queue.rate.lock().set_nodes(open.max(being_sealed));
+        }
     }
 
-    /// The time between segments. On a slow bucket, a fast pace would add many bytes and little speed.
+    /// The time between segments.
     pub fn segment_gap(&self) -> Duration {
-        let gap = self.writes.segment_gap().max(self.latency.lock().slow() / SEGMENTS_IN_FLIGHT);
-        if self.is_swamped() { gap.max(SEGMENT_GAP_WHEN_SWAMPED) } else { gap }
-    }
-
-    fn is_swamped(&self) -> bool {
-        self.writes.claims_waiting() > 0 && self.has_long_line() && self.is_throttled()
-    }
-
-    /// The claims in line will need over a second of our writes.
-    pub fn has_long_line(&self) -> bool {
-        (self.writes.claims_waiting() + self.reads.claims_waiting()) as f64
-            > self.writes.full_share()
-    }
-
-    pub fn is_slow(&self) -> bool {
-        self.latency.lock().slow() > SLOW_BUCKET
+        let gap = self.writes.rate.lock().segment_gap(self.tasks.now());
+        gap.max(self.link().round_trip / SEGMENTS_IN_FLIGHT)
     }
 
     /// How the bucket has been doing lately.
-    pub fn link(&self) -> Latency {
-        *self.latency.lock()
+    pub fn link(&self) -> LinkState {
+        self.in_flight.link.lock().state()
     }
 
     /// Whether this node's seals are slow for a reason that another node's would be too.
     pub fn is_busy_sealing(&self) -> bool {
-        let in_flight = self.seal_bytes_in_flight.load(Ordering::Relaxed);
+        let is_throttled = self.is_throttled();
+        let link = self.in_flight.link.lock();
         // The size of a read is not known beforehand, so on a full link even a few may take long.
-        self.is_throttled()
-            || in_flight >= HEDGE_BYTES
-            || in_flight > 0 && self.link().is_congested()
+        let enough = if link.is_congested() { 1 } else { MOST_IN_FLIGHT };
+        is_throttled || link.bytes_in_flight(Priority::Seal) >= enough
+    }
+
+    /// Whether a client's request of this account stands in line for a token.
+    pub fn is_holding_back(&self, account: &Account) -> bool {
+        let is_waiting =
+            |queue: &RateQueue| queue.rate.lock().is_waiting(Priority::Client, account);
+        is_waiting(&self.writes) || is_waiting(&self.reads)
+    }
+
+    /// Waits as a write of `bytes` would. It is for work that must not begin, or cannot be given up,
+    /// until its write may be sent.
+    pub async fn turn(&self, why: Purpose<'_>, bytes: u64) -> Turn {
+        self.writes.take(why.priority(), self.payer(why), 1).await;
+        let mut turn = Turn { writes: self.writes.clone(), room: None };
+        turn.room = Some(self.room(why, bytes).await);
+        turn
     }
 
     pub fn is_throttled(&self) -> bool {
         self.writes.is_throttled() || self.reads.is_throttled()
     }
 
-    pub async fn get(&self, why: Purpose, key: &str, range: Option<Range<u64>>) -> Option<Object> {
+    pub async fn get(
+        &self,
+        why: Purpose<'_>,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Option<Object> {
         let bytes = range.as_ref().map_or(0, |range| range.end - range.start);
-        let cost = self.cost(Trip::For(why, Verb::Get), 1, bytes);
+        let cost = Cost::new(Trip::For(why, Verb::Get), 1, bytes);
         let send = |progress| self.bucket.download(why.runtime(), key, range.clone(), progress);
         let found = self.persist(why, key, cost, send).await;
         found.inspect(|found| _ = self.some_version.get_or_init(|| found.version.clone()))
@@ -184,7 +170,7 @@ impl Store {
     /// tells whether that is damage.
     pub async fn range(
         &self,
-        why: Purpose,
+        why: Purpose<'_>,
         key: &str,
         range: Range<u64>,
     ) -> Result<Bytes, Damaged> {
@@ -192,26 +178,31 @@ impl Store {
         found.map(|object| object.bytes).ok_or_else(|| Damaged::at(key)(Damage::Missing))
     }
 
-    pub async fn list(&self, why: Purpose, prefix: &str, after: Option<&str>) -> Vec<String> {
-        let cost = self.cost(Trip::For(why, Verb::List), 1, 0);
+    pub async fn list(&self, why: Purpose<'_>, prefix: &str, after: Option<&str>) -> Vec<String> {
+        let cost = Cost::new(Trip::For(why, Verb::List), 1, 0);
         self.persist(why, prefix, cost, |_| self.bucket.list(why.runtime(), prefix, after)).await
     }
 
     /// At most [`PAGE_KEYS`]; fewer only at the end.
-    pub async fn list_page(&self, why: Purpose, prefix: &str, after: Option<&str>) -> Vec<String> {
-        let cost = self.cost(Trip::For(why, Verb::List), 1, 0);
+    pub async fn list_page(
+        &self,
+        why: Purpose<'_>,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> Vec<String> {
+        let cost = Cost::new(Trip::For(why, Verb::List), 1, 0);
         self.persist(why, prefix, cost, |_| {
             self.bucket.list_page(why.runtime(), prefix, after, PAGE_KEYS)
         })
         .await
     }
 
-    pub async fn delete(&self, why: Purpose, mut keys: &[String]) {
+    pub async fn delete(&self, why: Purpose<'_>, mut keys: &[String]) {
         while !keys.is_empty() {
             let most =
                 ((self.writes.share() * DELETE_BATCH_S) as usize).clamp(MIN_DELETE_BATCH, 1000);
             let batch = keys.split_off(..most.min(keys.len())).expect("within the slice");
-            let cost = self.cost(Trip::For(why, Verb::Delete), batch.len(), 0);
+            let cost = Cost::new(Trip::For(why, Verb::Delete), batch.len() as u64, 0);
             self.persist(why, &batch[0], cost, |_| {
                 self.bucket.delete(why.runtime(), batch.to_vec())
             })
@@ -223,7 +214,14 @@ impl Store {
     ///
     /// A write whose outcome is unknown may land much later, so it is never given up and never
     /// changed: the same bytes are sent until one copy wins or the condition is gone for good.
-    pub async fn write(&self, why: Purpose, key: &str, bytes: Bytes, when: Condition) -> Written {
+    /// What a loser finds in its place has passed its checksums, or is confirmed to be the bucket's.
+    pub async fn write(
+        &self,
+        why: Purpose<'_>,
+        key: &str,
+        bytes: Bytes,
+        when: Condition,
+    ) -> Written {
         self.write_noting_copies(why, key, bytes, when).await.0
     }
 
@@ -231,20 +229,20 @@ impl Store {
     /// bring the object back after its deletion.
     pub async fn write_noting_copies(
         &self,
-        why: Purpose,
+        why: Purpose<'_>,
         key: &str,
         bytes: Bytes,
         when: Condition,
     ) -> (Written, bool) {
-        let cost = self.cost(Trip::For(why, Verb::Put), 1, bytes.len() as u64);
+        let cost = Cost::new(Trip::For(why, Verb::Put), 1, bytes.len() as u64);
         let copies = AtomicUsize::new(0);
         let send = |progress| {
             copies.fetch_add(1, Ordering::Relaxed);
             self.write_once(why.runtime(), key, &bytes, &when, progress)
         };
         let written = match self.persist(why, key, cost, send).await {
-            Written::Lost(Some(found)) if is_intact(&bytes) && !is_intact(&found.bytes) => {
-                Box::pin(self.confirm_loss(why, key, &bytes)).await
+            Written::Lost(Some(found)) => {
+                Box::pin(self.confirm_loss(why, key, &bytes, found)).await
             }
             written => written,
         };
@@ -253,11 +251,12 @@ impl Store {
 
     /// One attempt at a slot of our own log, where later segments make up for a failure.
     pub async fn write_segment(&self, key: &str, bytes: Bytes, when: Condition) -> Option<Written> {
-        let cost = self.cost(Trip::Segment, 1, bytes.len() as u64);
-        self.writes.spend(Priority::Segment, 1).await;
+        let cost = Cost::new(Trip::Segment, 1, bytes.len() as u64);
+        self.writes.rate.lock().take_for_log(self.tasks.now());
+        let room = self.room(Purpose::Lease, cost.bytes).await;
         let progress = Progress::default();
         let write = self.write_once(Runtime::Log, key, &bytes, &when, progress.clone());
-        self.attempt(Priority::Segment, cost, &progress, write).await.ok()
+        self.attempt(room, cost, &progress, write).await.ok()
     }
 
     /// A refusal may be caused by an earlier copy of our own, so the object is read to tell.
@@ -283,26 +282,15 @@ impl Store {
         }
     }
 
-    fn cost(&self, trip: Trip, requests: usize, bytes: u64) -> Cost<'_> {
-        let is_read = matches!(trip, Trip::For(_, Verb::Get));
-        let pacer = if is_read { &self.reads } else { &self.writes };
-        Cost { trip, pacer, requests, bytes, timeouts: 0 }
+    fn rate_of(&self, cost: Cost<'_>) -> &Arc<RateQueue> {
+        if cost.is_read() { &self.reads } else { &self.writes }
     }
 
-    /// Waits for the budget, and then for room among the requests of its kind that are in flight.
-    async fn wait_for_turn(&self, why: Purpose, cost: Cost<'_>) -> Option<SemaphorePermit<'_>> {
-        let weight = |if_slow| if self.is_slow() { if_slow } else { 1 };
-        if why == Purpose::Recovery {
-            let room = self.recovery_requests.acquire_many(weight(4)).await.ok();
-            cost.pacer.spend_ahead(why.priority(), cost.requests).await;
-            return room;
-        }
-        self.writes.expect_claims(self.reads.claims_waiting());
-        cost.pacer.spend(why.priority(), cost.requests).await;
-        match why {
-            Purpose::Claim => self.claim_requests.acquire_many(weight(2)).await.ok(),
-            Purpose::Seal => self.seal_requests.acquire().await.ok(),
-            _ => None,
-        }
+    fn payer<'a>(&'a self, why: Purpose<'a>) -> &'a Account {
+        why.account().unwrap_or(&self.own_account)
+    }
+
+    async fn room(&self, why: Purpose<'_>, bytes: u64) -> Room {
+        self.in_flight.enter(why.priority(), self.payer(why), bytes).await
     }
 }

@@ -1,39 +1,30 @@
 //! Seeing one request through: retries with backoff, hedged copies, and limits on time that go by
 //! progress and not by the clock alone.
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use roost_protocol::budget::Priority;
 use roost_protocol::health::Wait;
-use roost_protocol::latency::SMALL_BYTES;
+use roost_protocol::scheduler::bucket::Priority;
+use roost_protocol::scheduler::tuning::bucket::MOST_IN_FLIGHT;
 
 use super::Store;
-use super::pacer::Pacer;
-use super::trial::USUAL_BYTES;
+use super::queues::Room;
 use crate::runtime::metrics::{Answer, Trip, Verb};
 use crate::runtime::purpose::Purpose;
 use crate::world::{BucketError, Instant, Progress, Runtime};
 
-/// Copies of one request that may be in flight at once.
+/// Copies of one request that may be in flight at once. A large one has one fewer, since its copies
+/// slow each other.
 const MAX_COPIES: usize = 3;
-/// A failover's reads that have timed out go again this many at a time. So many may have shared a
-/// narrow link that none got anywhere, and sent together again they would never end.
-pub(super) const MAX_RETRIED_READS: usize = 8;
-/// When more than this are slow at once, the trouble is not one that more copies would get round.
-pub(super) const MAX_HEDGES: u32 = 48;
-/// A copy of a large transfer shares the link with the first, and slows it. So it counts as one
-/// hedge for each this many bytes, and two of the largest never fit at once.
-pub(super) const HEDGE_BYTES: u64 = 256 << 10;
 /// A download that gains fewer bytes than this while we wait is taken to have stalled.
 const PROGRESS_BYTES: u64 = 16 << 10;
 /// One that has begun is judged over no less than this. Stalls mostly come before the first byte, and
 /// among the many reads of a seal on a narrow link, each gains little in a round trip.
 const PROGRESS_WINDOW: Duration = Duration::from_secs(1);
-/// While claims fill the bucket's limit a copy takes another's turn, so only a stall gets one.
-const PATIENCE_WHEN_THROTTLED: u32 = 3;
+/// While clients wait for tokens a copy takes another's turn, so only a stall gets one.
+const PATIENCE_WHEN_CROWDED: u32 = 3;
 pub(super) const FIRST_PAUSE: Duration = Duration::from_millis(30);
 pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A seal waits for the unluckiest of hundreds of reads, and all of a term's claims wait for that.
@@ -49,19 +40,14 @@ const ATTEMPT_LIMIT: Duration = Duration::from_secs(10);
 /// for them would all be started over for ever.
 const SLOWEST_UPLOAD_BYTES_PER_S: f64 = 200e3;
 const MAX_DOUBLINGS: u32 = 4;
-/// Transfers are expected to be no faster than this, and slower if they have been lately.
-pub(super) const BYTES_PER_S: f64 = 4e6;
-/// A whole failover waits for the last pack, so on a quick bucket that is expected to go this much faster.
-const SEAL_HASTE: f64 = 8.0;
 /// A seal waits for the slowest of its writes, so those up to this size are sent twice from the start.
 const SENT_TWICE_BYTES: u64 = 4 << 20;
 
-/// One operation's size, as the budget and the network see it.
+/// One operation's size, as the scheduler and the network see it.
 #[derive(Clone, Copy)]
 pub(super) struct Cost<'a> {
-    pub trip: Trip,
-    pub pacer: &'a Pacer,
-    pub requests: usize,
+    pub trip: Trip<'a>,
+    pub requests: u64,
     pub bytes: u64,
     /// How many earlier attempts have run out of time.
     pub timeouts: u32,
@@ -73,7 +59,7 @@ impl Store {
     /// any would be too many.
     pub(super) async fn persist<T, F>(
         &self,
-        why: Purpose,
+        why: Purpose<'_>,
         key: &str,
         mut cost: Cost<'_>,
         request: impl Fn(Progress) -> F,
@@ -81,29 +67,24 @@ impl Store {
     where
         F: Future<Output = Result<T, BucketError>>,
     {
-        let _room = self.wait_for_turn(why, cost).await;
-        let is_pressed = why == Purpose::Seal && !self.is_slow() && !self.link().is_congested();
-        let slow = self.time_before_a_copy(why, cost, is_pressed);
-        let progress = Progress::default();
-        let send = |cost| self.attempt(why.priority(), cost, &progress, request(progress.clone()));
-        let mut copies: FuturesUnordered<_> = [send(cost)].into_iter().collect();
-        let is_read = cost.is_read();
-        // A later copy of a write mostly finds that the slow one has landed, and needs a read as well.
-        if is_pressed && !is_read && cost.bytes <= SENT_TWICE_BYTES && !self.writes.is_throttled() {
-            cost.pacer.spend(Priority::Now, cost.requests).await;
-            copies.push(send(cost));
+        let (rate, progress) = (self.rate_of(cost), Progress::default());
+        rate.take(why.priority(), self.payer(why), cost.requests).await;
+        let send = |room, cost| self.attempt(room, cost, &progress, request(progress.clone()));
+        let room = self.room(why, cost.bytes).await;
+        let mut copies: FuturesUnordered<_> = [send(room, cost)].into_iter().collect();
+        if self.is_worth_sending_twice(cost) {
+            copies.extend(self.room_for_a_copy(why, cost).map(|room| send(room, cost)));
         }
-        let (mut hedge, is_small) = (None, cost.hedges() == 1);
         let longest_pause = match why {
-            Purpose::Lease | Purpose::Seal | Purpose::Recovery if is_read => {
+            Purpose::Lease | Purpose::Seal | Purpose::Recovery(_) if cost.is_read() => {
                 LONGEST_PAUSE_OF_FAILOVER_READS
             }
             _ => LONGEST_PAUSE,
         };
         let (mut pause, since) = (FIRST_PAUSE, self.tasks.now());
-        let (mut error, mut _overdue, mut _turn) = (None, None, None);
+        let (mut error, mut _overdue) = (None, None);
         loop {
-            let patience = slow * copies.len() as u32;
+            let patience = self.time_before_a_copy(why, cost) * copies.len() as u32;
             match self.while_moving(&progress, patience, copies.next()).await {
                 Some(Some(Ok(answer))) => return answer,
                 Some(failed) => {
@@ -120,44 +101,45 @@ impl Store {
                 _overdue =
                     Some(self.overdue.enter((why, cost.verb(), key), wait, error.as_ref(), now));
             }
-            if is_read
-                && matches!(why, Purpose::Seal | Purpose::Recovery)
-                && error.take_if(|it| matches!(it, BucketError::TimedOut)).is_some()
-            {
-                copies.clear();
-                (hedge, _turn) = (None, None);
-                _turn = self.retried_reads.acquire().await.ok();
-            }
+            let most_copies = MAX_COPIES - usize::from(cost.bytes >= MOST_IN_FLIGHT);
             if copies.is_empty() {
-                // At the back of a line that is seconds long, each refusal would add the whole wait again.
-                cost.pacer.spend_ahead(why.priority(), cost.requests).await;
-                copies.push(send(cost));
-            } else if cost.is_queued(&progress) {
-                // A copy would only lengthen the queue.
-            } else if copies.len() < if is_small { MAX_COPIES } else { 2 } {
-                hedge = hedge.or_else(|| self.hedges.try_acquire_many(cost.hedges()).ok());
-                if hedge.is_some() || is_small && why.runtime() == Runtime::Log {
-                    // It joins no line, or the first copy's answer could come and not be seen.
-                    cost.pacer.spend(Priority::Now, cost.requests).await;
-                    copies.push(send(cost));
-                }
+                // At the back of a line that is seconds long, each refusal would add the whole wait
+                // again. It does wait for room, or requests that time out together would for ever.
+                let room = self.room(why, cost.bytes).await;
+                rate.take_now(cost.requests);
+                copies.push(send(room, cost));
+            } else if copies.len() < most_copies && !cost.is_queued(&progress) {
+                copies.extend(self.room_for_a_copy(why, cost).map(|room| send(room, cost)));
             }
         }
     }
 
-    fn time_before_a_copy(&self, why: Purpose, cost: Cost<'_>, is_pressed: bool) -> Duration {
-        let hurry = if why.runtime() == Runtime::Background { UNHURRIED } else { Duration::ZERO };
-        let bytes_per_s = BYTES_PER_S * if is_pressed { SEAL_HASTE } else { 1.0 };
-        let is_crowded = why == Purpose::Claim && cost.pacer.is_throttled();
-        let latency = self.latency.lock();
-        let slow = latency.slow() + hurry + latency.transfer_time(cost.bytes, bytes_per_s);
-        slow * if is_crowded { PATIENCE_WHEN_THROTTLED } else { 1 }
+    /// A later copy of a write mostly finds that the slow one has landed, and needs a read as well.
+    fn is_worth_sending_twice(&self, cost: Cost<'_>) -> bool {
+        matches!(cost.trip, Trip::For(Purpose::Seal, Verb::Put))
+            && cost.bytes <= SENT_TWICE_BYTES
+            && !self.writes.is_throttled()
+            && self.link().tail_bytes > 2 * SENT_TWICE_BYTES as usize
     }
 
-    /// The counts of bytes in flight that a request belongs in.
-    fn in_flight(&self, cost: Cost<'_>) -> impl Iterator<Item = &AtomicU64> {
-        let is_a_seals = matches!(cost.trip, Trip::For(Purpose::Seal, _));
-        [&self.bytes_in_flight].into_iter().chain(is_a_seals.then_some(&self.seal_bytes_in_flight))
+    /// Also takes its token. It joins no line, or the first copy's answer could come and not be seen.
+    fn room_for_a_copy(&self, why: Purpose<'_>, cost: Cost<'_>) -> Option<Room> {
+        let is_the_logs = why.runtime() == Runtime::Log;
+        let priority = if is_the_logs { why.priority() } else { Priority::Hedge };
+        let room = self.in_flight.try_enter(priority, cost.bytes)?;
+        self.rate_of(cost).take_now(cost.requests);
+        Some(room)
+    }
+
+    fn time_before_a_copy(&self, why: Purpose<'_>, cost: Cost<'_>) -> Duration {
+        let slow = self.link().round_trip + self.transfer_time(cost.bytes);
+        match why.runtime() {
+            Runtime::Background => slow + UNHURRIED,
+            Runtime::Requests if self.rate_of(cost).clients_waiting() > 0 => {
+                slow * PATIENCE_WHEN_CROWDED
+            }
+            _ => slow,
+        }
     }
 
     /// `None` once `work` has gone for `limit` without progress.
@@ -181,14 +163,11 @@ impl Store {
 
     pub(super) async fn attempt<T>(
         &self,
-        priority: Priority,
+        _room: Room,
         cost: Cost<'_>,
         progress: &Progress,
         request: impl Future<Output = Result<T, BucketError>>,
     ) -> Result<T, BucketError> {
-        for bytes in self.in_flight(cost) {
-            bytes.fetch_add(cost.likely_bytes(), Ordering::Relaxed);
-        }
         let mut timing = Timing {
             store: self,
             cost,
@@ -206,7 +185,7 @@ impl Store {
         timing.answer = match &result {
             Ok(_) => Answer::Answered,
             Err(BucketError::Throttled) => {
-                cost.pacer.handle_throttled(priority);
+                self.rate_of(cost).rate.lock().handle_throttled(self.tasks.now());
                 Answer::Throttled
             }
             Err(error) => {
@@ -231,23 +210,18 @@ impl Drop for Timing<'_> {
     fn drop(&mut self) {
         let Self { store, cost, progress, sent, answer } = *self;
         let took = store.tasks.now() - sent;
-        for bytes in store.in_flight(cost) {
-            bytes.fetch_sub(cost.likely_bytes(), Ordering::Relaxed);
-        }
         store.metrics.count_trip(cost.trip, cost.requests, answer, took);
-        let is_refused = matches!(answer, Answer::Throttled | Answer::Failed);
-        // A transfer that never ended says nothing of the link's speed.
-        let bytes = cost.bytes.max(progress.bytes());
-        if !is_refused && (bytes <= SMALL_BYTES || matches!(answer, Answer::Answered)) {
-            store.latency.lock().handle_sample(bytes, took);
+        if matches!(answer, Answer::Answered | Answer::Abandoned) {
+            let (bytes, is_answered) =
+                (cost.bytes.max(progress.bytes()), matches!(answer, Answer::Answered));
+            store.in_flight.link.lock().handle_sample(bytes, took, is_answered);
         }
     }
 }
 
-impl Cost<'_> {
-    /// How many hedges a second copy counts as.
-    fn hedges(&self) -> u32 {
-        1 + (self.bytes / HEDGE_BYTES).min(u64::from(MAX_HEDGES / 2)) as u32
+impl<'a> Cost<'a> {
+    pub fn new(trip: Trip<'a>, requests: u64, bytes: u64) -> Self {
+        Self { trip, requests, bytes, timeouts: 0 }
     }
 
     fn verb(&self) -> Verb {
@@ -257,7 +231,7 @@ impl Cost<'_> {
         }
     }
 
-    fn is_read(&self) -> bool {
+    pub fn is_read(&self) -> bool {
         self.verb() == Verb::Get
     }
 
@@ -265,10 +239,6 @@ impl Cost<'_> {
     /// behind the others. Should it really be lost, a second sealer steps in.
     fn is_queued(&self, progress: &Progress) -> bool {
         matches!(self.trip, Trip::For(Purpose::Seal, Verb::Get)) && progress.bytes() > 0
-    }
-
-    fn likely_bytes(&self) -> u64 {
-        if self.is_read() && self.bytes == 0 { USUAL_BYTES } else { self.bytes }
     }
 
     fn longest_upload(&self) -> Duration {

@@ -3,17 +3,15 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_format::{Cell, DatabaseName, TermId, bundle, keys};
-use roost_protocol::budget::Priority;
 use roost_protocol::health::{ALLOWED, MAX_TRIAL_BYTES, Wait};
 use serde::{Deserialize, Serialize};
 
-use super::retry::BYTES_PER_S;
+use super::retry::Cost;
 use super::{Fingerprint, Store};
 use crate::runtime::metrics::{Trip, Verb};
 use crate::runtime::purpose::Purpose;
@@ -22,7 +20,7 @@ use crate::world::{BucketError, Condition, Instant, Progress, Put, Runtime};
 /// For each verb. When the bucket fails, every request does.
 const LOGGED_EVERY: Duration = Duration::from_secs(10);
 /// Of a record, or a segment. The size of a whole object is not known until it has been read.
-pub(super) const USUAL_BYTES: u64 = 16 << 10;
+const USUAL_BYTES: u64 = 16 << 10;
 
 /// A request that changes nothing, and travels as an overdue one does: same verb, prefix and size.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,7 +128,7 @@ impl Overdue {
     /// Also logs it, unless another of its verb has been logged lately.
     pub fn enter(
         &self,
-        (why, verb, key): (Purpose, Verb, &str),
+        (why, verb, key): (Purpose<'_>, Verb, &str),
         wait: Wait,
         error: Option<&BucketError>,
         now: Instant,
@@ -169,7 +167,7 @@ impl Store {
     }
 
     pub fn bytes_in_flight(&self) -> u64 {
-        self.bytes_in_flight.load(Ordering::Relaxed)
+        self.in_flight.link.lock().all_bytes_in_flight()
     }
 
     pub fn is_failing_to_delete(&self) -> bool {
@@ -182,7 +180,7 @@ impl Store {
 
     /// By the speed that this node's transfers have had lately.
     pub fn transfer_time(&self, bytes: u64) -> Duration {
-        self.latency.lock().transfer_time(bytes, BYTES_PER_S)
+        self.in_flight.link.lock().transfer_time(bytes)
     }
 
     pub fn allowed_for(&self, trial: &Trial) -> Duration {
@@ -220,15 +218,15 @@ impl Store {
         };
         let verb = if trial.is_write { Verb::Put } else { Verb::Get };
         // A read's range may be far larger than its object.
-        let cost = self.cost(
+        let cost = Cost::new(
             Trip::For(Purpose::Lease, verb),
             1,
             if trial.is_write { trial.bytes } else { 0 },
         );
-        cost.pacer.spend(Priority::Now, 1).await;
+        self.rate_of(cost).take_now(1);
+        let room = self.room(Purpose::Lease, cost.bytes).await;
         let began = self.tasks.now();
-        let answer =
-            self.tasks.within(allowed, self.attempt(Priority::Now, cost, &progress, request));
+        let answer = self.tasks.within(allowed, self.attempt(room, cost, &progress, request));
         // After a pause of the process, the answer and the timer are ready together.
         matches!(answer.await, Some(Ok(()))) && self.tasks.now() - began <= allowed
     }

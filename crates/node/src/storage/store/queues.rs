@@ -1,0 +1,167 @@
+//! Makes requests wait for their turn, as [`roost_protocol::scheduler::bucket`] decides.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::bucket::{Link, Next, Priority, Rate, Waiter};
+
+use crate::runtime::tasks::Tasks;
+use crate::world::Runtime;
+
+/// Timers are no finer than this.
+const TICK: Duration = Duration::from_millis(1);
+
+/// A place in line. Whoever drops the other end has left.
+pub(crate) struct Ticket<T>(oneshot::Sender<T>);
+
+impl<T> Waiter for Ticket<T> {
+    fn has_left(&self) -> bool {
+        self.0.is_canceled()
+    }
+}
+
+/// For the bucket's writes, or its reads.
+pub(crate) struct RateQueue {
+    pub(super) rate: Mutex<Rate<Ticket<()>>>,
+    /// Whether a task is giving out tokens. It changes only under the rate's lock.
+    is_served: AtomicBool,
+    joined: tokio::sync::Notify,
+    tasks: Tasks,
+}
+
+impl RateQueue {
+    pub(super) fn new(fleet_per_s: f64, tasks: Tasks) -> Arc<Self> {
+        let rate = Mutex::new(Rate::new(fleet_per_s, tasks.now()));
+        Arc::new(Self { rate, is_served: false.into(), joined: Default::default(), tasks })
+    }
+
+    pub fn share(&self) -> f64 {
+        self.rate.lock().share()
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        self.rate.lock().is_throttled(self.tasks.now())
+    }
+
+    pub fn clients_waiting(&self) -> usize {
+        self.rate.lock().clients_waiting()
+    }
+
+    /// For a request that has had its turn, or needs none.
+    pub(super) fn take_now(&self, requests: u64) {
+        self.rate.lock().try_take(Priority::Vital, requests, self.tasks.now());
+    }
+
+    pub(super) async fn take(self: &Arc<Self>, priority: Priority, payer: &Account, requests: u64) {
+        let called = {
+            let mut rate = self.rate.lock();
+            if rate.try_take(priority, requests, self.tasks.now()) {
+                return;
+            }
+            let (ticket, called) = oneshot::channel();
+            rate.push(priority, payer, requests, Ticket(ticket));
+            if self.is_served.swap(true, Ordering::Relaxed) {
+                self.joined.notify_one();
+            } else {
+                // On the log's runtime, so that no line stands still behind a thread that is busy.
+                self.tasks.spawn(Runtime::Log, self.clone().serve());
+            }
+            called
+        };
+        called.await.expect("a ticket is kept until it is called");
+    }
+
+    /// Returns when nobody is left waiting.
+    async fn serve(self: Arc<Self>) {
+        loop {
+            let wait = {
+                let mut rate = self.rate.lock();
+                match rate.poll(self.tasks.now()) {
+                    Next::Go(Ticket(ticket)) => {
+                        let _ = ticket.send(());
+                        continue;
+                    }
+                    Next::Wait(wait) => wait,
+                    Next::Idle => return self.is_served.store(false, Ordering::Relaxed),
+                }
+            };
+            self.tasks.within(wait.max(TICK), self.joined.notified()).await;
+        }
+    }
+}
+
+/// For the bytes in flight.
+#[derive(Default)]
+pub(super) struct LinkQueue {
+    pub link: Mutex<Link<Entrant>>,
+}
+
+pub(super) struct Entrant {
+    ticket: Ticket<Room>,
+    priority: Priority,
+    bytes: u64,
+}
+
+impl Waiter for Entrant {
+    fn has_left(&self) -> bool {
+        self.ticket.has_left()
+    }
+}
+
+/// Room on the link, until it is dropped.
+pub(super) struct Room {
+    queue: Arc<LinkQueue>,
+    priority: Priority,
+    bytes: u64,
+}
+
+impl LinkQueue {
+    pub fn try_enter(self: &Arc<Self>, priority: Priority, bytes: u64) -> Option<Room> {
+        let has_entered = self.link.lock().try_enter(priority, bytes);
+        has_entered.then(|| Room { queue: self.clone(), priority, bytes })
+    }
+
+    pub async fn enter(self: &Arc<Self>, priority: Priority, payer: &Account, bytes: u64) -> Room {
+        if let Some(room) = self.try_enter(priority, bytes) {
+            return room;
+        }
+        let (ticket, called) = oneshot::channel();
+        let entrant = Entrant { ticket: Ticket(ticket), priority, bytes };
+        self.link.lock().push(priority, payer, bytes, entrant);
+        self.let_in();
+        called.await.expect("a ticket is kept until it is called")
+    }
+
+    fn let_in(self: &Arc<Self>) {
+        let next = || self.link.lock().poll();
+        // Not under the lock, since the room comes straight back if its entrant has just left.
+        while let Some(Entrant { ticket, priority, bytes }) = next() {
+            let _ = ticket.0.send(Room { queue: self.clone(), priority, bytes });
+        }
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.queue.link.lock().leave(self.priority, self.bytes);
+        self.queue.let_in();
+    }
+}
+
+/// The right to go on with a piece of work that ends in a write. It holds that write's token and its
+/// room until it is dropped. The work's own requests then wait no more, and pay as they go.
+pub(crate) struct Turn {
+    pub(super) writes: Arc<RateQueue>,
+    pub(super) room: Option<Room>,
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.writes.rate.lock().give_back(1);
+        self.writes.joined.notify_one();
+    }
+}

@@ -1,0 +1,173 @@
+//! The link to the bucket: how it has been doing, and how much a node may have in flight on it.
+//!
+//! Transfers share a link about evenly, so each one in flight slows the log's segments and all the
+//! others. They are limited by a *congestion window* that follows delay, as in TCP Vegas. A request
+//! is *late* if it takes longer than a slow round trip and its bytes at a tolerable speed. One in ten
+//! is late by chance, and on a full link all are. Late requests close the window, and timely ones
+//! open it for as long as it holds someone back.
+//!
+//! Each priority may have a window's worth in flight. So none waits for another's transfers, which
+//! cannot be called back, or for those that hang. When they fill the link together, the window closes
+//! for all.
+
+use std::time::Duration;
+
+use super::{Priority, Waiter, first_cost};
+use crate::scheduler::tuning::bucket::*;
+use crate::scheduler::{Account, FairQueue};
+
+pub struct Link<T> {
+    window_bytes: f64,
+    /// A running estimate of a high quantile. Each sample moves it by a small fixed factor, so that
+    /// a stall of any length counts as one slow request.
+    round_trip_s: f64,
+    /// A moving geometric mean, of one transfer among however many share the link. `None` until there
+    /// has been a large one.
+    bytes_per_s: Option<f64>,
+    lanes: [Lane<T>; Priority::ALL.len()],
+}
+
+struct Lane<T> {
+    waiters: FairQueue<T>,
+    bytes_in_flight: u64,
+}
+
+/// What the log goes by.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkState {
+    /// Nine small requests in ten are quicker than this.
+    pub round_trip: Duration,
+    pub window_bytes: usize,
+    /// What a seal could move in good time over a link like this one.
+    pub tail_bytes: usize,
+}
+
+impl Default for LinkState {
+    fn default() -> Self {
+        Link::<()>::default().state()
+    }
+}
+
+impl<T> Default for Link<T> {
+    fn default() -> Self {
+        Self {
+            window_bytes: USUAL_WINDOW_BYTES,
+            round_trip_s: FIRST_ROUND_TRIP_S,
+            bytes_per_s: None,
+            lanes: Priority::ALL
+                .map(|_| Lane { waiters: FairQueue::default(), bytes_in_flight: 0 }),
+        }
+    }
+}
+
+impl<T: Waiter> Link<T> {
+    /// Takes room for a request of `bytes`, unless it has to [wait](Self::push) for that.
+    pub fn try_enter(&mut self, priority: Priority, bytes: u64) -> bool {
+        let may_go = self.lanes[priority as usize].waiters.is_empty() && self.fits(priority, bytes);
+        if may_go {
+            self.lanes[priority as usize].bytes_in_flight += in_flight(bytes);
+        }
+        may_go
+    }
+
+    pub fn push(&mut self, priority: Priority, account: &Account, bytes: u64, waiter: T) {
+        self.lanes[priority as usize].waiters.push(account, bytes.max(LEAST_IN_FLIGHT), waiter);
+    }
+
+    /// The next for whom there is room now, which is taken.
+    pub fn poll(&mut self) -> Option<T> {
+        Priority::ALL.into_iter().find_map(|priority| {
+            let bytes = first_cost(&mut self.lanes[priority as usize].waiters)?;
+            self.fits(priority, bytes).then(|| {
+                let lane = &mut self.lanes[priority as usize];
+                lane.bytes_in_flight += in_flight(bytes);
+                lane.waiters.pop().expect("it is waiting").1
+            })
+        })
+    }
+
+    /// A request may take half of the room that is left, so a flood of large ones leaves some for the
+    /// small (dynamic thresholds, as in a switch's shared buffer).
+    fn fits(&self, priority: Priority, bytes: u64) -> bool {
+        let taken = self.lanes[priority as usize].bytes_in_flight;
+        let part = if priority == Priority::Hedge { HEDGES_OF_WINDOW } else { 1.0 };
+        priority == Priority::Vital
+            || taken == 0
+            || (taken + 2 * in_flight(bytes)) as f64 <= self.window_bytes * part
+    }
+}
+
+impl<T> Link<T> {
+    pub fn leave(&mut self, priority: Priority, bytes: u64) {
+        let taken = &mut self.lanes[priority as usize].bytes_in_flight;
+        *taken = taken.checked_sub(in_flight(bytes)).expect("only what has entered leaves");
+    }
+
+    /// A request of `bytes` has been answered, or else given up, after this long.
+    pub fn handle_sample(&mut self, bytes: u64, took: Duration, is_answered: bool) {
+        let took_s = took.as_secs_f64();
+        let lateness = took_s / (self.round_trip_s + bytes as f64 / TOLERABLE_BYTES_PER_S);
+        let is_held_back = self.lanes.iter().any(|lane| !lane.waiters.is_empty());
+        let change = match () {
+            () if lateness > 1.0 => -WINDOW_CLOSES * lateness.min(MOST_LATENESS),
+            () if !is_answered => 0.0,
+            () if is_held_back || self.window_bytes < USUAL_WINDOW_BYTES => WINDOW_OPENS,
+            () => -WINDOW_OPENS,
+        };
+        self.window_bytes = (self.window_bytes + change * in_flight(bytes) as f64)
+            .clamp(LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES);
+
+        let (least_s, most_s) = ROUND_TRIP_BOUNDS_S;
+        if bytes <= ROUND_TRIP_SAMPLE_BYTES {
+            let push = ROUND_TRIP_QUANTILE - f64::from(took_s <= self.round_trip_s);
+            self.round_trip_s =
+                (self.round_trip_s * (1.0 + ROUND_TRIP_STEP * push)).clamp(least_s, most_s);
+        } else if bytes >= MOST_IN_FLIGHT && is_answered {
+            let sample = bytes as f64 / (took_s - self.round_trip_s).max(least_s / 2.0);
+            self.bytes_per_s = Some((self.bytes_per_s.unwrap_or(sample) * sample).sqrt());
+        }
+    }
+
+    pub fn state(&self) -> LinkState {
+        let measured =
+            self.bytes_per_s.map_or(FIRST_TAIL_BYTES, |it| (it * TAIL_TRANSFER_S) as usize);
+        LinkState {
+            round_trip: Duration::from_secs_f64(self.round_trip_s),
+            window_bytes: self.window_bytes as usize,
+            tail_bytes: match self.is_congested() {
+                true => LEAST_TAIL_BYTES,
+                false => measured.clamp(LEAST_TAIL_BYTES, MOST_TAIL_BYTES),
+            },
+        }
+    }
+
+    /// Whether the window has nearly closed. It does within a second or two of the link's filling up,
+    /// whereas a large transfer on a full link takes long to end and show its speed.
+    pub fn is_congested(&self) -> bool {
+        self.window_bytes < CONGESTED_WINDOW_BYTES
+    }
+
+    /// What to allow for a request's bytes: twice what they have taken lately, and never less than
+    /// they would take at a tolerable speed. On a narrow link, a copy that is sent too soon only halves
+    /// the speed of the first.
+    pub fn transfer_time(&self, bytes: u64) -> Duration {
+        let measured = self.bytes_per_s.map_or(f64::INFINITY, |rate| rate / 2.0);
+        Duration::from_secs_f64(bytes as f64 / measured.min(TOLERABLE_BYTES_PER_S))
+    }
+
+    pub fn bytes_in_flight(&self, priority: Priority) -> u64 {
+        self.lanes[priority as usize].bytes_in_flight
+    }
+
+    pub fn all_bytes_in_flight(&self) -> u64 {
+        self.lanes.iter().map(|lane| lane.bytes_in_flight).sum()
+    }
+}
+
+/// How much of the window a request of this size takes.
+fn in_flight(bytes: u64) -> u64 {
+    bytes.clamp(LEAST_IN_FLIGHT, MOST_IN_FLIGHT)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,62 @@
+//! A node's use of the bucket, which is three resources: writes a second, reads a second, and the
+//! link that carries their bytes.
+//!
+//! A request waits for a token of its [`Rate`], and then for room on the [`Link`]. Each has one line
+//! for every [`Priority`], and each line is a [`FairQueue`].
+
+mod link;
+mod rate;
+
+pub use self::link::{Link, LinkState};
+pub use self::rate::{Next, Rate};
+use super::FairQueue;
+
+/// What a request is for, most pressing first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// The log, its packs and the lease, and the rest of any work that has had its turn. It never waits.
+    Vital,
+    /// It waits only for room that other seals hold.
+    Seal,
+    /// A second copy of a slow request. It is sent at once if there is room, or else not at all.
+    Hedge,
+    /// Taking over a dead node's databases, which no tenant can bring about.
+    Failover,
+    /// Anything else that a client is waiting for.
+    Client,
+    Upkeep,
+    Cleanup,
+}
+
+impl Priority {
+    const ALL: [Self; 7] = [
+        Self::Vital,
+        Self::Seal,
+        Self::Hedge,
+        Self::Failover,
+        Self::Client,
+        Self::Upkeep,
+        Self::Cleanup,
+    ];
+}
+
+/// Whoever stands in a line.
+pub trait Waiter {
+    /// Its turn then goes to the next.
+    fn has_left(&self) -> bool;
+}
+
+/// The cost of the first in line who is still there.
+fn first_cost<T: Waiter>(line: &mut FairQueue<T>) -> Option<u64> {
+    while line.peek()?.1.has_left() {
+        line.pop();
+    }
+    line.peek().map(|(cost, _)| cost)
+}
+
+#[cfg(test)]
+impl Waiter for char {
+    fn has_left(&self) -> bool {
+        *self == '-'
+    }
+}

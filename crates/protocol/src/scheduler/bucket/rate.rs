@@ -1,0 +1,206 @@
+//! A node's share of one of the bucket's limits on requests: a token bucket whose rate follows the
+//! bucket's 503s by additive increase and multiplicative decrease (AIMD).
+//!
+//! What never waits takes its tokens on credit, and the lines share what is left, by weight (stride
+//! scheduling). The bucket saves up about a second of its own limit, so the dip after a decrease is
+//! made up during the next increase, and a fleet with work waiting uses all that the bucket gives.
+
+use std::time::Duration;
+
+use super::{Priority, Waiter, first_cost};
+use crate::Instant;
+use crate::scheduler::tuning::bucket::*;
+use crate::scheduler::{Account, FairQueue};
+
+pub struct Rate<T> {
+    fleet_per_s: f64,
+    nodes: usize,
+    /// The rate, as a multiple of an equal share.
+    scale: f64,
+    tokens: f64,
+    /// When a 503 last decreased the rate.
+    decreased: Option<Instant>,
+    /// A moving average of all spending but the log's.
+    others_per_s: f64,
+    lines: [Line<T>; Priority::ALL.len()],
+    updated: Instant,
+}
+
+struct Line<T> {
+    waiters: FairQueue<T>,
+    /// The tokens that it has had, over its weight. The line with the lowest goes next.
+    pass: f64,
+    last_turn: Instant,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Next<T> {
+    /// Its tokens have been taken.
+    Go(T),
+    Wait(Duration),
+    Idle,
+}
+
+impl<T: Waiter> Rate<T> {
+    pub fn new(fleet_per_s: f64, now: Instant) -> Self {
+        let line = |_| Line { waiters: FairQueue::default(), pass: 0.0, last_turn: now };
+        Self {
+            fleet_per_s,
+            nodes: 1,
+            scale: 1.0,
+            tokens: 0.0,
+            decreased: None,
+            others_per_s: 0.0,
+            lines: Priority::ALL.map(line),
+            updated: now,
+        }
+    }
+
+    pub fn set_nodes(&mut self, nodes: usize) {
+        self.nodes = nodes.max(1);
+    }
+
+    /// Requests a second that this node can count on, without borrowing from its peers.
+    pub fn share(&self) -> f64 {
+        self.per_s() / self.scale.max(1.0)
+    }
+
+    /// Takes the tokens, unless the request has to [wait](Self::push) for them.
+    pub fn try_take(&mut self, priority: Priority, cost: u64, now: Instant) -> bool {
+        self.advance(now);
+        let may_go = weight(priority).is_none()
+            || self.waiting().all(|other| other > priority)
+                && self.time_to_turn(priority).is_zero();
+        if may_go {
+            self.take(priority, cost);
+        }
+        may_go
+    }
+
+    /// For a segment, which keeps to [`Self::segment_gap`] and so need not ask.
+    pub fn take_for_log(&mut self, now: Instant) {
+        self.advance(now);
+        self.add_tokens(-1.0);
+    }
+
+    /// For tokens that were taken to hold a place, when the work has paid for its own requests.
+    pub fn give_back(&mut self, cost: u64) {
+        self.add_tokens(cost as f64);
+        self.others_per_s -= cost as f64 / LOG_YIELDS_OVER_S;
+    }
+
+    pub fn push(&mut self, priority: Priority, account: &Account, cost: u64, waiter: T) {
+        assert!(weight(priority).is_some(), "what never waits joins no line");
+        if self.line(priority).waiters.is_empty() {
+            // An idle line neither saves up turns nor stays in debt.
+            let passes = self.waiting().map(|other| self.line(other).pass);
+            self.lines[priority as usize].pass = passes.reduce(f64::min).unwrap_or(0.0);
+        }
+        self.lines[priority as usize].waiters.push(account, cost, waiter);
+    }
+
+    pub fn poll(&mut self, now: Instant) -> Next<T> {
+        self.advance(now);
+        let costs = self.lines.each_mut().map(|line| first_cost(&mut line.waiters));
+        let by_turn = self.waiting().map(|it| (self.time_to_turn(it), self.line(it).pass, it));
+        match by_turn.min_by(|a, b| a.partial_cmp(b).expect("a pass is a number")) {
+            None => Next::Idle,
+            Some((Duration::ZERO, _, priority)) => {
+                let cost = costs[priority as usize].expect("it is waiting");
+                self.take(priority, cost);
+                let line = &mut self.lines[priority as usize];
+                line.pass += cost as f64 / weight(priority).expect("it is waiting");
+                Next::Go(line.waiters.pop().expect("it is waiting").1)
+            }
+            Some((wait, ..)) => Next::Wait(wait),
+        }
+    }
+
+    pub fn handle_throttled(&mut self, now: Instant) {
+        self.advance(now);
+        if !self.has_decreased_within(DECREASE_EVERY) {
+            self.decreased = Some(self.updated);
+            self.scale = (self.scale * DECREASE).clamp(LEAST_SCALE, 1.0);
+        }
+    }
+
+    pub fn is_throttled(&mut self, now: Instant) -> bool {
+        self.advance(now);
+        self.has_decreased_within(THROTTLED_FOR)
+    }
+
+    /// The time between the log's segments. The log has a reserve that no tenant can take from it,
+    /// and beyond that what others leave. It gives up its reserve only to a failover: it then waits
+    /// as long between segments as a dead node's databases wait in line.
+    pub fn segment_gap(&mut self, now: Instant) -> Duration {
+        self.advance(now);
+        let left = self.share() * STEADY_USE - self.others_per_s;
+        let per_s =
+            left.max(self.share() * LOG_RESERVE).clamp(SLOWEST_LOG_PER_S, FASTEST_LOG_PER_S);
+        let failover_s = self.line(Priority::Failover).waiters.len() as f64 / self.per_s();
+        Duration::from_secs_f64(failover_s.min(FAILOVER_GAP_S).max(1.0 / per_s))
+    }
+
+    /// The requests in line that clients are waiting for.
+    pub fn clients_waiting(&self) -> usize {
+        [Priority::Failover, Priority::Client].map(|it| self.line(it).waiters.len()).iter().sum()
+    }
+
+    pub fn is_waiting(&self, priority: Priority, account: &Account) -> bool {
+        self.line(priority).waiters.is_waiting(account)
+    }
+
+    fn line(&self, priority: Priority) -> &Line<T> {
+        &self.lines[priority as usize]
+    }
+
+    fn waiting(&self) -> impl Iterator<Item = Priority> {
+        Priority::ALL.into_iter().filter(|&priority| !self.line(priority).waiters.is_empty())
+    }
+
+    fn per_s(&self) -> f64 {
+        self.fleet_per_s / self.nodes as f64 * self.scale
+    }
+
+    /// Work in the background leaves half of the tokens, so that a client who comes need not wait.
+    /// Once clients wait anyway, all lines take turns.
+    fn time_to_turn(&self, priority: Priority) -> Duration {
+        let leaves_some = priority > Priority::Client && self.clients_waiting() == 0;
+        let level = if leaves_some { self.per_s() * BURST_S / 2.0 } else { 0.0 };
+        let refilled_in = Duration::from_secs_f64((level - self.tokens).max(0.0) / self.per_s());
+        refilled_in.min(self.line(priority).last_turn + STARVATION - self.updated)
+    }
+
+    fn take(&mut self, priority: Priority, cost: u64) {
+        self.add_tokens(-(cost as f64));
+        self.others_per_s += cost as f64 / LOG_YIELDS_OVER_S;
+        self.lines[priority as usize].last_turn = self.updated;
+    }
+
+    fn add_tokens(&mut self, tokens: f64) {
+        let burst = self.per_s() * BURST_S;
+        self.tokens = (self.tokens + tokens).clamp(-burst, burst);
+    }
+
+    fn has_decreased_within(&self, time: Duration) -> bool {
+        self.decreased.is_some_and(|at| self.updated - at < time)
+    }
+
+    fn advance(&mut self, now: Instant) {
+        let elapsed_s = (now - self.updated).as_secs_f64();
+        self.updated = self.updated.max(now);
+        self.add_tokens(self.per_s() * elapsed_s);
+        self.others_per_s *= (-elapsed_s / LOG_YIELDS_OVER_S).exp();
+        if !self.has_decreased_within(DECREASE_EVERY) {
+            let may_borrow = self.clients_waiting() > 0;
+            let aim = if may_borrow { MOST_SCALE.min(self.nodes as f64) } else { 1.0 };
+            let is_near_the_limit = self.has_decreased_within(THROTTLED_FOR);
+            let step =
+                elapsed_s * if is_near_the_limit { INCREASE_PER_S } else { SLOW_START_PER_S };
+            self.scale += (aim - self.scale).clamp(-step, step);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,104 @@
+//! The bucket's writes, reads and bytes. See [`crate::scheduler::bucket`].
+
+use std::time::Duration;
+
+use crate::scheduler::bucket::Priority;
+
+// Requests a second.
+
+/// The turns that each line gets while all are waiting, or `None` for what never waits. A client's
+/// write brings about half as much upkeep after it, which must not pile up.
+pub const fn weight(priority: Priority) -> Option<f64> {
+    match priority {
+        Priority::Vital | Priority::Seal | Priority::Hedge => None,
+        Priority::Failover => Some(128.0),
+        Priority::Client => Some(8.0),
+        Priority::Upkeep => Some(4.0),
+        Priority::Cleanup => Some(1.0),
+    }
+}
+/// However much is taken by what never waits, each line gets a turn this often.
+pub const STARVATION: Duration = Duration::from_secs(1);
+/// Tokens are saved up, and debts remembered, for as long as the bucket is taken to.
+pub const BURST_S: f64 = 1.0;
+/// What a 503 leaves of the rate. It also ends any borrowing.
+pub const DECREASE: f64 = 0.85;
+/// The 503s of requests that were in flight together are one piece of news.
+pub const DECREASE_EVERY: Duration = Duration::from_millis(300);
+/// In shares. A failover lasts seconds, so what its 503s took must come back in one or two.
+pub const INCREASE_PER_S: f64 = 0.4;
+/// The increase while the bucket has refused nothing lately, and its limit may be far off.
+pub const SLOW_START_PER_S: f64 = 2.0;
+pub const LEAST_SCALE: f64 = 0.02;
+/// Work is uneven across nodes, so one whose clients wait may borrow while the bucket does not mind.
+pub const MOST_SCALE: f64 = 3.0;
+/// Several cycles of increase and decrease.
+pub const THROTTLED_FOR: Duration = Duration::from_secs(2);
+/// A wake that has stood in line for this part of a request's time is refused, while it can still
+/// be said not to have run.
+pub const LONGEST_WAIT_OF_PATIENCE: f64 = 0.75;
+
+// The log's pace.
+
+/// The part of a share that is the log's, whatever tenants do. A fleet at its peak has about this
+/// much left, and more would raise its bill.
+pub const LOG_RESERVE: f64 = 0.4;
+/// The log also takes what others leave of this part. The rest is kept for failovers.
+pub const STEADY_USE: f64 = 0.75;
+/// What others take is averaged over this long, so that their bursts do not show in commits.
+pub const LOG_YIELDS_OVER_S: f64 = 30.0;
+/// A read lease needs renewing about this often.
+pub const SLOWEST_LOG_PER_S: f64 = 2.0;
+/// Beyond this a faster log gains a few milliseconds and costs bytes and CPU in proportion.
+pub const FASTEST_LOG_PER_S: f64 = 50.0;
+/// Commits give up a tenth of a second each, so that databases that are down come back seconds sooner.
+pub const FAILOVER_GAP_S: f64 = 0.25;
+/// In a slow round trip. More would add many bytes and little speed.
+pub const SEGMENTS_IN_FLIGHT: u32 = 12;
+
+// Bytes in flight.
+
+/// At this speed the largest chunk of pages, or commit in the log, loses 60 ms.
+pub const TOLERABLE_BYTES_PER_S: f64 = 4e6;
+/// The least that a request counts as, because it takes a connection. So does a read of unknown size.
+pub const LEAST_IN_FLIGHT: u64 = 32 << 10;
+/// The most. A longer transfer takes no more of the link at any moment, and only stays longer.
+pub const MOST_IN_FLIGHT: u64 = 512 << 10;
+/// One large transfer, and some small ones beside it.
+pub const LEAST_WINDOW_BYTES: f64 = (2 * MOST_IN_FLIGHT) as f64;
+pub const CONGESTED_WINDOW_BYTES: f64 = 2.0 * LEAST_WINDOW_BYTES;
+/// A busy log's seal, or its hedged copies, fit in this without waiting.
+pub const USUAL_WINDOW_BYTES: f64 = (8 << 20) as f64;
+/// A thousand connections.
+pub const MOST_WINDOW_BYTES: f64 = (32 << 20) as f64;
+/// By this part of a timely request's size.
+pub const WINDOW_OPENS: f64 = 0.25;
+/// By this part of a late one's, times how late it was. The window then settles where about a
+/// quarter are late.
+pub const WINDOW_CLOSES: f64 = 0.5;
+/// One stall says little of the link.
+pub const MOST_LATENESS: f64 = 4.0;
+/// When more than this is slow at once, the trouble is not one that more copies would get round.
+pub const HEDGES_OF_WINDOW: f64 = 0.25;
+
+/// A slow round trip is this quantile of the requests up to the size below.
+pub const ROUND_TRIP_QUANTILE: f64 = 0.9;
+pub const ROUND_TRIP_SAMPLE_BYTES: u64 = 120_000;
+/// Ten slow requests in a row double the estimate.
+pub const ROUND_TRIP_STEP: f64 = 0.08;
+pub const FIRST_ROUND_TRIP_S: f64 = 0.3;
+pub const ROUND_TRIP_BOUNDS_S: (f64, f64) = (0.05, 2.5);
+
+// The log's tail, which a seal must move.
+
+/// The tail may hold what one transfer moves in this long, and as much again in hedged copies. A
+/// seal reads both and writes the first again, perhaps beside other seals.
+pub const TAIL_TRANSFER_S: f64 = 2.0;
+/// A commit may take at most one part in this many of the room that is left.
+pub const TAIL_ROOM_PARTS: usize = 4;
+/// An empty tail must have room for the largest commit, and for as long as a pack takes, for others.
+pub const LEAST_TAIL_BYTES: usize = 4 << 20;
+/// Until a transfer has shown the link's speed.
+pub const FIRST_TAIL_BYTES: usize = 16 << 20;
+/// A node with 500 commits a second has about a tenth of this.
+pub const MOST_TAIL_BYTES: usize = 64 << 20;
