@@ -96,7 +96,11 @@ impl Bench {
     fn run(&self, db: &Database, body: &Bytes) -> Option<Changes> {
         let request =
             self.engine.parse(&self.name, Caller::ANY_WRITER, Endpoint::PipelineV3, body).unwrap();
-        let executed = db.execute(&request, 0).now_or_never().expect("nothing waits").unwrap();
+        let executed = db
+            .execute(&request, 0, &|slice: Box<dyn FnOnce() + Send>| slice())
+            .now_or_never()
+            .expect("nothing waits")
+            .unwrap();
         let mut logged = None;
         black_box(executed).write?.publish(|_, changes| logged = Some(changes)).unwrap();
         logged

@@ -1,6 +1,6 @@
 //! How much of a node one database's SQL may take: threads for work that may not yield, and memory.
 //!
-//! Each is drawn from the database's own share and from the node's. A database that takes all that
+//! Memory is drawn from the database's own share and from the node's. A database that takes all that
 //! it may holds up only its own requests.
 
 use std::sync::Arc;
@@ -23,18 +23,13 @@ pub struct Allowances {
 pub struct Allowance {
     name: Option<DatabaseName>,
     own: Share,
-    slow: Arc<()>,
+    /// Its slices that are offloaded, or in line to be. Any of them may never pause.
+    threads: Arc<Semaphore>,
     all: Arc<Allowances>,
 }
 
 struct Share {
-    threads: Arc<Semaphore>,
     pieces: Arc<Semaphore>,
-}
-
-/// Counts one request as slow until it is dropped.
-pub struct Slow {
-    _handle: Arc<()>,
 }
 
 /// Given back when dropped.
@@ -43,15 +38,14 @@ pub struct Grant {
 }
 
 impl Share {
-    fn new(threads: usize, memory_bytes: usize) -> Self {
-        let [threads, pieces] = [threads, memory_bytes / PIECE_BYTES].map(Semaphore::new);
-        Self { threads: Arc::new(threads), pieces: Arc::new(pieces) }
+    fn new(memory_bytes: usize) -> Self {
+        Self { pieces: Arc::new(Semaphore::new(memory_bytes / PIECE_BYTES)) }
     }
 }
 
 impl Allowances {
     pub fn new(limits: &Limits) -> Arc<Self> {
-        let node = Share::new(limits.threads_per_node, limits.memory_bytes_per_node);
+        let node = Share::new(limits.memory_bytes_per_node);
         Arc::new(Self { by_name: Registry::new(), node })
     }
 
@@ -65,26 +59,15 @@ impl Allowances {
     }
 
     fn fresh(self: &Arc<Self>, name: Option<DatabaseName>, limits: &Limits) -> Allowance {
-        let own = Share::new(limits.threads_per_database, limits.memory_bytes_per_database);
-        Allowance { name, own, slow: Arc::default(), all: self.clone() }
+        let own = Share::new(limits.memory_bytes_per_database);
+        let threads = Arc::new(Semaphore::new(limits.threads_per_database));
+        Allowance { name, own, threads, all: self.clone() }
     }
 }
 
 impl Allowance {
-    /// Whether enough slow requests are under way to take all of its threads.
-    pub fn is_flooded(&self, limits: &Limits) -> bool {
-        // Each has a handle, and so has this.
-        Arc::strong_count(&self.slow) > limits.threads_per_database
-    }
-
-    pub fn count_slow(&self) -> Slow {
-        Slow { _handle: self.slow.clone() }
-    }
-
-    pub async fn thread(&self) -> Grant {
-        let own = self.own.threads.clone().acquire_owned().await;
-        let nodes = self.all.node.threads.clone().acquire_owned().await;
-        Grant { _permits: [own, nodes].map(|permit| permit.expect("it is never closed")) }
+    pub async fn thread(&self) -> OwnedSemaphorePermit {
+        self.threads.clone().acquire_owned().await.expect("it is never closed")
     }
 
     /// At least `bytes`, in whole pieces.

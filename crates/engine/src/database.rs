@@ -11,7 +11,7 @@ use crate::engine::Common;
 use crate::pages::History;
 use crate::pool::Pool;
 use crate::stream::{self, Streams, Ticket};
-use crate::{Cut, ExecuteError, Executed, PageSource, Request, vfs};
+use crate::{Cut, ExecuteError, Executed, Offload, PageSource, Request, vfs};
 
 /// Dropping it closes it.
 pub struct Database(pub(crate) Arc<Shared>);
@@ -50,7 +50,7 @@ impl Database {
     }
 
     /// Runs a request in the caller's task, which it yields about every millisecond. A slow one
-    /// moves to a thread of its own.
+    /// moves to `offload`.
     ///
     /// `key` is the same for every retry of one request. A retry does not run, and gets the first
     /// reply with no [`Write`](crate::Write), while the first is running or unpublished, or is the
@@ -58,7 +58,12 @@ impl Database {
     ///
     /// The future may be dropped at any time. Nothing of the request is then published, and a
     /// transaction that it was running in is lost, unless its step ends first.
-    pub async fn execute(&self, request: &Request, key: u128) -> Result<Executed, ExecuteError> {
+    pub async fn execute(
+        &self,
+        request: &Request,
+        key: u128,
+        offload: &dyn Offload,
+    ) -> Result<Executed, ExecuteError> {
         let shared = &self.0;
         assert_eq!(request.name, shared.name, "the request was parsed for another database");
         let _slot = shared.engine.request_quota.try_acquire().or(Err(ExecuteError::Busy))?;
@@ -67,7 +72,7 @@ impl Database {
             stream::Admitted::Run(ticket, held) => {
                 let request = request.clone();
                 let run = move || stream::run(&request, ticket, held);
-                vfs::run(&shared.engine, &shared.allowance, run)
+                vfs::run(&shared.engine, &shared.allowance, offload, run)
                     .await
                     .or(Err(ExecuteError::Busy))?
             }

@@ -13,7 +13,9 @@ use crate::allowance::Allowances;
 use crate::blame::Hasher;
 use crate::pages::History;
 use crate::stream::{Baton, BatonKey, Hold};
-use crate::{BadRequest, Caller, Database, Environment, ExecuteError, Limits, PageSource, vfs};
+use crate::{
+    BadRequest, Caller, Database, Environment, ExecuteError, Limits, Offload, PageSource, vfs,
+};
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -58,13 +60,14 @@ impl Engine {
         *self.0.holds.lock() = holds;
     }
 
-    /// As [`Self::parse`], on one of the database's own threads, for a body that would hold up a shared one.
+    /// As [`Self::parse`], for a body that would hold up a shared thread.
     pub async fn parse_offloaded(
         &self,
         name: &DatabaseName,
         caller: Caller,
         endpoint: Endpoint,
         body: &Bytes,
+        offload: &dyn Offload,
     ) -> Result<Request, ExecuteError> {
         let allowance = self.0.allowances.of(name, &self.0.limits);
         let (engine, name, body) = (self.clone(), name.clone(), body.clone());
@@ -75,7 +78,7 @@ impl Engine {
             }
             Ok(engine.parse(&name, caller, endpoint, &body)?)
         };
-        vfs::run(&self.0, &allowance, parse).await.or(Err(ExecuteError::Busy))?
+        vfs::run(&self.0, &allowance, offload, parse).await.or(Err(ExecuteError::Busy))?
     }
 
     /// Needs no database, so a bad request never wakes one.

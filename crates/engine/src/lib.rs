@@ -34,7 +34,7 @@ pub use engine::{Engine, Request};
 pub use error::{BadRequest, Closed, ExecuteError};
 pub use import::{ImportError, Imported};
 pub use limits::Limits;
-pub use outside::{Environment, PageReader, PageSource, SourceError, Spool};
+pub use outside::{Environment, Offload, PageReader, PageSource, SourceError, Spool};
 pub use pages::Cut;
 pub use stream::{Executed, Write, baton_holds_connection, continues_a_stream};
 pub use vfs::{Recycler, report_crash_with};

@@ -45,9 +45,7 @@ pub struct Limits {
 
     /// Requests that are running or waiting. Each has a stack, which costs two memory mappings.
     pub requests_per_node: usize,
-    pub requests_per_database: usize,
-    /// Requests that are offloaded at one moment, each on a thread of its own.
-    pub threads_per_node: usize,
+    /// How many threads one database can tie up with SQL that never pauses.
     pub threads_per_database: usize,
     /// Streams that keep a connection between requests, for a transaction or for TEMP objects.
     pub held_streams_per_node: usize,
@@ -100,8 +98,6 @@ impl Default for Limits {
             connection_idle: Duration::from_secs(30),
 
             requests_per_node: 8192,
-            requests_per_database: 1024,
-            threads_per_node: 256,
             threads_per_database: 2,
             held_streams_per_node: 8192,
             held_streams_per_database: 128,

@@ -16,11 +16,24 @@ pub trait Environment: Send + Sync {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// Lets other tasks have the thread.
     fn yield_now(&self) -> BoxFuture<'static, ()>;
-    /// Runs work that may take any time, where it holds up nothing else.
-    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        work();
+    /// Times stretches of computation. It differs from the clock only in a simulation, whose clock
+    /// stands still while code runs.
+    fn stopwatch(&self) -> Duration {
+        self.now()
     }
     fn random(&self) -> u64;
+}
+
+/// Runs one request's slow SQL, a slice at a time, where it holds up nothing else.
+pub trait Offload: Sync {
+    /// The slice may first wait for its turn, and may take any time.
+    fn offload(&self, slice: Box<dyn FnOnce() + Send>);
+}
+
+impl<F: Fn(Box<dyn FnOnce() + Send>) + Sync> Offload for F {
+    fn offload(&self, slice: Box<dyn FnOnce() + Send>) {
+        self(slice);
+    }
 }
 
 /// The pages of a database at one transaction. They never change.

@@ -104,6 +104,9 @@ impl Threads {
         builder.thread_name(name).worker_threads(count).on_thread_start(on_start);
         if runtime == Runtime::Requests {
             rest_between_rounds(&mut builder, count);
+            // Replies are woken by the log's thread, into a queue that tokio by default takes from
+            // so seldom that a busy thread would begin requests far faster than it answered them.
+            builder.global_queue_interval(2);
         }
         let runtime = builder.max_blocking_threads(MAX_BLOCKING_THREADS).enable_all().build()?;
         if count > 1 {

@@ -31,8 +31,8 @@ pub struct Config {
     pub rebalance: bool,
     /// How long a request is held and retried before its client is told to come back.
     pub patience: Duration,
-    /// How many requests may begin while the threads go once through their queue.
-    pub requests_per_round: usize,
+    /// How many threads the host has for [`Runtime::Requests`](crate::world::Runtime::Requests).
+    pub threads: usize,
     /// How many databases the term's record may list as having layers to delete.
     pub max_gc_intents: usize,
     pub limits: roost_engine::Limits,
@@ -55,7 +55,7 @@ impl Config {
             sleep_after: Duration::from_secs(60),
             rebalance: true,
             patience: Duration::from_secs(20),
-            requests_per_round: 128,
+            threads: 1,
             max_gc_intents: 4096,
             limits: roost_engine::Limits::default(),
         }

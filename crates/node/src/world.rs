@@ -39,6 +39,11 @@ pub trait Host: Send + Sync {
     fn now(&self) -> Instant;
     /// The wall clock, since 1970. It may jump, so it decides nothing; it is for SQL and for people.
     fn wall_clock(&self) -> Duration;
+    /// Times stretches of computation. It differs from the clock only in a simulation, whose clock
+    /// stands still while code runs.
+    fn stopwatch(&self) -> Duration {
+        self.now().since_origin()
+    }
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// Lets the runtime's other tasks, and its I/O, have a turn.
     fn yield_now(&self) -> BoxFuture<'static, ()>;

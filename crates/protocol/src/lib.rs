@@ -11,7 +11,6 @@ pub mod maintenance;
 pub mod mending;
 pub mod merge;
 pub mod misses;
-pub mod overload;
 pub mod ownership;
 pub mod peer_clock;
 pub mod placement;
@@ -25,6 +24,5 @@ pub mod shedding;
 pub mod suspicion;
 mod time;
 pub mod vetting;
-pub mod window;
 
 pub use time::Instant;

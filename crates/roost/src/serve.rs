@@ -94,8 +94,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let security = args.security.load(args.listen, args.peer_listen)?;
     args.check_addresses()?;
-    let cores = available_parallelism().unwrap_or(NonZeroUsize::MIN);
-    let runtimes = Runtimes::start(args.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS)))?;
+    let runtimes = Runtimes::start(args.threads())?;
     let result = runtimes.block_on(serve(args, security, runtimes.handles()));
     // Nothing is left to save, and dropping them would wait for whatever SQL is still running.
     std::mem::forget(runtimes);
@@ -212,6 +211,11 @@ impl Args {
         Ok(())
     }
 
+    fn threads(&self) -> NonZeroUsize {
+        let cores = || available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        self.threads.unwrap_or_else(|| cores().min(MAX_DEFAULT_THREADS))
+    }
+
     fn config(&self, peer_address: SocketAddr) -> Result<Config> {
         let address = self.advertise.clone().unwrap_or_else(|| peer_address.to_string());
         let name = self.name.clone().unwrap_or_else(|| address.clone());
@@ -221,6 +225,7 @@ impl Args {
             bucket_writes_per_s: self.bucket_writes_per_s,
             bucket_reads_per_s: self.bucket_reads_per_s,
             rebalance: self.rebalance,
+            threads: self.threads().get(),
             ..Config::new(name, address)
         };
         let bytes = |mb: Option<u32>| mb.map(|mb| u64::from(mb) << 20);

@@ -78,7 +78,7 @@ impl Plan {
                 bucket_writes_per_s: nodes as f64 * dice.magnitude(30.0..200.0),
                 bucket_reads_per_s: nodes as f64 * dice.magnitude(50.0..300.0),
                 sleep_after: dice.seconds(0.3..60.0),
-                requests_per_round: dice.magnitude(1.0..128.0) as usize,
+                threads: dice.magnitude(1.0..8.0) as usize,
                 ..Config::new("", "")
             },
             load: Load::draw(dice, faults.clocks_stop),

@@ -16,7 +16,7 @@ use self::header::Header;
 use crate::pages::View;
 use crate::sql::{self, Context, Settings};
 use crate::vfs::{self, Connection, SqliteError, codes, spools};
-use crate::{Database, Engine, ExecuteError, Limits, PageReader, PageSource, Spool};
+use crate::{Database, Engine, ExecuteError, Limits, Offload, PageReader, PageSource, Spool};
 
 /// Checking a file may take a statement's time for each so many of its bytes.
 const BYTES_PER_STATEMENT_TIME: u64 = 16 << 20;
@@ -48,6 +48,7 @@ impl Engine {
         mut file: S,
         mut spare: S,
         evidence: Option<Evidence>,
+        offload: &dyn Offload,
     ) -> Result<Imported<S>, ImportError> {
         let header = Header::settle(&mut file).await?;
         let turns = 1 + (header.database_bytes() / BYTES_PER_STATEMENT_TIME) as u32;
@@ -64,7 +65,7 @@ impl Engine {
             (examine(&engine, (&mut file, &mut spare), &header), file, spare)
         };
         let (examined, file, spare) =
-            vfs::run(&common, &allowance, work).await.or(Err(ImportError::Unavailable))?;
+            vfs::run(&common, &allowance, offload, work).await.or(Err(ImportError::Unavailable))?;
         // SQLite reports some failures to read as damage.
         if file.has_failed() || spare.has_failed() {
             return Err(ImportError::Unavailable);

@@ -9,12 +9,11 @@
 use std::ffi::c_int;
 use std::time::Duration;
 
+use roost_protocol::scheduler::tuning::cpu::{OFFLOAD_AFTER, OFFLOADED_SLICE, SLICE};
+
 use crate::pages::View;
 use crate::{ExecuteError, vfs};
 
-const SLICE: Duration = Duration::from_micros(750);
-/// Aside, a request pauses only to let the next of its database run, or to be cancelled.
-const OFFLOADED_SLICE: Duration = Duration::from_millis(20);
 /// Few ticks are this short. Counting each as at least this makes SQL yield and end, always at the
 /// same steps, where the clock stands still while code runs, as it does in a simulation.
 const SHORTEST_TICK: Duration = Duration::from_micros(2);
@@ -33,7 +32,6 @@ impl Pace {
     pub const STEPS_PER_TICK: c_int = 250;
     /// Of a value or a program.
     pub const LARGE_BYTES: usize = 64 << 10;
-    pub const ON_SHARED_THREAD: Duration = Duration::from_millis(10);
 
     pub fn new(view: &View) -> Self {
         Self { last_tick: running_clock(view), ..Self::default() }
@@ -53,8 +51,8 @@ impl Pace {
         self.statement_spent += spent;
         self.slice_spent += spent;
         // One long tick is likelier to mean a machine that is short of processors.
-        self.request_spent += spent.min(Self::ON_SHARED_THREAD / 4);
-        if self.request_spent >= Self::ON_SHARED_THREAD {
+        self.request_spent += spent.min(OFFLOAD_AFTER / 4);
+        if self.request_spent >= OFFLOAD_AFTER {
             vfs::offload();
         }
         if vfs::is_cancelled() {
@@ -81,7 +79,7 @@ impl Pace {
 }
 
 fn running_clock(view: &View) -> Duration {
-    view.shared().engine.env.now().saturating_sub(vfs::waited())
+    view.shared().engine.env.stopwatch().saturating_sub(vfs::waited())
 }
 
 fn share_thread(view: &mut View) {

@@ -98,7 +98,7 @@ impl Streams {
         }
         let found = match stream {
             Some((id, sequence)) => self.resume(request, id, sequence, now, limits)?,
-            None => self.start(request, limits)?,
+            None => self.start(request)?,
         };
         if let Found::New(_) = found {
             self.in_flight.insert(request, Vec::new());
@@ -174,19 +174,17 @@ impl Streams {
     }
 
     /// A BEGIN whose reply was lost is found here. Run again, it would wait for its own orphan.
-    fn start(&self, request: RequestId, limits: &Limits) -> Result<Found, ExecuteError> {
+    fn start(&self, request: RequestId) -> Result<Found, ExecuteError> {
         match self.held.values().find(|held| held.opened_by == request) {
             Some(held) if held.latest.request == request => {
                 Ok(Found::Answered(held.latest.answer.clone()))
             }
             // The client has had its reply and gone on, so nobody waits for this late copy.
             Some(_) => Err(ExecuteError::Busy),
-            None if self.in_flight.len() >= limits.requests_per_database => Err(ExecuteError::Busy),
             None => Ok(Found::New(None)),
         }
     }
 
-    /// Not subject to the bound on requests, since it may be what all the others wait for.
     fn resume(
         &mut self,
         request: RequestId,

@@ -18,11 +18,13 @@ use std::{io, mem};
 
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult, Yielder};
+use parking_lot::Mutex;
 use roost_sqlite::Guard;
 use tokio::sync::oneshot;
 
 use super::heap::Heap;
 use super::{arena, stack};
+use crate::Offload;
 use crate::allowance::Allowance;
 use crate::engine::Common;
 
@@ -70,22 +72,22 @@ unsafe impl Send for Awaited {}
 pub async fn run<T: Send + 'static>(
     engine: &Arc<Common>,
     allowance: &Arc<Allowance>,
+    offload: &dyn Offload,
     body: impl FnOnce() -> T + Send + 'static,
 ) -> io::Result<T> {
     let mut suspended = Suspended::new(engine.clone(), allowance.clone(), body)?;
-    let mut slow = None;
+    let mut is_offloaded = false;
     loop {
-        // A flood of slow requests queues behind its first two, and not in front of other databases'.
-        let outcome = if slow.is_some() || allowance.is_flooded(&engine.limits) {
+        let outcome = if is_offloaded {
             let outcome;
-            (suspended, outcome) = Box::pin(suspended.resume_offloaded(engine, allowance)).await?;
+            (suspended, outcome) = Box::pin(suspended.resume_offloaded(offload, allowance)).await?;
             outcome
         } else {
             suspended.resume(Ok(()))
         };
         match outcome {
             CoroutineResult::Return(output) => return Ok(output),
-            CoroutineResult::Yield(Pause::GoAside) => slow = Some(allowance.count_slow()),
+            CoroutineResult::Yield(Pause::GoAside) => is_offloaded = true,
             CoroutineResult::Yield(Pause::Await(mut awaited)) => {
                 poll_fn(|context| awaited.poll(context)).await;
             }
@@ -138,7 +140,7 @@ pub(super) fn with_current<T>(visit: impl FnOnce(&Fiber<'_>) -> T) -> Option<T> 
 impl Fiber<'_> {
     /// Counted from the first call after a pause, so that most requests never read the clock for it.
     pub fn time_without_pause(&self) -> Duration {
-        let now = self.engine.env.now();
+        let now = self.engine.env.stopwatch();
         let since = self.running_since.get().unwrap_or(now);
         self.running_since.set(Some(since));
         now.saturating_sub(since)
@@ -147,9 +149,9 @@ impl Fiber<'_> {
     fn pause(&self, pause: Pause) {
         if !self.cancelled.get() {
             let _outside = arena::leave();
-            let (began, _taken_along) = (self.engine.env.now(), super::note(None));
+            let (began, _taken_along) = (self.engine.env.stopwatch(), super::note(None));
             self.cancelled.set(self.yielder.suspend(pause).is_err());
-            self.waited.set(self.waited.get() + self.engine.env.now().saturating_sub(began));
+            self.waited.set(self.waited.get() + self.engine.env.stopwatch().saturating_sub(began));
             self.running_since.set(None);
             swap_current(ptr::from_ref(self).cast());
         }
@@ -209,16 +211,20 @@ impl<T: Send + 'static> Suspended<T> {
     }
 
     async fn resume_offloaded(
-        mut self,
-        engine: &Common,
+        self,
+        offload: &dyn Offload,
         allowance: &Allowance,
     ) -> io::Result<(Self, CoroutineResult<Pause, T>)> {
         let thread = allowance.thread().await;
         let (hand_back, handed_back) = oneshot::channel();
-        engine.env.offload(Box::new(move || {
-            let outcome = self.resume(Ok(()));
+        // It stays ours until its turn, so that it is cancelled as soon as this is dropped.
+        let waiting = Arc::new(Mutex::new(Some(self)));
+        let wanted = Arc::downgrade(&waiting);
+        offload.offload(Box::new(move || {
+            let Some(mut fiber) = wanted.upgrade().and_then(|it| it.lock().take()) else { return };
+            let outcome = fiber.resume(Ok(()));
             // If nobody is waiting any more, the fiber is cancelled here.
-            drop(hand_back.send((self, outcome)));
+            drop(hand_back.send((fiber, outcome)));
             drop(thread);
         }));
         handed_back.await.map_err(io::Error::other)

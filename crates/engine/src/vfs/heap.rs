@@ -11,6 +11,7 @@ use std::ffi::{c_int, c_void};
 use std::ptr;
 use std::sync::Arc;
 
+use roost_protocol::scheduler::tuning::cpu::OFFLOAD_AFTER;
 use rusqlite::ffi;
 
 use super::arena;
@@ -142,7 +143,7 @@ fn may_go_on(fiber: &Fiber<'_>, block_bytes: usize) -> bool {
         return true;
     }
     let unpaused = fiber.time_without_pause();
-    if !is_large && unpaused < Pace::ON_SHARED_THREAD {
+    if !is_large && unpaused < OFFLOAD_AFTER {
         return true;
     }
     fiber::offload();

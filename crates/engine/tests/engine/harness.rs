@@ -30,6 +30,12 @@ pub fn offloaded_runs() -> usize {
     RUNS_OFFLOADED.get()
 }
 
+/// Runs the slice at once, on this thread.
+pub fn offload(slice: Box<dyn FnOnce() + Send>) {
+    RUNS_OFFLOADED.set(RUNS_OFFLOADED.get() + 1);
+    slice();
+}
+
 pub struct TestEnvironment {
     origin: Instant,
     draws: AtomicU64,
@@ -50,11 +56,6 @@ impl Environment for TestEnvironment {
 
     fn yield_now(&self) -> BoxFuture<'static, ()> {
         tokio::task::yield_now().boxed()
-    }
-
-    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        RUNS_OFFLOADED.set(RUNS_OFFLOADED.get() + 1);
-        work();
     }
 
     fn random(&self) -> u64 {
@@ -271,7 +272,7 @@ impl Client {
     /// Neither publishes nor takes the new baton.
     pub async fn attempt(&self, sql: &[&str], key: u128) -> Result<Executed, ExecuteError> {
         let request = self.request(&Vec::from_iter(sql.iter().map(|sql| execute(sql))));
-        self.db.opened.execute(&request, key).await
+        self.db.opened.execute(&request, key, &offload).await
     }
 
     /// Publishes, takes the new baton, and returns the results.
@@ -286,7 +287,8 @@ impl Client {
     }
 
     pub async fn send(&mut self, requests: &[Value]) -> Vec<Value> {
-        let executed = self.db.opened.execute(&self.request(requests), self.db.new_key()).await;
+        let executed =
+            self.db.opened.execute(&self.request(requests), self.db.new_key(), &offload).await;
         self.accept(executed.unwrap())
     }
 

@@ -14,7 +14,7 @@ use roost_engine::Limits;
 use roost_oracle::{AutoVacuum, Hostile, Stock};
 use serde_json::{Value, json};
 
-use crate::harness::{Access, Client, TestDatabase, execute};
+use crate::harness::{Access, Client, TestDatabase, execute, offload};
 
 const USUAL_CASES: u64 = 30;
 const ROUNDS: usize = 40;
@@ -80,7 +80,7 @@ impl Case {
             requests.insert(self.rng.random_range(0..requests.len()), execute(&ballast));
         }
         let (db, request) = (attacker.db.clone(), attacker.request(&requests));
-        let mut running = Box::pin(db.opened.execute(&request, db.new_key()));
+        let mut running = Box::pin(db.opened.execute(&request, db.new_key(), &offload));
         let patience =
             if self.rng.random_ratio(1, 8) { self.rng.random_range(1..20) } else { 9999 };
         for _ in 0..patience {

@@ -8,7 +8,7 @@ use futures::poll;
 use roost_engine::{ExecuteError, Limits};
 use serde_json::json;
 
-use crate::harness::TestDatabase;
+use crate::harness::{TestDatabase, offload};
 
 const ENDLESS: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)";
 
@@ -175,9 +175,8 @@ async fn a_long_chain_of_cascades_never_overflows_the_stack() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn held_streams_and_waiting_requests_are_bounded_but_a_holder_can_always_finish() {
-    let limits =
-        Limits { held_streams_per_database: 1, requests_per_database: 1, ..Limits::default() };
+async fn held_streams_are_bounded_but_a_holder_can_always_finish() {
+    let limits = Limits { held_streams_per_database: 1, ..Limits::default() };
     let db = database_with(limits).await;
     let (mut holder, other) = (db.client(), db.client());
     holder.all_ok(&["BEGIN IMMEDIATE"]).await;
@@ -185,7 +184,6 @@ async fn held_streams_and_waiting_requests_are_bounded_but_a_holder_can_always_f
 
     let mut waiting = pin!(other.attempt(&["DELETE FROM t"], 101));
     assert!(poll!(&mut waiting).is_pending());
-    assert_eq!(other.attempt(&["SELECT 1"], 102).await.unwrap_err(), ExecuteError::Busy);
     holder.all_ok(&["COMMIT"]).await;
     waiting.await.unwrap();
 }
@@ -221,7 +219,7 @@ async fn a_request_whose_errors_overflow_the_reply_commits_nothing() {
         json!({"type": "store_sql", "sql_id": 1, "sql": sql}),
     ];
     requests.resize(2000, json!({"type": "sequence", "sql_id": 1}));
-    let refused = client.db.opened.execute(&client.request(&requests), u128::MAX).await;
+    let refused = client.db.opened.execute(&client.request(&requests), u128::MAX, &offload).await;
     assert!(
         matches!(refused, Err(ExecuteError::BadRequest(bad)) if bad.code == "RESPONSE_TOO_LARGE")
     );
@@ -322,7 +320,10 @@ async fn a_long_pipeline_with_no_statement_shares_its_thread() {
     let client = TestDatabase::with_table().await.client();
     let store = |id| json!({"type": "store_sql", "sql_id": id, "sql": ""});
     let request = client.request(&Vec::from_iter((0..2000).map(store)));
-    assert!(futures::FutureExt::now_or_never(client.db.opened.execute(&request, 99)).is_none());
+    assert!(
+        futures::FutureExt::now_or_never(client.db.opened.execute(&request, 99, &offload))
+            .is_none()
+    );
 }
 
 #[tokio::test(start_paused = true)]

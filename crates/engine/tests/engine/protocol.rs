@@ -5,7 +5,7 @@ use roost_engine::Caller;
 use roost_hrana::Endpoint;
 use serde_json::{Value, json};
 
-use crate::harness::{TestDatabase, name, outcome};
+use crate::harness::{TestDatabase, name, offload, outcome};
 
 fn integer(value: i64) -> Value {
     json!({"type": "integer", "value": value.to_string()})
@@ -94,7 +94,7 @@ async fn a_batch_lists_a_result_and_an_error_for_each_step() {
 
 async fn cursor(db: &TestDatabase, batch: Value) -> Vec<Value> {
     let request = db.parse(Endpoint::Cursor, &json!({"baton": null, "batch": batch}));
-    let reply = db.publish(db.opened.execute(&request, 100).await.unwrap());
+    let reply = db.publish(db.opened.execute(&request, 100, &offload).await.unwrap());
     let lines = str::from_utf8(&reply).unwrap().lines();
     let mut entries =
         Vec::from_iter(lines.map(|line| serde_json::from_str::<Value>(line).unwrap()));

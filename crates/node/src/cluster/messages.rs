@@ -8,7 +8,7 @@ use roost_format::{
     Crash, DatabaseName, PackRef, PartId, RequestKey, Slot, Tenant, TermId, TermRecord,
 };
 use roost_hrana::Endpoint;
-use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::{Account, Receipt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +107,7 @@ pub(crate) struct Ending {
     /// The answerer's.
     pub clock: Instant,
     pub overloaded: bool,
+    pub receipt: Receipt,
     pub outcome: Outcome,
 }
 
@@ -126,6 +127,8 @@ pub(crate) enum Outcome {
     TermOver,
     /// Not executed: its deadline had passed.
     Late,
+    /// Not executed: it waited too long for its turn, and should wait with its sender.
+    SentBack,
 }
 
 pub(super) fn encode(message: &impl Serialize) -> Bytes {

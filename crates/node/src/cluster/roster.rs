@@ -12,6 +12,7 @@ use roost_protocol::placement::Placement;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+use crate::runtime::scheduler::Throttle;
 use crate::world::Instant;
 
 /// Sealed terms that are remembered. A forgotten one costs a read of its record.
@@ -32,6 +33,7 @@ pub(crate) struct Peer {
     /// By its latest answer.
     pub overloaded: AtomicBool,
     pub clock: Mutex<PeerClock>,
+    pub throttle: Arc<Throttle>,
     /// How far its log had come when it last answered a probe.
     pub landed_to: Mutex<Option<Slot>>,
     /// It has answered that this node is a stranger to it.
@@ -60,6 +62,7 @@ impl Peer {
             unreachable: AtomicBool::new(false),
             overloaded: AtomicBool::new(false),
             clock: Mutex::default(),
+            throttle: Arc::default(),
             landed_to: Mutex::default(),
             foreign: AtomicBool::new(false),
             shed: AtomicU8::new(0),

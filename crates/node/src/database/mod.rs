@@ -23,6 +23,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use roost_engine::Engine;
 use roost_format::TermId;
+use roost_protocol::scheduler::Receipt;
 use roost_protocol::scheduler::memory::Ledger;
 
 use crate::cluster::Cluster;
@@ -30,7 +31,7 @@ use crate::cluster::messages::{Call, Outcome};
 use crate::config::Config;
 use crate::request::Failure;
 use crate::runtime::metrics::Metrics;
-use crate::runtime::scheduler::{CpuMeter, Lines};
+use crate::runtime::scheduler::{CpuMeter, Scheduler};
 use crate::runtime::tasks::{Tasks, unless};
 use crate::storage::Storage;
 use crate::storage::store::Store;
@@ -49,7 +50,7 @@ pub(crate) struct Service {
     pub storage: Arc<Storage>,
     pub cluster: Arc<Cluster>,
     pub engine: Engine,
-    pub lines: Arc<Lines>,
+    pub scheduler: Arc<Scheduler>,
     pub cpu_meter: Arc<CpuMeter>,
     pub memory: Arc<Ledger>,
     pub recovery_logs: RecoveryLogs,
@@ -58,13 +59,14 @@ pub(crate) struct Service {
 
 impl Service {
     pub fn new(storage: Arc<Storage>, cluster: Arc<Cluster>, engine: Engine) -> Arc<Self> {
+        let cpu_meter = Arc::default();
         Arc::new(Self {
             config: cluster.config.clone(),
             tasks: storage.tasks.clone(),
             metrics: storage.metrics.clone(),
             store: storage.store.clone(),
-            lines: Arc::new(Lines::new(cluster.config.requests_per_round)),
-            cpu_meter: Arc::default(),
+            scheduler: Scheduler::new(&storage.tasks, &cpu_meter, cluster.config.threads),
+            cpu_meter,
             memory: Ledger::new(cluster.config.ledger_bytes()),
             recovery_logs: RecoveryLogs::default(),
             term: Mutex::default(),
@@ -89,14 +91,20 @@ impl Service {
     }
 
     /// Runs a call that was meant for the term `to`. Our own clients hang up by dropping it.
-    pub async fn serve(&self, to: TermId, call: Call, hang_up: Option<HangUp>) -> Outcome {
+    pub async fn serve(
+        &self,
+        to: TermId,
+        call: Call,
+        hang_up: Option<HangUp>,
+        receipt: &mut Receipt,
+    ) -> Outcome {
         let is_addressed = |term: &Arc<Term>| term.id == to && !term.tasks.has_ended();
         let Some(term) = self.term().filter(is_addressed) else { return Outcome::TermOver };
         let time_left = (call.deadline - self.tasks.now()).min(self.config.patience);
         if time_left.is_zero() {
             return Outcome::Late;
         }
-        let work = self.tasks.within(time_left, serve::serve(&term, call, hang_up));
+        let work = self.tasks.within(time_left, serve::serve(&term, call, hang_up, receipt));
         match unless(term.tasks.ended(), work).await.flatten() {
             Some(outcome) => outcome,
             None => Outcome::Failed(Failure::unknown("The database's owner could not finish")),

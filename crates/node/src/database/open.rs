@@ -15,14 +15,15 @@ use roost_format::{
 use roost_protocol::idempotency::IdempotencyIndex;
 use roost_protocol::ownership::is_ruled_out;
 use roost_protocol::scheduler::Account;
-use tokio::sync::Notify;
+use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
+use rustc_hash::FxHashSet;
+use tokio::sync::{Notify, Semaphore};
 
 use super::Term;
 use super::pins::Pins;
 use crate::cluster::messages::Sql;
 use crate::config::Config;
 use crate::request::Failure;
-use crate::runtime::scheduler::Places;
 use crate::runtime::tasks::until;
 use crate::storage::image::Image;
 use crate::storage::layer::Layer;
@@ -33,9 +34,6 @@ use crate::world::{Instant, Version};
 /// the node that took it knows whether its client is still there, and one that has gone must not
 /// take the writer's turn long afterwards.
 const REPEAT_WAIT: Duration = Duration::from_secs(1);
-/// A busy database comes out of a failover with thousands of requests. Each that runs has a stack and
-/// a connection, even if it only waits for the writer's turn, and stands in line ahead of other databases'.
-const ROOM: usize = 64;
 /// However much memory the node has: this is what the database's successor must read and write again.
 const MAX_UNCHECKPOINTED_BYTES: u64 = 256 << 20;
 
@@ -50,8 +48,8 @@ pub(super) struct OpenDatabase {
     state: Mutex<State>,
     key_freed: Notify,
     maintenance_ended: Notify,
-    /// For the requests that are running, or in line to.
-    pub room: Places,
+    /// For the requests that have begun, or are in line for their first turn.
+    pub running: Semaphore,
     woke: Instant,
     age_at_wake: Age,
 }
@@ -61,8 +59,8 @@ struct State {
     /// Layers that the base no longer has, and that older snapshots may still read.
     dropped: Vec<Weak<Layer>>,
     idempotency_records: IdempotencyIndex,
-    /// A repeat that arrives while the first is still running must wait for its idempotency record.
-    keys_running: Vec<RequestKey>,
+    /// A repeat that arrives while the first is still waiting or running must wait for its idempotency record.
+    keys_running: FxHashSet<RequestKey>,
     standing: Standing,
     pins: Pins,
     /// Its epoch has been ended by a replacement, so no maintenance may begin.
@@ -116,6 +114,17 @@ pub(super) struct Ungated {
     pub committed: bool,
 }
 
+pub(super) enum Recalled<'a> {
+    Repeat(Ungated),
+    First(FirstCopy<'a>),
+}
+
+/// A request that has left no reply yet. Other copies of it wait until this is dropped.
+pub(super) struct FirstCopy<'a> {
+    key_held: HeldKey<'a>,
+    hash: u64,
+}
+
 impl OpenDatabase {
     /// `layers` are the record's, each with its idempotency records.
     pub fn new(
@@ -159,14 +168,14 @@ impl OpenDatabase {
                 base: Base { image, version, first_blocks, first_inline_block },
                 dropped: Vec::new(),
                 idempotency_records,
-                keys_running: Vec::new(),
+                keys_running: FxHashSet::default(),
                 standing,
                 pins: Pins::default(),
                 is_replaced: false,
             }),
             key_freed: Notify::new(),
             maintenance_ended: Notify::new(),
-            room: Places::new(ROOM),
+            running: Semaphore::new(RUNNING_PER_DATABASE),
             woke: now,
             age_at_wake: age,
         }
@@ -264,35 +273,44 @@ impl OpenDatabase {
             || bytes + state.standing.uncheckpointed_bytes as usize > MAX_INLINE_BYTES
     }
 
-    /// Runs a request, or finds its idempotency record, and hands whatever it committed to the log.
-    pub async fn execute(
+    /// Finds the reply to an earlier copy of a request, waiting for one that has not ended. It needs
+    /// no turn, so retries add nothing to the queue for CPU.
+    pub async fn recall(
         &self,
-        term: &Arc<Term>,
+        term: &Term,
         sql: &Sql,
         request: &roost_engine::Request,
-        deadline: Instant,
-    ) -> Result<Ungated, Failure> {
+    ) -> Result<Recalled<'_>, Failure> {
         // A client that sets no key may still send a COMMIT twice. Without its idempotency record, the second
         // would be told that the transaction was lost, and the client would run it again.
         let step = request.transaction_step().filter(|_| !sql.key_is_clients);
         let key = step.map_or(sql.key, RequestKey);
         let held = term.tasks.within(REPEAT_WAIT, self.hold_key(key, term.tasks.now())).await;
-        let _running = held.ok_or_else(|| Failure::unknown("An earlier copy is still running"))?;
+        let key_held = held.ok_or_else(|| Failure::unknown("An earlier copy is still running"))?;
         let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&sql.body, sql.endpoint as u64);
         match self.idempotency_record(key)? {
-            Some(idempotency_record) if idempotency_record.request != hash => {
-                return Err(reused(step.is_some()));
-            }
-            Some(idempotency_record) if idempotency_record.reply.is_empty() => {
-                return Err(Failure::reply_deleted());
-            }
+            Some(record) if record.request != hash => Err(reused(step.is_some())),
+            Some(record) if record.reply.is_empty() => Err(Failure::reply_deleted()),
             Some(IdempotencyRecord { reply, .. }) => {
-                return Ok(Ungated { reply, needs: Some(self.engine.txid()), committed: false });
+                let needs = Some(self.engine.txid());
+                Ok(Recalled::Repeat(Ungated { reply, needs, committed: false }))
             }
-            None => {}
+            None => Ok(Recalled::First(FirstCopy { key_held, hash })),
         }
+    }
 
-        let executed = self.engine.execute(request, u128::from_le_bytes(key.0)).await?;
+    /// Runs a request, and hands whatever it committed to the log.
+    pub async fn execute(
+        &self,
+        term: &Arc<Term>,
+        first: &FirstCopy<'_>,
+        request: &roost_engine::Request,
+        account: &Account,
+        deadline: Instant,
+    ) -> Result<Ungated, Failure> {
+        let (key, hash) = (first.key_held.key, first.hash);
+        let offload = term.service.scheduler.offload.of(account);
+        let executed = self.engine.execute(request, u128::from_le_bytes(key.0), &offload).await?;
         let Some(write) = executed.write else {
             let needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
             return Ok(Ungated { reply: executed.reply, needs, committed: false });
@@ -333,7 +351,7 @@ impl OpenDatabase {
         until(&self.key_freed, || {
             let mut state = self.state.lock();
             state.standing.last_used = now;
-            (!state.keys_running.contains(&key)).then(|| state.keys_running.push(key))
+            state.keys_running.insert(key).then_some(())
         })
         .await;
         HeldKey { database: self, key }
@@ -352,7 +370,7 @@ struct HeldKey<'a> {
 
 impl Drop for HeldKey<'_> {
     fn drop(&mut self) {
-        self.database.state.lock().keys_running.retain(|&key| key != self.key);
+        self.database.state.lock().keys_running.remove(&self.key);
         self.database.key_freed.notify_waiters();
     }
 }

@@ -1,22 +1,26 @@
 //! A call, from its arrival at the owner to its reply.
 
-use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, pending};
+use futures::future::{Either, lazy, pending};
 use roost_breaks::broken;
+use roost_engine::Request;
 use roost_format::{DatabaseRecord, PAGE_BYTES, TxId};
 use roost_protocol::read_lease;
-use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::tuning::cpu::{
+    LONGEST_WAIT, PARSED_ON_REQUEST_THREAD_BYTES, PARSED_WITHOUT_A_TURN_BYTES,
+};
+use roost_protocol::scheduler::{Account, End, Receipt};
+use tokio::sync::SemaphorePermit;
 
-use super::open::{OpenDatabase, Ungated};
+use super::open::{OpenDatabase, Recalled, Ungated};
 use super::table::{Absent, IfUnused};
-use super::{Term, admin};
+use super::{Service, Term, admin};
 use crate::cluster::messages::{Addressee, Call, Outcome, Sql, Work};
 use crate::request::{Description, Failure};
 use crate::runtime::purpose::Purpose;
-use crate::runtime::scheduler;
+use crate::runtime::scheduler::Turn;
 use crate::runtime::tasks::unless;
 use crate::storage::record::read_record;
 use crate::world::{Condition, HangUp, Instant};
@@ -24,17 +28,20 @@ use crate::world::{Condition, HangUp, Instant};
 /// How long a call waits for a read lease before it goes back to its router, which sends it again if its
 /// client is still there. In a stall of the bucket, every waiting request costs a call this often.
 const READ_LEASE_WAIT: Duration = Duration::from_secs(3);
-/// A few milliseconds of parsing, at the worst.
-const MAX_PARSED_IN_PLACE_BYTES: usize = 512 << 10;
 
-pub(crate) async fn serve(term: &Arc<Term>, call: Call, hang_up: Option<HangUp>) -> Outcome {
+pub(crate) async fn serve(
+    term: &Arc<Term>,
+    call: Call,
+    hang_up: Option<HangUp>,
+    receipt: &mut Receipt,
+) -> Outcome {
     // At once, or a node that is overloaded or cut off from the bucket would hold up others' databases.
     // A claim that is under way is waited for, or the home would begin a rival one.
     if call.addressee == Addressee::Guessed && !term.databases.has_seat(&call.name) {
         return Outcome::NotOwner;
     }
     let served = match &call.work {
-        Work::Sql(sql) => run(term, &call, sql, hang_up).await,
+        Work::Sql(sql) => run(term, &call, sql, hang_up, receipt).await,
         Work::Describe => Box::pin(describe(term, &call.account(), call.addressee)).await,
         Work::Admin(what) => {
             let answer = Box::pin(admin::serve(term, &call, what)).await;
@@ -62,6 +69,7 @@ async fn run(
     call: &Call,
     sql: &Sql,
     hang_up: Option<HangUp>,
+    receipt: &mut Receipt,
 ) -> Result<Outcome, Absent> {
     let arrived = term.tasks.now();
     let holder = term.service.memory.holder(&call.account());
@@ -69,13 +77,8 @@ async fn run(
     let copies = if hang_up.is_some() { 2 } else { 0 };
     let mut inside = term.admission.admit(&holder, copies * sql.body.len())?;
     // Parsed before the claim, so that bad input creates nothing.
-    let Sql { caller, endpoint, body, .. } = sql;
-    let request = if body.len() <= MAX_PARSED_IN_PLACE_BYTES {
-        term.service.engine.parse(&call.name, *caller, *endpoint, body).map_err(Failure::from)?
-    } else {
-        let parse = term.service.engine.parse_offloaded(&call.name, *caller, *endpoint, body);
-        Box::pin(parse).await.map_err(Failure::from)?
-    };
+    let account = call.account();
+    let request = parse(term, &account, sql, receipt).await?;
     admit(term, request.in_transaction(), call.deadline).await?;
     let read_lease = term.wal.log.need_read_lease(sql.strict && !broken!(StrictReadsTrustTheClock));
     let (database, ungated) = {
@@ -85,37 +88,30 @@ async fn run(
             () => IfUnused::Create,
         };
         let mut hang_up = hang_up.map_or(Either::Left(pending()), Either::Right);
-        let hung_up = || Failure::unknown("Its caller hung up");
         // A failover outlasts several attempts of each request, and only the last is worth running.
-        let account = call.account();
         let entered = term.databases.enter(term, &account, call.addressee, if_unused);
         let in_use = unless(&mut hang_up, entered).await.ok_or_else(hung_up)??;
-        // The others may all be waiting for a transaction, so that never waits for them.
-        let _place = if request.in_transaction() {
-            None
-        } else {
-            let let_in = scheduler::wait_to_run(
-                &term.service.tasks,
-                &term.service.lines,
-                &in_use.room,
-                call.deadline,
-            );
-            Some(unless(&mut hang_up, let_in).await.ok_or_else(hung_up)??)
+        let recalled = unless(&mut hang_up, in_use.recall(term, sql, &request)).await;
+        let ungated = match recalled.ok_or_else(hung_up)? {
+            Ok(Recalled::First(first)) => {
+                let wait = first_turn(term, &in_use, &account, &request, call.deadline, receipt);
+                let Some((_running, turn)) =
+                    unless(&mut hang_up, wait).await.ok_or_else(hung_up)?
+                else {
+                    return Ok(Outcome::SentBack);
+                };
+                if runs_on_after_a_hang_up(sql, &request) {
+                    hang_up = Either::Left(pending());
+                }
+                let cpu = &term.service.scheduler.cpu;
+                let work = in_use.execute(term, &first, &request, &account, call.deadline);
+                let work = cpu.run(&account, turn, &mut receipt.used, work);
+                unless(hang_up, work).await.ok_or_else(hung_up)?
+            }
+            Ok(Recalled::Repeat(ungated)) => Ok(ungated),
+            Err(failure) => Err(failure),
         };
-        // A transaction whose baton nobody gets would hold the writer's turn until it was evicted.
-        // Any other request runs on, so that its repeat finds the work done.
-        let hang_up =
-            if request.may_open_transaction() { hang_up } else { Either::Left(pending()) };
-        let account = Account { tenant: call.tenant.clone(), database: call.name.clone() };
-        let mut execute = Box::pin(in_use.execute(term, sql, &request, call.deadline));
-        let metered = poll_fn(|context| {
-            let began = term.tasks.now();
-            let polled = execute.as_mut().poll(context);
-            term.service.cpu_meter.record(&account, term.tasks.now() - began);
-            polled
-        });
-        let executed = unless(hang_up, metered).await;
-        (Arc::clone(&in_use), executed.unwrap_or_else(|| Err(hung_up())))
+        (Arc::clone(&in_use), ungated)
     };
     drop(request);
     let committed = ungated.as_ref().is_ok_and(|ungated| ungated.committed);
@@ -136,6 +132,61 @@ async fn run(
     let waits = if committed { &metrics.commit_waits } else { &metrics.read_waits };
     waits.observe((term.tasks.now() - arrived).as_secs_f64());
     Ok(outcome)
+}
+
+fn hung_up() -> Failure {
+    Failure::unknown("Its caller hung up")
+}
+
+/// Whether a repeat could find the work done. If not it would be wasted, or worse: a transaction
+/// whose baton nobody gets would hold the writer's turn until it was evicted.
+fn runs_on_after_a_hang_up(sql: &Sql, request: &Request) -> bool {
+    request.in_transaction() || sql.key_is_clients && !request.may_open_transaction()
+}
+
+async fn parse(
+    term: &Term,
+    account: &Account,
+    sql: &Sql,
+    receipt: &mut Receipt,
+) -> Result<Request, Failure> {
+    let (Service { engine, scheduler, .. }, name) = (&*term.service, &account.database);
+    let Sql { caller, endpoint, body, .. } = sql;
+    let parse = || Ok(engine.parse(name, *caller, *endpoint, body)?);
+    if body.len() <= PARSED_WITHOUT_A_TURN_BYTES {
+        parse()
+    } else if body.len() <= PARSED_ON_REQUEST_THREAD_BYTES {
+        let turn = scheduler.cpu.turn(account, End::Back).await;
+        scheduler.cpu.run(account, turn, &mut receipt.used, lazy(|_| parse())).await
+    } else {
+        let offload = scheduler.offload.of(account);
+        Ok(Box::pin(engine.parse_offloaded(name, *caller, *endpoint, body, &offload)).await?)
+    }
+}
+
+/// Waits until the request may begin. `None` if that takes too long.
+async fn first_turn<'a>(
+    term: &Term,
+    database: &'a OpenDatabase,
+    account: &Account,
+    request: &Request,
+    deadline: Instant,
+    receipt: &mut Receipt,
+) -> Option<(Option<SemaphorePermit<'a>>, Turn)> {
+    let cpu = &term.service.scheduler.cpu;
+    // All the database's other requests may be waiting for this transaction to end.
+    if request.in_transaction() {
+        return Some((None, cpu.turn(account, End::Front).await));
+    }
+    let wait = async {
+        let running = database.running.acquire().await.expect("it is never closed");
+        (Some(running), cpu.turn(account, End::Back).await)
+    };
+    let began = term.tasks.now();
+    // It goes back in good time, while it can still be said not to have run.
+    let may_begin = term.tasks.within(LONGEST_WAIT.min((deadline - began) / 2), wait).await;
+    receipt.waited = term.tasks.now() - began;
+    may_begin
 }
 
 pub(super) async fn admit(

@@ -18,7 +18,7 @@ pub(super) async fn shed_when_overloaded(term: &Term) {
     let mut shedding = Shedding::default();
     loop {
         term.tasks.sleep(TICK).await;
-        let is_overloaded = term.service.lines.is_overloaded();
+        let is_overloaded = term.service.scheduler.is_overloaded();
         if let Some(shed) = shedding.handle_tick(term.tasks.now(), is_overloaded, || outlook(term))
         {
             tracing::warn!(shed, "changing how many 256ths of its databases this node passes on");

@@ -80,7 +80,7 @@ pub(crate) async fn monitor(failover: Arc<Failover>) {
         failover.tasks.sleep(ROUND).await;
         let now = failover.tasks.now();
         let is_stuck = background_lag(&failover) >= BACKGROUND_STUCK
-            && !failover.service.lines.is_overloaded();
+            && !failover.service.scheduler.is_overloaded();
         if now - asleep_since >= ALLOWED || is_stuck && now >= next_round {
             next_round = now + if is_stuck { ALLOWED } else { Duration::ZERO };
             failover.tasks.spawn(Runtime::Log, report_pause(failover.clone()));

@@ -18,6 +18,7 @@ use super::look::look;
 use super::seal::{Leads, seal};
 use crate::cluster::probe::{HEAD_START, ping, probe};
 use crate::cluster::roster::Peer;
+use crate::runtime::scheduler::CpuLoad;
 use crate::runtime::tasks::{Tasks, unless};
 use crate::wal::{Look, Wal};
 use crate::world::Instant;
@@ -202,7 +203,8 @@ async fn probe_and_glimpse(watcher: &Watcher, peer: &Peer) -> (Probe, Option<(Lo
     let look_if_late = async {
         watcher.tasks.sleep(HEAD_START).await;
         // When the trouble may be everyone's, everyone would look.
-        let is_calm = !failover.service.lines.is_overloaded() && !failover.store.is_throttled();
+        let is_calm =
+            failover.service.scheduler.load() < CpuLoad::Lagging && !failover.store.is_throttled();
         if is_calm
             && peer.route().relay.is_none()
             && rank(watcher, &failover.cluster.roster.open_terms(), subject) == 0
@@ -233,7 +235,7 @@ async fn listen_to_log(watcher: &Watcher, subject: TermId, suspicion: &Mutex<Sus
 /// Probes everyone, and says whether this node is on the larger side and `subject` on the other.
 async fn is_outnumbered(watcher: &Watcher, subject: TermId) -> bool {
     // Answers come through the threads that are behind, so their silence may be our own.
-    if watcher.failover.service.lines.is_overloaded() {
+    if watcher.failover.service.scheduler.load() == CpuLoad::Lagging {
         return false;
     }
     let mut peers = watcher.failover.cluster.roster.open_terms();

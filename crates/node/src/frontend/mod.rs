@@ -6,12 +6,9 @@ mod router;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_engine::continues_a_stream;
-use roost_format::{DatabaseName, RequestKey};
+use roost_format::RequestKey;
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::Use;
-use roost_protocol::scheduler::tuning::REQUEST_BYTES;
-use roost_protocol::window;
+use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 
 use self::files::Transfers;
 use crate::cluster::Cluster;
@@ -20,7 +17,7 @@ use crate::cluster::quarantine::Quarantine;
 use crate::config::Config;
 use crate::database::Service;
 use crate::request::{Description, Failure, Request};
-use crate::runtime::scheduler::{Admission, Member, Refusals, Windows, too_busy};
+use crate::runtime::scheduler::Admission;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::Store;
 use crate::world::{Disk, Instant};
@@ -36,8 +33,6 @@ pub(crate) struct Frontend {
     transfers: Transfers,
     /// The requests that are inside.
     clients: Admission,
-    windows: Windows,
-    refusals: Refusals,
 }
 
 impl Frontend {
@@ -56,8 +51,6 @@ impl Frontend {
             disk,
             transfers: Transfers::default(),
             clients: Admission::default(),
-            windows: Windows::default(),
-            refusals: Refusals::default(),
         })
     }
 
@@ -83,12 +76,7 @@ impl Frontend {
         let name = &request.name;
         let account = Account { tenant: request.tenant.clone(), database: name.clone() };
         // Its body is charged by whoever read it.
-        let inside = self.clients.admit(&self.service.memory.holder(&account), 0)?;
-        let is_in_a_crowd =
-            inside.memory.holder().bytes_for(Use::Requests) > window::NARROWEST * REQUEST_BYTES;
-        // The crowd may be waiting for the transaction that this request would end.
-        let is_held_back = is_in_a_crowd && !continues_a_stream(&request.body);
-        let member = self.wait_to_send(name, is_held_back).await?;
+        let _inside = self.clients.admit(&self.service.memory.holder(&account), 0)?;
         let sql = Sql {
             caller: request.caller,
             endpoint: request.endpoint,
@@ -97,11 +85,7 @@ impl Frontend {
             key_is_clients: request.idempotency_key.is_some(),
             strict: request.strict,
         };
-        let outcome = router::route(self, account, Work::Sql(sql), arrived).await?;
-        if let Some(member) = member {
-            member.leave_answered();
-        }
-        Ok(outcome)
+        router::route(self, account, Work::Sql(sql), arrived).await
     }
 
     async fn reply(
@@ -113,7 +97,9 @@ impl Frontend {
             Ok(Outcome::Reply(reply)) => Ok(reply),
             Ok(_) => Err(Failure::unknown("The database's owner gave a senseless answer")),
             Err(refusal @ Failure::Overloaded(_)) => {
-                self.refusals.hold(&self.tasks, arrived).await;
+                // A fifth either way, so that a crowd does not come back together.
+                let delay = REFUSAL_DELAY * (80 + (self.tasks.random() % 41) as u32) / 100;
+                self.tasks.sleep(arrived + delay - self.tasks.now()).await;
                 Err(refusal)
             }
             Err(failure) => Err(failure),
@@ -140,22 +126,5 @@ impl Frontend {
             Some(key) => *blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
             None => self.tasks.random_bytes(),
         })
-    }
-
-    /// The result is kept until the request has ended.
-    async fn wait_to_send(
-        &self,
-        name: &DatabaseName,
-        is_in_a_crowd: bool,
-    ) -> Result<Option<Member<'_>>, Failure> {
-        let wait = async {
-            let enter =
-                || self.windows.enter(&self.tasks, name, self.cluster.roster.view().peers.len());
-            let member = if is_in_a_crowd { Some(Box::pin(enter()).await) } else { None };
-            self.service.lines.to_send.pass(&self.tasks).await;
-            member
-        };
-        // Long enough for a failover, and leaves time for the rest of its way.
-        self.tasks.within(self.config.patience * 3 / 4, wait).await.ok_or_else(too_busy)
     }
 }

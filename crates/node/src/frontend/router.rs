@@ -6,14 +6,16 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use roost_breaks::broken;
+use roost_engine::continues_a_stream;
 use roost_format::{TermId, TermState};
-use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::{Account, Receipt};
 
 use super::Frontend;
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::{Addressee, Call, Ending, Message, Outcome, Work};
 use crate::cluster::roster::Peer;
 use crate::request::Failure;
+use crate::runtime::scheduler::Place;
 use crate::runtime::tasks::unless;
 use crate::world::{CallError, Instant};
 
@@ -106,6 +108,10 @@ fn unreachable_owner() -> Failure {
     Failure::retry("The database's owner could not be reached")
 }
 
+fn too_busy() -> Failure {
+    Failure::overloaded("The database has been sent more than its share of its owner's CPU can do")
+}
+
 impl Journey<'_> {
     async fn travel(&mut self) -> Result<Outcome, Failure> {
         let (mut pause, mut refusal, mut was_late) = (FIRST_PAUSE, None, false);
@@ -119,8 +125,15 @@ impl Journey<'_> {
                 {
                     return Err(Failure::retry("This node cannot dial its peers, so use another"));
                 }
+                let place = self.wait_if_throttled(&peer).await?;
                 let is_doubt_fenced = self.in_doubt.iter().all(|&term| self.is_fenced(term));
-                let outcome = self.attempt(&peer).await;
+                let outcome = self.attempt(&peer, place).await;
+                if let Outcome::SentBack = outcome {
+                    if self.time_to_wait().is_zero() {
+                        return Err(too_busy());
+                    }
+                    continue;
+                }
                 // Its answer told us the time on its clock, so the same hop will do better.
                 if matches!(outcome, Outcome::Late) && !std::mem::replace(&mut was_late, true) {
                     continue;
@@ -166,8 +179,11 @@ impl Journey<'_> {
                         pause = LONGEST_PAUSE;
                     }
                     Outcome::Failed(failure) => return Err(failure),
-                    Outcome::OwnedBy(_) | Outcome::NotOwner | Outcome::TermOver | Outcome::Late => {
-                    }
+                    Outcome::OwnedBy(_)
+                    | Outcome::NotOwner
+                    | Outcome::TermOver
+                    | Outcome::Late
+                    | Outcome::SentBack => {}
                     done @ (Outcome::Reply(_) | Outcome::Described(_) | Outcome::Admin(_)) => {
                         return Ok(done);
                     }
@@ -198,7 +214,38 @@ impl Journey<'_> {
         }
     }
 
-    async fn attempt(&mut self, peer: &Peer) -> Outcome {
+    /// How much longer it may wait for CPU, if it is to have time to run afterwards.
+    fn time_to_wait(&self) -> Duration {
+        (self.void_at - self.frontend.tasks.now()).saturating_sub(self.frontend.config.patience / 4)
+    }
+
+    async fn wait_if_throttled(&self, peer: &Peer) -> Result<Option<Place>, Failure> {
+        let tasks = &self.frontend.tasks;
+        // Those that are held back may be waiting for the transaction that this request would end.
+        let is_held_back = peer.throttle.holds_back(&self.account, tasks.now())
+            && matches!(&self.work, Work::Sql(sql) if !continues_a_stream(&sql.body));
+        if !is_held_back {
+            return Ok(None);
+        }
+        let place = peer.throttle.place(tasks, &self.account);
+        tasks.within(self.time_to_wait(), place).await.map(Some).ok_or_else(too_busy)
+    }
+
+    async fn attempt(&mut self, peer: &Peer, place: Option<Place>) -> Outcome {
+        let (had_a_place, mut receipt) = (place.is_some(), Receipt::default());
+        let mut keep_place = pin!(Place::keep(place));
+        self.attempt_under_way = true;
+        let outcome = unless(&mut keep_place, self.call(peer, &mut receipt)).await;
+        self.attempt_under_way = false;
+        peer.throttle.note(&self.frontend.tasks, &self.account, receipt, had_a_place);
+        let outcome = outcome.expect("keeping a place never ends");
+        if let Outcome::TermOver = outcome {
+            self.frontend.cluster.roster.suspect(peer);
+        }
+        outcome
+    }
+
+    async fn call(&self, peer: &Peer, receipt: &mut Receipt) -> Outcome {
         let call = Call {
             name: self.account.database.clone(),
             tenant: self.account.tenant.clone(),
@@ -206,24 +253,24 @@ impl Journey<'_> {
             addressee: self.next.addressee(),
             deadline: self.void_at,
         };
-        self.attempt_under_way = true;
-        let outcome = if peer.member.address == self.frontend.config.address {
-            self.frontend.service.serve(peer.member.term, call, None).await
+        if peer.member.address == self.frontend.config.address {
+            // Boxed, or every request that waits or is forwarded would have room for it.
+            Box::pin(self.frontend.service.serve(peer.member.term, call, None, receipt)).await
         } else {
             let call = Call { deadline: peer.clock.lock().at_least(call.deadline), ..call };
-            forward(self.frontend, peer, call).await
-        };
-        self.attempt_under_way = false;
-        if let Outcome::TermOver = outcome {
-            self.frontend.cluster.roster.suspect(peer);
+            forward(self.frontend, peer, call, receipt).await
         }
-        outcome
     }
 }
 
 /// An owner is waited for until its term is over. A guess is given up as soon as it is found to be
 /// out of reach, since the database may be free all the while.
-async fn forward(frontend: &Arc<Frontend>, peer: &Peer, call: Call) -> Outcome {
+async fn forward(
+    frontend: &Arc<Frontend>,
+    peer: &Peer,
+    call: Call,
+    receipt: &mut Receipt,
+) -> Outcome {
     let route = peer.route();
     if route.abandoned.is_cancelled() {
         return Outcome::TermOver;
@@ -241,7 +288,8 @@ async fn forward(frontend: &Arc<Frontend>, peer: &Peer, call: Call) -> Outcome {
         }
     };
     match unless(route.abandoned.cancelled(), answered).await {
-        Some(Ok(Ending { clock, overloaded, outcome })) => {
+        Some(Ok(Ending { clock, overloaded, receipt: given, outcome })) => {
+            *receipt = given;
             peer.overloaded.store(overloaded, Ordering::Relaxed);
             peer.clock.lock().handle_reading(clock, frontend.tasks.now());
             outcome

@@ -58,6 +58,14 @@ impl Tasks {
         self.host.wall_clock()
     }
 
+    pub fn stopwatch(&self) -> Duration {
+        self.host.stopwatch()
+    }
+
+    pub fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        self.host.offload(work);
+    }
+
     pub fn usage(&self) -> Usage {
         self.host.usage()
     }
@@ -176,8 +184,8 @@ impl roost_engine::Environment for Tasks {
         self.host.yield_now()
     }
 
-    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        self.host.offload(work);
+    fn stopwatch(&self) -> Duration {
+        self.host.stopwatch()
     }
 
     fn random(&self) -> u64 {

@@ -29,7 +29,7 @@ use crate::inspector;
 use crate::inspector::{Listing, ListingQuery, Outline};
 use crate::request::{Damaged, Description, Failure, Request};
 use crate::runtime::metrics::Metrics;
-use crate::runtime::scheduler::send_markers;
+use crate::runtime::scheduler::watch_load;
 use crate::runtime::tasks::Tasks;
 use crate::storage::Storage;
 use crate::storage::prefetch::prefetch;
@@ -215,7 +215,7 @@ impl Server {
     fn spawn_loops(self: &Arc<Self>) {
         let Self { tasks, service, failover, .. } = &**self;
         tasks.spawn(Runtime::Log, self.quarantine.clone().follow());
-        tasks.spawn(Runtime::Log, send_markers(service.lines.clone(), tasks.clone()));
+        tasks.spawn(Runtime::Log, watch_load(service.scheduler.clone(), tasks.clone()));
         tasks.spawn(Runtime::Background, service.cpu_meter.clone().keep_sampling(tasks.clone()));
         tasks.spawn(Runtime::Background, prefetch(service.storage.clone()));
         tasks.spawn(Runtime::Background, observe::keep_history(self.clone()));

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use roost_format::Slot;
+use roost_protocol::scheduler::Receipt;
 
 use super::{Node, observe};
 use crate::cluster::envelope::{Envelope, Reply};
@@ -23,10 +24,11 @@ impl Node {
         };
         let reply = match message {
             Message::Call(call) => {
-                let outcome = server.service.serve(to, call, Some(hang_up)).await;
+                let mut receipt = Receipt::default();
+                let outcome = server.service.serve(to, call, Some(hang_up), &mut receipt).await;
                 let (clock, overloaded) =
-                    (server.tasks.now(), server.service.lines.is_overloaded());
-                Reply::of(&Ending { clock, overloaded, outcome })
+                    (server.tasks.now(), server.service.scheduler.is_overloaded());
+                Reply::of(&Ending { clock, overloaded, receipt, outcome })
             }
             Message::News(news) => {
                 // The rare cases are boxed, or every request's task would have room for them.

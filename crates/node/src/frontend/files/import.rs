@@ -55,8 +55,10 @@ impl Frontend {
             // Having come this far it is not refused. Few can be ahead of it, each for a limited time.
             let _turns = (turn, frontend.transfers.copies.take(&name).await);
             frontend.quarantine.holds().check(&evidence)?;
+            let (spare, offload) =
+                (Spool::new(&frontend), frontend.service.scheduler.offload.of(&account));
             let checked =
-                frontend.service.engine.import(spool, Spool::new(&frontend), Some(evidence)).await;
+                frontend.service.engine.import(spool, spare, Some(evidence), &offload).await;
             let Imported { spool, page_count } =
                 checked.map_err(|error| failure(&frontend, error))?;
             let spool = Arc::new(Mutex::new(spool));

@@ -2,14 +2,12 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use roost_protocol::overload::refusal_held;
 use roost_protocol::scheduler::memory::{Charge, Holder, Use};
 use roost_protocol::scheduler::tuning::REQUEST_BYTES;
 use tokio::sync::Notify;
 
 use crate::request::Failure;
-use crate::runtime::tasks::{Tasks, until};
-use crate::world::Instant;
+use crate::runtime::tasks::until;
 
 /// Counts the requests that are inside.
 #[derive(Default)]
@@ -49,22 +47,5 @@ impl Drop for Ticket<'_> {
         if was_last && self.admission.is_closed() {
             self.admission.emptied.notify_waiters();
         }
-    }
-}
-
-/// Counts the refusals that are being held back.
-#[derive(Default)]
-pub(crate) struct Refusals(AtomicUsize);
-
-impl Refusals {
-    pub async fn hold(&self, tasks: &Tasks, arrived: Instant) {
-        struct Counted<'a>(&'a AtomicUsize);
-        impl Drop for Counted<'_> {
-            fn drop(&mut self) {
-                self.0.fetch_sub(1, Ordering::Relaxed);
-            }
-        }
-        let (others, _counted) = (self.0.fetch_add(1, Ordering::Relaxed), Counted(&self.0));
-        tasks.sleep(refusal_held(others, tasks.now() - arrived, tasks.random())).await;
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::tuning::cpu::{FIRST_SLICE, SLICE};
 use rustc_hash::FxHashMap;
 
 use crate::runtime::tasks::Tasks;
@@ -30,22 +31,39 @@ pub(crate) struct CpuUsage {
     pub total: Duration,
 }
 
-#[derive(Default)]
 struct Entry {
+    usual_slice: Duration,
     usage: CpuUsage,
     since_sample: Duration,
     idle_samples: u32,
 }
 
+impl Default for Entry {
+    fn default() -> Self {
+        let (usage, since_sample, idle_samples) = Default::default();
+        Self { usual_slice: FIRST_SLICE, usage, since_sample, idle_samples }
+    }
+}
+
 impl CpuMeter {
     pub fn record(&self, account: &Account, time: Duration) {
-        let mut shard = self.0[account.database.spread() as usize % SHARDS].lock();
+        let mut shard = self.shard(account).lock();
         let entry = match shard.get_mut(account) {
             Some(entry) => entry,
             None => shard.entry(account.clone()).or_default(),
         };
         entry.usage.total += time;
         entry.since_sample += time;
+        entry.usual_slice = (entry.usual_slice * 3 + time.min(SLICE)) / 4;
+    }
+
+    /// A guess at the account's next slice, from its last few.
+    pub(super) fn usual_slice(&self, account: &Account) -> Duration {
+        self.shard(account).lock().get(account).map_or(FIRST_SLICE, |entry| entry.usual_slice)
+    }
+
+    fn shard(&self, account: &Account) -> &Mutex<FxHashMap<Account, Entry>> {
+        &self.0[account.database.spread() as usize % SHARDS]
     }
 
     /// Every account that has had a request lately, in no order. It takes time in proportion.

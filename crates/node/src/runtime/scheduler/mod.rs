@@ -1,47 +1,52 @@
-//! Where requests wait when there are more than can be run, as after a failover or a stall.
+//! Where requests wait when there are more than can be run. `docs/scheduler.md` has the whole story.
 //!
-//! Waiting costs nothing, and leaves no moment unused. A refusal costs as much as taking the request
-//! did, and brings it back. So requests wait, as early on their way as they can, and are refused only
-//! when their time or the node's memory for them is used up. One whose client has gone is never run.
-//!
-//! | at the node that took it | at the owner | so that |
-//! |---|---|---|
-//! | its database's [window](Windows) | its database's room | one database's backlog does not delay others |
-//! | the [line](Lines) to be sent | the line to be run | the threads' own queue stays short |
+//! The decisions are made by the state machines of [`roost_protocol::scheduler`], which this runs.
+//! At the owner, every slice of SQL takes its turn on the request threads ([`Cpu`]) or the offload
+//! threads ([`OffloadThreads`]). An account that has to wait long for those is held back at the node
+//! that took its request ([`Throttle`]).
 
 mod admission;
-mod lines;
+mod cpu;
+mod handoff;
+mod load;
 mod meter;
-mod places;
-mod windows;
+mod offload;
+mod throttle;
 
-pub(crate) use self::admission::{Admission, Refusals};
-pub(crate) use self::lines::{Lines, send_markers};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+pub(crate) use self::admission::Admission;
+use self::cpu::Cpu;
+pub(crate) use self::cpu::Turn;
+pub(crate) use self::load::{CpuLoad, watch_load};
 pub(crate) use self::meter::CpuMeter;
-use self::places::Place;
-pub(crate) use self::places::Places;
-pub(crate) use self::windows::Member;
-pub(crate) use self::windows::Windows;
+use self::offload::OffloadThreads;
+pub(crate) use self::throttle::{Place, Throttle};
 use super::tasks::Tasks;
-use crate::request::Failure;
-use crate::world::Instant;
 
-/// For a call at the owner. The result is kept while its SQL runs.
-pub(crate) async fn wait_to_run<'a>(
-    tasks: &'a Tasks,
-    lines: &Lines,
-    room: &'a Places,
-    deadline: Instant,
-) -> Result<Place<'a>, Failure> {
-    let wait = async {
-        let place = room.take(tasks).await;
-        lines.to_run.pass(tasks).await;
-        place
-    };
-    // Refused in good time, while it can still be said not to have run.
-    tasks.within((deadline - tasks.now()) / 2, wait).await.ok_or_else(too_busy)
+pub(crate) struct Scheduler {
+    pub cpu: Arc<Cpu>,
+    pub offload: Arc<OffloadThreads>,
+    load: Mutex<CpuLoad>,
 }
 
-pub(crate) fn too_busy() -> Failure {
-    Failure::overloaded("Too many other requests were waiting for too long")
+impl Scheduler {
+    pub fn new(tasks: &Tasks, meter: &Arc<CpuMeter>, threads: usize) -> Arc<Self> {
+        Arc::new(Self {
+            cpu: Cpu::new(tasks.clone(), meter.clone(), threads),
+            offload: OffloadThreads::new(tasks.clone(), meter.clone(), threads),
+            load: Mutex::default(),
+        })
+    }
+
+    pub fn load(&self) -> CpuLoad {
+        *self.load.lock()
+    }
+
+    /// Whether the node has been offered more than its request threads can do, for longer than a burst.
+    pub fn is_overloaded(&self) -> bool {
+        self.load() > CpuLoad::Normal
+    }
 }

@@ -48,7 +48,7 @@ impl State {
             Some(term) if !term.wal.log.has_read_lease() => Self::NoReadLease,
             Some(_) if server.cluster.outbound.is_blocked() => Self::CannotDial,
             Some(term) if term.databases.is_backlogged() => Self::Overloaded,
-            Some(_) if server.service.lines.is_overloaded() => Self::Overloaded,
+            Some(_) if server.service.scheduler.is_overloaded() => Self::Overloaded,
             Some(_) => Self::Serving,
         }
     }

@@ -1,0 +1,111 @@
+//! A [`FairQueue`] for waiters that may leave, may jump their account's line, and are charged in time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::{Account, FairQueue};
+
+pub trait Waiter {
+    /// Its client has hung up, or its deadline has passed. It is dropped, and costs its account nothing.
+    fn is_gone(&self) -> bool;
+}
+
+/// An end of one account's line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    Front,
+    Back,
+}
+
+pub(super) struct Backlog<W> {
+    /// Holds each account that has a line, once.
+    accounts: FairQueue<()>,
+    lines: FxHashMap<Account, VecDeque<W>>,
+}
+
+impl<W> Default for Backlog<W> {
+    fn default() -> Self {
+        Self { accounts: FairQueue::default(), lines: FxHashMap::default() }
+    }
+}
+
+impl<W: Waiter> Backlog<W> {
+    pub fn is_empty(&self) -> bool {
+        self.lines.is_empty()
+    }
+
+    pub fn has(&self, account: &Account) -> bool {
+        self.lines.contains_key(account)
+    }
+
+    pub fn push(&mut self, account: &Account, end: End, waiter: W) {
+        if !self.has(account) {
+            self.accounts.push(account, 0, ());
+        }
+        let line = self.lines.entry(account.clone()).or_default();
+        // The oldest leave first, so this keeps a line about as long as those who still wait.
+        while line.pop_front_if(|waiter| waiter.is_gone()).is_some() {}
+        match end {
+            End::Front => line.push_front(waiter),
+            End::Back => line.push_back(waiter),
+        }
+    }
+
+    /// Takes a waiter of the account that has had least. `end` is shown the front of its line.
+    ///
+    /// Until the account is [charged](Self::charge), it has still had least.
+    pub fn pop(&mut self, end: impl Fn(&W) -> End) -> Option<(Account, W)> {
+        loop {
+            let (account, ()) = self.accounts.pop()?;
+            let line = self.lines.get_mut(&account).expect("a queued account has a line");
+            while line.pop_front_if(|waiter| waiter.is_gone()).is_some() {}
+            while line.pop_back_if(|waiter| waiter.is_gone()).is_some() {}
+            let waiter = match line.front().map(&end) {
+                Some(End::Back) => line.pop_back(),
+                Some(End::Front) | None => line.pop_front(),
+            };
+            if line.is_empty() {
+                self.lines.remove(&account);
+            } else {
+                self.accounts.push(&account, 0, ());
+            }
+            if let Some(waiter) = waiter {
+                return Some((account, waiter));
+            }
+        }
+    }
+
+    pub fn charge(&mut self, account: &Account, time: Duration) {
+        self.accounts.charge(account, time.as_micros() as u64);
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    /// A waiter that is gone if its letter is `x`.
+    impl Waiter for char {
+        fn is_gone(&self) -> bool {
+            *self == 'x'
+        }
+    }
+
+    pub fn account(tenant: &str, database: impl ToString) -> Account {
+        Account { tenant: tenant.parse().unwrap(), database: database.to_string().parse().unwrap() }
+    }
+
+    #[test]
+    fn those_that_are_gone_are_passed_over_from_either_end() {
+        for (end, expected) in [(End::Front, "abc"), (End::Back, "cba")] {
+            let mut backlog = Backlog::default();
+            backlog.push(&account("left", 0), End::Back, 'x');
+            "axbxcx".chars().for_each(|waiter| backlog.push(&account("t", 0), End::Back, waiter));
+            let served: String = std::iter::from_fn(|| Some(backlog.pop(|_| end)?.1)).collect();
+            assert_eq!(served, expected);
+            assert!(backlog.is_empty());
+        }
+    }
+}
