@@ -6,11 +6,11 @@ use std::sync::Arc;
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
-use roost_format::{DatabaseName, Sender, Tenant};
+use roost_format::{DatabaseName, Rules, Sender, Tenant};
 use roost_node::{Account, Caller};
 
 use crate::browser;
-use crate::token::{BadToken, Scope, UnixTime, Verifier};
+use crate::token::{BadToken, Claims, Mode, Scope, UnixTime, Verifier};
 
 /// Turns tokens into [`Access`].
 pub enum Guard {
@@ -34,10 +34,7 @@ impl Guard {
     /// Cheap for a token that has been seen before. A connection that outlasts its request asks
     /// again for each piece of work, because tokens expire and keys are removed.
     pub fn admit(&self, token: Option<&str>, client: IpAddr) -> Result<Access, Denied> {
-        let Self::Tokens(verifier) = self else {
-            let sender = Sender::Address(client.to_canonical());
-            return Ok(Access::new(Scope::Admin, None, Caller { sender, ..Caller::ANY_WRITER }));
-        };
+        let Self::Tokens(verifier) = self else { return Ok(Access::without_keys(client)) };
         let token = token.filter(|token| !token.is_empty()).ok_or(Denied::NoToken)?;
         Ok(verifier.verify(token, UnixTime::now())?)
     }
@@ -55,14 +52,35 @@ impl Guard {
 #[derive(Clone, Debug)]
 pub struct Access {
     scope: Scope,
+    mode: Mode,
     /// `None` if each database is its own.
     tenant: Option<Tenant>,
     caller: Caller,
 }
 
 impl Access {
-    pub(crate) fn new(scope: Scope, tenant: Option<Tenant>, caller: Caller) -> Self {
-        Self { scope, tenant, caller }
+    pub(crate) fn new(claims: &Claims, caller: Caller) -> Self {
+        let (scope, tenant) = (claims.scope.clone(), claims.effective_tenant());
+        Self { scope, mode: claims.mode, tenant, caller }
+    }
+
+    fn without_keys(client: IpAddr) -> Self {
+        let caller =
+            Caller { sender: Sender::Address(client.to_canonical()), ..Caller::ANY_WRITER };
+        Self { scope: Scope::Admin, mode: Mode::ReadWrite, tenant: None, caller }
+    }
+
+    /// Fails if an operator has stopped the token or its tenant. An admin token that names no tenant
+    /// is never suspended, so that it can look into a tenant that is. Without keys nothing tells
+    /// an operator from a client, so there it is the `database` that is suspended.
+    pub fn obeys(&self, rules: &Rules, database: Option<&DatabaseName>) -> Result<(), Denied> {
+        let tenant = match self.caller.sender {
+            Sender::Token(id) if rules.revoked.contains_key(&id) => return Err(Denied::Revoked),
+            Sender::Token(_) => self.tenant.clone(),
+            Sender::Address(_) => database.cloned().map(Tenant::from),
+        };
+        let suspended = tenant.filter(|tenant| rules.suspended.contains(tenant));
+        suspended.map_or(Ok(()), |tenant| Err(Denied::Suspended(tenant)))
     }
 
     pub fn caller(&self) -> Caller {
@@ -75,6 +93,7 @@ impl Access {
             Scope::Database(only) => only == name,
             Scope::Prefix(prefix) => name.as_str().starts_with(prefix.as_str()),
             Scope::Admin => true,
+            Scope::Metrics => false,
         };
         if !is_covered {
             return Err(Denied::OtherDatabase(name.clone()));
@@ -83,9 +102,14 @@ impl Access {
         Ok(Account { tenant, database: name.clone() })
     }
 
-    pub fn write(&self, name: &DatabaseName) -> Result<Account, Denied> {
+    /// For deleting it, or giving it other contents.
+    pub fn replace(&self, name: &DatabaseName) -> Result<Account, Denied> {
         let account = self.read(name)?;
-        if self.caller.read_only { Err(Denied::ReadOnly) } else { Ok(account) }
+        match self.mode {
+            Mode::ReadOnly => Err(Denied::ReadOnly),
+            Mode::SqlOnly => Err(Denied::SqlOnly),
+            Mode::ReadWrite => Ok(account),
+        }
     }
 
     /// Whether SQL writes is known only as it runs, so the engine is told who is asking.
@@ -96,6 +120,10 @@ impl Access {
     /// For looking at the fleet, which a read-only admin token may do too.
     pub fn admin(&self) -> Result<(), Denied> {
         if self.scope == Scope::Admin { Ok(()) } else { Err(Denied::NotAdmin) }
+    }
+
+    pub fn metrics(&self) -> Result<(), Denied> {
+        if self.scope == Scope::Metrics { Ok(()) } else { self.admin() }
     }
 
     /// For changing what the fleet does.
@@ -117,6 +145,12 @@ pub enum Denied {
     OtherDatabase(DatabaseName),
     #[error("this token is read-only")]
     ReadOnly,
+    #[error("this token is for SQL alone, and may not delete, import or fork")]
+    SqlOnly,
+    #[error("an operator has revoked this token, so nothing was executed; get another")]
+    Revoked,
+    #[error("an operator has suspended the tenant {0}, so nothing was executed")]
+    Suspended(Tenant),
     #[error("this path takes an admin token; `roost token create --admin` makes one")]
     NotAdmin,
     #[error(
@@ -130,7 +164,7 @@ pub enum Denied {
 impl Denied {
     /// Whether the token is missing or bad (401), and not just too weak (403).
     pub fn is_unknown(&self) -> bool {
-        matches!(self, Self::NoToken | Self::BadToken(_))
+        matches!(self, Self::NoToken | Self::BadToken(_) | Self::Revoked)
     }
 
     pub fn code(&self) -> &'static str {
@@ -138,6 +172,8 @@ impl Denied {
             Self::NoToken => "TOKEN_MISSING",
             Self::BadToken(BadToken::Expired) => "TOKEN_EXPIRED",
             Self::BadToken(_) => "TOKEN_INVALID",
+            Self::Revoked => "TOKEN_REVOKED",
+            Self::Suspended(_) => "TENANT_SUSPENDED",
             _ => "FORBIDDEN",
         }
     }

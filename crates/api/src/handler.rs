@@ -13,7 +13,7 @@ use roost_node::{Account, Caller, Failure, Node, Request};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::access::Guard;
+use crate::access::{Access, Denied, Guard};
 use crate::admin::Errors;
 use crate::body;
 use crate::listing;
@@ -69,7 +69,7 @@ impl Handler {
         activity: &Activity,
     ) -> Result<Reply, Problem> {
         self.guard.check_sender(&head)?;
-        let access = || self.guard.admit_bearer(&head.headers, activity.client());
+        let access = || self.admit(&head.headers, activity, None);
         match Route::find(&head.method, head.uri.path())? {
             Route::Hrana(name, endpoint) => {
                 self.hrana(name, endpoint, head.headers, body, activity).await
@@ -78,7 +78,10 @@ impl Handler {
                 socket::accept(name, head, activity)
             }
             // Boxed, so that its size is not added to that of every request's task.
-            Route::Describe(name) => Box::pin(self.describe(access()?.read(&name)?)).await,
+            Route::Describe(name) => {
+                let account = self.admit(&head.headers, activity, Some(&name))?.read(&name)?;
+                Box::pin(self.describe(account)).await
+            }
             Route::Whole(operation, name) => {
                 Box::pin(self.whole((operation, name), &head.headers, body, activity)).await
             }
@@ -104,13 +107,26 @@ impl Handler {
                 Box::pin(self.lift(&which)).await
             }
             Route::Metrics => {
-                access()?.admin()?;
+                access()?.metrics()?;
                 Ok(self.metrics())
             }
+            Route::Rules(route) => Box::pin(self.rules(route, access()?, &head, body)).await,
             Route::Console(file) => Ok(file.reply()),
             Route::Ready if !self.node.is_ready() => Err(Problem::NotReady),
             Route::Ready | Route::Health | Route::Version => Ok(json_reply(&json!({ "ok": true }))),
         }
+    }
+
+    /// Checks a request's token, and that no operator has stopped it.
+    pub fn admit(
+        &self,
+        headers: &HeaderMap,
+        activity: &Activity,
+        database: Option<&DatabaseName>,
+    ) -> Result<Access, Denied> {
+        let access = self.guard.admit_bearer(headers, activity.client())?;
+        access.obeys(&self.node.in_force().rules, database)?;
+        Ok(access)
     }
 
     async fn hrana(
@@ -121,14 +137,18 @@ impl Handler {
         body: &mut Incoming,
         activity: &Activity,
     ) -> Result<Reply, Problem> {
-        let (caller, tenant) = self.guard.admit_bearer(&headers, activity.client())?.sql(&name)?;
+        let access = self.admit(&headers, activity, Some(&name))?;
+        let (caller, tenant) = access.sql(&name)?;
         let (idempotency_key, strict) = (idempotency_key(&headers, caller)?, is_strict(&headers)?);
         let wants_route = headers.contains_key(&ROOST_ROUTE);
         // They can be large, and are not counted.
         drop(headers);
+        self.node.count_request(&tenant).await?;
         let account = Account { tenant: tenant.clone(), database: name.clone() };
         let holder = self.node.memory().holder(&account);
         let (body, _charge) = body::read(&holder, body).await?;
+        // The body may have taken a minute.
+        access.obeys(&self.node.in_force().rules, Some(&name))?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
         let request =
             Request { name: name.clone(), tenant, caller, endpoint, body, idempotency_key, strict };
@@ -141,6 +161,7 @@ impl Handler {
     }
 
     async fn describe(&self, account: Account) -> Result<Reply, Problem> {
+        self.node.count_request(&account.tenant).await?;
         let found = self.node.describe(&account).await?;
         let name = account.database;
         let Some(found) = found else { return Err(Failure::no_database(&name).into()) };

@@ -12,6 +12,7 @@ mod handler;
 mod listing;
 mod problem;
 mod route;
+mod rules;
 mod server;
 mod socket;
 mod streams;

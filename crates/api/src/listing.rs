@@ -11,7 +11,7 @@ pub fn query(text: &str) -> Result<ListingQuery, Problem> {
         match pair.split_once('=').ok_or(Problem::BadListing)? {
             ("prefix" | "after" | "limit", "") => {}
             ("prefix", start) => query.prefix = start.parse::<DatabaseName>()?.to_string(),
-            ("after", name) => query.after = Some(name.parse()?),
+            ("after", name) => query.after = Some(name.to_owned().try_into()?),
             ("limit", count) => {
                 let is_allowed = |limit: &usize| (1..=ListingQuery::MAX_LIMIT).contains(limit);
                 query.limit = count.parse().ok().filter(is_allowed).ok_or(Problem::BadListing)?;

@@ -34,6 +34,8 @@ pub enum Problem {
     BadFork,
     #[error("/fleet takes only the parameters load and history=SECONDS")]
     BadSurvey,
+    #[error("that is no rule: {0}")]
+    BadRule(String),
     #[error("this is no WebSocket that can be served: {0}")]
     BadHandshake(&'static str),
     #[error(
@@ -62,7 +64,7 @@ impl Problem {
             Self::Denied(why) if why.is_unknown() => (StatusCode::UNAUTHORIZED, why.code()),
             Self::Denied(why) => (StatusCode::FORBIDDEN, why.code()),
             Self::BadName(_) => (StatusCode::BAD_REQUEST, "BAD_NAME"),
-            Self::BadFork | Self::BadListing | Self::BadSurvey => {
+            Self::BadFork | Self::BadListing | Self::BadSurvey | Self::BadRule(_) => {
                 (StatusCode::BAD_REQUEST, "BAD_REQUEST")
             }
             Self::BadKey | Self::BadReadMode | Self::BadHandshake(_) => {
@@ -109,7 +111,10 @@ fn status_of(code: &str) -> StatusCode {
     match code {
         Failure::NO_SUCH_DATABASE => StatusCode::NOT_FOUND,
         Failure::DATABASE_EXISTS => StatusCode::CONFLICT,
-        Failure::QUARANTINED => StatusCode::FORBIDDEN,
+        Failure::QUARANTINED | Failure::DATABASE_QUOTA | Failure::STORAGE_QUOTA => {
+            StatusCode::FORBIDDEN
+        }
+        Failure::RATE_LIMITED => StatusCode::TOO_MANY_REQUESTS,
         Failure::REPLY_DELETED => StatusCode::GONE,
         Failure::FILE_TOO_LARGE => StatusCode::PAYLOAD_TOO_LARGE,
         _ => StatusCode::BAD_REQUEST,

@@ -7,6 +7,7 @@ use roost_hrana::Endpoint;
 use crate::console::{self, File};
 use crate::files::Operation;
 use crate::problem::Problem;
+use crate::rules::RuleRoute;
 
 #[derive(Debug, PartialEq)]
 pub enum Route {
@@ -24,6 +25,7 @@ pub enum Route {
     Quarantine,
     /// A crash's id, a sender, or `all`.
     Lift(Box<str>),
+    Rules(RuleRoute),
     Console(&'static File),
 }
 
@@ -53,6 +55,19 @@ impl Route {
             ["metrics", "", "", "", ""] => Self::Metrics,
             ["quarantine", "", "", "", ""] => Self::Quarantine,
             ["quarantine", which, "", "", ""] => Self::Lift(which.into()),
+            ["tenants", "", "", "", ""] => Self::Rules(RuleRoute::Tenants),
+            ["tenants", name, what, "", ""] => Self::Rules(match what {
+                "" => RuleRoute::Tenant(name.parse()?),
+                "suspension" => RuleRoute::Suspension(name.parse()?),
+                "quota" => RuleRoute::Quota(name.parse()?),
+                "recount" => RuleRoute::Recount(name.parse()?),
+                _ => return Err(Problem::NoRoute),
+            }),
+            ["revocations", "", "", "", ""] => Self::Rules(RuleRoute::Revocations),
+            ["revocations", id, "", "", ""] => {
+                let id = id.parse().map_err(|why: &str| Problem::BadRule(why.into()))?;
+                Self::Rules(RuleRoute::Revocation(id))
+            }
             ["", ..] => Self::Console(&console::PAGE),
             ["console", name, "", "", ""] => {
                 Self::Console(File::named(name).ok_or(Problem::NoRoute)?)
@@ -70,6 +85,12 @@ impl Route {
             (Self::Hrana(..) | Self::Whole(Fork, _), _) => "POST",
             (route @ Self::Lift(_), &Method::DELETE) => return Ok(route),
             (Self::Lift(_), _) => "DELETE",
+            (Self::Rules(route), _)
+                if route.allowed_methods().split(", ").any(|it| it == method) =>
+            {
+                return Ok(Self::Rules(route));
+            }
+            (Self::Rules(route), _) => route.allowed_methods(),
             (route, &Method::GET | &Method::HEAD) => return Ok(route),
             (Self::Describe(name), &Method::DELETE) => return Ok(Self::Whole(Delete, name)),
             (Self::Describe(_), _) => "GET, HEAD, DELETE",

@@ -189,12 +189,14 @@ impl Client {
             return Err(if may_pass { Miss::InDoubt(why) } else { self.stranger(&why) });
         };
         error.exit = match (status.as_u16(), error.code.as_str()) {
-            (_, "RETRY" | "OVERLOADED" | "BODY_INCOMPLETE") => {
+            (_, "RETRY" | "OVERLOADED" | "RATE_LIMITED" | "BODY_INCOMPLETE") => {
                 return Err(Miss::NotExecuted(error.message));
             }
             (_, "OUTCOME_UNKNOWN") => return Err(Miss::InDoubt(error.message)),
             (_, "NO_SUCH_DATABASE") => Exit::NoSuchDatabase,
-            (_, "QUARANTINED") => Exit::Failed,
+            (_, "QUARANTINED" | "DATABASE_QUOTA_EXCEEDED" | "STORAGE_QUOTA_EXCEEDED") => {
+                Exit::Failed
+            }
             (_, "DAMAGED") => Exit::Damaged,
             (401 | 403, _) => Exit::Denied,
             _ => Exit::Failed,

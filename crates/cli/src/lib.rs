@@ -10,9 +10,11 @@ mod inspect;
 mod list;
 mod output;
 mod quarantine;
+mod revocation;
 mod sql;
 mod status;
 mod table;
+mod tenant;
 mod verify;
 
 use std::process::ExitCode;
@@ -20,6 +22,7 @@ use std::process::ExitCode;
 pub use self::bucket::Place;
 use self::error::{Error, Exit, Result};
 use self::output::Output;
+pub use self::revocation::TokenCommand;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -44,6 +47,9 @@ pub enum Command {
     /// List or lift what is refused because it crashed a node
     #[command(subcommand)]
     Quarantine(quarantine::Command),
+    /// Suspend a tenant, or set its quotas
+    #[command(subcommand)]
+    Tenant(tenant::Command),
     /// Test whether a bucket is fit for a fleet, and how fast it is
     Doctor(Args<doctor::Args>),
     /// Check the data in a bucket, with or without a fleet running
@@ -73,6 +79,7 @@ impl Command {
             Self::Status(args) => args.run(status::run),
             Self::Quarantine(quarantine::Command::List(args)) => args.run(quarantine::list),
             Self::Quarantine(quarantine::Command::Lift(args)) => args.run(quarantine::lift),
+            Self::Tenant(command) => command.run(),
             Self::Doctor(args) => args.run(doctor::run),
             Self::Verify(args) => args.run(verify::run),
         }

@@ -88,6 +88,12 @@ impl Database {
         self.0.state.lock().history.head().page_count
     }
 
+    /// Both of one state.
+    pub fn page_count_and_txid(&self) -> (u32, TxId) {
+        let state = self.0.state.lock();
+        (state.history.head().page_count, state.history.head().txid)
+    }
+
     /// Whether closing the database now would lose an interactive transaction.
     pub fn has_open_transactions(&self) -> bool {
         self.0.state.lock().streams.has_open_transactions()

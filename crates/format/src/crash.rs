@@ -1,15 +1,17 @@
-//! `quarantine`: the crashes that SQL has caused, from which every node works out what to refuse.
+//! The crashes that SQL has caused, from which every node works out what to refuse.
 //!
 //! It holds no SQL and no token, only hashes, since both are their sender's secrets.
 
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr};
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{DatabaseName, Stored};
 
+/// What a node that has crashed leaves on its disk, and adds to the fleet's policy.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CrashRecord {
     pub crashes: Vec<Crash>,
@@ -85,11 +87,14 @@ pub struct Fingerprint(pub u64);
 /// Who answers for a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Sender {
-    /// A hash of the token.
-    Token([u8; 8]),
+    Token(TokenId),
     /// The client's, in a fleet without keys.
     Address(IpAddr),
 }
+
+/// A hash of a token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TokenId(pub [u8; 8]);
 
 impl Sender {
     pub const LOCALHOST: Self = Self::Address(IpAddr::V4(Ipv4Addr::LOCALHOST));
@@ -103,7 +108,7 @@ pub struct SenderSet([u64; 4]);
 impl SenderSet {
     pub fn of(sender: Sender) -> Self {
         let bit = match sender {
-            Sender::Token(hash) => hash[0],
+            Sender::Token(TokenId(hash)) => hash[0],
             Sender::Address(IpAddr::V4(address)) => xxh3_64(&address.octets()) as u8,
             Sender::Address(IpAddr::V6(address)) => xxh3_64(&address.octets()) as u8,
         };
@@ -131,9 +136,25 @@ impl fmt::Display for CrashId {
 impl fmt::Display for Sender {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Token(hash) => write!(f, "token-{:016x}", u64::from_be_bytes(*hash)),
+            Self::Token(id) => id.fmt(f),
             Self::Address(address) => address.fmt(f),
         }
+    }
+}
+
+impl fmt::Display for TokenId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "token-{:016x}", u64::from_be_bytes(self.0))
+    }
+}
+
+impl FromStr for TokenId {
+    type Err = &'static str;
+
+    fn from_str(id: &str) -> Result<Self, Self::Err> {
+        let digits = id.strip_prefix("token-").filter(|digits| digits.len() == 16);
+        let number = digits.and_then(|digits| u64::from_str_radix(digits, 16).ok());
+        number.map(|it| Self(it.to_be_bytes())).ok_or("a token's id is `token-` and 16 hex digits")
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::{Cell, DatabaseName, Epoch, LayerId, LayerRef, PackId, PartId, TermId};
 
 pub const FLEET: &str = "fleet";
-pub const QUARANTINE: &str = "quarantine";
+pub const POLICY: &str = "policy";
 pub const MEMBERS: &str = "members/";
 pub const TERMS: &str = "terms/";
 pub const DATABASES: &str = "entities/";
@@ -11,7 +11,7 @@ pub const CREATION_MARKERS: &str = "births/";
 /// Every key that a fleet depends on begins with one of these.
 pub const ROOTS: &[&str] = &[
     FLEET,
-    QUARANTINE,
+    POLICY,
     MEMBERS,
     TERMS,
     "log/",
@@ -75,7 +75,7 @@ pub fn creation_marker(name: &DatabaseName) -> String {
 
 /// Of a record's key, or a creation marker's.
 pub fn name_of(key: &str) -> Option<DatabaseName> {
-    let name = key.rsplit('/').next()?.parse().ok()?;
+    let name = key.rsplit('/').next()?.to_owned().try_into().ok()?;
     (key == database(&name) || key == creation_marker(&name)).then_some(name)
 }
 

@@ -14,6 +14,7 @@ pub mod keys;
 mod layer;
 mod name;
 mod page;
+mod policy;
 mod ring;
 mod seal_note;
 pub mod seed;
@@ -25,7 +26,7 @@ pub use changes::{BadChanges, Changes, ChangesBuilder, MAX_CHANGED_PAGES, MAX_CH
 pub use commit::{Commit, LogRecord, Overflow};
 pub use crash::{
     Activity, Crash, CrashId, CrashRecord, CrashState, Evidence, Fingerprint, Sender, SenderSet,
-    SqlPrint,
+    SqlPrint, TokenId,
 };
 pub use database::{DatabaseRecord, MAX_INLINE_BYTES, RecordHead};
 pub use envelope::{Damage, Stored, is_intact};
@@ -34,6 +35,7 @@ pub use ids::{Epoch, Slot, TermId, TxId};
 pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer, PART_BYTES, PartId};
 pub use name::{BadName, DatabaseName};
 pub use page::{PAGE_BYTES, PackedPage, Page, PageNo, empty_database};
+pub use policy::{PolicyRecord, Quota, Rules};
 pub use ring::{Cell, Ring};
 pub use seal_note::{Reason, SealNote};
 pub use superseded::Superseded;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 const MAX_BYTES: usize = 128;
+const INTERNAL: &str = ".roost.";
 
 /// A name that is known to be valid, and so safe inside a bucket key. Cheap to clone.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -22,6 +23,16 @@ impl DatabaseName {
         &self.0
     }
 
+    /// A database of the fleet's own. Its name starts with a dot, so no client can ask for it.
+    pub fn internal(name: &str) -> Self {
+        assert!(is_valid(name), "internal names are our own");
+        Self(format!("{INTERNAL}{name}").into())
+    }
+
+    pub fn is_internal(&self) -> bool {
+        self.0.starts_with(INTERNAL)
+    }
+
     /// Spreads names over key prefixes and over nodes. Part of the format: it can never change.
     pub fn spread(&self) -> u64 {
         xxhash_rust::xxh3::xxh3_64(self.0.as_bytes())
@@ -32,19 +43,25 @@ impl FromStr for DatabaseName {
     type Err = BadName;
 
     fn from_str(name: &str) -> Result<Self, BadName> {
-        let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
-        let valid = (1..=MAX_BYTES).contains(&name.len())
-            && !name.starts_with('.')
-            && name.bytes().all(allowed);
-        if valid { Ok(Self(name.into())) } else { Err(BadName) }
+        if is_valid(name) { Ok(Self(name.into())) } else { Err(BadName) }
     }
 }
 
+fn is_valid(name: &str) -> bool {
+    let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+    (1..=MAX_BYTES).contains(&name.len()) && !name.starts_with('.') && name.bytes().all(allowed)
+}
+
+/// For what was stored or sent by a node, so it takes internal names too.
 impl TryFrom<String> for DatabaseName {
     type Error = BadName;
 
     fn try_from(name: String) -> Result<Self, BadName> {
-        name.parse()
+        if is_valid(name.strip_prefix(INTERNAL).unwrap_or(&name)) {
+            Ok(Self(name.into()))
+        } else {
+            Err(BadName)
+        }
     }
 }
 

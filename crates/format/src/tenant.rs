@@ -16,6 +16,10 @@ impl Tenant {
     pub fn as_str(&self) -> &str {
         self.0.as_str()
     }
+
+    pub fn as_name(&self) -> &DatabaseName {
+        &self.0
+    }
 }
 
 impl From<DatabaseName> for Tenant {

@@ -9,7 +9,7 @@
 //! failover    detect, seal, sweep
 //! database    claim, execute, checkpoint, collect garbage
 //! wal         the log's writer, its lease, the output gate, compaction, recovery
-//! cluster     membership, peers, quarantine
+//! cluster     membership, peers, quarantine, operators' rules
 //! storage     the bucket client, caches, layers
 //! runtime     tasks, the scheduler, metrics
 //! request, config, world
@@ -31,15 +31,17 @@ mod storage;
 mod wal;
 pub mod world;
 
-pub use cluster::quarantine::{CrashExit, ListedCrash};
+pub use cluster::policy::quarantine::{CrashExit, ListedCrash};
 pub use config::Config;
 pub use frontend::files::Export;
+pub use frontend::ledger::Stored;
 pub use inspector::{
     Holder, Inspector, LayerOutline, Listing, ListingQuery, Names, Outline, StoredState,
     TermVerdict, Verdict,
 };
 pub use request::{Damaged, Description, Failure, Request};
 pub use roost_engine::{Caller, Subject, baton_holds_connection};
+pub use roost_protocol::rules::{Edit, InForce};
 pub use roost_protocol::scheduler::Account;
 pub use server::Node;
 pub use server::observe::{

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use roost_engine::Caller;
 use roost_format::{Damage, DatabaseName, Epoch, Tenant, TxId};
 use roost_hrana::Endpoint;
+use roost_protocol::rules::StorageQuota;
 use roost_protocol::scheduler::memory::OverShare;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,8 @@ pub struct Description {
     pub epoch: Epoch,
     pub txid: TxId,
     pub size_bytes: u64,
+    /// Otherwise it has never been used, or is deleted.
+    pub(crate) exists: bool,
 }
 
 /// Only after `OutcomeUnknown` can the request have had any effect.
@@ -48,10 +51,19 @@ impl Failure {
     pub const DATABASE_EXISTS: &str = "DATABASE_EXISTS";
     pub const REPLY_DELETED: &str = "REPLY_DELETED";
     pub const FILE_TOO_LARGE: &str = "FILE_TOO_LARGE";
+    pub const RATE_LIMITED: &str = "RATE_LIMITED";
+    pub const DATABASE_QUOTA: &str = "DATABASE_QUOTA_EXCEEDED";
+    pub const STORAGE_QUOTA: &str = "STORAGE_QUOTA_EXCEEDED";
     pub const QUARANTINED: &str = roost_protocol::quarantine::Hold::CODE;
 
     pub(crate) fn is_quarantined(&self) -> bool {
         matches!(self, Self::BadRequest { code, .. } if code == Self::QUARANTINED)
+    }
+
+    /// Whether an owner refused the request after it had looked for the reply to an earlier copy.
+    pub(crate) fn follows_a_look(&self) -> bool {
+        let codes = [Self::QUARANTINED, Self::DATABASE_QUOTA, Self::STORAGE_QUOTA];
+        matches!(self, Self::BadRequest { code, .. } if codes.contains(&code.as_str()))
     }
 
     pub(crate) fn bad_request(code: &str, message: impl Into<String>) -> Self {
@@ -87,6 +99,41 @@ impl Failure {
     pub fn file_too_large(max_bytes: u64) -> Self {
         let message = format!("A database may hold {max_bytes} bytes. Try a VACUUM of the file.");
         Self::bad_request(Self::FILE_TOO_LARGE, message)
+    }
+
+    pub(crate) fn rate_limited(tenant: &Tenant, per_s: u32) -> Self {
+        let message = format!(
+            "The tenant {tenant} may make {per_s} requests a second. \
+            The request was not executed: send it again in a moment."
+        );
+        Self::bad_request(Self::RATE_LIMITED, message)
+    }
+
+    pub(crate) fn too_many_databases(tenant: &Tenant, most: u64) -> Self {
+        let why = format!("The tenant {tenant} has its quota of {most} databases");
+        Self::over_quota(Self::DATABASE_QUOTA, &why, "Delete one")
+    }
+
+    pub(crate) fn outside_quota(StorageQuota { tenant, prefix, .. }: &StorageQuota) -> Self {
+        let why =
+            format!("The tenant {tenant} has a quota only for names that start with {prefix}");
+        Self::over_quota(Self::DATABASE_QUOTA, &why, "Use such a name")
+    }
+
+    pub(crate) fn storage_full(quota: &StorageQuota, used: u64, wanted: u64) -> Self {
+        let (tenant, most) = (&quota.tenant, quota.bytes.unwrap_or(u64::MAX));
+        let why = format!(
+            "The tenant {tenant} uses {used} of its {most} bytes, and this needs {wanted} more"
+        );
+        Self::over_quota(Self::STORAGE_QUOTA, &why, "Delete a database, or delete rows and VACUUM")
+    }
+
+    fn over_quota(code: &str, why: &str, advice: &str) -> Self {
+        let message = format!(
+            "{why}. The request was not executed, and any transaction that it was in is rolled back. \
+            {advice}, or ask an operator for a larger quota."
+        );
+        Self::bad_request(code, message)
     }
 
     pub(crate) fn retry(why: impl std::fmt::Display) -> Self {

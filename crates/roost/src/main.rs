@@ -36,7 +36,7 @@ enum Command {
     Serve(serve::Args),
     #[command(flatten)]
     Client(roost_cli::Command),
-    /// Make keys and tokens
+    /// Make keys and tokens, and revoke tokens
     Token(token::Args),
     /// The test bucket, as `dev` runs it
     #[command(hide = true)]
@@ -53,7 +53,11 @@ fn main() -> ExitCode {
     roost_engine::Recycler::keep_freed_memory_longer();
     let cli = Cli::parse();
     // The client commands say what went wrong in their own words.
-    let has_log = !matches!(cli.command, Command::Client(_));
+    let has_log = match &cli.command {
+        Command::Client(_) => false,
+        Command::Token(args) => matches!(args.command, token::Command::Local(_)),
+        _ => true,
+    };
     let log = has_log.then(|| logs::to_stderr(cli.command.log_format()));
     if cli.exit_with_stdin {
         stop::exit_with_stdin();
@@ -62,7 +66,10 @@ fn main() -> ExitCode {
         Command::Dev(args) => dev::run(args),
         Command::Serve(args) => serve::run(args),
         Command::Client(command) => return command.run(),
-        Command::Token(args) => token::run(args),
+        Command::Token(token::Args { command, json }) => match command {
+            token::Command::Local(command) => token::run(command, json),
+            token::Command::Fleet(command) => return command.run(token::id_and_expiry),
+        },
         Command::Bucket(args) => roost_bucket::run(args),
     };
     if let Some(log) = log {

@@ -22,6 +22,9 @@ pub struct Args {
     /// apply within two seconds
     #[arg(long, env = "ROOST_KEYS", value_name = "FILE")]
     keys: Option<PathBuf>,
+    /// Refuse tokens that were made to last longer than this, as in 24h
+    #[arg(long, env = "ROOST_MAX_TOKEN_LIFE", value_name = "TIME", requires = "keys")]
+    max_token_life: Option<humantime::Duration>,
     /// Serve clients over TLS with this certificate chain, in PEM; it is read again when it changes
     #[arg(long, env = "ROOST_TLS_CERT", value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
@@ -42,7 +45,7 @@ impl Args {
     pub fn load(&self, clients: SocketAddr, peers: SocketAddr) -> Result<Security> {
         let exposed = [clients, peers].into_iter().find(|address| !address.ip().is_loopback());
         let guard = match (&self.keys, exposed) {
-            (Some(file), _) => follow_keys(file)?,
+            (Some(file), _) => follow_keys(file, self.max_token_life.map(Into::into))?,
             (None, _) if self.insecure => Guard::Open,
             (None, None) => Guard::Loopback,
             (None, Some(address)) => bail!(
@@ -68,13 +71,13 @@ pub fn parse_keys(file: &Path, pem: &[u8]) -> Result<PublicKeys> {
     PublicKeys::from_pem(pem).with_context(|| format!("cannot take keys from {}", file.display()))
 }
 
-fn follow_keys(file: &Path) -> Result<Guard> {
+fn follow_keys(file: &Path, max_token_life: Option<Duration>) -> Result<Guard> {
     let pem = read(file)?;
     let keys = parse_keys(file, &pem)?;
     // Later on, emptying the file is the way to stop every token at once.
     let is_empty = keys.ids().is_empty();
     ensure!(!is_empty, "{} holds no public key; `roost token keygen` makes one", file.display());
-    let verifier = Arc::new(Verifier::new(keys));
+    let verifier = Arc::new(Verifier::new(keys, max_token_life));
     let (guard, file) = (Guard::Tokens(verifier.clone()), file.to_owned());
     follow("keys", vec![file.clone()], vec![pem], move |contents| {
         let keys = parse_keys(&file, &contents[0])?;

@@ -1,4 +1,4 @@
-//! `roost token`: keys and tokens. It talks to no node and no bucket.
+//! `roost token`: keys and tokens. Only revocation talks to a fleet, and that is in `roost_cli`.
 
 use std::fs::File;
 use std::io::Write;
@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use roost_api::token::{Claims, KeyId, Scope, SigningKey, UnixTime};
-use roost_format::{DatabaseName, Tenant};
+use roost_api::token::{Claims, KeyId, Mode, Scope, SigningKey, UnixTime, id_of};
+use roost_format::{DatabaseName, Tenant, TokenId};
 use serde_json::json;
 
 use crate::security::{parse_keys, read};
@@ -19,14 +19,22 @@ const LAST_TIME: UnixTime = UnixTime(253_402_300_799);
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    command: Command,
+    pub command: Command,
     /// Print JSON
     #[arg(long, global = true)]
-    json: bool,
+    pub json: bool,
 }
 
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
+    #[command(flatten)]
+    Local(Local),
+    #[command(flatten)]
+    Fleet(roost_cli::TokenCommand),
+}
+
+#[derive(clap::Subcommand)]
+pub enum Local {
     /// Make a key that signs tokens, and add its public half to the file that nodes are given
     Keygen {
         /// Where to write the private key; an existing file is never replaced
@@ -49,12 +57,15 @@ enum Command {
 }
 
 #[derive(clap::Args)]
-struct Create {
+pub struct Create {
     #[command(flatten)]
     scope: ScopeArgs,
     /// It may change nothing
     #[arg(long)]
     read_only: bool,
+    /// It may run any SQL, but not delete, import or fork. Give this kind to an agent
+    #[arg(long, conflicts_with_all = ["admin", "metrics"])]
+    sql_only: bool,
     /// Whose share of the fleet its requests use [default: its --prefix or --db]
     #[arg(long, env = "ROOST_TENANT", value_name = "NAME")]
     tenant: Option<Tenant>,
@@ -82,13 +93,16 @@ struct ScopeArgs {
     /// For every database, and for /fleet, /metrics and the console
     #[arg(long)]
     admin: bool,
+    /// For /metrics alone
+    #[arg(long)]
+    metrics: bool,
 }
 
-pub fn run(Args { command, json }: Args) -> Result<()> {
+pub fn run(command: Local, json: bool) -> Result<()> {
     match command {
-        Command::Keygen { key, keys } => keygen(&key, &keys, json),
-        Command::Create(args) => create(args, json),
-        Command::Decode { token, keys } => decode(token.trim(), keys.as_deref(), json),
+        Local::Keygen { key, keys } => keygen(&key, &keys, json),
+        Local::Create(args) => create(args, json),
+        Local::Decode { token, keys } => decode(token.trim(), keys.as_deref(), json),
     }
 }
 
@@ -129,19 +143,27 @@ fn create(args: Create, as_json: bool) -> Result<()> {
     let scope = match args.scope {
         ScopeArgs { db: Some(name), .. } => Scope::Database(name),
         ScopeArgs { prefix: Some(prefix), .. } => Scope::Prefix(prefix),
+        ScopeArgs { metrics: true, .. } => Scope::Metrics,
         ScopeArgs { admin, .. } => {
-            assert!(admin, "one of the three is required");
+            assert!(admin, "one of the four is required");
             Scope::Admin
         }
     };
     ensure!(args.expires_in.as_secs() > 0, "--expires-in must be at least a second");
+    let mode = match () {
+        () if args.read_only || scope == Scope::Metrics => Mode::ReadOnly,
+        () if args.sql_only => Mode::SqlOnly,
+        () => Mode::ReadWrite,
+    };
+    let now = UnixTime::now();
     let claims = Claims {
         scope,
-        read_only: args.read_only,
+        mode,
         tenant: args.tenant,
         subject: args.subject.map(Into::into),
+        issued: Some(now),
         not_before: None,
-        expires: UnixTime(UnixTime::now().0.saturating_add(args.expires_in.as_secs())),
+        expires: UnixTime(now.0.saturating_add(args.expires_in.as_secs())),
     };
     let token = key.sign(&claims);
     if as_json {
@@ -158,7 +180,7 @@ fn decode(token: &str, keys_file: Option<&Path>, as_json: bool) -> Result<()> {
     let keys = keys_file.map(|file| parse_keys(file, &read(file)?)).transpose()?;
     let signer = keys.map(|keys| keys.verify(token).map(|(key, _)| key)).transpose();
     let verdict = signer.clone().and(claims.check_time(UnixTime::now()));
-    let sender = roost_api::token::sender(token).to_string();
+    let sender = id_of(token).to_string();
     let signer = signer.ok().flatten().as_ref().map(KeyId::to_string);
     if as_json {
         let problem = verdict.as_ref().err().map(ToString::to_string);
@@ -171,11 +193,17 @@ fn decode(token: &str, keys_file: Option<&Path>, as_json: bool) -> Result<()> {
             Scope::Database(name) => format!("the database {name}"),
             Scope::Prefix(prefix) => format!("databases whose names start with {prefix}"),
             Scope::Admin => "every database, and the fleet".to_owned(),
+            Scope::Metrics => "/metrics alone".to_owned(),
+        };
+        let access = match claims.mode {
+            Mode::ReadOnly => "read-only",
+            Mode::SqlOnly => "read-write, by SQL alone",
+            Mode::ReadWrite => "read-write",
         };
         let unsigned =
             if keys_file.is_some() { "no key there" } else { "not checked; pass --keys" };
         println!("covers     {covers}");
-        println!("access     {}", if claims.read_only { "read-only" } else { "read-write" });
+        println!("access     {access}");
         let tenant = claims.effective_tenant();
         println!("tenant     {}", tenant.as_ref().map_or("each database", Tenant::as_str));
         println!("subject    {}", claims.subject.as_deref().unwrap_or("none").escape_debug());
@@ -184,6 +212,10 @@ fn decode(token: &str, keys_file: Option<&Path>, as_json: bool) -> Result<()> {
         println!("signed by  {}", signer.as_deref().unwrap_or(unsigned));
     }
     Ok(verdict?)
+}
+
+pub fn id_and_expiry(token: &str) -> Option<(TokenId, u64)> {
+    Some((id_of(token), Claims::unverified(token).ok()?.expires.0))
 }
 
 fn date(time: UnixTime) -> humantime::Rfc3339Timestamp {

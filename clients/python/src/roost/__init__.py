@@ -1,7 +1,17 @@
 """A client for Roost: a small, durable SQLite database for every entity."""
 
 from ._async import AsyncClient, AsyncDatabase, AsyncTransaction
-from ._errors import Error, NotExecuted, OutcomeUnknown, Rejected, SqlError, TransactionLost
+from ._errors import (
+    Blocked,
+    Error,
+    NotExecuted,
+    OutcomeUnknown,
+    QuotaExceeded,
+    RateLimited,
+    Rejected,
+    SqlError,
+    TransactionLost,
+)
 from ._hrana import Args, Result, Row, Statement, Value
 from ._names import database_name
 from ._operations import Description
@@ -12,12 +22,15 @@ __all__ = [
     "AsyncClient",
     "AsyncDatabase",
     "AsyncTransaction",
+    "Blocked",
     "Client",
     "Database",
     "Description",
     "Error",
     "NotExecuted",
     "OutcomeUnknown",
+    "QuotaExceeded",
+    "RateLimited",
     "Rejected",
     "Result",
     "Row",

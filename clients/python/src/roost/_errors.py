@@ -25,9 +25,31 @@ class Rejected(NotExecuted):
     """The request itself is at fault, as with a bad token or file, so a repeat will not help."""
 
 
+class QuotaExceeded(Rejected):
+    """The tenant has all the databases or bytes that it may. Reads and deletions still work."""
+
+
+class Blocked(Rejected):
+    """An operator has revoked the token, or suspended its tenant."""
+
+
+class RateLimited(NotExecuted):
+    """The tenant was over its rate of requests until the deadline passed."""
+
+
 class TransactionLost(NotExecuted):
     """The transaction did not commit and never will. Start it again from its first statement."""
 
 
 class OutcomeUnknown(Error):
     """It may have been applied, or may yet be. Doing it again could apply it twice."""
+
+
+REFUSALS: dict[str, type[NotExecuted]] = {
+    "DATABASE_QUOTA_EXCEEDED": QuotaExceeded,
+    "STORAGE_QUOTA_EXCEEDED": QuotaExceeded,
+    "TOKEN_REVOKED": Blocked,
+    "TENANT_SUSPENDED": Blocked,
+    "RATE_LIMITED": RateLimited,
+}
+"""The codes that have a class of their own, as long as no earlier attempt is in doubt."""

@@ -14,7 +14,7 @@ from typing import BinaryIO
 import httpx
 
 from . import _routes as routes
-from ._errors import NotExecuted, OutcomeUnknown, Rejected
+from ._errors import REFUSALS, NotExecuted, OutcomeUnknown, Rejected
 from ._plan import CHUNK_BYTES, Plan, Send, Sleep, Token
 
 log = logging.getLogger("roost")
@@ -120,7 +120,8 @@ class Fleet:
                 failure.verdict is Verdict.UNTRUSTED and ends_round
             ):
                 # A refusal of this copy, say for a token that has just expired, undoes no other.
-                raise (OutcomeUnknown if in_doubt else Rejected)(failure.code, message)
+                refusal = REFUSALS.get(failure.code, Rejected)
+                raise (OutcomeUnknown if in_doubt else refusal)(failure.code, message)
 
             log.info("%s %s failed: %s: %s", call.method, call.path, failure.code, message)
             self._routes.handle_failure(node)
@@ -135,7 +136,8 @@ class Fleet:
                 yield Sleep(sleep_s)
                 sleep_s = 0
             if sleep_s >= deadline.left_s():
-                raise (OutcomeUnknown if in_doubt else NotExecuted)(failure.code, message)
+                refusal = REFUSALS.get(failure.code, NotExecuted)
+                raise (OutcomeUnknown if in_doubt else refusal)(failure.code, message)
 
     def _first_node(self, call: Call) -> int:
         home = self._routes.node_for(call.database) if call.database else None

@@ -76,7 +76,7 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let going_away = || CloseCode::GoingAway.because("this node is stopping; use another");
         let (mut drain_began, mut grace) = (pin!(draining.cancelled()), pin!(sleep(DRAIN_GRACE)));
-        let mut is_draining = false;
+        let (mut is_draining, mut rule_changes) = (false, self.work.rule_changes());
         loop {
             self.listen()?;
             if !self.wire.is_backlogged() {
@@ -93,6 +93,7 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
                 moved = self.wire.transfer() => moved.or(Err(Ending::Broken))?,
                 () = self.work.end_call() => {}
                 _ = pings.tick() => self.tick()?,
+                Ok(()) = rule_changes.changed(), if self.work.token.is_some() => self.check_token()?,
                 () = &mut drain_began, if !is_draining => {
                     is_draining = true;
                     grace.as_mut().reset(Instant::now() + DRAIN_GRACE);
@@ -185,11 +186,15 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         }
     }
 
+    fn check_token(&self) -> Result<(), Farewell> {
+        self.work.caller().map(drop).map_err(|denied| CloseCode::Policy.because(denied))
+    }
+
     fn tick(&mut self) -> Result<(), Farewell> {
         if self.work.token.is_none() {
             return Err(CloseCode::Policy.because("no hello came"));
         }
-        self.work.caller().map_err(|denied| CloseCode::Policy.because(denied))?;
+        self.check_token()?;
         if self.unanswered_pings == MAX_UNANSWERED_PINGS {
             return Err(CloseCode::Policy.because("the client has stopped reading or writing"));
         }

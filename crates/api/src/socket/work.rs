@@ -8,6 +8,7 @@ use roost_format::{DatabaseName, Tenant};
 use roost_hrana::socket::{Call, Session, StreamId};
 use roost_node::{Account, Caller, Failure, Request, baton_holds_connection};
 use roost_protocol::scheduler::memory::{Holder, Use};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::access::Denied;
@@ -49,10 +50,16 @@ impl<'a> Work<'a> {
         !self.calls.is_empty()
     }
 
-    /// Asked afresh for each call, since tokens expire.
+    /// Asked afresh for each call, since tokens expire and are revoked.
     pub fn caller(&self) -> Result<(Caller, Tenant), Denied> {
         let token = self.token.as_ref().and_then(Option::as_deref);
-        self.handler.guard.admit(token, self.client)?.sql(&self.name)
+        let access = self.handler.guard.admit(token, self.client)?;
+        access.obeys(&self.handler.node.in_force().rules, Some(&self.name))?;
+        access.sql(&self.name)
+    }
+
+    pub fn rule_changes(&self) -> watch::Receiver<()> {
+        self.handler.node.rule_changes()
     }
 
     pub fn begin_calls(&mut self) {
@@ -74,7 +81,13 @@ impl<'a> Work<'a> {
                     };
                     self.calls.spawn(async move {
                         let _body = memory.charge(Use::Requests, request.body.len());
-                        let reply = node.request(request).await;
+                        // Letting go of a transaction is never refused.
+                        let counted =
+                            if is_release { Ok(()) } else { node.count_request(&tenant).await };
+                        let reply = match counted {
+                            Ok(()) => node.request(request).await,
+                            Err(refusal) => Err(refusal),
+                        };
                         let outcome = reply.and_then(|reply| body::hold(&memory, reply));
                         Ended { stream, holder: (caller, tenant), outcome }
                     });

@@ -1,7 +1,7 @@
 //! What a token says.
 
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use roost_format::{DatabaseName, Tenant};
 use serde::de::IgnoredAny;
@@ -37,15 +37,30 @@ pub enum Scope {
     Prefix(DatabaseName),
     /// Every database, and the routes about the fleet.
     Admin,
+    /// `/metrics`, and no database.
+    Metrics,
+}
+
+/// What a token may do within its scope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    #[serde(rename = "ro")]
+    ReadOnly,
+    /// Any SQL, but nothing that replaces a whole database or makes one from another.
+    #[serde(rename = "sql")]
+    SqlOnly,
+    #[serde(rename = "rw")]
+    ReadWrite,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(into = "Wire")]
 pub struct Claims {
     pub scope: Scope,
-    pub read_only: bool,
+    pub mode: Mode,
     pub tenant: Option<Tenant>,
     pub subject: Option<Arc<str>>,
+    pub issued: Option<UnixTime>,
     pub not_before: Option<UnixTime>,
     pub expires: UnixTime,
 }
@@ -63,18 +78,26 @@ impl Claims {
         if wire.aud.is_some() {
             return Err(wrong("it has an `aud`, so it was made for another service"));
         }
-        let scope = match (wire.db, wire.prefix, wire.admin) {
-            (Some(name), None, false) => Scope::Database(name),
-            (None, Some(prefix), false) => Scope::Prefix(prefix),
-            (None, None, true) => Scope::Admin,
-            _ => return Err(wrong("it must have exactly one of `db`, `prefix` and `admin`")),
+        let scope = match (wire.db, wire.prefix, wire.admin, wire.metrics) {
+            (Some(name), None, false, false) => Scope::Database(name),
+            (None, Some(prefix), false, false) => Scope::Prefix(prefix),
+            (None, None, true, false) if wire.access == Mode::SqlOnly => {
+                return Err(wrong("an admin's `access` is `ro` or `rw`"));
+            }
+            (None, None, true, false) => Scope::Admin,
+            (None, None, false, true) => Scope::Metrics,
+            _ => {
+                return Err(wrong(
+                    "it must have just one of `db`, `prefix`, `admin` and `metrics`",
+                ));
+            }
         };
-        let read_only = matches!(wire.access, Mode::Ro);
         Ok(Self {
             scope,
-            read_only,
+            mode: wire.access,
             tenant: wire.tenant,
             subject: wire.sub,
+            issued: wire.iat,
             not_before: wire.nbf,
             expires: wire.exp,
         })
@@ -84,7 +107,7 @@ impl Claims {
     pub fn effective_tenant(&self) -> Option<Tenant> {
         self.tenant.clone().or_else(|| match &self.scope {
             Scope::Database(name) | Scope::Prefix(name) => Some(name.clone().into()),
-            Scope::Admin => None,
+            Scope::Admin | Scope::Metrics => None,
         })
     }
 
@@ -97,6 +120,14 @@ impl Claims {
             Ok(())
         }
     }
+
+    /// An issuer need not say when it made a token, so what is left of its life is judged too.
+    pub fn check_life(&self, max_life: Duration, now: UnixTime) -> Result<(), BadToken> {
+        let latest_start = now.0 + EARLY_SLACK_S;
+        let start = self.issued.map_or(latest_start, |issued| issued.0.min(latest_start));
+        let is_too_long = self.expires.0.saturating_sub(start) > max_life.as_secs();
+        if is_too_long { Err(BadToken::TooLongLived(max_life.as_secs())) } else { Ok(()) }
+    }
 }
 
 /// Nothing that grants has a default, so a misspelt claim makes a token useless and not stronger.
@@ -108,11 +139,15 @@ struct Wire {
     prefix: Option<DatabaseName>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     admin: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    metrics: bool,
     access: Mode,
     #[serde(skip_serializing_if = "Option::is_none")]
     tenant: Option<Tenant>,
     #[serde(skip_serializing_if = "Option::is_none")]
     sub: Option<Arc<str>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    iat: Option<UnixTime>,
     #[serde(skip_serializing_if = "Option::is_none")]
     nbf: Option<UnixTime>,
     exp: UnixTime,
@@ -120,30 +155,24 @@ struct Wire {
     aud: Option<IgnoredAny>,
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum Mode {
-    Ro,
-    Rw,
-}
-
 impl From<Claims> for Wire {
-    fn from(Claims { scope, read_only, tenant, subject, not_before, expires }: Claims) -> Self {
-        let (db, prefix, admin) = match scope {
-            Scope::Database(name) => (Some(name), None, false),
-            Scope::Prefix(prefix) => (None, Some(prefix), false),
-            Scope::Admin => (None, None, true),
+    fn from(claims: Claims) -> Self {
+        let (db, prefix) = match &claims.scope {
+            Scope::Database(name) => (Some(name.clone()), None),
+            Scope::Prefix(prefix) => (None, Some(prefix.clone())),
+            Scope::Admin | Scope::Metrics => (None, None),
         };
-        let access = if read_only { Mode::Ro } else { Mode::Rw };
         Self {
             db,
             prefix,
-            admin,
-            access,
-            tenant,
-            sub: subject,
-            nbf: not_before,
-            exp: expires,
+            admin: claims.scope == Scope::Admin,
+            metrics: claims.scope == Scope::Metrics,
+            access: claims.mode,
+            tenant: claims.tenant,
+            sub: claims.subject,
+            iat: claims.issued,
+            nbf: claims.not_before,
+            exp: claims.expires,
             aud: None,
         }
     }
@@ -169,6 +198,8 @@ mod tests {
             json!({ "db": "*", "access": "rw", "exp": 9 }),
             json!({ "prefix": "", "access": "rw", "exp": 9 }),
             json!({ "db": "a", "tenant": "", "access": "rw", "exp": 9 }),
+            json!({ "db": "a", "metrics": true, "access": "ro", "exp": 9 }),
+            json!({ "admin": true, "access": "sql", "exp": 9 }),
             json!({ "admin": "false", "access": "rw", "exp": 9 }),
             json!({ "admin": false, "access": "rw", "exp": 9 }),
         ] {
@@ -189,6 +220,18 @@ mod tests {
             let found = Claims::from_json(json).unwrap().effective_tenant();
             assert_eq!(found.as_ref().map(Tenant::as_str), tenant);
         }
+    }
+
+    #[test]
+    fn a_cap_on_life_holds_whatever_a_token_says_of_when_it_was_made() {
+        let is_accepted = |iat: Option<u64>, exp: u64| {
+            let json = json!({ "db": "a", "access": "ro", "iat": iat, "exp": exp });
+            let claims = Claims::from_json(json).unwrap();
+            claims.check_life(Duration::from_secs(3600), UnixTime(10_000)).is_ok()
+        };
+        assert!(is_accepted(Some(10_000), 13_600) && is_accepted(None, 13_660));
+        assert!(!is_accepted(Some(10_000), 13_601) && !is_accepted(None, 13_661));
+        assert!(!is_accepted(Some(0), 10_001) && !is_accepted(Some(99_000), 99_001));
     }
 
     #[test]

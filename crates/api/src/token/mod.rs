@@ -4,9 +4,9 @@ mod claims;
 mod keys;
 mod verifier;
 
-pub use claims::{Claims, Scope, UnixTime};
+pub use claims::{Claims, Mode, Scope, UnixTime};
 pub use keys::{BadKey, KeyId, PublicKeys, SigningKey};
-pub use verifier::{Verifier, sender};
+pub use verifier::{Verifier, id_of};
 
 /// Why a token is not accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,4 +23,6 @@ pub enum BadToken {
     Expired,
     #[error("the token is not valid yet; check the clock of the machine that made it")]
     Early,
+    #[error("this fleet takes no token that is good for over {0} s; get one that expires sooner")]
+    TooLongLived(u64),
 }

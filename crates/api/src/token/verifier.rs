@@ -1,13 +1,14 @@
 //! Checking a token's signature once, and its key and its times on every use.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
-use roost_format::Sender;
+use roost_format::{Sender, TokenId};
 use roost_node::{Caller, Subject};
 
-use super::{BadToken, Claims, KeyId, PublicKeys, UnixTime};
+use super::{BadToken, Claims, KeyId, Mode, PublicKeys, UnixTime};
 use crate::access::Access;
 
 /// Any node may see all of a fleet's live tokens, and their successors while they are renewed.
@@ -15,6 +16,7 @@ const MAX_REMEMBERED: usize = 200_000;
 
 pub struct Verifier {
     keys: RwLock<Arc<PublicKeys>>,
+    max_life: Option<Duration>,
     /// By a hash, so that memory holds no token and a lookup's time tells nothing of one. Only
     /// signed tokens get in, so a stranger cannot push the others out.
     signed: Cache<blake3::Hash, Arc<Signed>>,
@@ -27,16 +29,16 @@ struct Signed {
     sender: Sender,
 }
 
-/// What quarantine knows a token as. The signature is left out, so that its holder could not pass
-/// for another sender by spelling that differently.
-pub fn sender(token: &str) -> Sender {
+/// What revocation and quarantine know a token as. The signature is left out, so that its holder
+/// could not pass for another by spelling that differently.
+pub fn id_of(token: &str) -> TokenId {
     let (signed, _signature) = token.rsplit_once('.').unwrap_or_default();
-    Sender::Token(*blake3::hash(signed.as_bytes()).as_bytes().first_chunk().expect("32 bytes"))
+    TokenId(*blake3::hash(signed.as_bytes()).as_bytes().first_chunk().expect("32 bytes"))
 }
 
 impl Verifier {
-    pub fn new(keys: PublicKeys) -> Self {
-        Self { keys: RwLock::new(Arc::new(keys)), signed: Cache::new(MAX_REMEMBERED) }
+    pub fn new(keys: PublicKeys, max_life: Option<Duration>) -> Self {
+        Self { keys: RwLock::new(Arc::new(keys)), max_life, signed: Cache::new(MAX_REMEMBERED) }
     }
 
     /// The tokens of keys that stay are not verified again, so a rotation causes no rush.
@@ -52,7 +54,8 @@ impl Verifier {
                 let keys = self.keys.read().clone();
                 let (key, claims) = keys.verify(token)?;
                 let subject = claims.subject.as_deref().map_or(Subject::NOBODY, Subject::named);
-                let signed = Arc::new(Signed { key, claims, subject, sender: sender(token) });
+                let signed =
+                    Arc::new(Signed { key, claims, subject, sender: Sender::Token(id_of(token)) });
                 self.signed.insert(hash, signed.clone());
                 signed
             }
@@ -62,11 +65,9 @@ impl Verifier {
             return Err(BadToken::UnknownSigner);
         }
         claims.check_time(now)?;
-        Ok(Access::new(
-            claims.scope.clone(),
-            claims.effective_tenant(),
-            Caller { subject, read_only: claims.read_only, sender },
-        ))
+        self.max_life.iter().try_for_each(|&max_life| claims.check_life(max_life, now))?;
+        let caller = Caller { subject, read_only: claims.mode == Mode::ReadOnly, sender };
+        Ok(Access::new(claims, caller))
     }
 }
 
@@ -78,10 +79,12 @@ mod tests {
     #[test]
     fn a_remembered_token_still_expires_and_still_goes_with_its_key() {
         let key = SigningKey::generate();
-        let verifier = Verifier::new(PublicKeys::from_pem(key.public_pem().as_bytes()).unwrap());
+        let verifier =
+            Verifier::new(PublicKeys::from_pem(key.public_pem().as_bytes()).unwrap(), None);
         let token = key.sign(&Claims {
             scope: Scope::Admin,
-            read_only: false,
+            mode: Mode::ReadWrite,
+            issued: None,
             tenant: None,
             subject: None,
             not_before: None,

@@ -41,6 +41,8 @@ pub struct View {
     pub read_only: bool,
     /// No transaction may write, however it was begun.
     pub caller_is_read_only: bool,
+    /// Something other than a DELETE has written since all changes were last published.
+    pub may_have_added: bool,
     own_changes: ChangeCounter,
     seen: TxId,
     failure: Option<ExecuteError>,
@@ -59,6 +61,7 @@ impl View {
             in_write_transaction: false,
             read_only: false,
             caller_is_read_only: false,
+            may_have_added: false,
             own_changes: ChangeCounter::default(),
             seen,
             failure: None,
@@ -197,6 +200,10 @@ impl View {
         self.in_write_transaction = false;
     }
 
+    pub fn committed_page_count(&self) -> Option<u32> {
+        self.committed.as_ref().map(|overlay| overlay.page_count)
+    }
+
     pub fn has_commits(&self) -> bool {
         self.committed.is_some()
     }
@@ -211,6 +218,7 @@ impl View {
             self.seen = history.head().txid.next();
         }
         let changes = history.commit(commits);
+        self.may_have_added &= self.in_write_transaction;
         if follows_commits {
             self.snapshot = Some(history.head().clone());
         }

@@ -10,7 +10,8 @@ pub enum Kind {
     Pragma,
     /// A query, a savepoint, or anything under EXPLAIN.
     Other,
-    /// INSERT, UPDATE or DELETE.
+    Delete,
+    /// INSERT or UPDATE.
     Change,
     /// CREATE, DROP, ALTER, ANALYZE, REINDEX, and whatever a later SQLite may add.
     Schema,
@@ -33,7 +34,7 @@ impl Kind {
 
     /// For a statement that failed to compile, and so cannot be asked.
     pub fn may_write(self) -> bool {
-        matches!(self, Self::Unknown | Self::Change | Self::Schema)
+        matches!(self, Self::Unknown | Self::Delete | Self::Change | Self::Schema)
     }
 }
 

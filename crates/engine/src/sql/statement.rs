@@ -167,7 +167,9 @@ pub fn run(
 ) -> Result<Effect, Failure> {
     let kind = statement.kind();
     // A virtual table that is connected for a query may compile changes of its own.
-    let changes_rows = kind == Kind::Change && !statement.is_readonly();
+    let changes_rows = matches!(kind, Kind::Delete | Kind::Change) && !statement.is_readonly();
+    let may_add = !statement.is_readonly() && !kind.controls_transaction() && kind != Kind::Delete;
+    connection.context().view.may_have_added |= may_add;
     take_care(connection, &statement)?;
     let first = statement.step();
     connection.context().tally.counted |= changes_rows;

@@ -41,6 +41,17 @@ impl From<Answer> for Executed {
 pub struct Write(Box<Finished>);
 
 impl Write {
+    /// The database's size in pages, before and after these commits.
+    pub fn page_counts(&self) -> [u32; 2] {
+        let before = self.0.ticket.shared.state.lock().history.head().page_count;
+        [before, self.0.connection.context().view.committed_page_count().unwrap_or(before)]
+    }
+
+    /// Whether every statement that wrote was a DELETE whose triggers, if any, only delete too.
+    pub fn only_deletes(&self) -> bool {
+        !self.0.connection.context().view.may_have_added
+    }
+
     /// Makes the commits the database's next transaction, and passes the turn on.
     ///
     /// `log` is called under the database's lock: in the order of transaction numbers, never during

@@ -119,7 +119,8 @@ unsafe extern "C" fn authorize(
         ffi::SQLITE_UPDATE if first.as_deref() == Some("sqlite_master") => {
             Action::Other(Kind::Change, Leaves::Anything)
         }
-        ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => plain(Kind::Change),
+        ffi::SQLITE_DELETE => plain(Kind::Delete),
+        ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE => plain(Kind::Change),
         ffi::SQLITE_TRANSACTION => plain(match first.as_deref() {
             Some("COMMIT") => Kind::Commit,
             Some("ROLLBACK") => Kind::Rollback,

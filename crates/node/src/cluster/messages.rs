@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_engine::Caller;
 use roost_format::{
-    Crash, DatabaseName, PackRef, PartId, RequestKey, Slot, Tenant, TermId, TermRecord,
+    Crash, DatabaseName, PackRef, PartId, RequestKey, Rules, Slot, Tenant, TermId, TermRecord,
 };
 use roost_hrana::Endpoint;
 use roost_protocol::scheduler::{Account, Receipt};
@@ -43,6 +43,12 @@ pub(crate) enum Message {
     Report(Question),
     /// SQL has caused these crashes, or they have been lifted. Answered once that has taken effect.
     Crashes(Vec<Crash>),
+    /// An operator has changed the rules to these. Answered likewise.
+    Rules(Box<Rules>),
+    /// Answered with your rules, if they are of a later revision than this.
+    RulesAfter(u64),
+    /// You keep this tenant's token bucket. Answered with how many permits you give me.
+    Permits { tenant: Tenant, per_s: u32 },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -114,7 +120,7 @@ pub(crate) struct Ending {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Outcome {
     Reply(Bytes),
-    Described(Option<Description>),
+    Described(Description),
     Admin(Box<Answer>),
     Failed(Failure),
     /// Not executed: ask this term.

@@ -6,8 +6,9 @@ pub(crate) mod envelope;
 pub(crate) mod identity;
 pub(crate) mod membership;
 pub(crate) mod messages;
+mod permits;
+pub(crate) mod policy;
 pub(crate) mod probe;
-pub(crate) mod quarantine;
 pub(crate) mod roster;
 pub(crate) mod witness;
 

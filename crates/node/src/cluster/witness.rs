@@ -46,5 +46,6 @@ async fn ask_peers(cluster: &Arc<Cluster>, excerpt: Excerpt) -> Option<Fingerpri
 }
 
 pub(crate) async fn answer(cluster: &Cluster, excerpt: Excerpt) -> Option<Fingerprint> {
+    let excerpt = Some(excerpt).filter(Excerpt::is_valid)?;
     cluster.tasks.within(ANSWER_LIMIT, cluster.store.fingerprint(Purpose::InTurn, excerpt)).await
 }

@@ -12,6 +12,7 @@ use super::Term;
 use super::checkpoint::{Then, checkpoint};
 use super::gc::GcIntent;
 use super::open::{MaintenanceLock, OpenDatabase};
+use super::quota::ask_to_replace;
 use super::replace::{recall, replace};
 use super::serve::{admit, pass_gate};
 use super::table::{Absent, IfUnused};
@@ -61,6 +62,19 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
                 return Err(moving().into());
             }
             None => {
+                let Call { tenant, deadline, .. } = call;
+                let room = ask_to_replace(
+                    &term.service,
+                    &database,
+                    tenant,
+                    contents.page_count,
+                    *deadline,
+                );
+                if let Err(refusal) = room.await {
+                    // That no earlier copy was executed is news of the database too.
+                    pass_gate(term, &database, Some(database.engine.txid()), read_lease).await;
+                    return Err(refusal.into());
+                }
                 let (replacement, contents, deadline) =
                     (*replacement, contents.clone(), call.deadline);
                 let work = async move |term, lock| {

@@ -72,6 +72,10 @@ pub(super) async fn wake(
         if when == Condition::Absent && !term.databases.may_create(name) {
             return Err(Absent::Unused);
         }
+        if when == Condition::Absent {
+            // A quota counts a database from its first page, so under one it exists only from then.
+            record.is_void_if_empty = service.policy.in_force().storage_quota_over(name).is_some();
+        }
         let is_failover = (previous.and_then(|owner| service.cluster.roster.record(owner)))
             .is_some_and(|owner| owner.state.is_being_sealed());
         let age_at_checkpoint = record.age;

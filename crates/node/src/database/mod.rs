@@ -11,6 +11,7 @@ mod marker;
 mod open;
 pub(crate) mod orphans;
 mod pins;
+pub(crate) mod quota;
 mod replace;
 mod serve;
 mod shed;
@@ -18,7 +19,7 @@ mod spill;
 mod table;
 mod term;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use roost_engine::Engine;
@@ -26,8 +27,10 @@ use roost_format::TermId;
 use roost_protocol::scheduler::Receipt;
 use roost_protocol::scheduler::memory::Ledger;
 
+use self::quota::Ledgers;
 use crate::cluster::Cluster;
 use crate::cluster::messages::{Call, Outcome};
+use crate::cluster::policy::Policy;
 use crate::config::Config;
 use crate::request::Failure;
 use crate::runtime::metrics::Metrics;
@@ -49,16 +52,23 @@ pub(crate) struct Service {
     pub store: Arc<Store>,
     pub storage: Arc<Storage>,
     pub cluster: Arc<Cluster>,
+    pub policy: Arc<Policy>,
     pub engine: Engine,
     pub scheduler: Arc<Scheduler>,
     pub cpu_meter: Arc<CpuMeter>,
     pub memory: Arc<Ledger>,
     pub recovery_logs: RecoveryLogs,
+    ledgers: OnceLock<Weak<dyn Ledgers>>,
     term: Mutex<Option<Arc<Term>>>,
 }
 
 impl Service {
-    pub fn new(storage: Arc<Storage>, cluster: Arc<Cluster>, engine: Engine) -> Arc<Self> {
+    pub fn new(
+        storage: Arc<Storage>,
+        cluster: Arc<Cluster>,
+        policy: Arc<Policy>,
+        engine: Engine,
+    ) -> Arc<Self> {
         let cpu_meter = Arc::default();
         Arc::new(Self {
             config: cluster.config.clone(),
@@ -69,11 +79,21 @@ impl Service {
             cpu_meter,
             memory: Ledger::new(cluster.config.ledger_bytes()),
             recovery_logs: RecoveryLogs::default(),
+            ledgers: OnceLock::new(),
             term: Mutex::default(),
             storage,
             cluster,
+            policy,
             engine,
         })
+    }
+
+    pub fn set_ledgers(&self, ledgers: Weak<dyn Ledgers>) {
+        self.ledgers.get_or_init(|| ledgers);
+    }
+
+    fn ledgers(&self) -> Option<Arc<dyn Ledgers>> {
+        self.ledgers.get()?.upgrade()
     }
 
     pub fn term(&self) -> Option<Arc<Term>> {

@@ -21,6 +21,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use super::Term;
 use super::pins::Pins;
+use super::quota::Change;
 use crate::cluster::messages::Sql;
 use crate::config::Config;
 use crate::request::Failure;
@@ -315,6 +316,10 @@ impl OpenDatabase {
             let needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
             return Ok(Ungated { reply: executed.reply, needs, committed: false });
         };
+        let charge = Change::of(&write);
+        if charge.is_rise() {
+            Box::pin(charge.ask(&term.service, self, &account.tenant, deadline)).await?;
+        }
         let idempotency_record =
             IdempotencyRecord { key, request: hash, reply: executed.reply.clone() };
         let mut state = self.state.lock();
@@ -334,6 +339,8 @@ impl OpenDatabase {
             term.wal.append(&self.account, record, self.gate.clone());
         });
         let txid = published.map_err(|_| ExecuteError::Closed)?;
+        drop(state);
+        charge.give_back(&term.service, &self.name);
         Ok(Ungated { reply: executed.reply, needs: Some(txid), committed: true })
     }
 

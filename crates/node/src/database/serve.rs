@@ -237,30 +237,28 @@ async fn describe(
     if term.databases.open_database(name).is_none() {
         let (record, when) =
             read_record(&term.service.store, Purpose::Client(account), name).await?;
-        let is_void = record.owner.is_none() && !record.exists_with(record.page_count);
-        if when == Condition::Absent || is_void {
-            return Ok(Outcome::Described(None));
-        }
         if let DatabaseRecord { owner: None, epoch, txid, page_count, .. } = record {
+            let exists = when != Condition::Absent && record.exists_with(page_count);
             let size_bytes = size_bytes(page_count);
-            return Ok(Outcome::Described(Some(Description {
+            return Ok(Outcome::Described(Description {
                 owner: None,
                 epoch,
                 txid,
                 size_bytes,
-            })));
+                exists,
+            }));
         }
     }
     let database =
         Arc::clone(&*term.databases.enter(term, account, addressee, IfUnused::Refuse).await?);
-    // The size is read first, so that the gate covers the commit that it comes from.
-    let (page_count, txid) = (database.engine.page_count(), database.engine.txid());
+    let (page_count, txid) = database.engine.page_count_and_txid();
     pass_gate(term, &database, Some(txid), term.wal.log.need_read_lease(false)).await;
     let exists = database.image().record.exists_with(page_count);
-    Ok(Outcome::Described(exists.then(|| Description {
+    Ok(Outcome::Described(Description {
         owner: Some(term.service.config.name.clone()),
         epoch: database.epoch,
         txid,
         size_bytes: size_bytes(page_count),
-    })))
+        exists,
+    }))
 }

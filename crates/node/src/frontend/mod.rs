@@ -1,6 +1,7 @@
 //! What a node does for its own clients, wherever their databases are: routing and transfers.
 
 pub(crate) mod files;
+pub(crate) mod ledger;
 mod router;
 
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 use self::files::Transfers;
 use crate::cluster::Cluster;
 use crate::cluster::messages::{Outcome, Sql, Work};
-use crate::cluster::quarantine::Quarantine;
+use crate::cluster::policy::Policy;
 use crate::config::Config;
 use crate::database::Service;
 use crate::request::{Description, Failure, Request};
@@ -28,7 +29,7 @@ pub(crate) struct Frontend {
     store: Arc<Store>,
     cluster: Arc<Cluster>,
     service: Arc<Service>,
-    quarantine: Arc<Quarantine>,
+    policy: Arc<Policy>,
     disk: Arc<dyn Disk>,
     transfers: Transfers,
     /// The requests that are inside.
@@ -36,22 +37,20 @@ pub(crate) struct Frontend {
 }
 
 impl Frontend {
-    pub fn new(
-        service: &Arc<Service>,
-        quarantine: Arc<Quarantine>,
-        disk: Arc<dyn Disk>,
-    ) -> Arc<Self> {
-        Arc::new(Self {
+    pub fn new(service: &Arc<Service>, disk: Arc<dyn Disk>) -> Arc<Self> {
+        let frontend = Arc::new(Self {
             config: service.config.clone(),
             tasks: service.tasks.clone(),
             store: service.store.clone(),
             cluster: service.cluster.clone(),
             service: service.clone(),
-            quarantine,
+            policy: service.policy.clone(),
             disk,
             transfers: Transfers::default(),
             clients: Admission::default(),
-        })
+        });
+        service.set_ledgers(Arc::downgrade(&frontend) as _);
+        frontend
     }
 
     /// Runs a request wherever its database is, and returns the body of the response.
@@ -111,6 +110,10 @@ impl Frontend {
         self: &Arc<Self>,
         account: &Account,
     ) -> Result<Option<Description>, Failure> {
+        Ok(Some(self.measure(account).await?).filter(|found| found.exists))
+    }
+
+    async fn measure(self: &Arc<Self>, account: &Account) -> Result<Description, Failure> {
         match router::route(self, account.clone(), Work::Describe, self.tasks.now()).await {
             Ok(Outcome::Described(description)) => Ok(description),
             Ok(_) | Err(Failure::OutcomeUnknown(_)) => {

@@ -168,7 +168,7 @@ impl Journey<'_> {
                     }
                     // The owner has looked for the reply to an earlier attempt, and found none. That
                     // settles the doubt if no earlier attempt could still commit when this one began.
-                    Outcome::Failed(held) if held.is_quarantined() => {
+                    Outcome::Failed(held) if held.follows_a_look() => {
                         if is_doubt_fenced {
                             self.in_doubt.clear();
                             return Err(held);

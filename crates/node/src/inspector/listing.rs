@@ -105,7 +105,7 @@ pub(crate) async fn list<F: Future<Output = bool>>(
             let after = listing.next.as_ref().map(keys::database);
             let Names { mut names, is_last } = page(store, keys::DATABASES, after).await;
             let end = names.last().filter(|_| !is_last).cloned();
-            names.retain(|name| name.as_str().starts_with(&query.prefix));
+            names.retain(|name| name.as_str().starts_with(&query.prefix) && !name.is_internal());
             let at_once = HEADS_AT_ONCE.min(query.limit);
             let mut judged = stream::iter(names).map(judge).buffered(at_once);
             while let Some((name, is_listed)) = judged.next().await {

@@ -3,6 +3,7 @@
 mod lifecycle;
 pub(crate) mod observe;
 mod peers;
+mod tenants;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,7 +18,8 @@ use roost_protocol::scheduler::memory::Ledger;
 
 use self::observe::History;
 use crate::cluster::membership::fleet_record;
-use crate::cluster::quarantine::{CrashExit, ListedCrash, Quarantine, read_stored};
+use crate::cluster::policy::quarantine::{CrashExit, ListedCrash};
+use crate::cluster::policy::{Policy, read_stored};
 use crate::cluster::{Cluster, dialling};
 use crate::config::Config;
 use crate::database::Service;
@@ -46,7 +48,7 @@ struct Server {
     metrics: Arc<Metrics>,
     store: Arc<Store>,
     cluster: Arc<Cluster>,
-    quarantine: Arc<Quarantine>,
+    policy: Arc<Policy>,
     service: Arc<Service>,
     failover: Arc<Failover>,
     frontend: Arc<Frontend>,
@@ -60,19 +62,19 @@ impl Node {
         let (config, tasks) = (Arc::new(config), Tasks::new(world.host));
         let storage = Storage::new(&config, tasks.clone(), world.bucket, world.disk.clone());
         let (store, metrics) = (storage.store.clone(), storage.metrics.clone());
-        let (fleet, crashes) = join(fleet_record(&store, &tasks), read_stored(&store)).await;
+        let (fleet, stored) = join(fleet_record(&store, &tasks), read_stored(&store)).await;
         let secret = fleet?.secret;
         world.network.set_key(&blake3::derive_key("roost peer", &secret));
         let baton_key = blake3::derive_key("roost baton", &secret);
         let engine =
             Engine::new(Arc::new(tasks.clone()), &config.name, baton_key, config.limits.clone());
         let cluster = Cluster::new(config.clone(), &storage, world.network);
-        let quarantine = Quarantine::new(cluster.clone(), engine.clone());
-        quarantine.learn_stored(crashes.as_ref());
-        let service = Service::new(storage, cluster.clone(), engine);
+        let policy = Policy::new(cluster.clone(), engine.clone());
+        policy.learn_stored(stored.as_ref());
+        let service = Service::new(storage, cluster.clone(), policy.clone(), engine);
         let server = Arc::new(Server {
             failover: Failover::new(&service),
-            frontend: Frontend::new(&service, quarantine.clone(), world.disk),
+            frontend: Frontend::new(&service, world.disk),
             history: History::default(),
             draining: AtomicBool::new(false),
             config,
@@ -80,7 +82,7 @@ impl Node {
             metrics,
             store,
             cluster,
-            quarantine,
+            policy,
             service,
         });
         server.spawn_loops();
@@ -167,21 +169,21 @@ impl Node {
 
     /// Returns once the bucket has the report, and the peers that can be reached.
     pub async fn report_crash(&self, report: CrashRecord, exit: CrashExit) {
-        self.0.quarantine.report_crash(report, exit).await;
+        self.0.policy.report_crash(report, exit).await;
     }
 
     /// For a report that an earlier process may have failed to deliver.
     pub fn resend_crash(&self, report: CrashRecord) -> impl Future<Output = ()> + use<> {
-        self.0.quarantine.resend_crash(report)
+        self.0.policy.resend_crash(report)
     }
 
     pub fn quarantine(&self) -> Vec<ListedCrash> {
-        self.0.quarantine.list()
+        self.0.policy.list_crashes()
     }
 
     /// Lifts the crash with this id, or those of this sender, or with `None` all. Returns their ids.
     pub async fn lift_quarantine(&self, which: Option<&str>) -> Result<Vec<String>, Failure> {
-        self.0.quarantine.lift(which).await
+        self.0.policy.lift(which).await
     }
 
     /// The names of this node and of the database's home, which most likely owns it.
@@ -214,7 +216,7 @@ impl Server {
     /// Starts the tasks that last as long as the process.
     fn spawn_loops(self: &Arc<Self>) {
         let Self { tasks, service, failover, .. } = &**self;
-        tasks.spawn(Runtime::Log, self.quarantine.clone().follow());
+        tasks.spawn(Runtime::Log, self.policy.clone().follow());
         tasks.spawn(Runtime::Log, watch_load(service.scheduler.clone(), tasks.clone()));
         tasks.spawn(Runtime::Background, service.cpu_meter.clone().keep_sampling(tasks.clone()));
         tasks.spawn(Runtime::Background, prefetch(service.storage.clone()));

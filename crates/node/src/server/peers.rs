@@ -74,8 +74,16 @@ impl Node {
                 })
             }
             Message::Report(question) => Reply::of(&observe::report(server, question)),
+            Message::Rules(rules) => {
+                server.policy.learn_rules(*rules);
+                Reply::of(&())
+            }
+            Message::RulesAfter(revision) => Reply::of(&server.policy.rules_after(revision)),
+            Message::Permits { tenant, per_s } => {
+                Reply::of(&server.policy.permits.grant(&tenant, per_s, server.tasks.now()))
+            }
             Message::Crashes(news) => {
-                server.quarantine.learn(news);
+                server.policy.learn_crashes(news);
                 Reply::of(&())
             }
             Message::Relay { address, envelope } => {

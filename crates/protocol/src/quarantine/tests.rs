@@ -1,7 +1,9 @@
+use roost_format::TokenId;
+
 use super::*;
 
 fn writer(token: u8, database: &str, activity: Activity) -> Evidence {
-    let (sender, database) = (Sender::Token([token; 8]), database.parse().unwrap());
+    let (sender, database) = (Sender::Token(TokenId([token; 8])), database.parse().unwrap());
     Evidence { sender, read_only: false, database, activity }
 }
 
@@ -57,7 +59,7 @@ fn a_history_that_crashes_for_two_senders_is_held_for_all() {
 #[test]
 fn readers_get_nothing_held_against_a_writer() {
     let crashes = after((1..9).flat_map(|token| {
-        let closing = Activity::Closing(SenderSet::of(Sender::Token([0; 8])), None);
+        let closing = Activity::Closing(SenderSet::of(Sender::Token(TokenId([0; 8]))), None);
         [statement(1, 10), statement(2, 20), closing].map(|what| reader(token, "a", what))
     }));
     assert_eq!(refusal(&crashes, reader(9, "a", statement(1, 10))), Some(Scope::Everyone));
@@ -78,7 +80,7 @@ fn a_database_that_cannot_be_opened_is_held_until_it_is_replaced() {
 /// that it deletes and makes again.
 #[test]
 fn whatever_one_sender_tries_it_ends_at_most_four_nodes() {
-    let sender = Sender::Token([1; 8]);
+    let sender = Sender::Token(TokenId([1; 8]));
     for mut plan in 0..5u32.pow(6) {
         let mut crashes = Crashes::default();
         for step in 0..6 {

@@ -1,6 +1,7 @@
 //! Every number by which the scheduler decides when work waits, and when it is refused.
 
 pub mod bucket;
+pub mod quota;
 
 pub use self::memory::*;
 

@@ -332,11 +332,11 @@ async fn a_report_that_cannot_reach_the_bucket_is_saved_by_a_peer_or_after_a_res
         until("the node to end", async || fleet.ended() == [owner]).await;
         control.lift(fault).await.unwrap();
         if size == 1 {
-            assert_eq!(fleet.objects().get("quarantine").await, None);
+            assert_eq!(fleet.objects().get(roost_format::keys::POLICY).await, None);
             fleet.restart_ended().await;
         }
         assert_held(&fleet.insist_on("", "a", &[SEGV]).await, "when you last sent it");
-        let is_saved = async || fleet.objects().get("quarantine").await.is_some();
+        let is_saved = async || fleet.objects().get(roost_format::keys::POLICY).await.is_some();
         until("the report to be in the bucket", is_saved).await;
     }
 }

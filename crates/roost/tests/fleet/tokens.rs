@@ -87,6 +87,47 @@ async fn a_prefix_covers_every_route_of_its_databases_and_a_fork_needs_both_ends
     }
 }
 
+#[tokio::test]
+async fn a_token_for_sql_alone_cannot_replace_a_database_or_copy_one() {
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys(1, &issuer).await;
+    let token = issuer.token("--prefix acme. --sql-only").await;
+    let sql = |sql| fleet.db(0, "acme.1").call(&[sql]).token(&token);
+    sql("CREATE TABLE notes AS SELECT 'kept' AS body").executed().await.column();
+
+    let mut statuses = Vec::new();
+    for call in routes_of(&fleet, "acme.1") {
+        statuses.push(call.token(&token).executed().await.status);
+    }
+    assert_eq!(statuses, [200, 200, 200, 200, 200, 403, 403, 403]);
+    assert_eq!(sql("SELECT body FROM notes").executed().await.column(), ["kept"]);
+    assert_eq!(fleet.get(0, "/db/acme.copy").await.status, 404);
+}
+
+#[tokio::test]
+async fn a_token_for_metrics_gets_nothing_else() {
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys(1, &issuer).await;
+    let token = issuer.token("--metrics").await;
+    let get = |path| Call::get(fleet.address(0), path);
+    assert!(get("/metrics").token(&token).send().await.text.contains("roost_ready 1"));
+    let others = ["/fleet", "/db", "/db/a/record", "/quarantine", "/tenants", "/revocations"];
+    for call in routes_of(&fleet, "a").into_iter().chain(others.map(get)) {
+        assert_eq!(call.token(&token).send().await.refusal(), (403, "FORBIDDEN".into()));
+    }
+}
+
+#[tokio::test]
+async fn a_node_refuses_tokens_that_last_longer_than_it_allows() {
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys_and_flags(1, &issuer, &["--max-token-life=2h"]).await;
+    assert_eq!(status_with(&fleet, 0, &issuer.token("--db a --expires-in 2h").await).await, 200);
+    let long = issuer.token("--db a --expires-in 121m").await;
+    let reply = fleet.db(0, "a").call(&["SELECT 1"]).token(&long).send().await;
+    assert_eq!(reply.refusal(), (401, "TOKEN_INVALID".into()));
+    assert!(reply.text.contains("7200 s"), "{reply:?}");
+}
+
 /// A JWT made without our own code.
 fn jwt(header: &Value, claims: &Value, sign: impl FnOnce(&[u8]) -> Vec<u8>) -> String {
     let signed = [header, claims].map(|part| BASE64.encode(part.to_string())).join(".");

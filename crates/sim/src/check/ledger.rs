@@ -33,7 +33,7 @@ impl<'a> Change<'a> {
         Ok(match key.split('/').next() {
             Some("entities") => Self::Database(Stored::decode(bytes)?),
             Some("births") => {
-                let name = key.rsplit('/').next().and_then(|name| name.parse().ok());
+                let name = key.rsplit('/').next().and_then(|name| name.to_owned().try_into().ok());
                 Self::Birth(name.ok_or(Damage::Misplaced)?)
             }
             Some("terms") => Self::Term(Stored::decode(bytes)?),
@@ -52,7 +52,7 @@ impl<'a> Change<'a> {
             Some("layers") => Self::Layer(key),
             Some("overflow") => Self::Overflow(key),
             Some("members") => Self::Member(term()?),
-            Some(keys::FLEET | keys::QUARANTINE) => Self::Fleet,
+            Some(keys::FLEET | keys::POLICY) => Self::Fleet,
             _ => return Err(Damage::Misplaced),
         })
     }

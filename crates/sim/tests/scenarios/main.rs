@@ -22,4 +22,5 @@ mod scans;
 mod stage;
 mod successors;
 mod sweeps;
+mod tenants;
 mod transfers;

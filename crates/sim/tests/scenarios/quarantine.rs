@@ -1,7 +1,7 @@
 //! How the report of a crash spreads when the usual way, from its node to every peer, has failed.
 
 use futures::FutureExt;
-use roost_format::{Activity, Crash, CrashId, CrashRecord, CrashState, Stored, keys};
+use roost_format::{Activity, Crash, CrashId, CrashRecord, CrashState, PolicyRecord, Stored, keys};
 use roost_node::{Caller, Node};
 use roost_sim::world::Machine;
 
@@ -33,7 +33,8 @@ fn a_report_that_only_the_bucket_has_is_read_before_the_successor_runs_anything(
         assert!(!stage.is_held(Machine(0), 0).await);
         let owner = stage.owner(0);
         stage.report(owner, opening_crashed(1)).await;
-        stage.bucket.tamper(keys::QUARANTINE, |_| Some(opening_crashed(0).encode().into()));
+        let stored = PolicyRecord { crashes: opening_crashed(0).crashes, ..Default::default() };
+        stage.bucket.tamper(keys::POLICY, |_| Some(stored.encode().into()));
         stage.crash(owner);
         assert!(stage.is_held(stage.all_but(owner)[0], 0).await);
     });
@@ -43,12 +44,12 @@ fn a_report_that_only_the_bucket_has_is_read_before_the_successor_runs_anything(
 fn the_loss_of_the_buckets_object_lifts_nothing_and_is_made_good() {
     play(2, config(), async |stage| {
         stage.report(Machine(0), opening_crashed(0)).await;
-        let stored = stage.bucket.bytes(keys::QUARANTINE);
+        let stored = stage.bucket.bytes(keys::POLICY);
         for replacement in [None, Some(b"damaged".to_vec())] {
-            stage.bucket.tamper(keys::QUARANTINE, |_| replacement);
+            stage.bucket.tamper(keys::POLICY, |_| replacement);
             stage.sim.sleep(seconds(10)).await;
             assert!(stage.is_held(Machine(1), 0).await);
-            assert_eq!(stage.bucket.bytes(keys::QUARANTINE), stored);
+            assert_eq!(stage.bucket.bytes(keys::POLICY), stored);
         }
     });
 }

@@ -54,7 +54,7 @@ impl Frontend {
         let work = async move {
             // Having come this far it is not refused. Few can be ahead of it, each for a limited time.
             let _turns = (turn, frontend.transfers.copies.take(&name).await);
-            frontend.quarantine.holds().check(&evidence)?;
+            frontend.policy.holds().check(&evidence)?;
             let (spare, offload) =
                 (Spool::new(&frontend), frontend.service.scheduler.offload.of(&account));
             let checked =
@@ -64,7 +64,7 @@ impl Frontend {
             let spool = Arc::new(Mutex::new(spool));
             let read = || std::future::ready(Ok(pack(&frontend, &spool, page_count)));
             replace(&frontend, &account, replacement, read).await?;
-            frontend.quarantine.release_database(&name).await;
+            frontend.policy.release_database(&name).await;
             Ok(())
         };
         Ok(in_background(self, work).await?)
@@ -95,7 +95,7 @@ impl Frontend {
 /// The pages are copied as they are packed, and no layer is shared, so each database's are its own to delete.
 async fn copy(frontend: &Arc<Frontend>, from: &Account) -> Result<Stretches, Failure> {
     // The copy would crash a node too.
-    frontend.quarantine.holds().check_database(&from.database)?;
+    frontend.policy.holds().check_database(&from.database)?;
     let snapshot = Snapshot::take(frontend, from).await?;
     let (page_count, pages) = (snapshot.pages.page_count(), snapshot.stretches());
     let staying = async move { snapshot.while_staying(std::future::pending()).await };

@@ -21,6 +21,7 @@ use self::turns::{Turn, Turns};
 use super::{Frontend, router};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Pin, Replacement};
 use crate::cluster::messages::{Outcome, Work};
+use crate::database::quota::Ledgers;
 use crate::request::Failure;
 use crate::runtime::tasks::unless;
 use crate::world::Runtime;
@@ -63,7 +64,7 @@ impl Frontend {
         let replacement = Replacement::new(self.request_key(key), AdminKind::Delete, b"");
         let answer = ask(self, account, AdminOp::Replace(replacement, Arc::default())).await?;
         conclude(&account.database, &answer)?;
-        self.quarantine.release_database(&account.database).await;
+        self.policy.release_database(&account.database).await;
         Ok(())
     }
 }
@@ -83,14 +84,16 @@ async fn ask(
     what: AdminOp,
 ) -> Result<Answer, Failure> {
     let changes = matches!(what, AdminOp::Replace(..));
-    match router::route(
-        frontend,
-        account.clone(),
-        Work::Admin(Box::new(what)),
-        frontend.tasks.now(),
-    )
-    .await
-    {
+    let routed =
+        router::route(frontend, account.clone(), Work::Admin(Box::new(what)), frontend.tasks.now())
+            .await;
+    if changes {
+        let recounted = frontend.clone().recount_soon(&account.database);
+        if routed.is_ok() {
+            recounted.await;
+        }
+    }
+    match routed {
         Ok(Outcome::Admin(answer)) => Ok(*answer),
         Ok(_) | Err(Failure::OutcomeUnknown(_)) if !changes => {
             Err(Failure::retry("The database's owner did not answer"))

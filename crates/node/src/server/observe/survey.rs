@@ -13,7 +13,7 @@ use super::history::{KEPT, Rates, TICK, Tally};
 use super::vitals::{Levels, State, VERSION, shed_ratio};
 use crate::cluster::envelope;
 use crate::cluster::messages::{Message, Question};
-use crate::cluster::quarantine::ListedCrash;
+use crate::cluster::policy::quarantine::ListedCrash;
 use crate::cluster::roster::Peer;
 use crate::server::{Node, Server};
 
@@ -156,7 +156,7 @@ impl Node {
             now_ms: now.as_millis() as u64,
             total: total.rates(TICK * RECENT_TICKS),
             takeovers: takeovers(seals),
-            quarantine: server.quarantine.list(),
+            quarantine: server.policy.list_crashes(),
             history: points(reports.iter().flatten(), now, history.min(KEPT)),
         }
     }

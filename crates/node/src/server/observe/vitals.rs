@@ -115,7 +115,7 @@ fn gauges(server: &Server) -> Registry {
     let sealing = server.cluster.roster.sealing_terms().len();
     gauge("roost_terms_being_sealed", "Seals that are begun and not finished.", sealing as f64);
 
-    let (crashes, holds) = (server.quarantine.crash_count(), server.quarantine.holds());
+    let (crashes, holds) = (server.policy.crash_count(), server.policy.holds());
     gauge(
         "roost_quarantine_crashes",
         "Crashes that SQL caused, until they are lifted.",

@@ -39,6 +39,13 @@ pub(crate) struct Excerpt {
     split: u64,
 }
 
+impl Excerpt {
+    /// For one that a peer has sent.
+    pub fn is_valid(&self) -> bool {
+        (self.range.start..=self.range.end).contains(&self.split)
+    }
+}
+
 /// What a read of a range gave, as yet unchecked.
 pub(crate) struct Piece {
     key: String,

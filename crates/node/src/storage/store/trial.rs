@@ -91,7 +91,7 @@ impl Trial {
     }
 
     fn is_valid(&self) -> bool {
-        let is_plain = |part: &str| part.parse::<DatabaseName>().is_ok();
+        let is_plain = |part: &str| DatabaseName::try_from(part.to_owned()).is_ok();
         self.bytes <= MAX_TRIAL_BYTES && self.key.split('/').all(is_plain)
     }
 }

@@ -64,6 +64,13 @@ impl Fleet {
         run(&mut self.command(args), "").await
     }
 
+    /// These words, with the admin's token if the fleet has keys.
+    pub async fn operate(&self, words: &str) -> Ran {
+        let mut command = self.command(&words.split(' ').collect::<Vec<_>>());
+        command.envs(self.keys.as_ref().map(|keys| ("ROOST_TOKEN", &keys.admin_token)));
+        run(&mut command, "").await
+    }
+
     pub fn file(&self, name: &str) -> std::path::PathBuf {
         self.directory.path().join(name)
     }

@@ -79,8 +79,16 @@ impl Fleet {
 
     /// Only [`Self::get`] sends a token by itself.
     pub async fn start_with_keys(size: usize, issuer: &Issuer) -> Self {
+        Self::start_with_keys_and_flags(size, issuer, &[]).await
+    }
+
+    pub async fn start_with_keys_and_flags(
+        size: usize,
+        issuer: &Issuer,
+        flags: &'static [&'static str],
+    ) -> Self {
         let keys = Keys { file: issuer.keys_file(), admin_token: issuer.token("--admin").await };
-        Self::start_with(size, Some(keys), &[]).await
+        Self::start_with(size, Some(keys), flags).await
     }
 
     async fn start_with(size: usize, keys: Option<Keys>, flags: &'static [&'static str]) -> Self {

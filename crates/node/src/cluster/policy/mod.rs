@@ -1,0 +1,169 @@
+//! What every node of the fleet refuses, and how they all come to know it. The policy has two parts:
+//! the [quarantine] of SQL that has crashed a node, and the [rules] that operators set.
+//!
+//! Whoever has news tells every peer and writes it to the bucket's one `policy` object. Both parts
+//! can be merged in any order, so news may come by either way, late or twice.
+//!
+//! For news that missed it, a node reads the object when it starts, when a term ends, and every few
+//! seconds. It then writes whatever it knows that the object lacks, so it is enough that the news
+//! reached one peer or the bucket. That is one small read for each node, whatever the databases.
+
+pub(crate) mod quarantine;
+mod rules;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use roost_engine::Engine;
+use roost_format::{Damage, PolicyRecord, Stored, keys};
+use roost_protocol::quarantine::{Crashes, Holds};
+use roost_protocol::rules::InForce;
+use tokio::sync::watch;
+
+use super::Cluster;
+use super::envelope::ask_on;
+use super::messages::Message;
+use super::permits::Permits;
+use super::roster::Peer;
+use crate::request::{Damaged, Failure};
+use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::{Tasks, unless, until};
+use crate::storage::store::{Store, Written};
+use crate::world::{Condition, Network, Object};
+
+const READ_EVERY: Duration = Duration::from_secs(5);
+/// A peer that has not answered by then reads the news from the bucket.
+const ANSWER_LIMIT: Duration = Duration::from_secs(1);
+
+pub(crate) struct Policy {
+    cluster: Arc<Cluster>,
+    engine: Engine,
+    known: Mutex<Known>,
+    /// Told of each change of the rules.
+    changed: watch::Sender<()>,
+    pub permits: Permits,
+}
+
+#[derive(Default)]
+struct Known {
+    crashes: Crashes,
+    holds: Arc<Holds>,
+    in_force: Arc<InForce>,
+    /// The state of the bucket's object, if that was last seen to hold exactly this.
+    stored_as: Option<Condition>,
+}
+
+impl Known {
+    fn record(&self) -> PolicyRecord {
+        PolicyRecord { crashes: self.crashes.all().to_vec(), rules: self.in_force.rules.clone() }
+    }
+}
+
+impl Policy {
+    pub fn new(cluster: Arc<Cluster>, engine: Engine) -> Arc<Self> {
+        let (known, changed, permits) = Default::default();
+        Arc::new(Self { cluster, engine, known, changed, permits })
+    }
+
+    pub async fn follow(self: Arc<Self>) {
+        let (Cluster { tasks, roster, store, .. }, mut open) = (&*self.cluster, Vec::new());
+        loop {
+            let has_one_ended = || {
+                let before: Vec<Arc<Peer>> = std::mem::replace(&mut open, roster.open_terms());
+                before.iter().any(|peer| peer.over.is_cancelled()).then_some(())
+            };
+            let ended = tasks.within(READ_EVERY, until(&roster.changed, has_one_ended)).await;
+            let read = async {
+                if ended.is_some() || !self.is_stored().await {
+                    self.reconcile(store).await;
+                }
+            };
+            unless(self.ask_peers_for_rules(), read).await;
+        }
+    }
+
+    /// For an operator's request, which must not miss what the one before it did through another node.
+    pub async fn catch_up(&self) -> Result<(), Failure> {
+        let Cluster { tasks, config, store, .. } = &*self.cluster;
+        let read = tasks.within(config.patience, self.reconcile(store)).await;
+        read.ok_or_else(|| Failure::retry("The bucket did not answer"))
+    }
+
+    /// Takes in the bucket's object, and returns what it has. `None` if it is a newer node's, which
+    /// must not be overwritten.
+    pub fn learn_stored(&self, found: Option<&Object>) -> Option<PolicyRecord> {
+        match found.map_or(Ok(PolicyRecord::default()), |it| PolicyRecord::decode(&it.bytes)) {
+            Ok(record) => {
+                self.learn_crashes(record.crashes.clone());
+                self.learn_rules(record.rules.clone());
+                Some(record)
+            }
+            Err(damage) => {
+                let consequence = "only the crashes and rules that this node knows of are in force";
+                self.cluster.store.report_damage(&Damaged::at(keys::POLICY)(damage), consequence);
+                (!matches!(damage, Damage::Newer(_))).then(PolicyRecord::default)
+            }
+        }
+    }
+
+    /// Whether there is no news, either here or in the bucket. The object may be large, so this
+    /// reads only enough to be told its version.
+    async fn is_stored(&self) -> bool {
+        let Some(stored_as) = self.known.lock().stored_as.clone() else { return false };
+        let found = self.cluster.store.get(Purpose::Lease, keys::POLICY, Some(0..1)).await;
+        stored_as.holds_for(found.as_ref())
+    }
+
+    /// Returns once this node and the bucket know the same.
+    async fn reconcile(&self, store: &Store) {
+        let mut found = read_stored(store).await;
+        while let Some(stored) = self.learn_stored(found.as_ref()) {
+            let when = Condition::of(found);
+            let record = {
+                let mut known = self.known.lock();
+                let record = known.record();
+                known.stored_as = (record == stored).then(|| when.clone());
+                record
+            };
+            if record == stored {
+                return;
+            }
+            match store.write(Purpose::Lease, keys::POLICY, record.encode(), when).await {
+                Written::Won(_) => return,
+                Written::Lost(_) => found = read_stored(store).await,
+            }
+        }
+    }
+
+    async fn tell_peers(&self, news: Message, tasks: &Tasks, network: &dyn Network) {
+        let peers = self.peers();
+        let told: Vec<_> = peers
+            .iter()
+            .map(|peer| {
+                ask_on::<()>(
+                    network,
+                    &self.cluster,
+                    &peer.member,
+                    peer.route().relay.as_deref(),
+                    &news,
+                )
+            })
+            .collect();
+        tasks.within(ANSWER_LIMIT, join_all(told)).await;
+    }
+
+    fn peers(&self) -> Vec<Arc<Peer>> {
+        let mut peers = self.cluster.roster.open_terms();
+        peers.retain(|peer| peer.member.address != self.cluster.config.address);
+        peers
+    }
+}
+
+/// An object that is damaged gets written over, so one that only arrived so must not be returned.
+pub(crate) async fn read_stored(store: &Store) -> Option<Object> {
+    let check = |bytes: &Bytes| PolicyRecord::decode(bytes);
+    Some(store.get_checked(Purpose::Lease, keys::POLICY, None, check).await?.0)
+}

@@ -1,0 +1,98 @@
+//! Changing the operators' rules, and learning of changes. [`roost_protocol::rules`] says what they mean.
+
+use std::sync::Arc;
+
+use roost_format::{PolicyRecord, Rules, Stored, Tenant, keys};
+use roost_protocol::rules::{Edit, InForce, edited};
+use tokio::sync::watch;
+
+use super::{ANSWER_LIMIT, Policy, read_stored};
+use crate::cluster::Cluster;
+use crate::cluster::envelope::ask;
+use crate::cluster::messages::Message;
+use crate::request::Failure;
+use crate::runtime::purpose::Purpose;
+use crate::storage::store::Written;
+use crate::world::Condition;
+
+impl Policy {
+    pub fn in_force(&self) -> Arc<InForce> {
+        self.known.lock().in_force.clone()
+    }
+
+    pub fn rule_changes(&self) -> watch::Receiver<()> {
+        self.changed.subscribe()
+    }
+
+    /// Counts one request against the tenant's quota on its rate, if it has one.
+    pub async fn count_request(&self, tenant: &Tenant) -> Result<(), Failure> {
+        let quota = self.in_force().rules.quotas.get(tenant).and_then(|it| it.requests_per_s);
+        let Some(per_s) = quota else { return Ok(()) };
+        // Boxed, or every request's task would have room for it.
+        let may_begin = Box::pin(self.permits.take(&self.cluster, tenant, per_s)).await;
+        if may_begin { Ok(()) } else { Err(Failure::rate_limited(tenant, per_s)) }
+    }
+
+    /// Returns once the bucket has the change, and the peers that can be reached.
+    pub async fn edit_rules(&self, edit: &Edit) -> Result<(), Failure> {
+        let Cluster { tasks, config, network, .. } = &*self.cluster;
+        let stored = tasks.within(config.patience, self.store_edit(edit)).await;
+        let rules =
+            stored.ok_or_else(|| Failure::unknown("The bucket did not answer in time"))??;
+        self.learn_rules(rules.clone());
+        self.tell_peers(Message::Rules(Box::new(rules)), tasks, &**network).await;
+        Ok(())
+    }
+
+    /// Nobody hears of a revision before the bucket has it, so no two differ that have one number.
+    async fn store_edit(&self, edit: &Edit) -> Result<Rules, Failure> {
+        let Cluster { tasks, store, .. } = &*self.cluster;
+        loop {
+            let found = read_stored(store).await;
+            let newer = || Failure::retry("A newer node has written the rules, so use that one");
+            self.learn_stored(found.as_ref()).ok_or_else(newer)?;
+            let PolicyRecord { crashes, rules } = self.known.lock().record();
+            let rules = edited(&rules, edit, tasks.wall_clock())
+                .map_err(|bad| Failure::bad_request("BAD_REQUEST", format!("{bad}.")))?;
+            let (record, when) = (PolicyRecord { crashes, rules }, Condition::of(found));
+            let written = store.write(Purpose::Lease, keys::POLICY, record.encode(), when).await;
+            if let Written::Won(_) = written {
+                return Ok(record.rules);
+            }
+        }
+    }
+
+    pub fn learn_rules(&self, rules: Rules) {
+        let mut known = self.known.lock();
+        if rules <= known.in_force.rules {
+            return;
+        }
+        let Rules { revision, revoked, suspended, quotas } = &rules;
+        let (revoked, suspended, quotas) = (revoked.len(), suspended.len(), quotas.len());
+        tracing::info!(revision, revoked, suspended, quotas, "new rules are in force");
+        (known.in_force, known.stored_as) = (Arc::new(InForce::new(rules)), None);
+        drop(known);
+        self.changed.send_replace(());
+    }
+
+    pub fn rules_after(&self, revision: u64) -> Option<Rules> {
+        let rules = &self.in_force().rules;
+        (rules.revision > revision).then(|| rules.clone())
+    }
+
+    /// Runs for as long as the bucket does not answer. A node that is cut off from it still forwards
+    /// requests, and must not go on doing so for a token that has been revoked.
+    pub(super) async fn ask_peers_for_rules(&self) {
+        let cluster = &self.cluster;
+        for turn in 0.. {
+            cluster.tasks.sleep(ANSWER_LIMIT).await;
+            let peers = self.peers();
+            let Some(peer) = peers.get(turn % peers.len().max(1)) else { continue };
+            let question = Message::RulesAfter(self.in_force().rules.revision);
+            let asked = ask(cluster, &peer.member, peer.route().relay.as_deref(), &question);
+            if let Some(Ok(Some(rules))) = cluster.tasks.within(ANSWER_LIMIT, asked).await {
+                self.learn_rules(rules);
+            }
+        }
+    }
+}

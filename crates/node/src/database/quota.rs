@@ -1,0 +1,145 @@
+//! The owner's part in a quota on databases and stored bytes.
+//!
+//! A tenant's ledger holds a [`charge`] for each of its databases. The owner has the charge raised
+//! *before* it publishes a commit that needs that, and lowered only *after* the smaller state is
+//! durable. So whatever fails, and whenever, the ledger never says less than is stored.
+
+use std::sync::Arc;
+
+use roost_engine::Write;
+use roost_format::{DatabaseName, Epoch, PAGE_BYTES, Tenant, TxId};
+use roost_protocol::quota::charge;
+use roost_protocol::rules::StorageQuota;
+
+use super::Service;
+use super::open::OpenDatabase;
+use crate::request::Failure;
+use crate::world::{BoxFuture, Instant};
+
+/// A ledger is a database, which may be on any node. So reaching it is a job for a layer above this one.
+pub(crate) trait Ledgers: Send + Sync {
+    /// Raises a database's charge to at least `entry`'s, if that keeps within `quota`.
+    fn raise(
+        self: Arc<Self>,
+        quota: StorageQuota,
+        entry: Entry,
+    ) -> BoxFuture<'static, Result<(), Failure>>;
+
+    /// Has a database's charge set to what it holds now. The future need not be awaited.
+    fn recount_soon(self: Arc<Self>, name: &DatabaseName) -> BoxFuture<'static, ()>;
+}
+
+/// A database's charge in one of its states.
+pub(crate) struct Entry {
+    pub name: DatabaseName,
+    pub bytes: u64,
+    pub epoch: Epoch,
+    pub txid: TxId,
+}
+
+impl Entry {
+    /// Stands for the state in which an epoch ends.
+    pub const LAST: TxId = TxId(u64::MAX);
+}
+
+/// How a commit changes its database's charge.
+#[derive(Clone, Copy)]
+pub(super) struct Change {
+    from: u64,
+    to: u64,
+    only_deletes: bool,
+}
+
+impl Change {
+    pub fn of(write: &Write) -> Self {
+        let [from, to] = write.page_counts().map(charge_for);
+        Self { from, to, only_deletes: write.only_deletes() }
+    }
+
+    pub fn is_rise(self) -> bool {
+        self.to > self.from
+    }
+
+    /// For a rise, before it is published. The caller holds the writer's turn, so the next
+    /// transaction is this one or none.
+    pub async fn ask(
+        self,
+        service: &Service,
+        database: &OpenDatabase,
+        tenant: &Tenant,
+        deadline: Instant,
+    ) -> Result<(), Failure> {
+        let quota = match quota_for(service, &database.name, tenant) {
+            Ok(Some(quota)) => quota,
+            Err(refusal) if !self.only_deletes => return Err(refusal),
+            _ => return Ok(()),
+        };
+        let quota = StorageQuota {
+            databases: quota.databases.filter(|_| self.from == 0),
+            // Deleting can take a page, as for the tombstones of a full-text index.
+            bytes: quota.bytes.filter(|_| !self.only_deletes),
+            ..quota
+        };
+        raise(service, quota, entry(database, self.to, database.engine.txid().next()), deadline)
+            .await
+    }
+
+    /// After it has been published.
+    pub fn give_back(self, service: &Service, name: &DatabaseName) {
+        if self.to < self.from
+            && let Some(ledgers) = service.ledgers()
+        {
+            drop(ledgers.recount_soon(name));
+        }
+    }
+}
+
+/// For an import or a fork, which ends the epoch with so many pages. Commits go on until it does,
+/// so the ledger is asked even if the database is larger now.
+pub(super) async fn ask_to_replace(
+    service: &Service,
+    database: &OpenDatabase,
+    tenant: &Tenant,
+    page_count: u32,
+    deadline: Instant,
+) -> Result<(), Failure> {
+    if page_count == 0 {
+        return Ok(());
+    }
+    let Some(quota) = quota_for(service, &database.name, tenant)? else { return Ok(()) };
+    raise(service, quota, entry(database, charge_for(page_count), Entry::LAST), deadline).await
+}
+
+/// A tenant that has a quota may store nothing where none counts it.
+fn quota_for(
+    service: &Service,
+    name: &DatabaseName,
+    tenant: &Tenant,
+) -> Result<Option<StorageQuota>, Failure> {
+    let in_force = service.policy.in_force();
+    match (in_force.storage_quota_over(name), in_force.storage_quota_of(tenant)) {
+        (None, Some(own)) => Err(Failure::outside_quota(&own)),
+        (over, _) => Ok(over),
+    }
+}
+
+async fn raise(
+    service: &Service,
+    quota: StorageQuota,
+    entry: Entry,
+    deadline: Instant,
+) -> Result<(), Failure> {
+    let unreachable = || Failure::retry("The ledger of the tenant's quota did not answer");
+    let raised = service.ledgers().ok_or_else(unreachable)?.raise(quota, entry);
+    // Given up in good time, while the request can still be said not to have run.
+    let wait = (deadline - service.tasks.now()) / 2;
+    service.tasks.within(wait, raised).await.ok_or_else(unreachable)?
+}
+
+fn entry(database: &OpenDatabase, bytes: u64, txid: TxId) -> Entry {
+    Entry { name: database.name.clone(), bytes, epoch: database.epoch, txid }
+}
+
+fn charge_for(page_count: u32) -> u64 {
+    charge(u64::from(page_count) * PAGE_BYTES as u64)
+}

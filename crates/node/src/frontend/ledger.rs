@@ -1,0 +1,208 @@
+//! The ledger of a tenant that has a quota on its databases or stored bytes.
+//!
+//! It is an ordinary database, under a name that no client can use, with a row for each of the
+//! tenant's databases. So it is durable, serial and fenced as any other is, its commits share the log's
+//! writes, and it sleeps while the tenant does not grow. [`crate::database::quota`] says when it is asked.
+//!
+//! Each row has the version (epoch, then transaction) of the state that it was written for. A raise
+//! is safe at any time, since it can only overcount. A row is lowered only for a durable state
+//! that is no older than its version, so news that comes late cannot undo a later raise.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use roost_engine::Caller;
+use roost_format::{DatabaseName, Sender, TokenId};
+use roost_hrana::Endpoint;
+use roost_protocol::quota::charge;
+use roost_protocol::rules::StorageQuota;
+use roost_protocol::scheduler::Account;
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::Frontend;
+use crate::database::quota::{Entry, Ledgers};
+use crate::request::{Failure, Request};
+use crate::world::{BoxFuture, Runtime};
+
+/// A database with no pages is charged nothing, and is not counted. Its row stays, for its version.
+const SCHEMA: &str = "
+    BEGIN IMMEDIATE;
+    CREATE TABLE IF NOT EXISTS charges (name PRIMARY KEY, bytes, version) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS totals AS SELECT 0 AS databases, 0 AS bytes;
+    CREATE TRIGGER IF NOT EXISTS added AFTER INSERT ON charges BEGIN
+        UPDATE totals SET databases = databases + sign(new.bytes), bytes = bytes + new.bytes;
+    END;
+    CREATE TRIGGER IF NOT EXISTS changed AFTER UPDATE ON charges BEGIN
+        UPDATE totals SET databases = databases + sign(new.bytes) - sign(old.bytes),
+            bytes = bytes + new.bytes - old.bytes;
+    END;
+    COMMIT";
+
+/// Takes a row, and the most databases and bytes. It returns a row if it made the raise.
+const RAISE: &str = "
+    INSERT INTO charges SELECT ?1, ?2, ?3
+    FROM totals, (SELECT coalesce(sum(bytes), 0) AS was FROM charges WHERE name = ?1)
+    WHERE ?2 <= was OR (was > 0 OR databases < ?4) AND bytes - was + ?2 <= ?5
+    ON CONFLICT DO UPDATE SET bytes = max(bytes, ?2), version = max(version, ?3)
+    RETURNING 1";
+
+const SET: &str = "
+    INSERT INTO charges VALUES (?1, ?2, ?3)
+    ON CONFLICT DO UPDATE SET bytes = ?2, version = ?3 WHERE version <= ?3";
+
+/// The totals, and one database's part in them.
+const READ: &str = "
+    SELECT databases, bytes, (SELECT coalesce(sum(bytes), 0) FROM charges WHERE name = ?1) FROM totals";
+
+/// It answers to no token, so that no client's quarantine can stop it.
+const BOOKKEEPER: Caller = Caller { sender: Sender::Token(TokenId([0; 8])), ..Caller::ANY_WRITER };
+
+const MEASURED_AT_ONCE: usize = 32;
+/// A deletion waits this long for its room to be given back, so that the next request can have it.
+const RECOUNT_AWAITED: Duration = Duration::from_secs(2);
+
+/// What counts against a quota.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Stored {
+    pub databases: u64,
+    pub bytes: u64,
+}
+
+impl Ledgers for Frontend {
+    fn raise(
+        self: Arc<Self>,
+        quota: StorageQuota,
+        entry: Entry,
+    ) -> BoxFuture<'static, Result<(), Failure>> {
+        Box::pin(async move {
+            let limits = [quota.databases, quota.bytes].map(|it| integer(it.unwrap_or(u64::MAX)));
+            let raise = statement(RAISE, row(&entry).into_iter().chain(limits));
+            let read = statement(READ, [text(entry.name.as_str())]);
+            let results = run(&self, &quota, vec![raise, read]).await?;
+            if results[0]["rows"][0].is_array() {
+                return Ok(());
+            }
+            let [databases, bytes, was] = integers(&results[1])?;
+            Err(match quota.databases.filter(|&most| was == 0 && databases >= most) {
+                Some(most) => Failure::too_many_databases(&quota.tenant, most),
+                None => Failure::storage_full(&quota, bytes, entry.bytes.saturating_sub(was)),
+            })
+        })
+    }
+
+    fn recount_soon(self: Arc<Self>, name: &DatabaseName) -> BoxFuture<'static, ()> {
+        let Some(quota) = self.policy.in_force().storage_quota_over(name) else {
+            return std::future::ready(()).boxed();
+        };
+        let ((done, is_done), frontend, name) =
+            (oneshot::channel::<()>(), self.clone(), name.clone());
+        self.tasks.spawn(Runtime::Requests, async move {
+            if let Err(why) = frontend.recount(&quota, vec![name.clone()]).await {
+                tracing::warn!(%name, %why, "it may count for too much until `roost tenant recount`");
+            }
+            drop(done);
+        });
+        Box::pin(async move { _ = self.tasks.within(RECOUNT_AWAITED, is_done).await })
+    }
+}
+
+impl Frontend {
+    pub async fn stored(self: &Arc<Self>, quota: &StorageQuota) -> Result<Stored, Failure> {
+        let results = run(self, quota, vec![statement(READ, [text("")])]).await?;
+        let [databases, bytes, _] = integers(&results[0])?;
+        Ok(Stored { databases, bytes })
+    }
+
+    /// Sets each database's charge to what it holds. One that is asleep stays so.
+    pub async fn recount(
+        self: &Arc<Self>,
+        quota: &StorageQuota,
+        names: Vec<DatabaseName>,
+    ) -> Result<(), Failure> {
+        let set = |name: DatabaseName| async move {
+            let found = self.measure(&Account::own(&name)).await?;
+            let txid = if found.owner.is_some() { found.txid } else { Entry::LAST };
+            let entry = Entry { name, bytes: charge(found.size_bytes), epoch: found.epoch, txid };
+            Ok::<_, Failure>(statement(SET, row(&entry)))
+        };
+        let statements = stream::iter(names).map(set).buffered(MEASURED_AT_ONCE).try_collect();
+        run(self, quota, statements.await?).await.map(drop)
+    }
+}
+
+/// Returns each statement's result. All of them can be repeated, so any failure is a reason to retry.
+async fn run(
+    frontend: &Arc<Frontend>,
+    quota: &StorageQuota,
+    mut statements: Vec<Value>,
+) -> Result<Vec<Value>, Failure> {
+    if let Ok(results) = send(frontend, quota, &statements).await? {
+        return Ok(results);
+    }
+    // Most likely it is new. Sent every time, the schema would cost each request a new connection.
+    statements.insert(0, json!({ "type": "sequence", "sql": SCHEMA }));
+    let results = send(frontend, quota, &statements).await?;
+    Ok(results.map_err(|error| unusable(&error))?.split_off(1))
+}
+
+/// The inner error is that of the first statement that failed.
+async fn send(
+    frontend: &Arc<Frontend>,
+    quota: &StorageQuota,
+    statements: &[Value],
+) -> Result<Result<Vec<Value>, String>, Failure> {
+    let close = json!({ "type": "close" });
+    let requests: Vec<_> = statements.iter().chain([&close]).collect();
+    // Its own tenant, or it could be made to wait behind the very requests that wait for it.
+    let Account { tenant, database: name } = Account::own(&quota.ledger());
+    let request = Request {
+        name,
+        tenant,
+        caller: BOOKKEEPER,
+        endpoint: Endpoint::PipelineV3,
+        body: json!({ "requests": requests }).to_string().into(),
+        idempotency_key: None,
+        strict: false,
+    };
+    let reply = frontend.request(request).await.map_err(|failure| match failure {
+        damaged @ Failure::Damaged(_) => damaged,
+        _ => unusable("it did not answer"),
+    })?;
+    let mut reply: Value =
+        serde_json::from_slice(&reply).map_err(|it| unusable(&it.to_string()))?;
+    let result = |index| match reply["results"][index].take() {
+        mut ok if ok["type"] == "ok" => Ok(ok["response"]["result"].take()),
+        failed => Err(failed["error"]["message"].to_string()),
+    };
+    Ok((0..statements.len()).map(result).collect())
+}
+
+fn unusable(why: &str) -> Failure {
+    Failure::retry(format_args!("The ledger of the tenant's quota could not be used: {why}"))
+}
+
+fn row(Entry { name, bytes, epoch, txid }: &Entry) -> [Value; 3] {
+    [text(name.as_str()), integer(*bytes), text(&format!("{:016x}{:016x}", epoch.0, txid.0))]
+}
+
+fn statement(sql: &str, args: impl IntoIterator<Item = Value>) -> Value {
+    json!({ "type": "execute", "stmt": { "sql": sql, "args": Value::from_iter(args) } })
+}
+
+fn text(value: &str) -> Value {
+    json!({ "type": "text", "value": value })
+}
+
+fn integer(value: u64) -> Value {
+    json!({ "type": "integer", "value": value.min(i64::MAX as u64).to_string() })
+}
+
+/// The row that [`READ`] gives.
+fn integers(result: &Value) -> Result<[u64; 3], Failure> {
+    let column = |index: usize| result["rows"][0][index]["value"].as_str()?.parse().ok();
+    let all = || Some([column(0)?, column(1)?, column(2)?]);
+    all().ok_or_else(|| unusable("it has no totals"))
+}

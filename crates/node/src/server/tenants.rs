@@ -1,0 +1,63 @@
+//! The operators' rules for tokens and tenants, as a host sees them.
+
+use std::sync::Arc;
+
+use roost_format::{DatabaseName, Tenant};
+use roost_protocol::rules::{Edit, InForce};
+use tokio::sync::watch;
+
+use super::Node;
+use crate::frontend::ledger::Stored;
+use crate::inspector::{Listing, ListingQuery};
+use crate::request::Failure;
+
+/// So many take a second or two to measure.
+const RECOUNTED_PER_PAGE: usize = 500;
+
+impl Node {
+    /// Tokens end at the node that takes them, so it is for the host to refuse the revoked and suspended.
+    pub fn in_force(&self) -> Arc<InForce> {
+        self.0.policy.in_force()
+    }
+
+    pub fn rule_changes(&self) -> watch::Receiver<()> {
+        self.0.policy.rule_changes()
+    }
+
+    /// Returns once the bucket has the change, and the peers that can be reached.
+    pub async fn edit_rules(&self, edit: &Edit) -> Result<(), Failure> {
+        self.0.policy.edit_rules(edit).await
+    }
+
+    /// Counts one request against the tenant's quota on its rate. It is called once, before the
+    /// request is made, so the router's retries are free and a refusal leaves no doubt.
+    pub async fn count_request(&self, tenant: &Tenant) -> Result<(), Failure> {
+        self.0.policy.count_request(tenant).await
+    }
+
+    /// What counts against the tenant's quota on storage, if it has one.
+    pub async fn stored(&self, tenant: &Tenant) -> Result<Option<Stored>, Failure> {
+        let Some(quota) = self.in_force().storage_quota_of(tenant) else { return Ok(None) };
+        self.0.frontend.stored(&quota).await.map(Some)
+    }
+
+    /// Measures one page of the databases under that quota, and returns where the next begins.
+    /// This counts those that are older than the quota, and drops the charges for commits that failed.
+    pub async fn recount(
+        &self,
+        tenant: &Tenant,
+        after: Option<DatabaseName>,
+    ) -> Result<Option<DatabaseName>, Failure> {
+        self.0.policy.catch_up().await?;
+        let none =
+            || Failure::bad_request("BAD_REQUEST", format!("{tenant} has no quota on storage."));
+        let quota = self.in_force().storage_quota_of(tenant).ok_or_else(none)?;
+        let own = after.is_none().then(|| tenant.as_name().clone());
+        let prefix = quota.prefix.to_string();
+        let query = ListingQuery { prefix, after, limit: RECOUNTED_PER_PAGE, deleted: true };
+        let Listing { mut databases, next } = self.list(&query).await?;
+        databases.extend(own);
+        self.0.frontend.recount(&quota, databases).await?;
+        Ok(next)
+    }
+}

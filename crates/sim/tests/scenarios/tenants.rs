@@ -1,0 +1,271 @@
+//! Operators' rules and tenants' quotas, while nodes fail.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use parking_lot::Mutex;
+use roost_format::{Quota, Tenant, keys};
+use roost_node::{Account, Edit, Failure, Node, Stored};
+use roost_protocol::quota::charge;
+use roost_sim::Unanswered;
+use roost_sim::world::{BucketFault, Cut, Machine, Verb};
+use serde_json::{Value, json};
+
+use crate::stage::{Stage, config, name, pipeline, play, seconds, sleepy};
+
+const NAMES: usize = 12;
+const LIMIT: Stored = Stored { databases: 8, bytes: 1536 << 10 };
+const CREATE: &str = "CREATE TABLE IF NOT EXISTS rows (mark, filling)";
+
+fn tenant() -> Tenant {
+    "acme".parse().unwrap()
+}
+
+/// It covers every database of the stage.
+fn quota(storage: Option<Stored>, requests_per_s: Option<u32>) -> Edit {
+    let (databases, bytes) = storage.map(|it| (it.databases, it.bytes)).unzip();
+    Edit::SetQuota(
+        tenant(),
+        Quota { requests_per_s, databases, bytes, prefix: "e".parse().unwrap() },
+    )
+}
+
+impl Stage {
+    async fn edit(&self, via: Machine, edit: Edit) {
+        assert!(self.call(via, async move |node: Node| node.edit_rules(&edit).await).await.is_ok());
+    }
+
+    fn is_suspended_at(&self, machine: Machine) -> bool {
+        self.node(machine).is_some_and(|node| node.in_force().rules.suspended.contains(&tenant()))
+    }
+
+    /// One attempt, through any node. Returns the last statement's result.
+    async fn sql(&self, database: usize, statements: &[&str]) -> Result<Value, Unanswered> {
+        let execute = |sql| json!({ "type": "execute", "stmt": { "sql": sql } });
+        let body = json!({ "requests": Value::from_iter(statements.iter().map(execute)) });
+        let via = self.sim.dice().pick(&self.machines());
+        let reply = self.request(via, pipeline(database, body.to_string())).await?;
+        let mut reply: Value = serde_json::from_slice(&reply).unwrap();
+        Ok(reply["results"][statements.len() - 1].take())
+    }
+
+    /// By the tenant's ledger, and by its databases themselves.
+    async fn counted_and_true(&self) -> (Stored, Stored) {
+        let measure = async |node: Node| {
+            let mut sum = Stored { databases: 0, bytes: 0 };
+            for database in 0..NAMES {
+                if let Some(found) = node.describe(&Account::own(&name(database))).await? {
+                    sum.databases += 1;
+                    sum.bytes += charge(found.size_bytes);
+                }
+            }
+            Ok((node.stored(&tenant()).await?.unwrap(), sum))
+        };
+        self.call(Machine(0), measure).await.ok().unwrap()
+    }
+
+    async fn strike_a_node(&self) {
+        let (dice, victim) = (self.sim.dice(), self.sim.dice().pick(&self.running()));
+        let lasts = self.sim.sleep(dice.seconds(0.5..15.0));
+        let _faults = match dice.among(0..5) {
+            0 => vec![self.host(victim).unwrap().freeze(None)],
+            1 => vec![self.bucket.inject(Some(victim), BucketFault::Stall)],
+            2 => vec![self.bucket.inject(Some(victim), BucketFault::Deaf)],
+            3 => self.network.split(&[victim], &self.all_but(victim), Cut::Silent),
+            _ => {
+                self.crash(victim);
+                self.wipe(victim);
+                Vec::new()
+            }
+        };
+        lasts.await;
+        self.start(victim);
+    }
+}
+
+/// The marks of the rows that clients were told are there, and of those that they were told are not.
+#[derive(Default)]
+struct Told {
+    next_mark: u64,
+    executed: BTreeSet<(usize, u64)>,
+    not_executed: BTreeSet<(usize, u64)>,
+    over_quota: usize,
+}
+
+/// Grows, shrinks and deletes. Only the databases with odd numbers are ever deleted.
+async fn churn(stage: &Stage, told: &Mutex<Told>, end: Duration) {
+    let dice = stage.sim.dice();
+    while stage.sim.now() < end {
+        stage.sim.sleep(dice.gap(2.0)).await;
+        let database = dice.among(0..NAMES);
+        if database % 2 == 1 && dice.chance(0.2) {
+            let delete =
+                async move |node: Node| node.delete(&Account::own(&name(database)), None).await;
+            let deleted = stage.call(dice.pick(&stage.machines()), delete).await;
+            assert!(!format!("{deleted:?}").contains("QUOTA"));
+        } else if dice.chance(0.15) {
+            stage.sql(database, &["UPDATE rows SET filling = NULL", "VACUUM"]).await.ok();
+        } else {
+            told.lock().next_mark += 1;
+            let (mark, bytes) = (told.lock().next_mark, dice.among(1..120_000));
+            let insert = format!("INSERT INTO rows VALUES ({mark}, zeroblob({bytes}))");
+            let ended = stage.sql(database, &[CREATE, &insert]).await;
+            let mut told = told.lock();
+            told.over_quota += usize::from(format!("{ended:?}").contains("QUOTA"));
+            match ended {
+                Ok(result) if result["type"] == "ok" => told.executed.insert((database, mark)),
+                Err(Unanswered::Broken | Unanswered::Failed(Failure::OutcomeUnknown(_))) => false,
+                _ => told.not_executed.insert((database, mark)),
+            };
+        }
+    }
+}
+
+#[test]
+fn no_fault_takes_a_tenant_past_its_quota_or_makes_a_refusal_untrue() {
+    play(4, sleepy(), async |stage| {
+        stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
+        let told = Mutex::new(Told::default());
+        for _round in 0..6 {
+            let end = stage.sim.now() + seconds(20);
+            let clients = join_all((0..8).map(|_| churn(&stage, &told, end)));
+            let faults = async {
+                while stage.sim.now() < end {
+                    stage.sim.sleep(stage.sim.dice().seconds(1.0..5.0)).await;
+                    stage.strike_a_node().await;
+                }
+            };
+            join(clients, faults).await;
+            stage.until(|| stage.has_settled()).await;
+            let (counted, truth) = stage.counted_and_true().await;
+            assert!(truth.databases <= counted.databases && counted.databases <= LIMIT.databases);
+            assert!(
+                truth.bytes <= counted.bytes && counted.bytes <= LIMIT.bytes,
+                "{counted:?} {truth:?}"
+            );
+        }
+
+        let mut found = BTreeSet::new();
+        for database in 0..NAMES {
+            let result = stage.sql(database, &["SELECT mark FROM rows"]).await.ok().unwrap();
+            let rows = result["response"]["result"]["rows"].as_array().into_iter().flatten();
+            found.extend(
+                rows.map(|row| (database, row[0]["value"].as_str().unwrap().parse().unwrap())),
+            );
+        }
+        let told = told.into_inner();
+        assert!(told.over_quota > 10 && told.executed.len() > 10);
+        assert!(told.not_executed.is_disjoint(&found));
+        assert!(told.executed.iter().all(|row| row.0 % 2 == 1 || found.contains(row)));
+
+        stage.sim.sleep(seconds(10)).await;
+        let recount = async |node: Node| node.recount(&tenant(), None).await;
+        assert!(matches!(stage.call(Machine(1), recount).await, Ok(None)));
+        let (counted, truth) = stage.counted_and_true().await;
+        assert_eq!(counted, truth);
+    });
+}
+
+#[test]
+fn a_quota_costs_a_commit_nothing_unless_it_takes_another_step() {
+    play(3, config(), async |stage| {
+        stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
+        stage.sql(0, &[CREATE]).await.ok().unwrap();
+        let ledger =
+            stage.node(Machine(0)).unwrap().in_force().storage_quota_of(&tenant()).unwrap();
+        let ledger = ledger.ledger();
+        while stage.audit.owner(&ledger).is_some() {
+            stage.sql(0, &["INSERT INTO rows VALUES (1, zeroblob(100))"]).await.ok().unwrap();
+            stage.sim.sleep(seconds(1)).await;
+        }
+        let grow = stage.sql(0, &["INSERT INTO rows VALUES (1, zeroblob(100000))"]).await;
+        assert!(grow.is_ok() && stage.audit.owner(&ledger).is_some());
+    });
+}
+
+#[test]
+fn rules_add_nothing_to_an_idle_fleets_requests() {
+    play(3, config(), async |stage| {
+        let about_policy = async || {
+            stage.sim.sleep(seconds(15)).await;
+            let mut requests = stage.bucket.requests_during(stage.sim.sleep(seconds(102))).await;
+            requests.retain(|request| request.key == keys::POLICY);
+            assert!(requests.iter().all(|request| request.verb == Verb::Get));
+            requests.len()
+        };
+        let before = about_policy().await;
+        stage.edit(Machine(0), Edit::Suspend(tenant())).await;
+        // Each node reads once in 5.1 s, and now and then hedges that read.
+        for reads in [before, about_policy().await] {
+            assert!((60..=70).contains(&reads), "{reads}");
+        }
+    });
+}
+
+#[test]
+fn a_node_learns_the_rules_from_the_bucket_or_a_peer_whichever_it_can_reach() {
+    for is_cut_from_the_bucket in [false, true] {
+        play(3, config(), move |stage| async move {
+            let (alone, others) = (Machine(2), [Machine(0), Machine(1)]);
+            let stall = stage.bucket.inject(Some(alone), BucketFault::Stall);
+            let cuts = stage.network.split(&[alone], &others, Cut::Refused);
+            stage.edit(Machine(0), Edit::Suspend(tenant())).await;
+            assert!(stage.is_suspended_at(Machine(1)) && !stage.is_suspended_at(alone));
+            if is_cut_from_the_bucket {
+                drop(cuts);
+            } else {
+                drop(stall);
+            }
+            let ((), took) = stage.timed(stage.until(|| stage.is_suspended_at(alone))).await;
+            assert!(took < seconds(10), "{took:?}");
+        });
+    }
+}
+
+#[test]
+fn edits_through_different_nodes_all_hold_and_an_older_object_undoes_none() {
+    play(3, config(), async |stage| {
+        stage.edit(Machine(0), Edit::Suspend(tenant())).await;
+        let older = stage.bucket.bytes(keys::POLICY);
+        let edits = [Edit::Resume(tenant()), Edit::Suspend(name(1).into()), quota(None, Some(5))];
+        join_all(stage.running().into_iter().zip(edits).map(|(via, edit)| stage.edit(via, edit)))
+            .await;
+        stage.bucket.tamper(keys::POLICY, |_| Some(older));
+        stage.sim.sleep(seconds(10)).await;
+        let newcomer = stage.grow(1).await[0];
+        let rules = &stage.node(newcomer).unwrap().in_force().rules;
+        assert!(
+            rules.suspended.iter().eq([&name(1).into()]) && rules.quotas.len() == 1,
+            "{rules:?}"
+        );
+    });
+}
+
+#[test]
+fn a_rate_is_the_same_through_one_node_or_all_and_a_dead_node_takes_none_of_it() {
+    play(4, config(), async |stage| {
+        stage.edit(Machine(0), quota(None, Some(50))).await;
+        let admitted_in_10_s = async |nodes: &[Machine], gap: Duration| {
+            stage.sim.sleep(seconds(3)).await;
+            let count = async |turn: u32| {
+                stage.sim.sleep(gap * turn).await;
+                let count = async |node: Node| node.count_request(&tenant()).await;
+                stage.call(nodes[turn as usize % nodes.len()], count).await.is_ok()
+            };
+            let turns = 0..seconds(10).div_duration_f64(gap) as u32;
+            join_all(turns.map(count)).await.into_iter().filter(|&is_admitted| is_admitted).count()
+        };
+        let (all, flood, modest) = (stage.running(), seconds(1) / 250, seconds(1) / 40);
+        for nodes in [&all[..1], &all[1..2], &all[..]] {
+            let admitted = admitted_in_10_s(nodes, flood).await;
+            assert!((540..=555).contains(&admitted), "{admitted}");
+        }
+        for &victim in &all {
+            let frozen = stage.host(victim).unwrap().freeze(None);
+            assert_eq!(admitted_in_10_s(&stage.all_but(victim), modest).await, 400);
+            drop(frozen);
+            stage.until(|| stage.has_settled()).await;
+        }
+    });
+}
