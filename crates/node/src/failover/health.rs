@@ -120,7 +120,9 @@ fn background_lag(failover: &Arc<Failover>) -> Duration {
 fn choose_trial(failover: &Failover) -> Option<Trial> {
     let of_log = failover.service.term().and_then(|term| {
         let wait = term.wal.log.oldest_wait().filter(|&wait| failover.store.is_overdue(wait))?;
-        Some(Trial::of_write(&keys::cell(term.id, Cell(0)), wait))
+        let key = keys::cell(term.id, Cell(0));
+        failover.store.log_overdue_segment(&key, wait);
+        Some(Trial::of_write(&key, wait))
     });
     let mut trials = failover.store.trials();
     trials.extend(of_log);

@@ -139,6 +139,20 @@ impl Overdue {
             Verb::Put => Some(Trial::of_write(key, wait)),
             Verb::List | Verb::Delete => None,
         };
+        self.log((verb, key), wait, error, now);
+        let entries = &mut *self.0.lock();
+        entries.next_id += 1;
+        entries.requests.insert(entries.next_id, (verb, trial));
+        Entry(self, entries.next_id)
+    }
+
+    fn log(
+        &self,
+        (verb, key): (Verb, &str),
+        wait: Wait,
+        error: Option<&BucketError>,
+        now: Instant,
+    ) {
         let entries = &mut *self.0.lock();
         if entries.logged.get(&verb).is_none_or(|&logged| now - logged >= LOGGED_EVERY) {
             entries.logged.insert(verb, now);
@@ -154,9 +168,6 @@ impl Overdue {
                 "a request to the bucket is overdue"
             );
         }
-        entries.next_id += 1;
-        entries.requests.insert(entries.next_id, (verb, trial));
-        Entry(self, entries.next_id)
     }
 }
 
@@ -164,6 +175,11 @@ impl Store {
     /// One for each overdue request that a database may be waiting for.
     pub fn trials(&self) -> Vec<Trial> {
         self.overdue.0.lock().requests.values().filter_map(|(_, trial)| trial.clone()).collect()
+    }
+
+    /// A segment is sent only once, so it is the log that knows how long its commits have waited.
+    pub fn log_overdue_segment(&self, key: &str, wait: Wait) {
+        self.overdue.log((Verb::Put, key), wait, None, self.tasks.now());
     }
 
     pub fn bytes_in_flight(&self) -> u64 {
