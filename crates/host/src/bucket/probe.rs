@@ -95,10 +95,14 @@ pub async fn persist<T, F>(request: impl Fn() -> F) -> Result<T, ProbeError>
 where
     F: Future<Output = Result<T, BucketError>>,
 {
-    let deadline = Instant::now() + PATIENCE;
+    let mut patience = PATIENCE;
     let (mut limit, mut pause, mut failures) = (FIRST_TIMEOUT, FIRST_PAUSE, 0);
     loop {
-        let error = match timeout(limit, request()).await {
+        let sent = Instant::now();
+        let answer = timeout(limit, request()).await;
+        // Time in which the process was paused, as a virtual machine may be, is not the bucket's.
+        patience = patience.saturating_sub(sent.elapsed().min(limit) + pause);
+        let error = match answer {
             Ok(Ok(answer)) => return Ok(answer),
             Ok(Err(error)) => error,
             Err(_) => {
@@ -106,7 +110,7 @@ where
                 BucketError::Failed("no answer in time".into())
             }
         };
-        if Instant::now() >= deadline {
+        if patience.is_zero() {
             return Err(ProbeError::Unusable(error));
         }
         failures += 1;
@@ -115,5 +119,25 @@ where
         }
         sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
         pause = LONGEST_PAUSE.min(pause * 2);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_of_the_process_does_not_use_up_the_patience() {
+        let attempts = Cell::new(0);
+        let request = || async {
+            if attempts.replace(attempts.get() + 1) > 0 {
+                return Ok(());
+            }
+            tokio::time::advance(2 * PATIENCE).await;
+            Err(BucketError::TimedOut)
+        };
+        assert!(persist(request).await.is_ok());
     }
 }
