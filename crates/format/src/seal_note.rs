@@ -27,7 +27,7 @@ pub enum Reason {
     /// For this and the next, a node seals its own term.
     Draining,
     Contradicted,
-    /// Its holder asked for the seal.
+    /// Its holder shut its output gate, and asked for the seal.
     Unwell,
 }
 

@@ -12,6 +12,10 @@
 //! peer's too, so neither counts against the node. One round may be luck, so [`Health`] adds them up
 //! in a cumulative sum (Page's CUSUM test). If each request of either node fails independently, with
 //! any one probability, the sum reaches its limit from zero about three times in a million.
+//!
+//! A peer's failure excuses only a failure of the same kind. That the bucket is throttling everyone
+//! does not explain a request that hangs or is forbidden. So unless the node's own [`Attempt`] was
+//! throttled, a peer that is throttled tries again for as long as the trial allows.
 
 use roost_breaks::broken;
 use std::time::Duration;
@@ -19,8 +23,17 @@ use std::time::Duration;
 use crate::Instant;
 
 /// A request that takes longer than this and the time of its bytes is overdue, and a trial that does
-/// has failed. It is over twice what a cloud bucket takes, stalls aside, and less than a read lease.
-pub const ALLOWED: Duration = Duration::from_millis(1500);
+/// has failed. A wake is three round trips, so on a slower route its client gives up before it ends.
+/// A bucket that is this slow for everyone convicts nobody, since the peer's trial then fails too.
+pub const ALLOWED: Duration = Duration::from_secs(1);
+/// A node that wants to join is held to less (hysteresis). One whose route only just passed would
+/// take databases, and at the first change for the worse cost them a failover.
+pub const ALLOWED_TO_JOIN: Duration = Duration::from_millis(500);
+/// A process that does not run for longer than this has been paused. It is less than a read lease.
+pub const PAUSE: Duration = Duration::from_millis(1500);
+/// Where a single answer decides, as it does on a join or a pause, this many peers are asked. Faults
+/// come together, and a peer that is sick too would say that nothing is wrong.
+pub const PEERS_FOR_A_DECISION: usize = 3;
 /// A request may fail for its size, so its trial is as large, up to this.
 pub const MAX_TRIAL_BYTES: u64 = 2 << 20;
 
@@ -57,6 +70,16 @@ impl Wait {
     }
 }
 
+/// How one attempt at a trial ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attempt {
+    Passed,
+    /// The bucket asked the node to slow down.
+    Throttled,
+    /// With any other error, or with no answer in time.
+    Failed,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Round {
     /// This node's trial passed, or it had nothing overdue and was running.
@@ -67,7 +90,7 @@ pub enum Round {
     NoPeer,
     /// Or no peer could be asked, because this node alone cannot dial.
     OnlyPeerPassed,
-    /// The process did not run for longer than is [`ALLOWED`], or its background threads are stuck,
+    /// The process did not run for longer than a [`PAUSE`], or its background threads are stuck,
     /// and a peer says that it is well.
     Paused,
 }

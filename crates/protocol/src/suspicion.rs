@@ -36,6 +36,20 @@ pub enum Probe {
     Refused,
     /// Its address answers, and not for this term.
     Gone,
+    /// Its holder says that it has given the term up.
+    GivenUp,
+}
+
+impl Probe {
+    /// Whether the term's holder answered, and still holds it.
+    pub fn is_answer(self) -> bool {
+        matches!(self, Self::Healthy | Self::Unleased | Self::Throttled)
+    }
+
+    /// Whether the term is over, and only wants its seal.
+    pub fn is_over(self) -> bool {
+        matches!(self, Self::Gone | Self::GivenUp)
+    }
 }
 
 /// The newest segment that a look at a log found, and when this node first saw it.
@@ -115,6 +129,7 @@ impl Suspicion {
         let isolated = |(since, counts)| now - since >= ISOLATION && counts >= ISOLATION_COUNTS;
         match self.probe {
             Probe::Gone => Some(Reason::Gone),
+            Probe::GivenUp => Some(Reason::Unwell),
             Probe::Unreachable | Probe::Refused if is_silent => Some(Reason::Silent),
             Probe::Refused => Some(Reason::Refusing),
             Probe::Unreachable if self.unreachable.is_some_and(isolated) => Some(Reason::Isolated),
@@ -125,7 +140,9 @@ impl Suspicion {
 
     fn silence_allowed(&self, lease: Duration) -> Duration {
         lease.min(match self.probe {
-            Probe::Unreachable | Probe::Refused | Probe::Gone => SILENCE_IF_UNREACHABLE,
+            Probe::Unreachable | Probe::Refused | Probe::Gone | Probe::GivenUp => {
+                SILENCE_IF_UNREACHABLE
+            }
             Probe::Unleased => SILENCE_IF_UNPROVEN,
             Probe::Throttled | Probe::Healthy => lease,
         })
@@ -146,6 +163,12 @@ pub fn is_majority(ours: &[TermId], theirs: &[TermId]) -> bool {
 pub fn rank(me: TermId, subject: TermId, able: impl Iterator<Item = TermId>) -> usize {
     let distance = |term: TermId| term.0.wrapping_sub(subject.0);
     able.filter(|&other| other != subject && distance(other) < distance(me)).count()
+}
+
+/// How long the node at `rank` leaves a seal to those before it. The turns are ever further apart,
+/// because on a slow bucket each sealer slows the others.
+pub fn wait_at(rank: usize) -> Duration {
+    RANK_STEP * (rank * (rank + 1) / 2) as u32
 }
 
 /// Which of `able` sweeps `dead`. On the ring, one node would often get a third of all dead terms.

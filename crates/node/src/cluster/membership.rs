@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -131,6 +132,8 @@ pub(crate) async fn wait_until_reachable(cluster: &Arc<Cluster>, us: &Member, ju
             peers.iter().map(|peer| confirms(&peer.member)).collect();
         let confirmed = answers.filter(|&yes| std::future::ready(yes)).take(needed).count();
         if cluster.tasks.within(ANSWER_LIMIT, confirmed).await == Some(needed) {
+            // While this node was cut off it found everyone unreachable, and it has not probed since.
+            peers.iter().for_each(|peer| peer.unreachable.store(false, Ordering::Relaxed));
             return;
         }
         if std::mem::take(&mut may_be_early) {

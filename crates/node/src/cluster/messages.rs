@@ -17,6 +17,16 @@ use crate::request::{Description, Failure};
 use crate::storage::store::{Excerpt, Trial};
 use crate::world::Instant;
 
+/// What a node that doubts its own health asks a peer to do.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Comparison {
+    pub trials: Vec<Trial>,
+    /// For each trial.
+    pub allowed: Duration,
+    /// The node's own trial got a 503, so the peer's may not try again after one either.
+    pub was_throttled: bool,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     /// Answered with an [`Ending`].
@@ -27,13 +37,13 @@ pub(crate) enum Message {
     LastPack(PackRef),
     /// The record of this database of yours does not name these layers. Answered with whether you hold it.
     Strays { name: DatabaseName, parts: Vec<PartId> },
-    /// Answered with whether you are well, and pass each of these in the time allowed.
-    SecondOpinion { trials: Vec<Trial>, allowed: Duration },
+    /// Answered with whether you are well, and pass each of its trials.
+    SecondOpinion(Comparison),
     /// My seal of this term is slow for the bytes that it moves. A second sealer would slow it more.
     StillSealing(TermId),
     /// What I read here failed its checksum. Answered with the fingerprint of what you read, if you can.
     Reread(Excerpt),
-    /// I have given up this term of mine. Seal it.
+    /// I have given up this term of mine, and shut its output gate. Seal it.
     TakeOver(TermId),
     /// Answered with a [`Pong`].
     Ping,
@@ -60,6 +70,8 @@ pub(crate) struct Pong {
     pub throttled: bool,
     /// A peer has just failed the same trial as this node.
     pub excused: bool,
+    /// The term that this node last gave up for its health, having shut its output gate.
+    pub gave_up: Option<TermId>,
 }
 
 /// A client's request, on its way to the database's owner.

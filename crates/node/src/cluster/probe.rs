@@ -32,6 +32,7 @@ pub(crate) async fn ping(
 pub(crate) async fn probe(cluster: &Arc<Cluster>, peer: &Peer) -> Probe {
     let pong = find_way(cluster, peer).await;
     let probe = match &pong {
+        Ok(pong) if pong.gave_up == Some(peer.member.term) => Probe::GivenUp,
         Ok(pong) if pong.term != Some(peer.member.term) => Probe::Gone,
         Ok(pong) if pong.has_read_lease || pong.excused => Probe::Healthy,
         Ok(pong) if pong.throttled => Probe::Throttled,
@@ -40,10 +41,10 @@ pub(crate) async fn probe(cluster: &Arc<Cluster>, peer: &Peer) -> Probe {
         Err(CallError::Refused) => Probe::Refused,
         Err(_) => Probe::Unreachable,
     };
-    if let Some(pong) = pong.ok().filter(|_| probe != Probe::Gone) {
+    if let Some(pong) = pong.ok().filter(|pong| pong.term == Some(peer.member.term)) {
         *peer.landed_to.lock() = Some(pong.landed_to);
     }
-    let is_unreachable = matches!(probe, Probe::Gone | Probe::Refused | Probe::Unreachable);
+    let is_unreachable = !probe.is_answer();
     peer.unreachable.store(is_unreachable, Ordering::Relaxed);
     probe
 }

@@ -1,28 +1,40 @@
 //! Runs a node's [`Health`]: compares it with its peers while work is overdue, and hands its term
 //! to one that does better.
 //!
-//! Nothing here is needed for safety. Giving up a term is what a crash does too, and the peer seals
-//! it in the usual way.
+//! Giving up a term is what a crash does too, so no verdict here can be unsafe. Safety rests on one
+//! thing alone: the node shuts its output gate before it asks a peer to seal, because that peer
+//! will not wait for the read lease to run out.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use roost_breaks::broken;
-use roost_format::{Cell, Reason, TermId, keys};
-use roost_protocol::health::{ALLOWED, BACKGROUND_STUCK, Health, MAX_BACKLOG_BYTES, ROUND, Round};
+use roost_format::{Cell, Member, Reason, TermId, keys};
+use roost_protocol::health::{
+    ALLOWED, ALLOWED_TO_JOIN, Attempt, BACKGROUND_STUCK, Health, MAX_BACKLOG_BYTES, PAUSE,
+    PEERS_FOR_A_DECISION, ROUND, Round,
+};
 use tokio::sync::Notify;
 
 use super::Failover;
 use super::seal::Leads;
 use super::seal::seal;
 use crate::cluster::envelope::ask;
-use crate::cluster::messages::Message;
+use crate::cluster::membership::wait_until_reachable;
+use crate::cluster::messages::{Comparison, Message};
 use crate::cluster::roster::Peer;
 use crate::runtime::tasks::until;
 use crate::storage::store::Trial;
 use crate::world::{Instant, Runtime};
+
+/// A peer that is throttled tries at most this many times in the time that a trial allows.
+const TRIES_IF_THROTTLED: u32 = 16;
+/// One attempt to join may fail by chance. Each takes about a second.
+const JOIN_ATTEMPTS_PER_WARNING: u64 = 10;
 
 #[derive(Default)]
 pub(crate) struct Monitor {
@@ -36,8 +48,11 @@ struct State {
     /// The last trial that only the peer passed. It is repeated for as long as that goes on, so
     /// that a request which fails for everyone, or a peer that is ill too, hides nothing.
     trial: Option<Trial>,
-    peer: Option<Arc<Peer>>,
-    /// The trial over which this node last gave up a term.
+    /// The peers that did better when they were last asked. Each is taken out while it is being asked
+    /// again, so one that falls silent holds up a single round and not all that follow.
+    better_peers: Vec<Arc<Peer>>,
+    /// The term that this node last gave up, and the trial over which it did.
+    gave_up: Option<TermId>,
     gave_up_over: Option<Trial>,
     /// When a task was given to the background threads that they have not run yet.
     background_asked: Option<Instant>,
@@ -52,51 +67,75 @@ impl Monitor {
         self.state.lock().health.is_unwell()
     }
 
+    /// The term that this node last gave up. Its output gate is shut for good.
+    pub fn gave_up(&self) -> Option<TermId> {
+        self.state.lock().gave_up
+    }
+
     pub fn is_excused(&self, now: Instant) -> bool {
         self.state.lock().health.is_excused(now)
     }
 }
 
-/// Returns once this node does as well as its peers, at the requests that every commit needs and at
-/// whatever it last failed at. One that joined with a fault would take databases, and lose them again.
-pub(crate) async fn until_fit_to_join(failover: &Arc<Failover>, term: TermId) {
+/// Returns once most of the fleet can reach this node, and it does as well as its peers at the
+/// requests that every commit needs and at whatever it last failed at. One that joined with a fault
+/// would take databases, and lose them again.
+///
+/// Each wait may last for minutes, in which another fault can begin. So they come in turn, with the
+/// trials last, and all are repeated until they pass in one go.
+pub(crate) async fn until_fit_to_join(failover: &Arc<Failover>, us: &Member, just_started: bool) {
     let Monitor { state, changed } = &failover.health;
-    loop {
+    for attempt in 1.. {
         until(changed, || failover.health.is_clear().then_some(())).await;
-        let mut trials = Trial::of_every_commit(term);
+        wait_until_reachable(&failover.cluster, us, just_started).await;
+        let mut trials = Trial::of_every_commit(us.term);
         trials.extend(state.lock().gave_up_over.clone());
-        join_all(trials.into_iter().map(|trial| judge_if_failed(failover, trial))).await;
-        if failover.health.is_clear() {
+        let play = |trial| play_round(failover, trial, ALLOWED_TO_JOIN, PEERS_FOR_A_DECISION);
+        let rounds = join_all(trials.into_iter().map(play)).await;
+        if !rounds.contains(&Round::OnlyPeerPassed) && failover.health.is_clear() {
             return;
+        }
+        if attempt % JOIN_ATTEMPTS_PER_WARNING == 0 {
+            tracing::warn!(
+                "a peer reaches the bucket better than this node, so it takes no databases"
+            );
         }
     }
 }
 
 /// Costs the bucket and the peers nothing while no work is overdue.
 pub(crate) async fn monitor(failover: Arc<Failover>) {
-    let mut next_round = failover.tasks.now();
+    let mut last_round = failover.tasks.now();
     loop {
         let asleep_since = failover.tasks.now();
         failover.tasks.sleep(ROUND).await;
         let now = failover.tasks.now();
+        // With half a tick more, since a timer may be a little early or late.
+        let since_last_round = now - last_round + ROUND / 2;
         let is_stuck = background_lag(&failover) >= BACKGROUND_STUCK
             && !failover.service.scheduler.is_overloaded();
-        if now - asleep_since >= ALLOWED || is_stuck && now >= next_round {
-            next_round = now + if is_stuck { ALLOWED } else { Duration::ZERO };
-            failover.tasks.spawn(Runtime::Log, report_pause(failover.clone()));
-        } else if now >= next_round {
-            let telling = failover.health.state.lock().trial.clone();
-            match telling.or_else(|| choose_trial(&failover)) {
-                Some(trial) => {
-                    let bytes = trial.upload_bytes();
-                    let transfer_time = failover.store.transfer_time(bytes);
-                    let gap = failover.health.state.lock().health.gap(bytes, transfer_time);
-                    // Less half a tick, since a timer may be a little early or late.
-                    next_round = now + (gap - ROUND / 2);
-                    failover.tasks.spawn(Runtime::Log, play_round(failover.clone(), trial));
-                }
-                None => record(&failover, Round::Passed, None, None),
+        if now - asleep_since >= PAUSE || is_stuck {
+            if !is_stuck || since_last_round >= PAUSE {
+                last_round = now;
+                failover.tasks.spawn(Runtime::Log, report_pause(failover.clone()));
             }
+            continue;
+        }
+        let telling = failover.health.state.lock().trial.clone();
+        let Some(trial) = telling.or_else(|| choose_trial(&failover)) else {
+            record(&failover, Round::Passed, None, None);
+            continue;
+        };
+        let bytes = trial.upload_bytes();
+        let transfer_time = failover.store.transfer_time(bytes);
+        if since_last_round >= failover.health.state.lock().health.gap(bytes, transfer_time) {
+            last_round = now;
+            let player = failover.clone();
+            failover.tasks.spawn(Runtime::Log, async move {
+                if play_round(&player, trial, ALLOWED, 1).await == Round::Passed {
+                    record(&player, Round::Passed, None, None);
+                }
+            });
         }
     }
 }
@@ -119,73 +158,93 @@ fn background_lag(failover: &Arc<Failover>) -> Duration {
 
 fn choose_trial(failover: &Failover) -> Option<Trial> {
     let of_log = failover.service.term().and_then(|term| {
-        let wait = term.wal.log.oldest_wait().filter(|&wait| failover.store.is_overdue(wait))?;
-        let key = keys::cell(term.id, Cell(0));
-        failover.store.log_overdue_segment(&key, wait);
-        Some(Trial::of_write(&key, wait))
+        let wait = term.wal.log.oldest_wait()?;
+        failover.store.trial_of_log(&keys::cell(term.id, Cell(0)), wait)
     });
     let mut trials = failover.store.trials();
     trials.extend(of_log);
-    any_of(failover, trials)
+    take_any(failover, &mut trials)
 }
 
-fn any_of<T>(failover: &Failover, mut items: Vec<T>) -> Option<T> {
+fn take_any<T>(failover: &Failover, items: &mut Vec<T>) -> Option<T> {
     let count = items.len();
     (count > 0).then(|| items.swap_remove(failover.tasks.random() as usize % count))
 }
 
-async fn play_round(failover: Arc<Failover>, trial: Trial) {
-    if !judge_if_failed(&failover, trial).await {
-        record(&failover, Round::Passed, None, None);
-    }
-}
-
-/// Makes the trial. If it fails, asks a peer, records the round, and returns true.
-async fn judge_if_failed(failover: &Arc<Failover>, trial: Trial) -> bool {
-    let allowed = failover.store.allowed_for(&trial);
-    if failover.store.passes(&trial, allowed).await {
-        return false;
-    }
-    if failover.cluster.outbound.is_blocked() {
-        record(failover, Round::OnlyPeerPassed, Some(trial), None);
-        return true;
-    }
-    let backlog = failover.store.bytes_in_flight().min(MAX_BACKLOG_BYTES);
-    let mut trials = vec![trial.clone()];
-    trials.extend((backlog > trial.upload_bytes()).then(|| trial.with_upload(backlog)));
-    match ask_a_peer(failover, trials, allowed).await {
-        Some((peer, true)) => record(failover, Round::OnlyPeerPassed, Some(trial), Some(peer)),
-        Some((_, false)) => record(failover, Round::BothFailed, None, None),
-        None => record(failover, Round::NoPeer, None, None),
-    }
-    true
+/// Makes the trial. If it fails, asks so many `peers`, and records the round.
+async fn play_round(
+    failover: &Arc<Failover>,
+    trial: Trial,
+    for_a_round_trip: Duration,
+    peers: usize,
+) -> Round {
+    let allowed = failover.store.allowed_for(&trial, for_a_round_trip);
+    let was_throttled = match failover.store.make_trial(&trial, allowed).await {
+        Attempt::Passed => return Round::Passed,
+        failed => failed == Attempt::Throttled,
+    };
+    let (round, peer) = if failover.cluster.outbound.is_blocked() {
+        (Round::OnlyPeerPassed, None)
+    } else {
+        let backlog = failover.store.bytes_in_flight().min(MAX_BACKLOG_BYTES);
+        let mut trials = vec![trial.clone()];
+        trials.extend((backlog > trial.upload_bytes()).then(|| trial.with_upload(backlog)));
+        // On a bucket that throttles everyone, one of several would get through by luck.
+        let peers = if was_throttled { 1 } else { peers };
+        ask_peers(failover, peers, Comparison { trials, allowed, was_throttled }).await
+    };
+    tracing::debug!(?round, ?trial, ?allowed, was_throttled, "a trial failed");
+    record(failover, round, Some(trial).filter(|_| round == Round::OnlyPeerPassed), peer);
+    round
 }
 
 async fn report_pause(failover: Arc<Failover>) {
-    match ask_a_peer(&failover, Vec::new(), ALLOWED).await {
-        Some((peer, true)) => record(&failover, Round::Paused, None, Some(peer)),
-        _ => failover.health.state.lock().peer = None,
+    let is_it_well = Comparison { trials: Vec::new(), allowed: PAUSE, was_throttled: false };
+    if let (_, Some(peer)) = ask_peers(&failover, PEERS_FOR_A_DECISION, is_it_well).await {
+        record(&failover, Round::Paused, None, Some(peer));
     }
 }
 
-/// The peer that was asked, and its [`second_opinion`].
-async fn ask_a_peer(
+/// Asks up to `count` peers at once for a [`second_opinion`]. Also returns the first that does better.
+async fn ask_peers(
     failover: &Arc<Failover>,
-    trials: Vec<Trial>,
-    allowed: Duration,
-) -> Option<(Arc<Peer>, bool)> {
-    let last = failover.health.state.lock().peer.clone();
-    let peer = last.filter(|peer| !peer.over.is_cancelled()).or_else(|| {
-        let mut peers = failover.cluster.roster.open_terms();
-        peers.retain(|peer| peer.member.address != failover.config.address && peer.is_reachable());
-        any_of(failover, peers)
-    })?;
-    let (route, message) = (peer.route(), Message::SecondOpinion { trials, allowed });
-    let opinion = ask(&failover.cluster, &peer.member, route.relay.as_deref(), &message);
+    count: usize,
+    comparison: Comparison,
+) -> (Round, Option<Arc<Peer>>) {
     // The peer keeps its own time, so this process may be paused again before it hears.
-    let limit = 2 * (allowed + ALLOWED);
-    let does_better = failover.tasks.within(limit, opinion).await?.ok()?;
-    Some((peer, does_better))
+    let limit = 2 * (comparison.allowed + PAUSE);
+    let message = Message::SecondOpinion(comparison);
+    let opinion_of = async |peer: Arc<Peer>| {
+        let route = peer.route();
+        let opinion = ask(&failover.cluster, &peer.member, route.relay.as_deref(), &message);
+        let does_better: bool = failover.tasks.within(limit, opinion).await?.ok()?;
+        Some((peer, does_better))
+    };
+    let mut opinions: FuturesUnordered<_> =
+        choose_peers(failover, count).into_iter().map(&opinion_of).collect();
+    let mut round = Round::NoPeer;
+    while let Some(opinion) = opinions.next().await {
+        match opinion {
+            Some((peer, true)) => return (Round::OnlyPeerPassed, Some(peer)),
+            Some((_, false)) => round = Round::BothFailed,
+            None => {}
+        }
+    }
+    (round, None)
+}
+
+/// One that has done better, if there is one, and then others at random.
+fn choose_peers(failover: &Failover, count: usize) -> Vec<Arc<Peer>> {
+    let better = failover.health.state.lock().better_peers.pop();
+    let mut chosen = Vec::from_iter(better.filter(|peer| !peer.over.is_cancelled()));
+    let mut others = failover.cluster.roster.open_terms();
+    others.retain(|peer| {
+        let is_chosen = chosen.iter().any(|chosen| Arc::ptr_eq(chosen, peer));
+        peer.member.address != failover.config.address && peer.is_reachable() && !is_chosen
+    });
+    let wanted = count - chosen.len();
+    chosen.extend(std::iter::from_fn(|| take_any(failover, &mut others)).take(wanted));
+    chosen
 }
 
 fn record(failover: &Arc<Failover>, round: Round, trial: Option<Trial>, peer: Option<Arc<Peer>>) {
@@ -196,7 +255,10 @@ fn record(failover: &Arc<Failover>, round: Round, trial: Option<Trial>, peer: Op
     if trial.is_some() || state.health.is_clear() {
         state.trial = trial;
     }
-    state.peer = peer.clone();
+    if let Some(peer) = &peer {
+        state.better_peers.retain(|other| !Arc::ptr_eq(other, peer) && !other.over.is_cancelled());
+        state.better_peers.push(peer.clone());
+    }
     let (is_unwell, trial) = (state.health.is_unwell(), state.trial.clone());
     drop(state);
     failover.health.changed.notify_waiters();
@@ -208,8 +270,7 @@ fn record(failover: &Arc<Failover>, round: Round, trial: Option<Trial>, peer: Op
         && matches!(round, Round::OnlyPeerPassed | Round::Paused)
         && let Some(term) = failover.service.term().filter(|term| !term.tasks.has_ended())
     {
-        failover.health.state.lock().gave_up_over = trial.clone();
-        let fault = match trial {
+        let fault = match &trial {
             Some(trial) => format!("only the peer gets through to the bucket with {trial:?}"),
             None => "this process keeps being paused, or its background threads are stuck".into(),
         };
@@ -218,41 +279,49 @@ fn record(failover: &Arc<Failover>, round: Round, trial: Option<Trial>, peer: Op
             peer = peer.as_ref().map(|peer| &peer.member.name),
             "giving up this node's databases until it is well"
         );
+        term.wal.log.renounce();
         term.tasks.end();
+        let mut state = failover.health.state.lock();
+        (state.gave_up, state.gave_up_over) = (Some(term.id), trial);
         if let Some(peer) = peer {
             failover.tasks.spawn(Runtime::Log, ask_to_seal(failover.clone(), peer, term.id));
         }
     }
 }
 
-/// Should the message be lost, the term's watchers will find it gone.
+/// Should the message be lost, the term's watchers learn the same from their next ping.
 async fn ask_to_seal(failover: Arc<Failover>, peer: Arc<Peer>, term: TermId) {
     let (route, message) = (peer.route(), Message::TakeOver(term));
     let asked = ask::<()>(&failover.cluster, &peer.member, route.relay.as_deref(), &message);
     failover.tasks.within(failover.config.patience, asked).await;
 }
 
-/// Whether this node would do better than a peer that has failed `trials`, or has been paused.
-pub(crate) async fn second_opinion(
-    failover: &Arc<Failover>,
-    trials: Vec<Trial>,
-    allowed: Duration,
-) -> bool {
+/// Whether this node would do better than a peer that has failed some trials, or has been paused.
+pub(crate) async fn second_opinion(failover: &Arc<Failover>, comparison: Comparison) -> bool {
     if !failover.health.is_clear()
         || !failover.service.is_serving()
-        || background_lag(failover) >= ALLOWED
+        || background_lag(failover) >= PAUSE
     {
         return false;
     }
-    for trial in &trials {
-        if !broken!(ASecondOpinionTriesNothing) && !failover.store.passes(trial, allowed).await {
-            return false;
+    let Comparison { trials, allowed, was_throttled } = comparison;
+    let (tasks, allowed) = (&failover.tasks, allowed.min(failover.config.patience));
+    for trial in trials.iter().filter(|_| !broken!(ASecondOpinionTriesNothing)) {
+        let deadline = tasks.now() + allowed;
+        loop {
+            match failover.store.make_trial(trial, deadline - tasks.now()).await {
+                Attempt::Passed => break,
+                Attempt::Throttled if !was_throttled && tasks.now() < deadline => {
+                    tasks.sleep(allowed / TRIES_IF_THROTTLED).await;
+                }
+                Attempt::Throttled | Attempt::Failed => return false,
+            }
         }
     }
     true
 }
 
-/// For a term whose holder has given it up.
+/// For a term whose holder has given it up, and shut its output gate.
 pub(crate) fn take_over(failover: &Arc<Failover>, term: TermId) {
     let sealer = failover.clone();
     failover.tasks.spawn(Runtime::Log, async move {

@@ -38,8 +38,6 @@ pub(crate) struct Leads {
     pub record: Option<(TermRecord, Version)>,
     pub look: Option<Look>,
     pub remembered: Remembered,
-    /// The sealer is the holder and has shut its gate, so there is no read lease to wait out.
-    pub has_renounced: bool,
 }
 
 pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason, leads: Leads) {
@@ -71,7 +69,10 @@ pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason,
         };
         steps.end("slots");
     }
-    let need_not_wait = leads.has_renounced || broken!(NoWaitForReadLeases);
+    let first_reason = record.seal_note.as_ref().map_or(reason, |note| note.reason);
+    let need_not_wait = has_shut_its_gate(reason)
+        || has_shut_its_gate(first_reason)
+        || broken!(NoWaitForReadLeases);
     let time_left =
         || if need_not_wait { Duration::ZERO } else { lease_over_at - failover.tasks.now() };
     // If a swap loses to another sealer, the sweep deletes our pack with the others.
@@ -91,10 +92,16 @@ pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason,
     }
     if swap(failover, sealed, version).await.is_ok() {
         steps.end("sealed");
-        let reason = record.seal_note.map_or(reason, |note| note.reason);
+        let reason = first_reason;
         let (code, took_ms) = (reason.label(), (failover.tasks.now() - began).as_millis() as u64);
         tracing::info!(%term, node = record.member.name, %reason, code, took_ms, ms = %steps, "sealed");
     }
+}
+
+/// These reasons come only from the holder itself, and only once it has shut its output gate for
+/// good. It can answer no more reads, so no sealer has a read lease to wait out.
+fn has_shut_its_gate(reason: Reason) -> bool {
+    matches!(reason, Reason::Draining | Reason::Contradicted | Reason::Unwell)
 }
 
 /// A second sealer rescues a seal that is stuck. But if the bucket is narrow or throttling, it takes
@@ -182,7 +189,7 @@ pub(crate) async fn resign(failover: &Arc<Failover>, term: &Term, reason: Reason
     term.tasks.within(DRAIN, term.admission.close()).await;
     term.wal.log.renounce();
     term.tasks.end();
-    let mut leads = Leads { has_renounced: true, ..Leads::default() };
+    let mut leads = Leads::default();
     // A term that the bucket has contradicted does not trust its memory.
     if reason == Reason::Draining {
         let (mut record, version) = term.wal.lease.published();

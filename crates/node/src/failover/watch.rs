@@ -89,9 +89,21 @@ fn rank(watcher: &Watcher, peers: &[Arc<Peer>], subject: TermId) -> usize {
 }
 
 fn is_our_turn(watcher: &Watcher, subject: TermId, since: Instant) -> bool {
-    let rank = rank(watcher, &watcher.failover.cluster.roster.open_terms(), subject) as u32;
-    // Ever further apart, because on a slow bucket each sealer slows the others.
-    watcher.tasks.now() >= since + RANK_STEP * (rank * (rank + 1) / 2)
+    let rank = rank(watcher, &watcher.failover.cluster.roster.open_terms(), subject);
+    watcher.tasks.now() >= since + suspicion::wait_at(rank)
+}
+
+/// The line of those who would finish a seal is the same, but the node that began it stands last.
+/// That is usually the first in rank, and the others would wait for it to rescue itself.
+fn is_our_turn_to_rescue(watcher: &Watcher, subject: TermId, since: Instant) -> bool {
+    let Failover { cluster, config, .. } = &*watcher.failover;
+    let Some(record) = cluster.roster.record(subject) else { return false };
+    let began_it = |name: &str| record.seal_note.as_ref().is_some_and(|note| note.by == name);
+    let mut rescuers = cluster.roster.open_terms();
+    rescuers.retain(|peer| peer.is_reachable() && !began_it(&peer.member.name));
+    let rank =
+        if began_it(&config.name) { rescuers.len() } else { rank(watcher, &rescuers, subject) };
+    watcher.tasks.now() >= since + suspicion::wait_at(rank)
 }
 
 /// Returns when the peer turns out to be well, or its term is over.
@@ -111,7 +123,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
         Probe::Unleased | Probe::Throttled => {
             rank(watcher, &failover.cluster.roster.open_terms(), subject) >= WATCHERS
         }
-        Probe::Unreachable | Probe::Refused | Probe::Gone => false,
+        Probe::Unreachable | Probe::Refused | Probe::Gone | Probe::GivenUp => false,
     };
     let (first, glimpse) = probe_and_glimpse(watcher, peer).await;
     if is_cleared(first) {
@@ -122,8 +134,8 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     if let Some((found, asked)) = glimpse {
         suspicion.lock().handle_look(found.sighting, asked, watcher.wal.log.healthy_since());
     }
-    // Whoever answers at its address now is the first in line.
-    let line_opens = if first == Probe::Gone { began + RANK_STEP } else { began };
+    // Whoever answers at its address now, or was asked to take over, is the first in line.
+    let line_opens = if first.is_over() { began + RANK_STEP } else { began };
 
     let keep_probing = async {
         loop {
@@ -244,7 +256,7 @@ async fn is_outnumbered(watcher: &Watcher, subject: TermId) -> bool {
     let (mut ours, mut theirs) = (vec![watcher.id], Vec::new());
     for (peer, found) in peers.iter().zip(probes) {
         match found {
-            Probe::Gone => {}
+            Probe::Gone | Probe::GivenUp => {}
             Probe::Unreachable | Probe::Refused => theirs.push(peer.member.term),
             _ => ours.push(peer.member.term),
         }
@@ -261,7 +273,7 @@ async fn see_seal_through(watcher: &Watcher, subject: TermId) {
     while is_sealing() {
         let heard =
             failover.cluster.roster.sealer_last_at_work(subject).map_or(began, |at| at.max(began));
-        if is_our_turn(watcher, subject, heard + SEAL_TIME) {
+        if is_our_turn_to_rescue(watcher, subject, heard + SEAL_TIME) {
             seal(failover, subject, Reason::Unfinished, Leads::default()).await;
             watcher.tasks.sleep_about(READ_EVERY).await;
         }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
 use futures::future::join;
-use roost_format::{Member, Reason};
+use roost_format::Reason;
 
 use super::Server;
 use crate::cluster::membership;
@@ -22,7 +22,7 @@ impl Server {
         membership::refresh(&self.cluster).await;
         failover::seal_predecessors(&self.failover);
         let mut next = Reserved::new(&self.cluster).await;
-        self.until_fit(next.member(), true).await;
+        health::until_fit_to_join(&self.failover, next.member(), true).await;
         while !self.is_draining() {
             let term = Term::begin(&self.service, next).await;
             let id = term.id;
@@ -53,13 +53,8 @@ impl Server {
             self.tasks.spawn(Runtime::Background, failover::sweep_own(self.service.clone(), id));
             (_, next) =
                 join(membership::refresh(&self.cluster), Reserved::new(&self.cluster)).await;
-            self.until_fit(next.member(), false).await;
+            health::until_fit_to_join(&self.failover, next.member(), false).await;
         }
-    }
-
-    async fn until_fit(&self, us: &Member, just_started: bool) {
-        let reachable = membership::wait_until_reachable(&self.cluster, us, just_started);
-        join(reachable, health::until_fit_to_join(&self.failover, us.term)).await;
     }
 
     /// Ends the term here and now, without a seal, and begins no other.

@@ -47,14 +47,9 @@ impl Node {
                     &server.tasks.within(server.config.patience, removed).await.unwrap_or(false),
                 )
             }
-            Message::SecondOpinion { trials, allowed } => Reply::of(
-                &Box::pin(health::second_opinion(
-                    &server.failover,
-                    trials,
-                    allowed.min(server.config.patience),
-                ))
-                .await,
-            ),
+            Message::SecondOpinion(comparison) => {
+                Reply::of(&Box::pin(health::second_opinion(&server.failover, comparison)).await)
+            }
             Message::StillSealing(term) => {
                 Reply::of(&server.cluster.roster.note_sealer(term, server.tasks.now()))
             }
@@ -70,6 +65,7 @@ impl Node {
                     landed_to: term.as_ref().map_or(Slot(0), |term| term.wal.log.landed_to()),
                     has_read_lease: term.is_some_and(|term| term.wal.log.has_read_lease()),
                     throttled: server.store.writes.is_throttled(),
+                    gave_up: server.failover.health.gave_up(),
                     excused: server.failover.health.is_excused(server.tasks.now()),
                 })
             }

@@ -61,7 +61,10 @@ fn a_layer_goes_that_a_frozen_owner_writes_long_after_its_last_sweep() {
         stage.write(0, SMALL).await;
         let owner = stage.owner(0);
         let held = stage.bucket.inject(Some(owner), BucketFault::StallUnder("layers/"));
-        stage.sim.sleep(seconds(10)).await;
+        // The owner must not have time to give up its term, which would end its attempts at the layer.
+        stage
+            .until(|| stage.sim.times_reached("node: a request to the bucket is overdue") > 0)
+            .await;
         let cut_off = stage.bucket.inject(Some(owner), BucketFault::Stall);
         stage.sim.sleep(seconds(500)).await;
         assert_eq!(stage.bucket.keys(keys::MEMBERS).len(), 2);

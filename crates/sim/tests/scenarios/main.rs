@@ -14,6 +14,7 @@ mod garbling;
 mod health;
 mod large;
 mod newer;
+mod overlaps;
 mod partitions;
 mod parts;
 mod quarantine;

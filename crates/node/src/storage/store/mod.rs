@@ -256,7 +256,8 @@ impl Store {
         let room = self.room(Purpose::Lease, cost.bytes).await;
         let progress = Progress::default();
         let write = self.write_once(Runtime::Log, key, &bytes, &when, progress.clone());
-        self.attempt(room, cost, &progress, write).await.ok()
+        let written = self.attempt(room, cost, &progress, write).await;
+        written.map_err(|error| self.overdue.note_failed_segment(error)).ok()
     }
 
     /// A refusal may be caused by an earlier copy of our own, so the object is read to tell.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_format::{Cell, DatabaseName, TermId, bundle, keys};
-use roost_protocol::health::{ALLOWED, MAX_TRIAL_BYTES, Wait};
+use roost_protocol::health::{Attempt, MAX_TRIAL_BYTES, Wait};
 use serde::{Deserialize, Serialize};
 
 use super::retry::Cost;
@@ -50,7 +50,7 @@ impl Expected {
 }
 
 impl Trial {
-    pub fn of_write(key: &str, wait: Wait) -> Self {
+    fn of_write(key: &str, wait: Wait) -> Self {
         Self {
             is_write: true,
             key: key.to_owned(),
@@ -105,6 +105,8 @@ struct Entries {
     /// With no trial for a request that no database is waiting for.
     requests: BTreeMap<u64, (Verb, Option<Trial>)>,
     logged: BTreeMap<Verb, Instant>,
+    /// The log sends a new segment where others would retry, so its latest error is kept here.
+    segment_error: Option<BucketError>,
 }
 
 /// Lists a request as overdue until it is dropped.
@@ -125,6 +127,10 @@ impl Drop for Entry<'_> {
 }
 
 impl Overdue {
+    pub fn note_failed_segment(&self, error: BucketError) {
+        self.0.lock().segment_error = Some(error);
+    }
+
     /// Also logs it, unless another of its verb has been logged lately.
     pub fn enter(
         &self,
@@ -177,9 +183,13 @@ impl Store {
         self.overdue.0.lock().requests.values().filter_map(|(_, trial)| trial.clone()).collect()
     }
 
-    /// A segment is sent only once, so it is the log that knows how long its commits have waited.
-    pub fn log_overdue_segment(&self, key: &str, wait: Wait) {
-        self.overdue.log((Verb::Put, key), wait, None, self.tasks.now());
+    /// The trial for the log's oldest wait, if that is overdue. It is logged as any other request is.
+    pub fn trial_of_log(&self, key: &str, wait: Wait) -> Option<Trial> {
+        self.is_overdue(wait).then(|| {
+            let error = self.overdue.0.lock().segment_error.clone().filter(|_| wait.has_failed);
+            self.overdue.log((Verb::Put, key), wait, error.as_ref(), self.tasks.now());
+            Trial::of_write(key, wait)
+        })
     }
 
     pub fn bytes_in_flight(&self) -> u64 {
@@ -199,15 +209,16 @@ impl Store {
         self.in_flight.link.lock().transfer_time(bytes)
     }
 
-    pub fn allowed_for(&self, trial: &Trial) -> Duration {
-        ALLOWED + self.transfer_time(trial.bytes)
+    /// `for_a_round_trip`, and the time of the trial's bytes.
+    pub fn allowed_for(&self, trial: &Trial, for_a_round_trip: Duration) -> Duration {
+        for_a_round_trip + self.transfer_time(trial.bytes)
     }
 
-    /// Whether the store itself answers the trial in the time `allowed`. It is made once, on the
-    /// log's runtime, which no load on the node can hold up.
-    pub async fn passes(&self, trial: &Trial, allowed: Duration) -> bool {
+    /// It passes if the store itself answers in the time `allowed`. It is made once, on the log's
+    /// runtime, which no load on the node can hold up.
+    pub async fn make_trial(&self, trial: &Trial, allowed: Duration) -> Attempt {
         let Some(version) = self.some_version.get().filter(|_| trial.is_valid()) else {
-            return false;
+            return Attempt::Failed;
         };
         let progress = Progress::default();
         let request = async {
@@ -244,6 +255,10 @@ impl Store {
         let began = self.tasks.now();
         let answer = self.tasks.within(allowed, self.attempt(room, cost, &progress, request));
         // After a pause of the process, the answer and the timer are ready together.
-        matches!(answer.await, Some(Ok(()))) && self.tasks.now() - began <= allowed
+        match answer.await.filter(|_| self.tasks.now() - began <= allowed) {
+            Some(Ok(())) => Attempt::Passed,
+            Some(Err(BucketError::Throttled)) => Attempt::Throttled,
+            Some(Err(_)) | None => Attempt::Failed,
+        }
     }
 }

@@ -20,6 +20,8 @@ pub enum BucketFault {
     Unreachable,
     /// Most requests get a 503.
     Throttle,
+    /// Half of all requests do, as while a failover's claims run into the bucket's limit.
+    Limited,
     Slow,
     /// Requests get steadily slower for the time `over`, and from then on take `by` longer.
     SlowRoute {

@@ -367,7 +367,12 @@ impl Shared {
         if verb == Verb::Get && self.has_fault(from, denies) {
             return Err(Mishap::Store(404, "NoSuchKey"));
         }
-        if dice.chance(if suffers(BucketFault::Throttle) { 0.8 } else { climate.refusals / 4.0 }) {
+        let throttled = match () {
+            () if suffers(BucketFault::Throttle) => 0.8,
+            () if suffers(BucketFault::Limited) => 0.5,
+            () => climate.refusals / 4.0,
+        };
+        if dice.chance(throttled) {
             return Err(Mishap::Store(503, "SlowDown"));
         }
         if verb == Verb::Put && dice.chance(climate.refusals) {

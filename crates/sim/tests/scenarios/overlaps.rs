@@ -1,0 +1,155 @@
+//! Faults that overlap. A sick node needs its peers to judge it and to seal it, and those may be
+//! sick too, or throttled. None of that may add much to the wait of its databases.
+
+use std::time::Duration;
+
+use futures::future::{join, select};
+use roost_sim::check::Moment;
+use roost_sim::clients::Manner;
+use roost_sim::world::{BucketFault, Cut, InForce, Machine, Refuser, Requests};
+
+use crate::stage::{ROUND_TRIP, Stage, config, play, seconds};
+
+const NODES: usize = 7;
+const DATABASES: usize = 28;
+const SICK: Machine = Machine(0);
+
+/// How long the fleet takes to reach `moment`, while every database is being written to.
+async fn time_until(stage: &Stage, moment: Moment) -> Duration {
+    let (began, before) = (stage.sim.now(), stage.times(moment));
+    let reached = async {
+        while stage.times(moment) == before {
+            stage.sim.sleep(ROUND_TRIP / 10).await;
+        }
+    };
+    let writes = stage.keep_writing(DATABASES, seconds(60), Manner::DOGGED);
+    select(Box::pin(reached), Box::pin(writes)).await;
+    stage.sim.now() - began
+}
+
+async fn joins_within(stage: &Stage, time: Duration) -> bool {
+    stage.sim.eventually(time, || stage.node(SICK).is_some_and(|node| node.is_ready())).await
+}
+
+#[test]
+fn a_slow_route_is_given_up_although_the_bucket_throttles_the_peers_that_are_asked() {
+    play(NODES, config(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        // A node whose log still lands now and then is left to judge itself.
+        let gradual = BucketFault::SlowRoute { by: seconds(3), over: seconds(6) };
+        let _faults = [
+            stage.bucket.inject(Some(SICK), gradual),
+            stage.bucket.inject(None, BucketFault::Limited),
+        ];
+        let took = time_until(&stage, Moment::SealBegun).await;
+        assert!(took < seconds(15), "{took:?}");
+    });
+}
+
+#[test]
+fn a_peer_that_falls_silent_while_it_is_being_asked_costs_a_sick_node_little_time() {
+    for (silent, after) in (1..NODES).flat_map(|silent| [(silent, 5), (silent, 7)]) {
+        play(NODES, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let gradual = BucketFault::SlowRoute { by: seconds(3), over: seconds(6) };
+            let _fault = stage.bucket.inject(Some(SICK), gradual);
+            let fall_silent = async {
+                stage.sim.sleep(seconds(after)).await;
+                stage.network.split(&[SICK], &[Machine(silent)], Cut::Silent)
+            };
+            let (took, _cut) = join(time_until(&stage, Moment::SealBegun), fall_silent).await;
+            assert!(took < seconds(10), "{silent}: {took:?}");
+        });
+    }
+}
+
+#[test]
+fn a_route_that_is_too_slow_for_a_wake_in_three_seconds_is_given_up() {
+    play(NODES, config(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let slow = BucketFault::SlowRoute { by: Duration::from_millis(1100), over: seconds(2) };
+        let _fault = stage.bucket.inject(Some(SICK), slow);
+        let took = time_until(&stage, Moment::SealBegun).await;
+        assert!(took < seconds(10), "{took:?}");
+    });
+}
+
+#[test]
+fn nobody_waits_out_the_read_lease_of_a_node_that_has_given_up_its_term() {
+    play(NODES, config(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let gradual = BucketFault::SlowRoute { by: seconds(3), over: seconds(10) };
+        let _fault = stage.bucket.inject(Some(SICK), gradual);
+        time_until(&stage, Moment::SealBegun).await;
+        let took = time_until(&stage, Moment::SealFinished).await;
+        assert!(took < ROUND_TRIP * 9, "{took:?}");
+    });
+}
+
+#[test]
+fn a_sick_node_does_not_join_on_the_word_of_a_peer_that_is_sick_too() {
+    let fault = BucketFault::Errors(Requests::Under("entities/"), Refuser::Policy);
+    for others in [[1, 2], [3, 4], [5, 6]] {
+        play(NODES, config(), move |stage| async move {
+            stage.drain(SICK).await;
+            stage.crash(SICK);
+            // With no load, the other two have no reason to find out that they are sick.
+            let sick = [SICK, Machine(others[0]), Machine(others[1])];
+            let _faults = sick.map(|node| stage.bucket.inject(Some(node), fault));
+            stage.start(SICK);
+            assert!(!joins_within(&stage, seconds(20)).await);
+        });
+    }
+}
+
+#[test]
+fn a_node_does_not_join_while_its_route_is_nearly_slow_enough_to_make_it_leave() {
+    play(NODES, config(), async |stage| {
+        stage.drain(SICK).await;
+        stage.crash(SICK);
+        let slow = BucketFault::SlowRoute { by: Duration::from_millis(700), over: Duration::ZERO };
+        let fault = stage.bucket.inject(Some(SICK), slow);
+        stage.start(SICK);
+        assert!(!joins_within(&stage, seconds(30)).await);
+        drop(fault);
+        assert!(joins_within(&stage, seconds(5)).await);
+    });
+}
+
+#[test]
+fn a_node_whose_first_fault_ends_does_not_join_with_a_second_that_began_meanwhile() {
+    type Fault = fn(&Stage) -> Vec<InForce>;
+    let cut_off: Fault = |stage| stage.network.split(&[SICK], &stage.all_but(SICK), Cut::Silent);
+    let refused: Fault = |stage| {
+        let fault = BucketFault::Errors(Requests::Under("entities/"), Refuser::Policy);
+        vec![stage.bucket.inject(Some(SICK), fault)]
+    };
+    let slow: Fault = |stage| {
+        let fault = BucketFault::SlowRoute { by: seconds(2), over: seconds(2) };
+        vec![stage.bucket.inject(Some(SICK), fault)]
+    };
+    for (first, second) in [(cut_off, refused), (slow, cut_off)] {
+        play(NODES, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let first = first(&stage);
+            stage.keep_writing(DATABASES, seconds(40), Manner::DOGGED).await;
+            let _second = second(&stage);
+            drop(first);
+            assert!(!joins_within(&stage, seconds(30)).await);
+        });
+    }
+}
+
+#[test]
+fn a_sealer_that_is_stuck_does_not_hold_the_first_place_in_the_line_of_its_rescuers() {
+    for stuck in 1..NODES {
+        play(NODES, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let cannot_seal = BucketFault::Errors(Requests::Under("packs/"), Refuser::Policy);
+            let _fault = stage.bucket.inject(Some(Machine(stuck)), cannot_seal);
+            stage.crash(SICK);
+            let took = time_until(&stage, Moment::SealFinished).await;
+            assert!(took < seconds(6), "{stuck}: {took:?}");
+        });
+    }
+}
