@@ -15,8 +15,10 @@ use futures::future::{BoxFuture, FutureExt, pending, ready};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use roost_engine::{Caller, Database, Engine, Environment, Limits, PageReader, PageSource};
-use roost_format::{Changes, ChangesBuilder, DatabaseName, Epoch, PAGE_BYTES, Page, PageNo, TxId};
+use roost_format::{Changes, ChangesBuilder, Epoch, PAGE_BYTES, Page, PageNo, TxId};
 use roost_hrana::Endpoint;
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::memory::{Holder, Ledger};
 use serde_json::{Value, json};
 
 #[global_allocator]
@@ -64,7 +66,7 @@ impl PageSource for Base {
 
 struct Bench {
     engine: Engine,
-    name: DatabaseName,
+    holder: Holder,
     rng: StdRng,
     base: Arc<Base>,
 }
@@ -73,7 +75,8 @@ impl Bench {
     fn seeded() -> Self {
         let engine = Engine::new(Arc::new(Host(Instant::now())), "n0", [0; 32], Limits::default());
         let (name, rng) = ("bench".parse().unwrap(), StdRng::seed_from_u64(0));
-        let mut bench = Self { engine, name, rng, base: Arc::default() };
+        let holder = Ledger::new(1 << 40).holder(&Account::own(&name));
+        let mut bench = Self { engine, holder, rng, base: Arc::default() };
         let db = bench.open();
         let schema = "CREATE TABLE event(id INTEGER PRIMARY KEY, kind INTEGER, body TEXT);
             CREATE INDEX event_kind ON event(kind);
@@ -90,12 +93,20 @@ impl Bench {
 
     fn open(&self) -> Database {
         let page_count = self.base.0.len() as u32;
-        self.engine.open(self.name.clone(), Epoch(1), TxId(0), page_count, self.base.clone())
+        self.engine.open(
+            self.holder.account().database.clone(),
+            Epoch(1),
+            TxId(0),
+            page_count,
+            self.base.clone(),
+        )
     }
 
     fn run(&self, db: &Database, body: &Bytes) -> Option<Changes> {
-        let request =
-            self.engine.parse(&self.name, Caller::ANY_WRITER, Endpoint::PipelineV3, body).unwrap();
+        let request = self
+            .engine
+            .parse(&self.holder, Caller::ANY_WRITER, Endpoint::PipelineV3, body)
+            .unwrap();
         let executed = db
             .execute(&request, 0, &|slice: Box<dyn FnOnce() + Send>| slice())
             .now_or_never()

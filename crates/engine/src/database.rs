@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roost_format::{DatabaseName, Epoch, TxId};
+use roost_protocol::scheduler::memory::{Reclaimable, Use};
+use roost_protocol::scheduler::tuning::SQL_PIECE_BYTES;
 use tokio::sync::Semaphore;
 
 use crate::allowance::Allowance;
 use crate::engine::Common;
 use crate::pages::History;
 use crate::pool::Pool;
-use crate::stream::{self, Streams, Ticket};
+use crate::stream::{self, StreamId, Streams, Ticket};
 use crate::{Cut, ExecuteError, Executed, Offload, PageSource, Request, vfs};
 
 /// Dropping it closes it.
@@ -67,12 +69,13 @@ impl Database {
         let shared = &self.0;
         assert_eq!(request.name, shared.name, "the request was parsed for another database");
         let _slot = shared.engine.request_quota.try_acquire().or(Err(ExecuteError::Busy))?;
+        let memory = request.holder.try_charge(Use::Requests, SQL_PIECE_BYTES)?;
         match Ticket::admit(shared, request, key).await? {
             stream::Admitted::Repeat(answer) => Ok(answer.into()),
             stream::Admitted::Run(ticket, held) => {
                 let request = request.clone();
                 let run = move || stream::run(&request, ticket, held);
-                vfs::run(&shared.engine, &shared.allowance, offload, run)
+                vfs::run(&shared.engine, &shared.allowance, offload, memory, run)
                     .await
                     .or(Err(ExecuteError::Busy))?
             }
@@ -110,6 +113,17 @@ impl Database {
         let expired = (state.streams.expire(now, limits), readers, connections);
         drop(state);
         drop(expired);
+    }
+
+    /// The streams that hold a connection between requests, with what ending each would give back.
+    pub fn idle_streams(&self) -> Vec<(StreamId, Reclaimable)> {
+        self.0.state.lock().streams.idle(self.0.engine.env.now())
+    }
+
+    /// Ends a stream for its memory, unless a request has it now. Its transaction is lost.
+    pub fn reclaim_stream(&self, id: StreamId) {
+        let ended = self.0.state.lock().streams.reclaim(id);
+        drop(ended);
     }
 
     /// All pages changed since the base. The next change to any page is published whole, so the

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use roost_format::{DatabaseName, Epoch, TxId};
 use roost_hrana::{Endpoint, Pipeline, Sql, StreamRequest};
 use roost_protocol::quarantine::Holds;
+use roost_protocol::scheduler::memory::{Holder, Use};
 use tokio::sync::Semaphore;
 
 use crate::allowance::Allowances;
@@ -31,8 +32,6 @@ pub(crate) struct Common {
     pub holds: Mutex<Option<Arc<Holds>>>,
     pub limits: Limits,
     pub request_quota: Semaphore,
-    pub held_stream_quota: Arc<Semaphore>,
-    pub pool_quota: Arc<Semaphore>,
     pub allowances: Arc<Allowances>,
 }
 
@@ -48,9 +47,7 @@ impl Engine {
             hasher: Hasher::new(&baton_key),
             holds: Mutex::default(),
             request_quota: Semaphore::new(limits.requests_per_node),
-            held_stream_quota: Arc::new(Semaphore::new(limits.held_streams_per_node)),
-            pool_quota: Arc::new(Semaphore::new(limits.pooled_connections_per_node)),
-            allowances: Allowances::new(&limits),
+            allowances: Allowances::new(),
             limits,
         }))
     }
@@ -63,32 +60,35 @@ impl Engine {
     /// As [`Self::parse`], for a body that would hold up a shared thread.
     pub async fn parse_offloaded(
         &self,
-        name: &DatabaseName,
+        holder: &Holder,
         caller: Caller,
         endpoint: Endpoint,
         body: &Bytes,
         offload: &dyn Offload,
     ) -> Result<Request, ExecuteError> {
-        let allowance = self.0.allowances.of(name, &self.0.limits);
-        let (engine, name, body) = (self.clone(), name.clone(), body.clone());
+        let allowance = self.0.allowances.of(&holder.account().database, &self.0.limits);
+        let memory = holder.charge(Use::Requests, 0);
+        let (engine, holder, body) = (self.clone(), holder.clone(), body.clone());
         let parse = move || {
             vfs::offload();
             if vfs::is_cancelled() {
                 return Err(ExecuteError::Closed);
             }
-            Ok(engine.parse(&name, caller, endpoint, &body)?)
+            Ok(engine.parse(&holder, caller, endpoint, &body)?)
         };
-        vfs::run(&self.0, &allowance, offload, parse).await.or(Err(ExecuteError::Busy))?
+        vfs::run(&self.0, &allowance, offload, memory, parse).await.or(Err(ExecuteError::Busy))?
     }
 
-    /// Needs no database, so a bad request never wakes one.
+    /// Needs no database, so a bad request never wakes one. `holder` names the database, and pays
+    /// for whatever the request comes to hold when it is executed.
     pub fn parse(
         &self,
-        name: &DatabaseName,
+        holder: &Holder,
         caller: Caller,
         endpoint: Endpoint,
         body: &Bytes,
     ) -> Result<Request, BadRequest> {
+        let name = &holder.account().database;
         let pipeline = Pipeline::parse(endpoint, body).map_err(|error| BadRequest {
             code: "BAD_REQUEST",
             message: format!("the body is not a Hrana request: {error}"),
@@ -99,6 +99,7 @@ impl Engine {
         };
         Ok(Request {
             name: name.clone(),
+            holder: holder.clone(),
             caller,
             endpoint,
             baton,
@@ -124,6 +125,7 @@ impl Engine {
 #[derive(Clone, Debug)]
 pub struct Request {
     pub(crate) name: DatabaseName,
+    pub(crate) holder: Holder,
     pub(crate) caller: Caller,
     pub(crate) endpoint: Endpoint,
     pub(crate) baton: Baton,
@@ -132,6 +134,10 @@ pub struct Request {
 }
 
 impl Request {
+    pub fn holder(&self) -> &Holder {
+        &self.holder
+    }
+
     /// Whether it continues a transaction that was open when its baton was issued.
     pub fn in_transaction(&self) -> bool {
         matches!(self.baton.hold, Hold::Connection { in_transaction: true, .. })

@@ -1,5 +1,7 @@
 //! The ways in which a request gets no reply. An SQL error is part of a reply, and is not here.
 
+use roost_protocol::scheduler::memory::OverShare;
+
 use crate::SourceError;
 
 /// The client is at fault, and the same request will fail again.
@@ -23,6 +25,9 @@ pub enum ExecuteError {
     /// A bound was hit. The request may be sent again.
     #[error("the database is busy")]
     Busy,
+    /// The same, when the bound is the account's share of the node's memory.
+    #[error(transparent)]
+    OverShare(#[from] OverShare),
     /// Or the baton comes from a later epoch, which shows that the database has another owner.
     #[error("the database is closed")]
     Closed,

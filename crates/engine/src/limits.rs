@@ -1,4 +1,5 @@
-//! Every bound that the engine keeps.
+//! Every bound that the engine keeps. What all requests together may hold is for the node's
+//! [ledger](roost_protocol::scheduler::memory) to say.
 
 use std::time::Duration;
 
@@ -20,9 +21,6 @@ pub struct Limits {
     pub reply_bytes: usize,
     /// What one request allocates: sorting, temporary tables and its reply's rows included.
     pub memory_bytes: usize,
-    /// The same for all requests together, and all that streams keep between them, less half a MiB for each.
-    pub memory_bytes_per_database: usize,
-    pub memory_bytes_per_node: usize,
     /// The changed pages that open transactions keep in memory, after others have written.
     pub snapshot_bytes_per_database: usize,
     /// The SQL that one stream has stored. It travels in the baton.
@@ -48,9 +46,7 @@ pub struct Limits {
     /// How many threads one database can tie up with SQL that never pauses.
     pub threads_per_database: usize,
     /// Streams that keep a connection between requests, for a transaction or for TEMP objects.
-    pub held_streams_per_node: usize,
     pub held_streams_per_database: usize,
-    pub pooled_connections_per_node: usize,
 
     /// Whether SQL may use `sqlite-vec`, whose C code lets a hostile query crash the process or read its memory.
     pub allows_vectors: bool,
@@ -83,8 +79,6 @@ impl Default for Limits {
             statement_bytes: MIB,
             reply_bytes: 32 * MIB,
             memory_bytes: 256 * MIB,
-            memory_bytes_per_database: 384 * MIB,
-            memory_bytes_per_node: 1024 * MIB,
             snapshot_bytes_per_database: 256 * MIB,
             stored_sql_bytes: 256 * KIB,
 
@@ -99,9 +93,7 @@ impl Default for Limits {
 
             requests_per_node: 8192,
             threads_per_database: 2,
-            held_streams_per_node: 8192,
             held_streams_per_database: 128,
-            pooled_connections_per_node: 12_000,
 
             allows_vectors: false,
         }

@@ -15,6 +15,15 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
+    /// The most memory that parsing a body can take. Texts and blobs are no longer than their JSON,
+    /// but an object of a few bytes becomes a struct, in a vector that may be half empty.
+    pub fn bytes_at_most(body: &[u8]) -> usize {
+        const SHORTEST_OBJECT: &str = r#"{"type":"ok"}"#;
+        let braces = body.iter().filter(|&&byte| byte == b'{').count();
+        let objects = braces.min(body.len() / SHORTEST_OBJECT.len());
+        body.len() + objects * 2 * size_of::<StreamRequest>()
+    }
+
     pub fn parse(endpoint: Endpoint, body: &[u8]) -> Result<Self, serde_json::Error> {
         // One check of the whole body is faster than one for each string in it.
         let body = str::from_utf8(body).map_err(serde::de::Error::custom)?;

@@ -11,6 +11,8 @@ use std::sync::Arc;
 
 use roost_format::{Epoch, Evidence, PAGE_BYTES, Page, PageNo, TxId};
 use roost_hrana::ValueRef;
+use roost_protocol::scheduler::memory::{Holder, OverShare, Use};
+use roost_protocol::scheduler::tuning::SQL_PIECE_BYTES;
 
 use self::header::Header;
 use crate::pages::View;
@@ -33,6 +35,8 @@ pub enum ImportError {
     /// The file is not to blame.
     #[error("the node could not check the file")]
     Unavailable,
+    #[error(transparent)]
+    OverShare(#[from] OverShare),
 }
 
 /// A database that a database can have as it is. It may end before its spool does.
@@ -45,6 +49,7 @@ impl Engine {
     /// `spare` must be empty. If the file crashes SQLite, that is put down to `evidence`.
     pub async fn import<S: Spool + 'static>(
         &self,
+        holder: &Holder,
         mut file: S,
         mut spare: S,
         evidence: Option<Evidence>,
@@ -62,10 +67,13 @@ impl Engine {
         let work = move || {
             let _noted = vfs::note(evidence);
             vfs::offload();
-            (examine(&engine, (&mut file, &mut spare), &header), file, spare)
+            let examined = examine(&engine, (&mut file, &mut spare), &header);
+            (vfs::refusal().map_or(examined, |refusal| Err(refusal.into())), file, spare)
         };
-        let (examined, file, spare) =
-            vfs::run(&common, &allowance, offload, work).await.or(Err(ImportError::Unavailable))?;
+        let memory = holder.try_charge(Use::Requests, SQL_PIECE_BYTES)?;
+        let (examined, file, spare) = vfs::run(&common, &allowance, offload, memory, work)
+            .await
+            .or(Err(ImportError::Unavailable))?;
         // SQLite reports some failures to read as damage.
         if file.has_failed() || spare.has_failed() {
             return Err(ImportError::Unavailable);

@@ -21,6 +21,7 @@ pub enum Refusal {
     /// Another writer has committed since the snapshot was taken.
     StaleSnapshot,
     TransactionTooLarge,
+    OutOfMemory,
     ReadOnly,
 }
 
@@ -30,6 +31,8 @@ pub struct View {
     shared: Arc<Shared>,
     uncommitted: Option<Overlay>,
     committed: Option<Overlay>,
+    /// The most pages that those two have had in this request. They are charged to it, or its stream.
+    pages_charged: usize,
     /// Held only while SQLite has its shared lock, so an idle connection keeps no old base alive.
     snapshot: Option<Version>,
     /// Of the snapshot's base, from the request's first page that was not cached.
@@ -55,6 +58,7 @@ impl View {
             shared,
             uncommitted: None,
             committed: None,
+            pages_charged: 0,
             snapshot: None,
             reader: None,
             turn: None,
@@ -111,6 +115,15 @@ impl View {
     /// An open transaction keeps its snapshot, but nothing that another request could use.
     pub fn end_request(&mut self) {
         self.reader = None;
+        self.pages_charged = self.uncommitted_bytes() / PAGE_BYTES;
+    }
+
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.uncommitted.as_ref().map_or(0, |overlay| overlay.pages.len() * PAGE_BYTES)
+    }
+
+    pub fn committed_bytes(&self) -> usize {
+        self.committed.as_ref().map_or(0, |overlay| overlay.pages.len() * PAGE_BYTES)
     }
 
     pub fn page_count(&self) -> u32 {
@@ -169,10 +182,17 @@ impl View {
             Some(growth @ 1..) => growth as usize,
             _ => usize::from(!overlay.pages.contains_key(&number)),
         };
-        if committed_pages + overlay.pages.len() + added > max_pages {
+        let pages = committed_pages + overlay.pages.len() + added;
+        if pages > max_pages {
             return Err(Refusal::TransactionTooLarge);
         }
-        overlay.write(number, Page::new(page));
+        if pages > self.pages_charged {
+            if !vfs::hold_pages((pages - self.pages_charged) * PAGE_BYTES) {
+                return Err(Refusal::OutOfMemory);
+            }
+            self.pages_charged = pages;
+        }
+        self.uncommitted().write(number, Page::new(page));
         Ok(())
     }
 

@@ -87,9 +87,8 @@ pub fn out_of_time(limits: &Limits) -> String {
 
 pub fn out_of_memory(limits: &Limits) -> String {
     format!(
-        "the statement is too complex, or memory ran out: a request may use {} bytes, those of one \
-        database {} together, and a node's {}",
-        limits.memory_bytes, limits.memory_bytes_per_database, limits.memory_bytes_per_node
+        "the statement is too complex, or memory ran out: a request may use {} bytes",
+        limits.memory_bytes
     )
 }
 

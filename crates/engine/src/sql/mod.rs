@@ -20,7 +20,9 @@ pub use statement::{
     with_own,
 };
 
-use crate::allowance::Grant;
+use roost_protocol::scheduler::memory::Charge;
+use roost_protocol::scheduler::tuning::CONNECTION_BYTES;
+
 use crate::blame::Trail;
 use crate::pages::{SchemaCookie, View};
 use crate::{ExecuteError, vfs};
@@ -38,7 +40,7 @@ pub struct Context {
     /// SQLite's memory for it: schemas, compiled statements, savepoints, TEMP tables and all.
     pub weight_bytes: usize,
     /// For what a stream keeps between requests.
-    pub kept_memory: Option<Grant>,
+    pub kept_memory: Option<Charge>,
     /// It was given up because a statement would not stop, and for no other reason.
     pub overran: bool,
     pub flags: Flags,
@@ -84,6 +86,11 @@ impl Context {
     /// Puts the request's growth down to this connection.
     pub fn weigh(&mut self) {
         self.weight_bytes = self.weight_bytes.saturating_add_signed(vfs::take_growth());
+    }
+
+    /// All that the connection holds, with the pages of its open transaction.
+    pub fn memory_bytes(&self) -> usize {
+        CONNECTION_BYTES + self.weight_bytes + self.view.uncommitted_bytes()
     }
 
     pub fn random(&self) -> u64 {

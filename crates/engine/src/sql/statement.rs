@@ -183,9 +183,8 @@ pub fn run(
             return Err(Failure::TooLarge(too_large));
         }
         while at_row && want_rows {
-            let bytes_before = rows.bytes();
             let added = rows.row(statement.row()).map_err(Failure::TooLarge);
-            if added.is_err() || !vfs::reserve(rows.bytes() - bytes_before) {
+            if added.is_err() || !vfs::hold_reply(rows.bytes()) {
                 statement.abort();
                 return Err(added.err().unwrap_or_else(|| stopped(codes::SQLITE_NOMEM)));
             }

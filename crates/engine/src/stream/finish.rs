@@ -5,12 +5,12 @@ use std::fmt;
 use bytes::Bytes;
 use roost_format::{Changes, TxId};
 use roost_hrana::Reply;
+use roost_protocol::scheduler::memory::Use;
 
 use super::baton::{Baton, Hold};
 use super::runner::{Runner, Status, Trace, check_reply_size};
 use super::table::Answer;
 use super::ticket::{Destination, Ticket};
-use crate::allowance::PIECE_BYTES;
 use crate::blame::Suspect;
 use crate::database::State;
 use crate::pages::Turn;
@@ -50,6 +50,11 @@ impl Write {
     /// Whether every statement that wrote was a DELETE whose triggers, if any, only delete too.
     pub fn only_deletes(&self) -> bool {
         !self.0.connection.context().view.may_have_added
+    }
+
+    /// Of the pages that it changes.
+    pub fn page_bytes(&self) -> usize {
+        self.0.connection.context().view.committed_bytes()
     }
 
     /// Makes the commits the database's next transaction, and passes the turn on.
@@ -142,7 +147,10 @@ pub fn run(
 
         let mut baton = request.baton.clone();
         let mut reply = Reply::new(request.endpoint, ticket.shared.engine.limits.reply_bytes);
-        let runner = Runner::new(&connection, status, is_fresh, &overran);
+        let mut runner = Runner::new(&connection, status, is_fresh, &overran);
+        if let (Hold::Connection { stream, .. }, true) = (request.baton.hold, is_fresh) {
+            runner.was_reclaimed = ticket.shared.state.lock().streams.was_reclaimed(stream);
+        }
         let trace = runner.run(&request.requests, &mut baton.stored_sql, &mut reply);
         connection.context().trail.blame_request();
         if connection.context().overran && !overran.contains(&trace.place) {
@@ -167,6 +175,10 @@ fn finish(
     mut baton: Baton,
     reply: Reply,
 ) -> Result<Executed, ExecuteError> {
+    vfs::hold_reply(reply.bytes());
+    if let Some(refusal) = vfs::refusal() {
+        return Err(refusal.into());
+    }
     if vfs::is_overdrawn() {
         let message = sql::out_of_memory(&ticket.shared.engine.limits);
         return Err(BadRequest { code: "OUT_OF_MEMORY", message }.into());
@@ -233,17 +245,16 @@ fn destination(
     connection.empty_cache();
     connection.context().weigh();
     check_schema_size(ticket, connection)?;
-    connection.context().kept_memory = None;
+    let kept_before = connection.context().kept_memory.take();
     let used_temp = connection.context().sandbox.used_temp();
     if status == Status::Open && (used_temp || !connection.is_autocommit()) {
         // A request's memory is bounded, but a stream could keep more with each. It keeps its reply too.
-        let kept_bytes = connection.context().weight_bytes + reply.bytes();
-        if let Some(bytes) = kept_bytes.checked_sub(PIECE_BYTES) {
-            // Or what has just been allocated would be counted twice.
-            vfs::return_grants();
-            let kept = ticket.shared.allowance.memory(bytes).ok_or(ExecuteError::Busy)?;
-            connection.context().kept_memory = Some(kept);
-        }
+        let kept_bytes = connection.context().memory_bytes() + reply.bytes();
+        let mut kept = kept_before.unwrap_or_else(|| ticket.holder.charge(Use::Writes, 0));
+        // Or what has just been allocated would be counted twice.
+        vfs::return_memory();
+        kept.try_resize(kept_bytes)?;
+        connection.context().kept_memory = Some(kept);
         ticket.reserve_stream(sequence, connection.context().view.caller_is_read_only)
     } else if connection.context().sandbox.is_tainted()
         || !connection.context().trail.is_shareable()

@@ -9,7 +9,7 @@ mod runner;
 mod table;
 mod ticket;
 
-pub use baton::{Baton, BatonKey, Hold, baton_holds_connection, continues_a_stream};
+pub use baton::{Baton, BatonKey, Hold, StreamId, baton_holds_connection, continues_a_stream};
 pub use finish::{Executed, Write, run};
 pub use table::Streams;
 pub use ticket::{Admitted, Ticket};

@@ -51,6 +51,8 @@ pub struct Runner<'a> {
     is_fresh: bool,
     /// These would not stop in an earlier run, and now fail without being begun.
     overran: &'a [Place],
+    /// The stream was ended for its memory.
+    pub was_reclaimed: bool,
     trace: Trace,
     wrote_in_transaction: bool,
 }
@@ -71,7 +73,8 @@ impl<'a> Runner<'a> {
             overtaken: false,
             place: Place::default(),
         };
-        Self { connection, is_fresh, overran, trace, wrote_in_transaction: false }
+        let (was_reclaimed, wrote_in_transaction) = (false, false);
+        Self { connection, is_fresh, overran, was_reclaimed, trace, wrote_in_transaction }
     }
 
     pub fn run(
@@ -121,6 +124,10 @@ impl<'a> Runner<'a> {
     /// the reply of one that has failed.
     fn may_go_on(&self, reply_bytes: usize) -> bool {
         self.connection.context().tick();
+        // Its rows were counted as they came, but not the names of columns, nor errors. If it is only
+        // the request's own limit that is reached, the next statement fails.
+        vfs::hold_reply(reply_bytes);
+        vfs::refusal().into_iter().for_each(|refusal| self.fail(refusal.into()));
         check_reply_size(self.connection, reply_bytes).is_ok()
             && self.connection.context().view.failure().is_none()
     }
@@ -320,8 +327,13 @@ impl<'a> Runner<'a> {
                 if kind == Kind::Commit && has_compiled {
                     self.trace.status = Status::Open;
                 }
-                let message = "the transaction was lost to a failover, a timeout or an error, and \
-                    did not commit; roll back and start it again";
+                let cause = match self.was_reclaimed {
+                    true => "was ended because the node is short of memory",
+                    false => "was lost to a failover, a timeout or an error",
+                };
+                let message = format!(
+                    "the transaction {cause}, and did not commit; roll back and start it again"
+                );
                 Err(Error::new("TRANSACTION_LOST", message))
             }
         }
@@ -385,7 +397,7 @@ fn stream_closed() -> Error {
 }
 
 fn temp_lost() -> Error {
-    let message = "the stream's TEMP objects were lost to a failover, to idleness, or with a \
-        statement that would not stop; make them again";
+    let message = "the stream's TEMP objects were lost to a failover, to idleness, to a shortage \
+        of memory, or with a statement that would not stop; make them again";
     Error::new("STREAM_EXPIRED", message)
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_format::{PAGE_BYTES, TxId};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use roost_protocol::scheduler::memory::{Charge, Holder, Reclaimable, Use};
+use tokio::sync::oneshot;
 
 use super::baton::StreamId;
 use crate::pages::Footprint;
@@ -46,7 +47,8 @@ pub struct Held {
     /// `None` while a request has it.
     pub connection: Option<Connection>,
     pub latest: Latest,
-    pub slot: OwnedSemaphorePermit,
+    /// For the pages that it keeps in memory after others have written.
+    pub snapshot: Charge,
 }
 
 impl Held {
@@ -77,7 +79,9 @@ pub struct Streams {
     /// Each with its repeats, which wait for its answer.
     in_flight: BTreeMap<RequestId, Vec<oneshot::Sender<Answer>>>,
     held: BTreeMap<StreamId, Held>,
-    ended: VecDeque<(StreamId, Latest)>,
+    ended: VecDeque<(StreamId, Latest, Charge)>,
+    /// The latest that were ended for their memory, so that their clients can be told why.
+    reclaimed: VecDeque<StreamId>,
 }
 
 impl Streams {
@@ -128,14 +132,37 @@ impl Streams {
     }
 
     /// Keeps the last answer of a stream that no longer holds a connection.
-    pub fn remember(&mut self, id: StreamId, latest: Latest) {
+    pub fn remember(&mut self, id: StreamId, latest: Latest, holder: &Holder) {
         if latest.answer.reply.len() > MAX_REMEMBERED_REPLY_BYTES {
             return;
         }
         if self.ended.len() == MAX_ENDED {
             self.ended.pop_front();
         }
-        self.ended.push_back((id, latest));
+        let memory = holder.charge(Use::Writes, latest.answer.reply.len());
+        self.ended.push_back((id, latest, memory));
+    }
+
+    pub fn idle(&self, now: Duration) -> Vec<(StreamId, Reclaimable)> {
+        let offer = |(&id, held): (&StreamId, &Held)| {
+            let context = held.connection.as_ref()?.context();
+            let kept = context.kept_memory.as_ref()?;
+            let (holder, bytes) = (kept.holder().clone(), kept.bytes() + held.snapshot.bytes());
+            Some((id, Reclaimable { holder, bytes, idle: held.idle_for(now)?, is_promised: false }))
+        };
+        self.held.iter().filter_map(offer).collect()
+    }
+
+    /// Returns the stream, to be closed outside the database's lock.
+    pub fn reclaim(&mut self, id: StreamId) -> Option<Held> {
+        self.held.get(&id)?.connection.as_ref()?;
+        self.reclaimed.truncate(MAX_ENDED - 1);
+        self.reclaimed.push_front(id);
+        self.held.remove(&id)
+    }
+
+    pub fn was_reclaimed(&self, id: StreamId) -> bool {
+        self.reclaimed.contains(&id)
     }
 
     pub fn has_open_transactions(&self) -> bool {
@@ -144,17 +171,24 @@ impl Streams {
 
     /// Returns what expired, to be closed outside the database's lock.
     pub fn expire(&mut self, now: Duration, limits: &Limits) -> Vec<Held> {
-        self.ended.retain(|(_, latest)| now < latest.ended + limits.transaction_idle);
+        self.ended.retain(|(_, latest, _)| now < latest.ended + limits.transaction_idle);
         self.remove_where(|held| held.has_expired(now, limits))
     }
 
     /// As [`Self::expire`], for the oldest readers, while snapshots keep too many pages in memory
-    /// that the database at `head` has no more use for.
+    /// that the database at `head` has no more use for. The others are charged for what they keep.
     pub fn evict_old_readers(&mut self, head: Footprint, limits: &Limits) -> Vec<Held> {
         let footprint = |held: &Held| held.connection.as_ref()?.context().view.footprint();
         let is_old = |footprint: &Footprint| footprint.pages_written < head.pages_written;
-        let mut old: Vec<_> = self.held.values().filter_map(footprint).filter(is_old).collect();
-        old.sort_unstable();
+        let readers = self.held.values_mut();
+        let readers = readers.filter_map(|held| Some((footprint(held).filter(is_old)?, held)));
+        let mut readers = Vec::from_iter(readers);
+        readers.sort_unstable_by_key(|&(footprint, _)| footprint);
+        let old = Vec::from_iter(readers.iter().map(|&(footprint, _)| footprint));
+        for (at, (_, reader)) in readers.iter_mut().enumerate() {
+            let added = Footprint::pages(&old[..=at]) - Footprint::pages(&old[..at]);
+            reader.snapshot.resize(added as usize * PAGE_BYTES);
+        }
         let max_pages = (limits.snapshot_bytes_per_database / PAGE_BYTES) as u64;
         let doomed = (0..old.len()).take_while(|&from| Footprint::pages(&old[from..]) > max_pages);
         let Some(last) = doomed.last().map(|index| old[index]) else { return Vec::new() };
@@ -202,8 +236,8 @@ impl Streams {
                 return Ok(Found::New(held.connection.take()));
             }
             Some(held) => &held.latest,
-            None => match self.ended.iter().find(|(ended, _)| *ended == id) {
-                Some((_, latest)) => latest,
+            None => match self.ended.iter().find(|(ended, ..)| *ended == id) {
+                Some((_, latest, _)) => latest,
                 None => return Ok(Found::New(None)),
             },
         };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tokio::sync::OwnedSemaphorePermit;
+use roost_protocol::scheduler::memory::{Holder, Use};
 
 use super::baton::{Hold, StreamId};
 use super::table::{Answer, Found, Held, Latest, RequestId};
@@ -19,6 +19,7 @@ pub enum Admitted {
 /// Dropped unsettled, it leaves no trace of the request, and the stream's transaction is lost.
 pub struct Ticket {
     pub shared: Arc<Shared>,
+    pub holder: Holder,
     request: RequestId,
     /// The held stream that the request continues.
     resumed: Option<StreamId>,
@@ -27,12 +28,7 @@ pub struct Ticket {
 
 /// Where a connection goes after a request.
 pub enum Destination {
-    Stream {
-        id: StreamId,
-        sequence: u64,
-        /// Only for a stream that was not held before.
-        slot: Option<OwnedSemaphorePermit>,
-    },
+    Stream { id: StreamId, sequence: u64 },
     Pool,
     Nowhere,
 }
@@ -68,8 +64,8 @@ impl Ticket {
                 }
                 Found::New(connection) => {
                     let resumed = stream.filter(|_| connection.is_some());
-                    let shared = shared.clone();
-                    let ticket = Self { shared, request: id, resumed, settled: false };
+                    let (shared, holder) = (shared.clone(), request.holder.clone());
+                    let ticket = Self { shared, holder, request: id, resumed, settled: false };
                     return Ok(Admitted::Run(ticket, connection));
                 }
             }
@@ -83,19 +79,16 @@ impl Ticket {
         read_only: bool,
     ) -> Result<Destination, ExecuteError> {
         if let Some(id) = self.resumed {
-            return Ok(Destination::Stream { id, sequence, slot: None });
+            return Ok(Destination::Stream { id, sequence });
         }
         let engine = &self.shared.engine;
         let held = self.shared.state.lock().streams.held_count();
         // Readers leave half the room, or they could keep writers from opening a transaction.
         let room = engine.limits.held_streams_per_database.div_ceil(if read_only { 2 } else { 1 });
-        match engine.held_stream_quota.clone().try_acquire_owned() {
-            Ok(slot) if held < room => {
-                let id = StreamId(engine.env.random());
-                Ok(Destination::Stream { id, sequence, slot: Some(slot) })
-            }
-            _ => Err(ExecuteError::Busy),
+        if held >= room {
+            return Err(ExecuteError::Busy);
         }
+        Ok(Destination::Stream { id: StreamId(engine.env.random()), sequence })
     }
 
     /// Answers the request's repeats and puts its connection away. Returns the connection if it is
@@ -114,24 +107,25 @@ impl Ticket {
         let latest = Latest { request: self.request, answer, ended: now };
         let before = self.resumed.and_then(|id| state.streams.remove(id));
 
-        if let Destination::Stream { id, sequence, slot } = destination {
-            let (opened_by, began, slot) = match before {
-                Some(before) => (before.opened_by, before.transaction_began, before.slot),
-                None => (self.request, None, slot.expect("reserved for a new stream")),
+        if let Destination::Stream { id, sequence } = destination {
+            let (opened_by, began) = match before {
+                Some(before) => (before.opened_by, before.transaction_began),
+                None => (self.request, None),
             };
             let transaction_began = (!connection.is_autocommit()).then(|| began.unwrap_or(now));
-            let connection = Some(connection);
-            let held = Held { opened_by, sequence, transaction_began, connection, latest, slot };
+            let (connection, snapshot) = (Some(connection), self.holder.charge(Use::Writes, 0));
+            let held =
+                Held { opened_by, sequence, transaction_began, connection, latest, snapshot };
             state.streams.hold(id, held);
             return None;
         }
         if let Some(id) = self.resumed {
-            state.streams.remember(id, latest);
+            state.streams.remember(id, latest, &self.holder);
         }
         let schema = connection.context().schema;
         match destination {
             Destination::Pool if state.history.has_schema(schema) => {
-                state.pool.put(connection, &engine.pool_quota, now)
+                state.pool.put(connection, &self.holder, now)
             }
             _ => Some(connection),
         }

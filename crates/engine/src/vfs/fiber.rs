@@ -19,6 +19,7 @@ use std::{io, mem};
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult, Yielder};
 use parking_lot::Mutex;
+use roost_protocol::scheduler::memory::Charge;
 use roost_sqlite::Guard;
 use tokio::sync::oneshot;
 
@@ -66,16 +67,18 @@ struct Awaited(NonNull<Poller<'static>>);
 // SAFETY: a poller is `Send`, and its fiber does not touch it while suspended.
 unsafe impl Send for Awaited {}
 
-/// Runs `body`, which may [`wait`]. Fails only if there is no stack or thread to be had.
+/// Runs `body`, which may [`wait`]. Fails only if there is no stack or thread to be had. Half of
+/// `memory` stands for its stack and half begins its heap, for which the charge grows.
 ///
 /// If this is dropped while the fiber is offloaded, `body` goes on to its next pause or its end.
 pub async fn run<T: Send + 'static>(
     engine: &Arc<Common>,
     allowance: &Arc<Allowance>,
     offload: &dyn Offload,
+    memory: Charge,
     body: impl FnOnce() -> T + Send + 'static,
 ) -> io::Result<T> {
-    let mut suspended = Suspended::new(engine.clone(), allowance.clone(), body)?;
+    let mut suspended = Suspended::new(engine.clone(), memory, body)?;
     let mut is_offloaded = false;
     loop {
         let outcome = if is_offloaded {
@@ -185,14 +188,14 @@ unsafe impl<T: Send> Send for Suspended<T> {}
 impl<T: Send + 'static> Suspended<T> {
     fn new(
         engine: Arc<Common>,
-        allowance: Arc<Allowance>,
+        memory: Charge,
         body: impl FnOnce() -> T + Send + 'static,
     ) -> io::Result<Self> {
         let stack = stack::take()?;
         let stack_mark = stack::mark(&stack);
         let enter = move |yielder: &Yielder<Resume, Pause>, resume: Resume| {
             let fiber = Fiber {
-                heap: Heap::new(allowance, engine.limits.memory_bytes),
+                heap: Heap::new(memory, engine.limits.memory_bytes),
                 engine,
                 stack_mark,
                 guard: Cell::new(ptr::null_mut()),

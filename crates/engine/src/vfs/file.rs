@@ -82,6 +82,7 @@ fn result_code(outcome: Option<Result<(), Refusal>>) -> c_int {
         Some(Err(Refusal::TurnNotGiven)) => ffi::SQLITE_BUSY,
         Some(Err(Refusal::StaleSnapshot)) => ffi::SQLITE_BUSY_SNAPSHOT,
         Some(Err(Refusal::TransactionTooLarge)) => ffi::SQLITE_FULL,
+        Some(Err(Refusal::OutOfMemory)) => ffi::SQLITE_NOMEM,
         Some(Err(Refusal::ReadOnly)) => ffi::SQLITE_READONLY,
         Some(Err(Refusal::Failed)) | None => ffi::SQLITE_IOERR,
     }

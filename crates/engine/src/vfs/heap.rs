@@ -1,4 +1,4 @@
-//! SQLite's allocator: Rust's, with a budget for each request.
+//! SQLite's allocator: Rust's, with a budget for each request, which is charged to its account.
 //!
 //! SQLite's own heap limit is one for the process, and needs a lock around every allocation. It
 //! does survive the failure of any allocation, so that is how one greedy statement is stopped.
@@ -9,24 +9,27 @@
 use std::cell::{Cell, RefCell};
 use std::ffi::{c_int, c_void};
 use std::ptr;
-use std::sync::Arc;
 
+use roost_protocol::scheduler::memory::{Charge, OverShare};
+use roost_protocol::scheduler::tuning::SQL_PIECE_BYTES;
 use roost_protocol::scheduler::tuning::cpu::OFFLOAD_AFTER;
 use rusqlite::ffi;
 
 use super::arena;
 use super::fiber::{self, Fiber};
-use crate::allowance::{Allowance, Grant, PIECE_BYTES};
 use crate::sql::Pace;
 
 const ALLOCATIONS_PER_LOOK: u32 = 512;
 /// A little more than `sqlite-vec` can ask for between compiling a search and reading its first row.
 const OVERDRAFT_BYTES: usize = 144 << 20;
 
-/// One request's account.
+/// One request's memory.
 pub(super) struct Heap {
-    allowance: Arc<Allowance>,
-    grants: RefCell<Vec<Grant>>,
+    memory: RefCell<Charge>,
+    /// The ledger's, if it has refused. Nothing of the request is then published.
+    refusal: Cell<Option<OverShare>>,
+    /// The longest that its reply has been.
+    reply_bytes: Cell<usize>,
     /// Granted and not in use.
     spare_bytes: Cell<usize>,
     /// How much more may be granted.
@@ -39,12 +42,13 @@ pub(super) struct Heap {
 }
 
 impl Heap {
-    pub fn new(allowance: Arc<Allowance>, limit_bytes: usize) -> Self {
+    pub fn new(memory: Charge, limit_bytes: usize) -> Self {
         Self {
-            allowance,
-            grants: RefCell::default(),
-            spare_bytes: Cell::new(PIECE_BYTES),
-            credit_bytes: Cell::new(limit_bytes.saturating_sub(PIECE_BYTES)),
+            spare_bytes: Cell::new(memory.bytes() / 2),
+            credit_bytes: Cell::new(limit_bytes.saturating_sub(memory.bytes() / 2)),
+            memory: RefCell::new(memory),
+            refusal: Cell::new(None),
+            reply_bytes: Cell::new(0),
             growth_bytes: Cell::new(0),
             allocations: Cell::new(0),
             overdraft_bytes: Cell::new(None),
@@ -53,25 +57,50 @@ impl Heap {
 
     fn take(&self, bytes: usize) -> Option<()> {
         if bytes > self.spare_bytes.get() {
-            let more = (bytes - self.spare_bytes.get()).next_multiple_of(PIECE_BYTES);
+            let more = (bytes - self.spare_bytes.get()).next_multiple_of(SQL_PIECE_BYTES);
             let credit = self.credit_bytes.get().checked_sub(more)?;
-            self.grants.borrow_mut().push(self.allowance.memory(more)?);
+            self.draw(more)?;
             self.credit_bytes.set(credit);
             self.spare_bytes.update(|spare| spare + more);
         }
         self.spare_bytes.update(|spare| spare - bytes);
         Some(())
     }
+
+    fn draw(&self, bytes: usize) -> Option<()> {
+        let mut memory = self.memory.borrow_mut();
+        let grown = memory.bytes() + bytes;
+        memory.try_resize(grown).map_err(|refusal| self.refusal.set(Some(refusal))).ok()
+    }
 }
 
-/// Counts memory that the running request uses outside SQLite. Returns whether it may.
-pub fn reserve(bytes: usize) -> bool {
-    fiber::with_current(|fiber| fiber.heap.take(bytes).is_some()).unwrap_or(true)
+/// Counts the running request's reply, which is now this long. Returns whether there is room.
+pub fn hold_reply(bytes: usize) -> bool {
+    let held = fiber::with_current(|Fiber { heap, .. }| {
+        heap.take(bytes.saturating_sub(heap.reply_bytes.get()))?;
+        heap.reply_bytes.update(|longest| longest.max(bytes));
+        Some(())
+    });
+    held != Some(None)
+}
+
+/// Counts more changed pages. They have a limit of their own, so they cost the request no credit.
+pub fn hold_pages(bytes: usize) -> bool {
+    let held = fiber::with_current(|Fiber { heap, .. }| {
+        heap.credit_bytes.update(|credit| credit + bytes);
+        heap.take(bytes)
+    });
+    held != Some(None)
+}
+
+/// Why the ledger would not give the running request more, if it would not.
+pub fn refusal() -> Option<OverShare> {
+    fiber::with_current(|fiber| fiber.heap.refusal.get()).flatten()
 }
 
 /// For a request that has run, and is about to end.
-pub fn return_grants() {
-    fiber::with_current(|fiber| fiber.heap.grants.take());
+pub fn return_memory() {
+    fiber::with_current(|fiber| fiber.heap.memory.borrow_mut().resize(0));
 }
 
 /// By how much SQLite's memory has grown under the running request, since this was last asked.

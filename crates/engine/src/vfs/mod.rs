@@ -22,7 +22,9 @@ use std::sync::Once;
 pub use connection::{Connection, SqliteError};
 pub use crash::{note, note_activity, report_crash_with};
 pub use fiber::{is_cancelled, is_offloaded, offload, run, wait, waited};
-pub use heap::{allow_overdraft, is_overdrawn, reserve, return_grants, take_growth};
+pub use heap::{
+    allow_overdraft, hold_pages, hold_reply, is_overdrawn, refusal, return_memory, take_growth,
+};
 pub use recycler::Recycler;
 pub use rusqlite::ffi as codes;
 pub use statement::Statement;

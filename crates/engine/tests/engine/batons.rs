@@ -37,7 +37,7 @@ async fn a_baton_that_is_altered_or_for_another_database_is_refused() {
     let parse = |name, baton: &str| {
         let body = json!({"baton": baton, "requests": []}).to_string().into();
         db.engine
-            .parse(&name, Caller::ANY_WRITER, Endpoint::PipelineV2, &body)
+            .parse(&crate::harness::holder(&name), Caller::ANY_WRITER, Endpoint::PipelineV2, &body)
             .map(drop)
             .map_err(|bad| bad.code)
     };

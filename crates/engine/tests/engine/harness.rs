@@ -16,6 +16,8 @@ use roost_engine::{
 use roost_format::{Changes, DatabaseName, Epoch, Page, PageNo, TxId};
 use roost_hrana::Endpoint;
 pub use roost_oracle::outcome;
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::memory::{Holder, Ledger};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -115,6 +117,8 @@ impl PageReader for BaseReader {
 pub struct TestDatabase {
     pub engine: Engine,
     pub opened: Database,
+    /// Pays for the requests that are made from now on.
+    holder: Mutex<Holder>,
     name: DatabaseName,
     epoch: Epoch,
     base: Mutex<Arc<Base>>,
@@ -127,7 +131,19 @@ pub fn name() -> DatabaseName {
     "database".parse().unwrap()
 }
 
+/// With more memory than any test needs.
+pub fn holder(name: &DatabaseName) -> Holder {
+    Ledger::new(1 << 40).holder(&Account::own(name))
+}
+
 impl TestDatabase {
+    /// From now on its requests are charged to a ledger of this size, which is returned.
+    pub fn limit_memory(&self, bytes: usize) -> Arc<Ledger> {
+        let ledger = Ledger::new(bytes);
+        *self.holder.lock().unwrap() = ledger.holder(&Account::own(&self.name));
+        ledger
+    }
+
     pub fn new() -> Arc<Self> {
         Self::with_limits(Limits::default())
     }
@@ -171,7 +187,8 @@ impl TestDatabase {
     ) -> Arc<Self> {
         let opened = engine.open(name.clone(), epoch, txid, base.pages.len() as u32, base.clone());
         let (base, log, keys) = (Mutex::new(base), Mutex::default(), AtomicU64::new(0));
-        Arc::new(Self { engine, opened, name, epoch, base, log, keys })
+        let holder = Mutex::new(holder(&name));
+        Arc::new(Self { engine, opened, holder, name, epoch, base, log, keys })
     }
 
     pub fn client(self: &Arc<Self>) -> Client {
@@ -229,9 +246,8 @@ impl TestDatabase {
     }
 
     pub fn parse(&self, endpoint: Endpoint, body: &Value) -> Request {
-        self.engine
-            .parse(&self.name, Caller::ANY_WRITER, endpoint, &Bytes::from(body.to_string()))
-            .unwrap()
+        let (holder, body) = (self.holder.lock().unwrap(), Bytes::from(body.to_string()));
+        self.engine.parse(&holder, Caller::ANY_WRITER, endpoint, &body).unwrap()
     }
 
     pub fn new_key(&self) -> u128 {
@@ -264,9 +280,9 @@ pub fn describe(sql: &str) -> Value {
 
 impl Client {
     pub fn request(&self, requests: &[Value]) -> Request {
-        let TestDatabase { engine, name, .. } = &*self.db;
+        let TestDatabase { engine, holder, .. } = &*self.db;
         let body = json!({"baton": self.baton, "requests": requests}).to_string().into();
-        engine.parse(name, self.caller, Endpoint::PipelineV3, &body).unwrap()
+        engine.parse(&holder.lock().unwrap(), self.caller, Endpoint::PipelineV3, &body).unwrap()
     }
 
     /// Neither publishes nor takes the new baton.

@@ -12,7 +12,7 @@ use roost_format::{PAGE_BYTES, empty_database};
 use rusqlite::types::Value;
 use rusqlite::{Connection, MAIN_DB};
 
-use crate::harness::{TestDatabase, offload};
+use crate::harness::{TestDatabase, holder, name, offload};
 
 const CONTENTS: &str = "
     CREATE TABLE plain (a, b CHECK (b > 0), c AS (a || b) STORED);
@@ -97,7 +97,9 @@ fn answers(file: &[u8]) -> Vec<Vec<Vec<Value>>> {
 
 async fn import_within(limits: Limits, file: Vec<u8>) -> Result<Vec<u8>, ImportError> {
     let engine = TestDatabase::with_limits(limits).engine.clone();
-    let imported = engine.import(InMemory(file), InMemory::default(), None, &offload).await?;
+    let imported = engine
+        .import(&holder(&name()), InMemory(file), InMemory::default(), None, &offload)
+        .await?;
     Ok(imported.spool.0[..imported.page_count as usize * PAGE_BYTES].to_vec())
 }
 
@@ -272,8 +274,14 @@ async fn a_file_whose_index_takes_for_ever_to_check_is_refused() {
 #[tokio::test(start_paused = true)]
 async fn an_abandoned_import_stops_and_gives_back_its_thread() {
     let db = TestDatabase::new();
-    let import =
-        db.engine.import(InMemory(file_with_a_slow_index()), InMemory::default(), None, &offload);
+    let holder = holder(&name());
+    let import = db.engine.import(
+        &holder,
+        InMemory(file_with_a_slow_index()),
+        InMemory::default(),
+        None,
+        &offload,
+    );
     assert!(import.now_or_never().is_none());
     assert_eq!(db.client().sql("SELECT length(randomblob(100000))").await, "100000");
 }

@@ -226,19 +226,6 @@ async fn a_request_whose_errors_overflow_the_reply_commits_nothing() {
     assert_eq!(client.db.client().sql("SELECT count(*) FROM t").await, "0");
 }
 
-#[tokio::test(start_paused = true)]
-async fn the_streams_of_a_database_share_one_allowance_of_memory() {
-    let limits = Limits { memory_bytes_per_database: 7 << 20, ..Limits::default() };
-    let db = database_with(limits).await;
-    let fill = "CREATE TEMP TABLE big AS WITH n(i) AS (VALUES (1), (2), (3)) SELECT zeroblob(900000) FROM n";
-    let scan = format!("{ENDLESS} SELECT zeroblob(1000) FROM n LIMIT 4500");
-    let mut hoarder = db.client();
-    hoarder.all_ok(&[fill]).await;
-    assert_eq!(db.client().sql(&scan).await, "SQLITE_NOMEM");
-    hoarder.send(&[json!({"type": "close"})]).await;
-    assert_ne!(db.client().sql(&scan).await, "SQLITE_NOMEM");
-}
-
 /// Wherever memory runs out inside the extension, the statement fails and the process goes on.
 #[tokio::test(start_paused = true)]
 async fn a_vector_search_survives_any_shortage_of_memory() {
@@ -263,38 +250,6 @@ async fn a_vector_search_survives_any_shortage_of_memory() {
         }
     }
     assert!((1..40).contains(&failures), "{failures}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn whatever_a_stream_keeps_between_requests_counts_as_its_databases_memory() {
-    let long = "a".repeat(100_000);
-    let view = format!("CREATE VIEW long AS SELECT '{long}' AS x");
-    let hoards: [&dyn Fn(u128) -> String; 2] = [&|_| format!("SAVEPOINT {long}"), &|step| {
-        format!("SELECT length(x) + {step} FROM (SELECT x FROM long UNION ALL SELECT x FROM long)")
-    }];
-    for hoard in hoards {
-        let limits = Limits { memory_bytes_per_database: 2 << 20, ..Limits::default() };
-        let mut client = database_with(limits).await.client();
-        client.all_ok(&[&view, "BEGIN"]).await;
-        let mut steps = 100..132;
-        while let Ok(executed) = {
-            let step = steps.next().expect("the stream is stopped before it has 3 MB");
-            client.attempt(&[&hoard(step)], step).await
-        } {
-            client.accept(executed);
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_long_transaction_of_small_requests_keeps_no_more_with_each() {
-    let db = database_with(Limits { memory_bytes_per_database: 0, ..Limits::default() }).await;
-    let mut client = db.client();
-    client.all_ok(&["CREATE TABLE rows(x)", "BEGIN"]).await;
-    for step in 0..3000 {
-        let update = format!("REPLACE INTO rows(rowid, x) VALUES (1, {step})");
-        client.all_ok(&[&update, "SELECT * FROM rows"]).await;
-    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,6 +8,7 @@ mod harness;
 mod hostile;
 mod import;
 mod limits;
+mod memory;
 mod pages;
 mod protocol;
 mod runaway;

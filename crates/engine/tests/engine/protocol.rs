@@ -168,8 +168,12 @@ async fn malformed_requests_are_refused() {
         with_arg(r#"{"type":"text"}"#),
         with_arg(r#"{"type":"blob","base64":"!"}"#),
     ] {
-        let parsed =
-            db.engine.parse(&name(), Caller::ANY_WRITER, Endpoint::PipelineV3, &Bytes::from(body));
+        let parsed = db.engine.parse(
+            &crate::harness::holder(&name()),
+            Caller::ANY_WRITER,
+            Endpoint::PipelineV3,
+            &Bytes::from(body),
+        );
         assert_eq!(parsed.unwrap_err().code, "BAD_REQUEST");
     }
 }

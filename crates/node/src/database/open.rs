@@ -426,6 +426,7 @@ impl From<ExecuteError> for Failure {
             ExecuteError::Busy => {
                 Self::overloaded("Too many requests are waiting for this database")
             }
+            ExecuteError::OverShare(refusal) => refusal.into(),
             ExecuteError::Closed => Self::retry("The database is moving"),
             ExecuteError::Source(SourceError::Unavailable(why)) => Self::retry(why),
             ExecuteError::Source(SourceError::Damaged(why)) => Self::Damaged(why),

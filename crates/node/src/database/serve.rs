@@ -7,7 +7,9 @@ use futures::future::{Either, lazy, pending};
 use roost_breaks::broken;
 use roost_engine::Request;
 use roost_format::{DatabaseRecord, PAGE_BYTES, TxId};
+use roost_hrana::Pipeline;
 use roost_protocol::read_lease;
+use roost_protocol::scheduler::memory::Holder;
 use roost_protocol::scheduler::tuning::cpu::{
     LONGEST_WAIT, PARSED_ON_REQUEST_THREAD_BYTES, PARSED_WITHOUT_A_TURN_BYTES,
 };
@@ -72,13 +74,14 @@ async fn run(
     receipt: &mut Receipt,
 ) -> Result<Outcome, Absent> {
     let arrived = term.tasks.now();
-    let holder = term.service.memory.holder(&call.account());
+    let account = call.account();
+    let holder = term.service.memory.holder(&account);
     // A peer's call is here twice, as it came and decoded. Our own client's body is charged already.
     let copies = if hang_up.is_some() { 2 } else { 0 };
-    let mut inside = term.admission.admit(&holder, copies * sql.body.len())?;
+    let body_bytes = copies * sql.body.len() + Pipeline::bytes_at_most(&sql.body);
+    let mut inside = term.admission.admit(&holder, body_bytes)?;
     // Parsed before the claim, so that bad input creates nothing.
-    let account = call.account();
-    let request = parse(term, &account, sql, receipt).await?;
+    let request = parse(term, &holder, sql, receipt).await?;
     admit(term, request.in_transaction(), call.deadline).await?;
     let read_lease = term.wal.log.need_read_lease(sql.strict && !broken!(StrictReadsTrustTheClock));
     let (database, ungated) = {
@@ -146,13 +149,13 @@ fn runs_on_after_a_hang_up(sql: &Sql, request: &Request) -> bool {
 
 async fn parse(
     term: &Term,
-    account: &Account,
+    holder: &Holder,
     sql: &Sql,
     receipt: &mut Receipt,
 ) -> Result<Request, Failure> {
-    let (Service { engine, scheduler, .. }, name) = (&*term.service, &account.database);
+    let (Service { engine, scheduler, .. }, account) = (&*term.service, holder.account());
     let Sql { caller, endpoint, body, .. } = sql;
-    let parse = || Ok(engine.parse(name, *caller, *endpoint, body)?);
+    let parse = || Ok(engine.parse(holder, *caller, *endpoint, body)?);
     if body.len() <= PARSED_WITHOUT_A_TURN_BYTES {
         parse()
     } else if body.len() <= PARSED_ON_REQUEST_THREAD_BYTES {
@@ -160,7 +163,7 @@ async fn parse(
         scheduler.cpu.run(account, turn, &mut receipt.used, lazy(|_| parse())).await
     } else {
         let offload = scheduler.offload.of(account);
-        Ok(Box::pin(engine.parse_offloaded(name, *caller, *endpoint, body, &offload)).await?)
+        Ok(Box::pin(engine.parse_offloaded(holder, *caller, *endpoint, body, &offload)).await?)
     }
 }
 

@@ -19,6 +19,9 @@ use crate::runtime::purpose::Purpose;
 /// A stretch takes at most one read of each layer, of no more than this many pages.
 const STRETCH_PAGES: u32 = 512;
 const STRETCHES_AT_ONCE: usize = 4;
+/// The most that [`StoredPages::stretches`] holds, with the stretch that its reader has.
+pub(crate) const READ_AHEAD_BYTES: usize =
+    (STRETCHES_AT_ONCE + 1) * STRETCH_PAGES as usize * PAGE_BYTES;
 const INDEXES_AT_ONCE: usize = 16;
 
 /// These pages as they lie in a SQLite file.

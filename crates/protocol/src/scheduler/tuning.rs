@@ -101,6 +101,11 @@ mod memory {
 
     /// What a request holds while it waits, besides its body.
     pub const REQUEST_BYTES: usize = 6 << 10;
+    /// SQL that runs is charged in pieces of this size. Its first pays for its stack too, and most
+    /// need no second.
+    pub const SQL_PIECE_BYTES: usize = 128 << 10;
+    /// What a connection holds outside SQLite's heap.
+    pub const CONNECTION_BYTES: usize = 2 << 10;
     /// What a WebSocket holds when nothing is happening on it.
     pub const SOCKET_BYTES: usize = 32 << 10;
 }

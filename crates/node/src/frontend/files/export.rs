@@ -19,7 +19,7 @@ use crate::frontend::Frontend;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
-use crate::storage::pages::{StoredPages, unpack_all};
+use crate::storage::pages::{READ_AHEAD_BYTES, StoredPages, unpack_all};
 use crate::world::Runtime;
 
 /// A transfer is given up when the bucket, or its client, has not moved one stretch in this time.
@@ -47,6 +47,7 @@ impl Frontend {
     pub async fn export(self: &Arc<Self>, account: &Account) -> Result<Export, Failure> {
         let frontend = self;
         let turn = take_turn(frontend, &frontend.transfers.exports, &account.database).await?;
+        let memory = frontend.charge(account, READ_AHEAD_BYTES)?;
         let snapshot = Snapshot::take(frontend, account).await?;
         let txid = snapshot.record.txid;
         let len_bytes = u64::from(snapshot.pages.page_count()) * PAGE_BYTES as u64;
@@ -56,7 +57,7 @@ impl Frontend {
             if let Some(Err(failure)) = unless(sender.closed(), Box::pin(sent)).await {
                 let _ = sender.try_send(Err(failure));
             }
-            drop(turn);
+            drop((turn, memory));
         });
         let chunks = stream::try_unfold((receiver, len_bytes), async |(mut receiver, left)| {
             if left == 0 {

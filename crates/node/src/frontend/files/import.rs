@@ -17,6 +17,7 @@ use super::{in_background, take_turn};
 use crate::cluster::admin::{AdminKind, Replacement};
 use crate::frontend::Frontend;
 use crate::request::Failure;
+use crate::storage::pages::READ_AHEAD_BYTES;
 
 /// Packing this many pages takes about a millisecond.
 const PAGES_PER_TURN: u32 = 64;
@@ -37,6 +38,7 @@ impl Frontend {
     ) -> Result<(), E> {
         let (frontend, account, name) = (self.clone(), account.clone(), account.database.clone());
         let turn = take_turn(&frontend, &frontend.transfers.imports, &name).await?;
+        let mut memory = self.charge(&account, 2 * self.config.spool_bytes())?;
         let (mut spool, mut hash) = (Spool::new(&frontend), blake3::Hasher::new());
         while let Some(chunk) = file.try_next().await? {
             if spool.len_bytes() + chunk.len() as u64 > self.max_file_bytes() {
@@ -57,10 +59,14 @@ impl Frontend {
             frontend.policy.holds().check(&evidence)?;
             let (spare, offload) =
                 (Spool::new(&frontend), frontend.service.scheduler.offload.of(&account));
-            let checked =
-                frontend.service.engine.import(spool, spare, Some(evidence), &offload).await;
+            let checked = frontend
+                .service
+                .engine
+                .import(memory.holder(), spool, spare, Some(evidence), &offload)
+                .await;
             let Imported { spool, page_count } =
                 checked.map_err(|error| failure(&frontend, error))?;
+            memory.try_resize(memory.bytes() + frontend.staging_bytes())?;
             let spool = Arc::new(Mutex::new(spool));
             let read = || std::future::ready(Ok(pack(&frontend, &spool, page_count)));
             replace(&frontend, &account, replacement, read).await?;
@@ -79,13 +85,14 @@ impl Frontend {
     ) -> Result<(), Failure> {
         let (frontend, from, to) = (self.clone(), from.clone(), to.clone());
         let turn = take_turn(&frontend, &frontend.transfers.copies, &from.database).await?;
+        let memory = self.charge(&to, READ_AHEAD_BYTES + self.staging_bytes())?;
         let replacement = Replacement::new(
             frontend.request_key(key),
             AdminKind::Fork,
             from.database.as_str().as_bytes(),
         );
         let work = async move {
-            let _turn = turn;
+            let _held = (turn, memory);
             replace(&frontend, &to, replacement, || copy(&frontend, &from)).await
         };
         in_background(self, work).await
@@ -124,6 +131,7 @@ fn failure(frontend: &Frontend, error: ImportError) -> Failure {
         ImportError::BadFile(why) => Failure::bad_file(&why),
         ImportError::TooLarge => Failure::file_too_large(frontend.config.limits.database_bytes),
         ImportError::Unavailable => disk_failed(),
+        ImportError::OverShare(refusal) => refusal.into(),
     }
 }
 

@@ -15,6 +15,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use roost_format::DatabaseName;
 use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::memory::{Charge, Use};
 
 pub use self::export::Export;
 use self::turns::{Turn, Turns};
@@ -26,12 +27,12 @@ use crate::request::Failure;
 use crate::runtime::tasks::unless;
 use crate::world::Runtime;
 
-/// Each holds a few stretches of pages.
+/// Each keeps several reads of the bucket going.
 const EXPORTS_AT_ONCE: usize = 32;
-/// Each holds its file on the disk, and a little of it in memory.
+/// Each holds its file on the disk.
 const IMPORTS_AT_ONCE: usize = 32;
-/// Forks, and imports whose files have arrived, so that no slow client holds one. Each has SQLite's
-/// memory for a request, and then a slice twice over.
+/// Forks, and imports whose files have arrived, so that no slow client holds one. Each keeps a
+/// thread busy.
 const COPIES_AT_ONCE: usize = 4;
 /// So that one token's slow clients take neither every turn nor the whole disk.
 const EXPORTS_PER_DATABASE: usize = EXPORTS_AT_ONCE / 2;
@@ -56,6 +57,15 @@ impl Default for Transfers {
 }
 
 impl Frontend {
+    fn charge(&self, account: &Account, bytes: usize) -> Result<Charge, Failure> {
+        Ok(self.service.memory.holder(account).try_charge(Use::Requests, bytes)?)
+    }
+
+    /// A slice of a database's new contents, as pages and as the layer that is made of them.
+    fn staging_bytes(&self) -> usize {
+        2 * self.config.slice_bytes
+    }
+
     pub async fn delete(
         self: &Arc<Self>,
         account: &Account,

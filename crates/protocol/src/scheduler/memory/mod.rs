@@ -74,6 +74,8 @@ impl fmt::Display for OverShare {
     }
 }
 
+impl std::error::Error for OverShare {}
+
 pub struct Ledger {
     capacity_bytes: usize,
     node: Balance,

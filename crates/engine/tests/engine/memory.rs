@@ -1,0 +1,106 @@
+//! What SQL holds is charged to its account in the node's ledger.
+
+use roost_engine::ExecuteError;
+use roost_protocol::scheduler::memory::{Ledger, Use};
+use serde_json::json;
+
+use crate::harness::{Client, TestDatabase};
+
+const MIB: usize = 1 << 20;
+const ENDLESS: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)";
+
+async fn is_refused(client: &Client, sql: &[&str]) -> bool {
+    matches!(client.attempt(sql, client.db.new_key()).await, Err(ExecuteError::OverShare(_)))
+}
+
+fn held_bytes(ledger: &Ledger) -> usize {
+    Use::ALL.into_iter().map(|purpose| ledger.held_bytes(purpose)).sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_past_its_share_is_refused_whole_whatever_it_spends_memory_on() {
+    let db = TestDatabase::with_table().await;
+    db.client().all_ok(&[&format!("CREATE TABLE wide([{}])", "c".repeat(50_000))]).await;
+    db.limit_memory(32 * MIB);
+    let rows = format!("{ENDLESS} SELECT zeroblob(1000) FROM n LIMIT 15000");
+    let sort =
+        format!("{ENDLESS} SELECT count(*) FROM (SELECT randomblob(1000) FROM n ORDER BY 1)");
+    let pages = format!("{ENDLESS} INSERT INTO wide SELECT zeroblob(3000) FROM n LIMIT 4000");
+    for greed in [&[&*rows][..], &[&sort], &[&pages], &["SELECT * FROM wide"; 300]] {
+        let sql = [&["INSERT INTO t VALUES (2)"], greed].concat();
+        assert!(is_refused(&db.client(), &sql).await, "{}", greed[0]);
+        assert_eq!(db.client().sql("SELECT count(*) FROM t").await, "1");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_streams_of_a_database_share_one_account() {
+    let db = TestDatabase::with_table().await;
+    db.limit_memory(32 * MIB);
+    let fill = "CREATE TEMP TABLE big AS WITH n(i) AS (VALUES (1), (2), (3)) SELECT zeroblob(900000) FROM n";
+    let scan = format!("{ENDLESS} SELECT zeroblob(1000) FROM n LIMIT 3500");
+    let mut hoarder = db.client();
+    hoarder.all_ok(&[fill]).await;
+    assert!(is_refused(&db.client(), &[&scan]).await);
+    hoarder.send(&[json!({"type": "close"})]).await;
+    db.client().all_ok(&[&scan]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn whatever_a_stream_keeps_between_requests_is_charged() {
+    let long = "a".repeat(100_000);
+    let view = format!("CREATE VIEW long AS SELECT '{long}' AS x");
+    let hoards: [&dyn Fn(u128) -> String; 3] = [
+        &|_| format!("SAVEPOINT {long}"),
+        &|step| format!("INSERT INTO big VALUES (zeroblob(100000 + {step}))"),
+        &|step| {
+            format!(
+                "SELECT length(x) + {step} FROM (SELECT x FROM long UNION ALL SELECT x FROM long)"
+            )
+        },
+    ];
+    for hoard in hoards {
+        let db = TestDatabase::new();
+        db.client().all_ok(&[&view, "CREATE TABLE big(x)"]).await;
+        db.limit_memory(12 * MIB);
+        let (mut client, mut steps) = (db.client(), 100..132);
+        client.all_ok(&["BEGIN"]).await;
+        while let Ok(executed) = {
+            let step = steps.next().expect("the stream is stopped before it has 3 MB");
+            client.attempt(&[&hoard(step)], step).await
+        } {
+            client.accept(executed);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_transaction_of_small_requests_keeps_no_more_with_each() {
+    let db = TestDatabase::new();
+    let (ledger, mut client) = (db.limit_memory(32 * MIB), db.client());
+    client.all_ok(&["CREATE TABLE rows(x)", "BEGIN"]).await;
+    for step in 0..3000 {
+        let update = format!("REPLACE INTO rows(rowid, x) VALUES (1, {step})");
+        client.all_ok(&[&update, "SELECT * FROM rows"]).await;
+    }
+    assert!(held_bytes(&ledger) < MIB / 2, "{}", held_bytes(&ledger));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_pays_for_the_pages_that_it_keeps_and_is_told_if_it_is_ended_for_them() {
+    let db = TestDatabase::with_table().await;
+    let (ledger, mut reader) = (db.limit_memory(32 * MIB), db.client());
+    db.client().all_ok(&["CREATE TABLE big AS SELECT randomblob(900000) AS x"]).await;
+    reader.all_ok(&["BEGIN", "SELECT count(*) FROM big"]).await;
+    db.client().all_ok(&["UPDATE big SET x = randomblob(900000)"]).await;
+    db.opened.expire_streams();
+    let [(stream, offer)] = &db.opened.idle_streams()[..] else { panic!("one is open") };
+    assert!(offer.bytes > 900_000 && offer.bytes == ledger.held_bytes(Use::Writes));
+
+    db.opened.reclaim_stream(*stream);
+    let error = &reader.send(&[crate::harness::execute("SELECT 1")]).await[0]["error"];
+    assert_eq!(error["code"], "TRANSACTION_LOST");
+    assert!(error["message"].as_str().unwrap().contains("short of memory"));
+    db.opened.close();
+    assert_eq!(held_bytes(&ledger), 0);
+}
