@@ -81,11 +81,11 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "A node is refusing work with 429" }
 
-      - alert: RoostCheckpointsBehind
-        expr: roost_uncheckpointed_bytes / roost_uncheckpointed_limit_bytes > 0.6
+      - alert: RoostWritesFillMemory
+        expr: roost_memory_bytes{use="writes"} / ignoring (use) roost_memory_capacity_bytes > 0.3
         for: 5m
         labels: { severity: ticket }
-        annotations: { summary: "Checkpoints are not keeping up with commits" }
+        annotations: { summary: "What writes leave behind is filling memory" }
 
       - alert: RoostBucketThrottling
         expr: sum by (job) (rate(roost_bucket_requests_total{outcome="throttled"}[5m])) / sum by (job) (rate(roost_bucket_requests_total[5m])) > 0.01

@@ -19,11 +19,25 @@ const MAX_BLOCK_BYTES: usize = MAX_REPLY_BYTES + (64 << 10);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Age(pub Duration);
 
-/// A hash of an idempotency key.
+/// A hash of an idempotency key. Its lowest bit says whether a node made the key up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RequestKey(pub [u8; 16]);
 
 impl RequestKey {
+    /// One that the client can send again.
+    pub fn of_client(hash: [u8; 16]) -> Self {
+        Self((u128::from_le_bytes(hash) & !1).to_le_bytes())
+    }
+
+    /// One that only the node which took the request knows, for its own retries.
+    pub fn made_up(random: [u8; 16]) -> Self {
+        Self((u128::from_le_bytes(random) | 1).to_le_bytes())
+    }
+
+    pub fn is_made_up(self) -> bool {
+        self.fingerprint() & 1 == 1
+    }
+
     /// Enough of the key to find its idempotency record by.
     pub fn fingerprint(self) -> u64 {
         u128::from_le_bytes(self.0) as u64
@@ -35,7 +49,7 @@ pub struct IdempotencyRecord {
     pub key: RequestKey,
     /// A hash of the request, to notice another one under the same key.
     pub request: u64,
-    /// Empty once the database has been deleted.
+    /// Empty once the database has been deleted, or if the key was made up and nobody can still want it.
     pub reply: Bytes,
 }
 
@@ -65,13 +79,17 @@ impl IdempotencyBlock {
     }
 
     /// Empties every reply that is not to be kept. A block that is damaged stays so, with nothing in it.
-    pub fn erase_replies(&mut self, is_kept: impl Fn(&[u8]) -> bool) {
+    pub fn erase_replies(&mut self, is_kept: impl Fn(&IdempotencyRecord) -> bool) {
         let Ok(mut idempotency_records) = self.unpack() else { return self.packed.clear() };
         idempotency_records
             .iter_mut()
-            .filter(|idempotency_record| !is_kept(&idempotency_record.reply))
+            .filter(|idempotency_record| !is_kept(idempotency_record))
             .for_each(|r| r.reply.clear());
         *self = Self::pack(&idempotency_records, self.newest);
+    }
+
+    pub fn has_made_up_keys(&self) -> bool {
+        self.fingerprints.iter().any(|fingerprint| fingerprint & 1 == 1)
     }
 
     pub fn stored_bytes(&self) -> usize {

@@ -79,20 +79,15 @@ impl Config {
         (self.cache_bytes / 128).min(4 << 20) as usize
     }
 
-    /// Checkpoints keep what a failover must move, and memory must hold, below this. It grows with
+    /// Checkpoints keep what a failover must move below this. It grows with
     /// the databases, or a node with many would spend its budget on tiny checkpoints.
     pub(crate) fn uncheckpointed_target_bytes(&self, databases: usize) -> u64 {
         (databases as u64 * (64 << 10)).clamp(self.cache_bytes * 3 / 8, self.cache_bytes * 3 / 4)
     }
 
-    /// Beyond this much that is not checkpointed, requests are refused.
-    pub(crate) fn uncheckpointed_limit_bytes(&self) -> u64 {
-        self.cache_bytes * 2
-    }
-
-    /// The same for idempotency records, which no checkpoint can shrink: only ten minutes can.
-    pub(crate) fn idempotency_limit_bytes(&self) -> u64 {
-        self.uncheckpointed_limit_bytes().max(256 << 20)
+    /// How long the node that took a request may repeat it, with slack for a clock that runs slow.
+    pub(crate) fn retried_for(&self) -> Duration {
+        self.patience * 3 / 2
     }
 
     /// One database is checkpointed when it alone has this much.

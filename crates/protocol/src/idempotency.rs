@@ -1,4 +1,9 @@
 //! One database's idempotency records of the last ten minutes.
+//!
+//! A request that comes without a key is given one by the node that takes it, and only that node can
+//! repeat it, for as long as its patience lasts. So its reply is soon dropped. Its key stays as long
+//! as any other: that node may have been frozen with its clock, and its late repeat must not apply.
+//! Both times are by the database's [`Age`], which stands still through a failover.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,6 +14,9 @@ use rustc_hash::FxHashMap;
 /// The ten minutes that clients are promised, and slack for clocks that run fast.
 const LIFETIME: Duration = Duration::from_secs(630);
 
+/// Replies that take less than this once they are compressed are not worth unpacking to drop.
+const SMALL_REPLY_BYTES: usize = 256;
+
 /// Enough for replies to compress against each other, and little enough to keep for every database.
 const BLOCK_BYTES: usize = 8 << 10;
 
@@ -17,6 +25,8 @@ const BLOCK_BYTES: usize = 8 << 10;
 pub struct IdempotencyIndex {
     blocks: VecDeque<IdempotencyBlock>,
     first_block: u32,
+    /// The replies to made-up keys have been dropped from the blocks before this one.
+    first_untrimmed: u32,
     block_bytes: usize,
     block_of: FxHashMap<u64, u32>,
     open: Vec<IdempotencyRecord>,
@@ -86,10 +96,29 @@ impl IdempotencyIndex {
             self.block_bytes -= block.stored_bytes();
             self.first_block += 1;
         }
+        if self.block_of.len() < self.block_of.capacity() / 4 {
+            self.block_of.shrink_to_fit();
+        }
+    }
+
+    /// Drops the large replies to made-up keys that are older than `retried_for`.
+    pub fn trim(&mut self, now: Age, retried_for: Duration) {
+        self.first_untrimmed = self.first_untrimmed.max(self.first_block);
+        let untrimmed = self.blocks.range_mut((self.first_untrimmed - self.first_block) as usize..);
+        for block in untrimmed.take_while(|it| now.0.saturating_sub(it.newest.0) > retried_for) {
+            let bytes = block.stored_bytes();
+            if bytes > block.fingerprints.len() * SMALL_REPLY_BYTES && block.has_made_up_keys() {
+                block.erase_replies(|record| !record.key.is_made_up());
+                self.block_bytes = self.block_bytes - bytes + block.stored_bytes();
+            }
+            self.first_untrimmed += 1;
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.block_bytes + self.open_bytes + self.block_of.capacity() * size_of::<(u64, u32)>()
+        let index_bytes = self.block_of.capacity() * size_of::<(u64, u32)>()
+            + self.blocks.capacity() * size_of::<IdempotencyBlock>();
+        self.block_bytes + self.open_bytes + index_bytes
     }
 }
 
@@ -116,6 +145,23 @@ mod tests {
             assert_eq!(idempotency_records.find(oldest_promised.key), Ok(Some(oldest_promised)));
         }
         assert_eq!(idempotency_records.find(idempotency_record(1_000).key), Ok(None));
+    }
+
+    #[test]
+    fn a_large_reply_to_a_made_up_key_goes_once_retries_have_ended_and_its_key_stays() {
+        let noise = |n: u64| xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes()).to_le_bytes();
+        let reply: bytes::Bytes = (0..10_000).flat_map(noise).collect();
+        let keys = [RequestKey::made_up([7; 16]), RequestKey::of_client([7; 16])];
+        let mut index = IdempotencyIndex::default();
+        for key in keys {
+            index.insert(IdempotencyRecord { key, request: 0, reply: reply.clone() }, seconds(0));
+        }
+        let mut lengths_at = |now| {
+            index.trim(seconds(now), Duration::from_secs(30));
+            keys.map(|key| index.find(key).unwrap().unwrap().reply.len())
+        };
+        assert_eq!([30, 31].map(&mut lengths_at), [[80_000, 80_000], [0, 80_000]]);
+        assert!(index.memory_bytes() < 90_000);
     }
 
     #[test]

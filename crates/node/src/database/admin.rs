@@ -135,6 +135,7 @@ async fn snapshot(
         }
     };
     if database.image().record.txid < wanted && !broken!(AnExportSkipsTheCheckpoint) {
+        let _memory = database.memory_to_checkpoint()?;
         see_through(term, database, catch_up).await?;
     }
     Ok(database.pin(term.tasks.now())?.record.clone())

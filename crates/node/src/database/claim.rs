@@ -20,6 +20,7 @@ use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::tuning::bucket::LONGEST_WAIT_OF_PATIENCE;
 
 use super::home::Home;
+use super::memory::Charges;
 use super::open::OpenDatabase;
 use super::spill::Spill;
 use super::table::Absent;
@@ -76,6 +77,8 @@ pub(super) async fn wake(
             // A quota counts a database from its first page, so under one it exists only from then.
             record.is_void_if_empty = service.policy.in_force().storage_quota_over(name).is_some();
         }
+        let holder = service.memory.holder(account);
+        let _memory = Charges::to_wake(&holder, &record).map_err(Failure::from)?;
         let is_failover = (previous.and_then(|owner| service.cluster.roster.record(owner)))
             .is_some_and(|owner| owner.state.is_being_sealed());
         let age_at_checkpoint = record.age;

@@ -10,6 +10,7 @@ use roost_protocol::maintenance::{self, Job, Limits, MOVES_PER_ROUND};
 use super::Term;
 use super::checkpoint::{Then, checkpoint};
 use super::gc::GcIntent;
+use super::memory;
 use super::open::{MaintenanceLock, OpenDatabase};
 use super::shed::shed_when_overloaded;
 use crate::runtime::purpose::Purpose;
@@ -41,6 +42,7 @@ async fn run_checkpoints(term: &Arc<Term>) {
 async fn begin(term: &Arc<Term>, database: Arc<OpenDatabase>, job: Job) {
     let bytes = database.standing(term.tasks.now()).uncheckpointed_bytes;
     let turn = term.service.store.turn(Purpose::Background(&database.account), bytes).await;
+    let Ok(memory) = database.memory_to_checkpoint() else { return };
     let Some(lock) = MaintenanceLock::begin(database) else { return };
     let owner = term.clone();
     term.tasks.spawn(Runtime::Background, async move {
@@ -48,7 +50,7 @@ async fn begin(term: &Arc<Term>, database: Arc<OpenDatabase>, job: Job) {
             Job::Checkpoint => _ = checkpoint(&owner, &lock, Then::Keep).await,
             _ => owner.databases.vacate(&lock, checkpoint(&owner, &lock, Then::Release)).await,
         }
-        drop(turn);
+        drop((turn, memory));
     });
 }
 
@@ -61,12 +63,11 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
         !database.may_change_layers() || GcIntent::expect(term, &database.name)
     };
     let mut movers_ahead = 0..MOVES_PER_ROUND * ROUNDS_AHEAD;
-    let (mut uncheckpointed_bytes, mut idempotency_bytes) = (0, 0);
+    let mut uncheckpointed_bytes = 0;
     let take_stock = |database: &Arc<OpenDatabase>| {
-        database.engine.expire_streams();
+        database.expire(now, config.retried_for());
         let standing = database.standing(now);
         uncheckpointed_bytes += standing.uncheckpointed_bytes;
-        idempotency_bytes += standing.idempotency_bytes;
         let home = view.home(&database.name);
         let away = home.filter(|home| home.member.term != term.id && home.is_reachable());
         maintenance::Standing {
@@ -83,10 +84,6 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
     let standings: Vec<_> = databases.iter().map(take_stock).collect();
     term.service.metrics.databases.set(databases.len() as i64);
     term.service.metrics.uncheckpointed_bytes.set(uncheckpointed_bytes as i64);
-    // With requests being refused, an early renewal is worth its write.
-    let is_urgent = uncheckpointed_bytes > config.uncheckpointed_limit_bytes()
-        || idempotency_bytes > config.idempotency_limit_bytes();
-    term.databases.set_backlogged(is_urgent);
 
     let limits = Limits {
         sleep_after: config.sleep_after,
@@ -94,9 +91,11 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
         uncheckpointed_target_bytes: config.uncheckpointed_target_bytes(databases.len()),
         moves_per_home: moves_per_home(term, view.peers.len()),
     };
-    let jobs = maintenance::plan(&standings, &limits, term.tasks.random()).into_iter();
-    let jobs = jobs.map(|(index, job)| (databases[index].clone(), job));
-    jobs.filter(|(database, _)| is_ready(database) || is_urgent).collect()
+    let due = maintenance::plan(&standings, &limits, term.tasks.random()).into_iter();
+    // When memory is short, an early renewal is worth its write.
+    let urgent = memory::reclaim(&term.service.memory, &databases, &standings).into_iter();
+    let jobs = urgent.chain(due.filter(|&(index, _)| is_ready(&databases[index])));
+    jobs.map(|(index, job)| (databases[index].clone(), job)).collect()
 }
 
 /// Every other node is sending databases to a new home too, and it must claim them all within its

@@ -8,6 +8,7 @@ mod gc;
 mod home;
 mod maintenance;
 mod marker;
+mod memory;
 mod open;
 pub(crate) mod orphans;
 mod pins;

@@ -15,15 +15,17 @@ use roost_format::{
 use roost_protocol::idempotency::IdempotencyIndex;
 use roost_protocol::ownership::is_ruled_out;
 use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
+use roost_protocol::scheduler::tuning::MAX_RECOVERY_BYTES;
 use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
 use rustc_hash::FxHashSet;
 use tokio::sync::{Notify, Semaphore};
 
 use super::Term;
+use super::memory::Charges;
 use super::pins::Pins;
 use super::quota::Change;
 use crate::cluster::messages::Sql;
-use crate::config::Config;
 use crate::request::Failure;
 use crate::runtime::tasks::until;
 use crate::storage::image::Image;
@@ -35,8 +37,6 @@ use crate::world::{Instant, Version};
 /// the node that took it knows whether its client is still there, and one that has gone must not
 /// take the writer's turn long afterwards.
 const REPEAT_WAIT: Duration = Duration::from_secs(1);
-/// However much memory the node has: this is what the database's successor must read and write again.
-const MAX_UNCHECKPOINTED_BYTES: u64 = 256 << 20;
 
 pub(super) struct OpenDatabase {
     pub name: DatabaseName,
@@ -63,25 +63,34 @@ struct State {
     /// A repeat that arrives while the first is still waiting or running must wait for its idempotency record.
     keys_running: FxHashSet<RequestKey>,
     standing: Standing,
+    /// Of the log's records of the uncheckpointed commits, and of those up to the latest cut.
+    logged_bytes: usize,
+    logged_bytes_at_cut: usize,
+    charges: Charges,
     pins: Pins,
     /// Its epoch has been ended by a replacement, so no maintenance may begin.
     is_replaced: bool,
 }
 
 impl State {
-    /// One database may have half of what makes the whole node refuse requests.
-    fn check_room(&self, config: &Config) -> Result<(), Failure> {
-        let share = (config.uncheckpointed_limit_bytes() / 2).min(MAX_UNCHECKPOINTED_BYTES);
-        // A share that one transaction can overrun would protect nobody.
-        let max_uncheckpointed = share.max(config.limits.transaction_bytes as u64);
-        // All of them may go into one layer, which counts their bytes in 32 bits.
-        let max_idempotency_records = (config.idempotency_limit_bytes() / 2).min(1 << 30);
-        if self.standing.uncheckpointed_bytes > max_uncheckpointed
-            || self.idempotency_records.memory_bytes() as u64 > max_idempotency_records
-        {
-            return Err(Failure::overloaded("This database has too many recent commits in memory"));
+    /// Whether `holder` may commit, and leave this much more in memory.
+    fn admit_commit(&mut self, holder: &Holder, bytes: usize) -> Result<(), Failure> {
+        let uncheckpointed_bytes = self.standing.uncheckpointed_bytes as usize;
+        if uncheckpointed_bytes.max(self.idempotency_records.memory_bytes()) > MAX_RECOVERY_BYTES {
+            return Err(Failure::overloaded("This database has too many recent commits"));
         }
+        holder.check(Use::Writes, bytes)?;
+        self.charges.move_to(holder);
         Ok(())
+    }
+
+    /// What a checkpoint would give back.
+    fn commit_bytes(&self) -> usize {
+        self.standing.uncheckpointed_bytes as usize + self.logged_bytes
+    }
+
+    fn charge_writes(&mut self) {
+        self.charges.set_writes(self.commit_bytes() + self.idempotency_records.memory_bytes());
     }
 }
 
@@ -103,7 +112,6 @@ pub(super) struct Standing {
     /// The bytes of the commits since the last checkpoint, before compression. The changed pages
     /// in memory take no more than this, as each was logged whole.
     pub uncheckpointed_bytes: u64,
-    pub idempotency_bytes: u64,
     pub is_in_maintenance: bool,
     pub is_pinned: bool,
 }
@@ -155,11 +163,11 @@ impl OpenDatabase {
             last_used: now,
             last_swap: now,
             uncheckpointed_bytes,
-            idempotency_bytes: 0,
             is_in_maintenance: false,
             is_pinned: false,
         };
-        Self {
+        let charges = Charges::new(&term.service.memory.holder(&account), &image);
+        let database = Self {
             engine: term.service.engine.open(name.clone(), epoch, txid, page_count, image.clone()),
             name,
             account,
@@ -171,6 +179,9 @@ impl OpenDatabase {
                 idempotency_records,
                 keys_running: FxHashSet::default(),
                 standing,
+                logged_bytes: 0,
+                logged_bytes_at_cut: 0,
+                charges,
                 pins: Pins::default(),
                 is_replaced: false,
             }),
@@ -179,7 +190,9 @@ impl OpenDatabase {
             running: Semaphore::new(RUNNING_PER_DATABASE),
             woke: now,
             age_at_wake: age,
-        }
+        };
+        database.state.lock().charge_writes();
+        database
     }
 
     pub fn image(&self) -> Arc<Image> {
@@ -192,13 +205,28 @@ impl OpenDatabase {
 
     pub fn standing(&self, now: Instant) -> Standing {
         let mut state = self.state.lock();
+        Standing { is_pinned: state.pins.expire(now), ..state.standing }
+    }
+
+    /// Drops what has been kept for long enough. Call it about once a second.
+    pub fn expire(&self, now: Instant, retried_for: Duration) {
+        self.engine.expire_streams();
+        let mut state = self.state.lock();
         state.idempotency_records.expire(self.age(now));
-        let is_pinned = state.pins.expire(now);
-        Standing {
-            idempotency_bytes: state.idempotency_records.memory_bytes() as u64,
-            is_pinned,
-            ..state.standing
-        }
+        state.idempotency_records.trim(self.age(now), retried_for);
+        state.charge_writes();
+    }
+
+    /// Who pays for it, all that they are charged, and the part that a checkpoint would give back.
+    pub fn holdings(&self) -> (Holder, usize, usize) {
+        let state = self.state.lock();
+        (state.charges.holder().clone(), state.charges.bytes(), state.commit_bytes())
+    }
+
+    /// To be kept until the checkpoint has ended.
+    pub fn memory_to_checkpoint(&self) -> Result<Charge, OverShare> {
+        let state = self.state.lock();
+        state.charges.to_checkpoint(&state.base.image, state.standing.uncheckpointed_bytes)
     }
 
     pub fn exists(&self) -> bool {
@@ -232,6 +260,7 @@ impl OpenDatabase {
     /// The state to checkpoint, the end of its idempotency records' blocks, the uncheckpointed bytes that it saves, and what it builds on.
     pub fn cut(&self) -> (Cut, u32, u64, Base) {
         let mut state = self.state.lock();
+        state.logged_bytes_at_cut = state.logged_bytes;
         (
             self.engine.cut(),
             state.idempotency_records.close_block(),
@@ -249,13 +278,16 @@ impl OpenDatabase {
     pub fn rebase(&self, base: Base, saved_bytes: u64, now: Instant) {
         self.engine.rebase(base.image.record.txid, base.image.clone());
         let mut state = self.state.lock();
-        let State { base: old, dropped, .. } = &mut *state;
+        let State { base: old, dropped, charges, .. } = &mut *state;
+        charges.set_image(&base.image);
         dropped.retain(|layer| layer.strong_count() > 0);
         let is_dropped = |layer: &&Arc<Layer>| !base.image.record.names(layer.reference.id);
         dropped.extend(old.image.layers.iter().filter(is_dropped).map(Arc::downgrade));
         *old = base;
         state.standing.uncheckpointed_bytes -= saved_bytes;
+        state.logged_bytes -= std::mem::take(&mut state.logged_bytes_at_cut);
         state.standing.last_swap = now;
+        state.charge_writes();
     }
 
     /// Whether the swaps of this epoch have ruled out every reference to a layer, and nothing reads it.
@@ -285,7 +317,7 @@ impl OpenDatabase {
         // A client that sets no key may still send a COMMIT twice. Without its idempotency record, the second
         // would be told that the transaction was lost, and the client would run it again.
         let step = request.transaction_step().filter(|_| !sql.key_is_clients);
-        let key = step.map_or(sql.key, RequestKey);
+        let key = step.map_or(sql.key, RequestKey::of_client);
         let held = term.tasks.within(REPEAT_WAIT, self.hold_key(key, term.tasks.now())).await;
         let key_held = held.ok_or_else(|| Failure::unknown("An earlier copy is still running"))?;
         let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&sql.body, sql.endpoint as u64);
@@ -327,7 +359,7 @@ impl OpenDatabase {
         if now >= deadline {
             return Err(Failure::retry("The request ran out of time"));
         }
-        state.check_room(&term.service.config)?;
+        state.admit_commit(request.holder(), write.page_bytes() + executed.reply.len())?;
         let age = self.age(now);
         let published = write.publish(|txid, changes| {
             let changes = changes.as_bytes().clone();
@@ -336,6 +368,8 @@ impl OpenDatabase {
             state.idempotency_records.insert(idempotency_record.clone(), age);
             let commit = Commit { age, idempotency_record, changes };
             let record = LogRecord::new(self.name.clone(), self.epoch, txid, &commit);
+            state.logged_bytes += record.stored_bytes();
+            state.charge_writes();
             term.wal.append(&self.account, record, self.gate.clone());
         });
         let txid = published.map_err(|_| ExecuteError::Closed)?;

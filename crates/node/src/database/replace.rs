@@ -124,7 +124,7 @@ pub(super) async fn replace(
 async fn erase_replies(term: &Term, blocks: &mut [IdempotencyBlock]) {
     for turn in blocks.chunks_mut(BLOCKS_PER_TURN) {
         turn.iter_mut()
-            .for_each(|block| block.erase_replies(|reply| [DONE, WAS_MISSING].contains(&reply)));
+            .for_each(|block| block.erase_replies(|it| [DONE, WAS_MISSING].contains(&&*it.reply)));
         term.tasks.yield_now().await;
     }
 }

@@ -197,14 +197,9 @@ pub(super) async fn admit(
     in_transaction: bool,
     deadline: Instant,
 ) -> Result<(), Failure> {
-    // A transaction that is open has taken its memory already, and is better finished than lost.
-    if !in_transaction {
-        if term.admission.is_closed() {
-            return Err(Failure::retry("The database's owner is shutting down"));
-        }
-        if term.databases.is_backlogged() {
-            return Err(Failure::overloaded("The node holds as many recent commits as it can"));
-        }
+    // A transaction that is open is better finished than lost.
+    if !in_transaction && term.admission.is_closed() {
+        return Err(Failure::retry("The database's owner is shutting down"));
     }
     // Refused in good time, while it can still be said not to have run.
     let wait = READ_LEASE_WAIT.min((deadline - term.tasks.now()) / 2);

@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{DatabaseName, TermId};
 use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::memory::Use;
+use roost_protocol::scheduler::tuning::DATABASE_BYTES;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::open::OpenDatabase;
@@ -19,7 +21,6 @@ use crate::cluster::messages::Addressee;
 use crate::request::{Damaged, Failure};
 use crate::world::Runtime;
 
-const MAX_SEATS: usize = 100_000;
 const MAX_HINTS: usize = 100_000;
 const FILLING_UP: Duration = Duration::from_secs(600);
 const JOINED_TOGETHER_MS: u64 = 10_000;
@@ -37,8 +38,6 @@ struct Seats {
     /// The wakes for which only readers wait. A writer that joins one makes it its own, since it
     /// might never get to begin the next before they did.
     not_to_create: FxHashSet<DatabaseName>,
-    /// Checkpoints have fallen so far behind that no more work can be taken.
-    backlogged: bool,
 }
 
 /// At most one thing at a time happens to a database's record, and the seat says which.
@@ -176,14 +175,6 @@ impl Table {
         self.0.lock().seats.values().filter_map(held).collect()
     }
 
-    pub fn is_backlogged(&self) -> bool {
-        self.0.lock().backlogged
-    }
-
-    pub(super) fn set_backlogged(&self, backlogged: bool) {
-        self.0.lock().backlogged = backlogged;
-    }
-
     /// Closes a database that is not in use and runs `release`. Requests that come meanwhile wait,
     /// and then claim it anew. Does nothing if the database is in use.
     pub(super) async fn vacate(
@@ -290,9 +281,8 @@ impl Seats {
             }
             _ => {}
         }
-        if self.seats.len() >= MAX_SEATS {
-            return Err(Failure::overloaded("The node holds as many databases as it can").into());
-        }
+        let holder = term.service.memory.holder(account);
+        let memory = holder.try_charge(Use::Databases, DATABASE_BYTES).map_err(Failure::from)?;
         self.elsewhere.remove(name);
         let (done, change) = oneshot::channel();
         let change = change.shared();
@@ -302,7 +292,7 @@ impl Seats {
         let (owner, account, name) = (term.clone(), account.clone(), name.clone());
         let (may_claim, looks_new) = (addressee != Addressee::Owner, if_unused == IfUnused::Expect);
         term.tasks.spawn(Runtime::Requests, async move {
-            let began = owner.tasks.now();
+            let (began, _memory) = (owner.tasks.now(), memory);
             let woken = claim::wake(&owner, &account, may_claim, looks_new).await;
             if woken.is_ok() {
                 owner.service.metrics.wakes.observe((owner.tasks.now() - began).as_secs_f64());

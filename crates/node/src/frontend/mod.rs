@@ -125,9 +125,11 @@ impl Frontend {
 
     /// A request that comes without a key is given one, so that our own retries apply once.
     fn request_key(&self, clients: Option<&str>) -> RequestKey {
-        RequestKey(match clients {
-            Some(key) => *blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
-            None => self.tasks.random_bytes(),
-        })
+        let hash =
+            |key: &str| *blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("32 bytes");
+        match clients {
+            Some(key) => RequestKey::of_client(hash(key)),
+            None => RequestKey::made_up(self.tasks.random_bytes()),
+        }
     }
 }

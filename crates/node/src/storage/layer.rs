@@ -122,6 +122,10 @@ impl Layer {
         })
     }
 
+    pub fn stored_bytes(&self) -> u64 {
+        self.place(0..self.chunk_count()).end
+    }
+
     /// Blames the object in which the page at `position` begins.
     pub fn damaged(&self, position: usize, damage: Damage) -> Damaged {
         let offset = self.index.place(position..position + 1).start;
@@ -342,7 +346,7 @@ impl Layer {
     }
 
     fn fits_on_disk(&self) -> bool {
-        self.storage.caches.disk.could_hold(self.place(0..self.chunk_count()).end)
+        self.storage.caches.disk.could_hold(self.stored_bytes())
     }
 
     fn chunk_count(&self) -> usize {

@@ -106,6 +106,13 @@ mod memory {
     pub const SQL_PIECE_BYTES: usize = 128 << 10;
     /// What a connection holds outside SQLite's heap.
     pub const CONNECTION_BYTES: usize = 2 << 10;
+    /// What an open database holds besides its pages, indexes and connections.
+    pub const DATABASE_BYTES: usize = 6 << 10;
     /// What a WebSocket holds when nothing is happening on it.
     pub const SOCKET_BYTES: usize = 32 << 10;
+
+    /// A database's writes are refused while it has this much that is not checkpointed, or as much
+    /// in idempotency records, however much memory the node has. Its successor must read them all
+    /// before it can answer.
+    pub const MAX_RECOVERY_BYTES: usize = 256 << 20;
 }

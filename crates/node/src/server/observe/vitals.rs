@@ -2,6 +2,7 @@
 
 use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TextEncoder};
 use roost_protocol::quarantine::Scope;
+use roost_protocol::scheduler::memory::Use;
 use serde::{Deserialize, Serialize};
 
 use crate::runtime::metrics::register;
@@ -47,7 +48,7 @@ impl State {
             None => Self::Joining,
             Some(term) if !term.wal.log.has_read_lease() => Self::NoReadLease,
             Some(_) if server.cluster.outbound.is_blocked() => Self::CannotDial,
-            Some(term) if term.databases.is_backlogged() => Self::Overloaded,
+            Some(_) if server.service.memory.is_crowded() => Self::Overloaded,
             Some(_) if server.service.scheduler.is_overloaded() => Self::Overloaded,
             Some(_) => Self::Serving,
         }
@@ -138,8 +139,12 @@ fn gauges(server: &Server) -> Registry {
         levels.ring_room as f64,
     );
     gauge("roost_ring_slots", "The size of the log's ring.", server.config.ring.cells() as f64);
-    let limit = server.config.uncheckpointed_limit_bytes() as f64;
-    gauge("roost_uncheckpointed_limit_bytes", "Beyond this, requests are refused.", limit);
+
+    let memory = &server.service.memory;
+    let held = Use::ALL.map(|purpose| (purpose.label(), memory.held_bytes(purpose) as f64));
+    gauges("roost_memory_bytes", "What tenants are charged for.", "use", &held);
+    let capacity = memory.capacity_bytes() as f64;
+    gauge("roost_memory_capacity_bytes", "What they may be charged in all.", capacity);
 
     gauges(
         "roost_budget_share_per_second",
@@ -164,7 +169,7 @@ fn gauges(server: &Server) -> Registry {
         &[("reads", reads), ("writes", writes)],
     );
 
-    gauge("process_resident_memory_bytes", "OpenDatabase memory.", levels.memory_bytes as f64);
+    gauge("process_resident_memory_bytes", "Resident memory.", levels.memory_bytes as f64);
     register(&registry, Counter::new("process_cpu_seconds_total", "User and system time."))
         .inc_by(server.tasks.usage().cpu.as_secs_f64());
     registry

@@ -143,9 +143,8 @@ impl Ledger {
 
 /// The dynamic threshold. A database counts several times over, so that one which runs away is
 /// stopped well before the other databases of its tenant are.
-fn is_within_threshold(tenant: usize, database: usize, free: usize, more: usize) -> bool {
-    let weight = (tenant + more) + DATABASE_WEIGHT * (database + more);
-    free.checked_sub(more).is_some_and(|left| weight <= left.saturating_mul(THRESHOLD_OF_FREE))
+fn is_within_threshold(tenant_bytes: usize, database_bytes: usize, free_bytes: usize) -> bool {
+    tenant_bytes + DATABASE_WEIGHT * database_bytes <= free_bytes.saturating_mul(THRESHOLD_OF_FREE)
 }
 
 impl Holder {
@@ -168,31 +167,44 @@ impl Holder {
         self.check(purpose, bytes).map(|()| self.charge(purpose, bytes))
     }
 
-    /// For work that has to be done some time, however large it is. If it does not fit it is
-    /// charged a quarter of its use's reserve, and the rest comes out of the process's margin. Two
-    /// such charges do not fit in the reserve together.
+    /// For work that has to be done some time, however large it is. If it does not fit, it waits
+    /// until its use's reserve is nearly empty and is charged a quarter of that. The rest comes out
+    /// of the process's margin, so two such charges must not fit together, and do not.
     pub fn try_charge_oversized(&self, purpose: Use, bytes: usize) -> Result<Charge, OverShare> {
-        let part = bytes.min(self.0.parent.ledger.reserve(purpose) / 4);
-        self.try_charge(purpose, bytes).or_else(|_| self.try_charge(purpose, part))
+        self.try_charge(purpose, bytes).or_else(|refusal| {
+            let part = bytes.min(self.0.parent.ledger.reserve(purpose) / 4);
+            let fits = self.fits_in_reserve(purpose, part);
+            fits.then(|| self.charge(purpose, part)).ok_or(refusal)
+        })
+    }
+
+    /// For what a database held before, here or on another node. It cannot shrink that while it
+    /// sleeps, so only its tenant is held to the threshold.
+    pub fn try_charge_again(&self, purpose: Use, bytes: usize) -> Result<Charge, OverShare> {
+        let [node, tenant, _] = self.balances().map(Balance::read);
+        let free = self.0.parent.ledger.free_for(purpose, &node);
+        if is_within_threshold(tenant.sum() + bytes, 0, free.saturating_sub(bytes)) {
+            return Ok(self.charge(purpose, bytes));
+        }
+        self.try_charge_oversized(purpose, bytes)
     }
 
     /// Threads that ask at the same moment may each be given the same room, which the threshold
-    /// always leaves twice over.
+    /// leaves twice over.
     pub fn check(&self, purpose: Use, bytes: usize) -> Result<(), OverShare> {
-        let ledger = &self.0.parent.ledger;
         let [node, tenant, database] = self.balances().map(Balance::read);
-        let free = ledger.free_for(purpose, &node);
-        let reserved = ledger.reserve(purpose).saturating_sub(node.of(purpose));
-        if is_within_threshold(tenant.sum(), database.sum(), free, bytes)
-            || is_within_threshold(tenant.of(purpose), database.of(purpose), reserved, bytes)
-        {
-            return Ok(());
-        }
-        Err(OverShare {
-            wanted_bytes: bytes,
-            database_bytes: database.sum(),
-            tenant_bytes: tenant.sum(),
-        })
+        let left = self.0.parent.ledger.free_for(purpose, &node).saturating_sub(bytes);
+        let (tenant_bytes, database_bytes) = (tenant.sum(), database.sum());
+        let fits = is_within_threshold(tenant_bytes + bytes, database_bytes + bytes, left)
+            || self.fits_in_reserve(purpose, bytes);
+        fits.then_some(()).ok_or(OverShare { wanted_bytes: bytes, database_bytes, tenant_bytes })
+    }
+
+    /// Here only what is held for the same use counts.
+    fn fits_in_reserve(&self, purpose: Use, bytes: usize) -> bool {
+        let [node, tenant, database] = self.balances().map(|it| it.read().of(purpose) + bytes);
+        let left = self.0.parent.ledger.reserve(purpose).saturating_sub(node);
+        is_within_threshold(tenant, database, left)
     }
 
     fn balances(&self) -> [&Balance; 3] {

@@ -50,6 +50,11 @@ impl Ledger {
         outlook.is_crowded() || outlook.is_too_much(self.node.read().sum())
     }
 
+    /// Whether even small holders are being asked to give memory back.
+    pub fn is_crowded(&self) -> bool {
+        self.outlook().is_crowded()
+    }
+
     /// The positions in `offers` of those that should be given back, the most pressing first.
     pub fn reclaim(&self, offers: &[Reclaimable]) -> Vec<usize> {
         let mut order = Vec::from_iter(0..offers.len());

@@ -1,0 +1,129 @@
+//! What an open database is charged in the node's ledger, and taking that back when memory is short.
+
+use std::sync::Arc;
+
+use roost_engine::StreamId;
+use roost_format::{DatabaseRecord, LayerRef, MAX_INLINE_BYTES};
+use roost_protocol::maintenance::{Job, MIN_SWAP_GAP, Standing};
+use roost_protocol::merge;
+use roost_protocol::scheduler::memory::{Charge, Holder, Ledger, OverShare, Reclaimable, Use};
+use roost_protocol::scheduler::tuning::DATABASE_BYTES;
+
+use super::open::OpenDatabase;
+use crate::storage::image::Image;
+use crate::storage::layer::has_live_idempotency_records;
+
+/// A page of a record has a place in a list, one in a table, and an allocation of its own.
+const BYTES_PER_INLINE_PAGE: usize = 96;
+/// An index in memory is this many times as large as it is stored.
+const INDEX_GROWTH: usize = 3;
+
+/// It is paid by whoever wrote last, or else by whoever woke it.
+pub(super) struct Charges {
+    image: Charge,
+    /// Its uncheckpointed commits, as pages and as the log's records, and its idempotency records.
+    writes: Charge,
+}
+
+impl Charges {
+    pub fn new(holder: &Holder, image: &Image) -> Self {
+        let image = holder.charge(Use::Databases, image_bytes(&image.record));
+        Self { image, writes: holder.charge(Use::Writes, 0) }
+    }
+
+    /// What a wake from this record is about to read. It is asked for before the claim is sent.
+    pub fn to_wake(holder: &Holder, record: &DatabaseRecord) -> Result<[Charge; 2], OverShare> {
+        let live = record.layers.iter().filter(|it| has_live_idempotency_records(it, record.age));
+        let replies = live.map(|layer| layer.idempotency_bytes as usize).sum();
+        // So that only a database which has hoarded replies is kept asleep by what writes hold.
+        let purpose = if replies > MAX_INLINE_BYTES { Use::Writes } else { Use::Databases };
+        let image = holder.try_charge_again(Use::Databases, image_bytes(record))?;
+        Ok([image, holder.try_charge_again(purpose, replies)?])
+    }
+
+    pub fn holder(&self) -> &Holder {
+        self.writes.holder()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.image.bytes() + self.writes.bytes()
+    }
+
+    pub fn move_to(&mut self, holder: &Holder) {
+        self.image.move_to(holder);
+        self.writes.move_to(holder);
+    }
+
+    pub fn set_image(&mut self, image: &Image) {
+        self.image.resize(image_bytes(&image.record));
+    }
+
+    pub fn set_writes(&mut self, bytes: usize) {
+        self.writes.resize(bytes);
+    }
+
+    /// A checkpoint holds its changes and the layers that it will probably merge, first as pages
+    /// and then as the new layer too.
+    pub fn to_checkpoint(&self, image: &Image, changed_bytes: u64) -> Result<Charge, OverShare> {
+        let mergeable = image.layers.iter().take_while(|layer| !layer.reference.is_slice);
+        let sizes = Vec::from_iter(mergeable.map(|layer| layer.stored_bytes()));
+        let merged: u64 = sizes[..merge::LAYERS.absorbed(changed_bytes, &sizes)].iter().sum();
+        let bytes = image.record.inline_bytes() + (changed_bytes + merged) as usize;
+        self.holder().try_charge_oversized(Use::Checkpoints, 2 * bytes)
+    }
+}
+
+fn image_bytes(record: &DatabaseRecord) -> usize {
+    let pages = record.pages.iter().map(|(_, page)| page.stored_bytes() + BYTES_PER_INLINE_PAGE);
+    let index = |layer: &LayerRef| layer.index_bytes as usize * INDEX_GROWTH;
+    DATABASE_BYTES + pages.chain(record.layers.iter().map(index)).sum::<usize>()
+}
+
+/// A way for a database to give memory back.
+#[derive(Clone, Copy)]
+enum Way {
+    End(StreamId),
+    Run(Job),
+}
+
+/// Ends the idle streams that the ledger wants back. Returns the jobs that it wants run, each with
+/// its index in `databases`.
+pub(super) fn reclaim(
+    ledger: &Ledger,
+    databases: &[Arc<OpenDatabase>],
+    standings: &[Standing],
+) -> Vec<(usize, Job)> {
+    if !ledger.is_short() {
+        return Vec::new();
+    }
+    let (mut ways, mut offers) = (Vec::new(), Vec::new());
+    for (index, (database, standing)) in databases.iter().zip(standings).enumerate() {
+        let streams = database.engine.idle_streams().into_iter();
+        let streams = streams.map(|(id, offer)| (Way::End(id), offer));
+        for (way, offer) in streams.chain(best_job(database, standing)) {
+            ways.push((index, way));
+            offers.push(offer);
+        }
+    }
+    let mut jobs = Vec::new();
+    for chosen in ledger.reclaim(&offers) {
+        match ways[chosen] {
+            (index, Way::End(stream)) => databases[index].engine.reclaim_stream(stream),
+            (index, Way::Run(job)) => jobs.push((index, job)),
+        }
+    }
+    jobs
+}
+
+/// Either costs a write, but a sleep may cost a wake too. So a database stays open if its commits
+/// are most of what it holds.
+fn best_job(database: &OpenDatabase, standing: &Standing) -> Option<(Way, Reclaimable)> {
+    let (holder, all_bytes, commit_bytes) = database.holdings();
+    let (job, bytes) = match standing.may_leave && commit_bytes < all_bytes / 2 {
+        true => (Job::Sleep, all_bytes),
+        false => (Job::Checkpoint, commit_bytes),
+    };
+    let (idle, is_promised) = (standing.idle, standing.is_in_maintenance);
+    let is_possible = bytes > 0 && (is_promised || standing.since_swap >= MIN_SWAP_GAP);
+    is_possible.then_some((Way::Run(job), Reclaimable { holder, bytes, idle, is_promised }))
+}
