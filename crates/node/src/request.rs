@@ -88,7 +88,7 @@ impl Failure {
 
     pub(crate) fn reply_deleted() -> Self {
         let message = "An earlier copy of this request was executed, and its reply has since been \
-            deleted. Do not send it again.";
+            deleted with the database. Do not send it again.";
         Self::bad_request(Self::REPLY_DELETED, message)
     }
 

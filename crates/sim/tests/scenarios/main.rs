@@ -13,6 +13,7 @@ mod garbage;
 mod garbling;
 mod health;
 mod large;
+mod memory;
 mod newer;
 mod overlaps;
 mod partitions;

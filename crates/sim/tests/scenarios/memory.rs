@@ -1,0 +1,214 @@
+//! A node with little memory, and tenants that would fill it.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use roost_node::{Config, Failure, Request};
+use roost_protocol::scheduler::memory::Use;
+use roost_sim::Unanswered;
+use roost_sim::clients::Manner;
+use roost_sim::world::{Cut, Machine};
+use serde_json::{Value, json};
+
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
+
+const MIB: usize = 1 << 20;
+const NODE: Machine = Machine(0);
+/// The databases from this number on are written with SQL of the story's own.
+const OTHERS: usize = 1000;
+const CREATE: &str = "CREATE TABLE IF NOT EXISTS t(x)";
+const LARGE_REPLY: &str = "INSERT INTO t VALUES (1) RETURNING randomblob(300000)";
+
+/// It leaves about 28 MiB to be charged.
+fn cramped() -> Config {
+    Config { memory_bytes: 128 << 20, cache_bytes: 8 << 20, ..config() }
+}
+
+fn sql(tenant: &str, database: usize, baton: &Value, statements: &[&str]) -> Request {
+    let execute = |sql| json!({"type": "execute", "stmt": {"sql": sql}});
+    let requests = Vec::from_iter(statements.iter().map(execute));
+    let body = json!({"baton": baton, "requests": requests}).to_string();
+    Request { tenant: tenant.parse().unwrap(), ..pipeline(OTHERS + database, body) }
+}
+
+fn begin(tenant: &str, database: usize, statements: &[&str]) -> Request {
+    sql(tenant, database, &Value::Null, statements)
+}
+
+impl Stage {
+    /// `None` if it is refused as overloaded.
+    async fn unless_refused(&self, via: Machine, request: Request) -> Option<Value> {
+        match self.request(via, request).await {
+            Ok(reply) => Some(serde_json::from_slice(&reply).unwrap()),
+            Err(Unanswered::Failed(Failure::Overloaded(_))) => None,
+            Err(other) => panic!("{other:?}"),
+        }
+    }
+
+    fn held_bytes(&self, machine: Machine, purposes: &[Use]) -> usize {
+        let node = self.node(machine).unwrap();
+        purposes.iter().map(|&purpose| node.memory().held_bytes(purpose)).sum()
+    }
+
+    async fn count_rows(&self, via: Machine, database: usize) -> Value {
+        let count = begin("t", database, &["SELECT count(*) FROM t"]);
+        let reply = self.unless_refused(via, count).await.expect("a read is not refused");
+        reply["results"][0]["response"]["result"]["rows"][0][0]["value"].clone()
+    }
+}
+
+#[test]
+fn tenants_that_run_away_are_refused_and_a_calm_one_never_is() {
+    play(1, cramped(), async |stage| {
+        let blob = "REPLACE INTO t(rowid, x) VALUES (random() % 2, randomblob(400000))";
+        let fill = "INSERT INTO t VALUES (zeroblob(900000))";
+        let greeds: [(&str, &[&str]); 3] = [
+            ("blobs", &[CREATE, blob]),
+            ("replies", &[CREATE, LARGE_REPLY]),
+            ("transactions", &["BEGIN", CREATE, fill]),
+        ];
+        let end = stage.sim.now() + seconds(6);
+        let refusals = parking_lot::Mutex::new([0; 3]);
+        let run_away = async |database: usize| {
+            let (tenant, statements) = greeds[database % 3];
+            while stage.sim.now() < end {
+                let idempotency_key = Some(format!("{:?}", stage.sim.now()));
+                let request = Request { idempotency_key, ..begin(tenant, database, statements) };
+                if stage.unless_refused(NODE, request).await.is_none() {
+                    refusals.lock()[database % 3] += 1;
+                }
+                let capacity = stage.node(NODE).unwrap().memory().capacity_bytes();
+                assert!(stage.held_bytes(NODE, &Use::ALL) <= capacity);
+                stage.sim.sleep(ROUND_TRIP * 2).await;
+            }
+        };
+        let calm = stage.keep_writing(8, seconds(8), Manner::once_via(NODE));
+        join(join_all((0..24).map(&run_away)), calm).await;
+        assert!(refusals.lock().iter().all(|&count| count > 0));
+        stage.read_back(8).await;
+    });
+}
+
+#[test]
+fn a_database_whose_writes_are_refused_for_its_replies_can_still_be_read() {
+    play(1, cramped(), async |stage| {
+        let mut written = 0;
+        let keyed = |key: usize| Request {
+            idempotency_key: Some(key.to_string()),
+            ..begin("t", 0, &[CREATE, LARGE_REPLY])
+        };
+        let first = stage.unless_refused(NODE, keyed(0)).await;
+        while stage.unless_refused(NODE, keyed(written)).await.is_some() {
+            written += 1;
+            stage.sim.sleep(seconds(2)).await;
+        }
+        assert_eq!(stage.count_rows(NODE, 0).await, written.to_string());
+        assert!(stage.unless_refused(NODE, begin("t", 1, &[CREATE, LARGE_REPLY])).await.is_some());
+
+        stage.sim.sleep(seconds(300)).await;
+        assert_eq!(stage.unless_refused(NODE, keyed(0)).await, first);
+    });
+}
+
+#[test]
+fn the_idle_transactions_of_a_tenant_that_came_first_are_ended_for_those_that_come_later() {
+    play(1, cramped(), async |stage| {
+        let fill = ["BEGIN", CREATE, "INSERT INTO t VALUES (zeroblob(200000))"];
+        let small = stage.unless_refused(NODE, begin("calm", 0, &["BEGIN", CREATE])).await.unwrap();
+        let mut open = Vec::new();
+        for (tenant, databases) in [("first", 100..200), ("second", 200..300)] {
+            let leave_open = |database| stage.unless_refused(NODE, begin(tenant, database, &fill));
+            open.push(join_all(databases.map(leave_open)).await);
+            stage.sim.sleep(seconds(2)).await;
+        }
+        let mut ended = 0;
+        for (database, reply) in (100..).zip(&open[0]) {
+            let Some(reply) = reply else { continue };
+            let select = sql("first", database, &reply["baton"], &["SELECT 1", "ROLLBACK"]);
+            let error = &stage.unless_refused(NODE, select).await.unwrap()["results"][0]["error"];
+            ended += usize::from(error["code"] == "TRANSACTION_LOST");
+        }
+        assert!((1..open[0].iter().flatten().count()).contains(&ended), "{ended}");
+        let commit = sql("calm", 0, &small["baton"], &["COMMIT"]);
+        assert_eq!(stage.unless_refused(NODE, commit).await.unwrap()["results"][0]["type"], "ok");
+    });
+}
+
+#[test]
+fn a_node_with_too_many_databases_puts_the_idlest_to_sleep_and_refuses_none() {
+    play(1, Config { sleep_after: Duration::MAX, ..cramped() }, async |stage| {
+        stage.write(0, ROW).await;
+        let epoch = || stage.audit.record(&name(0)).unwrap().epoch;
+        let (first_epoch, fill) = (epoch(), "INSERT INTO t VALUES (randomblob(40000))");
+        for database in 0..400 {
+            let create = begin(&format!("t{database}"), database, &[CREATE, fill]);
+            assert!(stage.unless_refused(NODE, create).await.is_some(), "{database}");
+            stage.write(0, ROW).await;
+        }
+        let is_awake = |database| stage.audit.owner(&name(OTHERS + database)).is_some();
+        assert!(!is_awake(0) && is_awake(399) && epoch() == first_epoch);
+        assert_eq!(stage.count_rows(NODE, 0).await, "1");
+    });
+}
+
+#[test]
+fn replies_to_requests_with_no_key_are_not_kept_and_nothing_is_once_all_sleep() {
+    play(1, cramped(), async |stage| {
+        for _ in 0..60 {
+            assert!(
+                stage.unless_refused(NODE, begin("t", 0, &[CREATE, LARGE_REPLY])).await.is_some()
+            );
+            stage.sim.sleep(seconds(4)).await;
+        }
+        stage.sim.sleep(seconds(40)).await;
+        assert!(stage.held_bytes(NODE, &[Use::Writes]) < MIB);
+        stage.until_asleep(OTHERS).await;
+        stage.until(|| stage.held_bytes(NODE, &Use::ALL) == 0).await;
+        assert_eq!(stage.count_rows(NODE, 0).await, "60");
+    });
+}
+
+/// Sends a write with no key, whose reply from the owner is lost, and then has `meanwhile` happen.
+async fn lose_the_reply(
+    stage: &Stage,
+    meanwhile: impl AsyncFnOnce(Machine, Machine),
+) -> (Result<bytes::Bytes, Unanswered>, Machine) {
+    stage.unless_refused(NODE, begin("t", 0, &[CREATE])).await.unwrap();
+    let owner = stage.owner(OTHERS);
+    let via = stage.all_but(owner)[0];
+    let interfere = async {
+        stage.sim.sleep(ROUND_TRIP / 4).await;
+        let cut = stage.network.split(&[owner], &stage.all_but(owner), Cut::Silent);
+        stage.sim.sleep(ROUND_TRIP * 5).await;
+        assert_eq!(stage.count_rows(owner, 0).await, "1");
+        meanwhile(owner, via).await;
+        cut
+    };
+    (join(stage.request(via, begin("t", 0, &[LARGE_REPLY])), interfere).await.0, via)
+}
+
+#[test]
+fn a_retry_with_no_key_gets_its_large_reply_from_the_successor() {
+    play(3, config(), async |stage| {
+        let (answer, via) = lose_the_reply(&stage, async |owner, _| stage.crash(owner)).await;
+        assert!(answer.unwrap().len() > 300_000);
+        assert_eq!(stage.count_rows(via, 0).await, "1");
+    });
+}
+
+#[test]
+fn a_node_that_was_frozen_with_its_clock_cannot_apply_a_write_again_after_its_reply_has_gone() {
+    play(3, config(), async |stage| {
+        let freeze_and_fail_over = async |owner, via| {
+            let host = stage.host(via).unwrap();
+            let _frozen = (host.freeze(None), host.stop_clock());
+            stage.crash(owner);
+            let third = stage.all_but(via)[0];
+            assert_eq!(stage.count_rows(third, 0).await, "1");
+            stage.sim.sleep(seconds(40)).await;
+        };
+        let (answer, via) = lose_the_reply(&stage, freeze_and_fail_over).await;
+        assert!(matches!(answer, Err(Unanswered::Failed(Failure::OutcomeUnknown(_)))));
+        assert_eq!(stage.count_rows(via, 0).await, "1");
+    });
+}
