@@ -7,7 +7,7 @@ use http_body_util::BodyExt;
 use hyper::body::Body;
 use roost_node::Failure;
 use roost_protocol::scheduler::memory::{Charge, Holder, Use};
-use roost_protocol::scheduler::tuning::REQUEST_BYTES;
+use roost_protocol::scheduler::tuning::memory::REQUEST_BYTES;
 use tokio::time::timeout;
 
 use crate::problem::Problem;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use roost_format::{DatabaseName, Epoch, TxId};
 use roost_protocol::scheduler::memory::{Reclaimable, Use};
-use roost_protocol::scheduler::tuning::SQL_PIECE_BYTES;
+use roost_protocol::scheduler::tuning::memory::SQL_PIECE_BYTES;
 use tokio::sync::Semaphore;
 
 use crate::allowance::Allowance;

@@ -63,7 +63,10 @@ impl Config {
 
     /// What is left to charge to tenants.
     pub(crate) fn ledger_bytes(&self) -> usize {
-        tuning::ledger_bytes(self.memory_bytes, self.page_cache_bytes() + self.block_cache_bytes())
+        tuning::memory::ledger_bytes(
+            self.memory_bytes,
+            self.page_cache_bytes() + self.block_cache_bytes(),
+        )
     }
 
     pub(crate) fn page_cache_bytes(&self) -> u64 {

@@ -8,7 +8,7 @@ use roost_hrana::socket::{
     ClientMessage, CloseCode, Farewell, Frame, MAX_MESSAGE_BYTES, hello_answer,
 };
 use roost_protocol::scheduler::memory::{Charge, Use};
-use roost_protocol::scheduler::tuning::SOCKET_BYTES;
+use roost_protocol::scheduler::tuning::memory::SOCKET_BYTES;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use roost_format::{Epoch, Evidence, PAGE_BYTES, Page, PageNo, TxId};
 use roost_hrana::ValueRef;
 use roost_protocol::scheduler::memory::{Holder, OverShare, Use};
-use roost_protocol::scheduler::tuning::SQL_PIECE_BYTES;
+use roost_protocol::scheduler::tuning::memory::SQL_PIECE_BYTES;
 
 use self::header::Header;
 use crate::pages::View;

@@ -21,7 +21,7 @@ pub use statement::{
 };
 
 use roost_protocol::scheduler::memory::Charge;
-use roost_protocol::scheduler::tuning::CONNECTION_BYTES;
+use roost_protocol::scheduler::tuning::memory::CONNECTION_BYTES;
 
 use crate::blame::Trail;
 use crate::pages::{SchemaCookie, View};

@@ -11,8 +11,8 @@ use std::ffi::{c_int, c_void};
 use std::ptr;
 
 use roost_protocol::scheduler::memory::{Charge, OverShare};
-use roost_protocol::scheduler::tuning::SQL_PIECE_BYTES;
 use roost_protocol::scheduler::tuning::cpu::OFFLOAD_AFTER;
+use roost_protocol::scheduler::tuning::memory::SQL_PIECE_BYTES;
 use rusqlite::ffi;
 
 use super::arena;

@@ -7,7 +7,7 @@ use roost_format::{DatabaseRecord, LayerRef, MAX_INLINE_BYTES};
 use roost_protocol::maintenance::{Job, MIN_SWAP_GAP, Standing};
 use roost_protocol::merge;
 use roost_protocol::scheduler::memory::{Charge, Holder, Ledger, OverShare, Reclaimable, Use};
-use roost_protocol::scheduler::tuning::DATABASE_BYTES;
+use roost_protocol::scheduler::tuning::memory::DATABASE_BYTES;
 
 use super::open::OpenDatabase;
 use crate::storage::image::Image;

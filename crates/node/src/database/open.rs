@@ -16,8 +16,8 @@ use roost_protocol::idempotency::IdempotencyIndex;
 use roost_protocol::ownership::is_ruled_out;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
-use roost_protocol::scheduler::tuning::MAX_RECOVERY_BYTES;
 use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
+use roost_protocol::scheduler::tuning::memory::MAX_RECOVERY_BYTES;
 use rustc_hash::FxHashSet;
 use tokio::sync::{Notify, Semaphore};
 

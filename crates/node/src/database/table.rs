@@ -12,7 +12,7 @@ use roost_breaks::broken;
 use roost_format::{DatabaseName, TermId};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Use;
-use roost_protocol::scheduler::tuning::DATABASE_BYTES;
+use roost_protocol::scheduler::tuning::memory::DATABASE_BYTES;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::open::OpenDatabase;

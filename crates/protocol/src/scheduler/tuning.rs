@@ -1,9 +1,8 @@
 //! Every number by which the scheduler decides when work waits, and when it is refused.
 
 pub mod bucket;
+pub mod memory;
 pub mod quota;
-
-pub use self::memory::*;
 
 /// The request threads, the offload threads, and the windows in front of them.
 pub mod cpu {
@@ -63,56 +62,4 @@ pub mod cpu {
     pub const SAMPLES_TO_BEGIN: u32 = 12;
     /// More, so that the signal does not flap.
     pub const SAMPLES_TO_END: u32 = 40;
-}
-
-/// See [`Ledger`](super::memory::Ledger).
-mod memory {
-    use crate::scheduler::memory::Use;
-
-    /// What a process that may hold `process_bytes` has for its ledger, beside its caches. The margin
-    /// is for what nobody is charged: the allocator's slack, stacks, and the buffers of the log and
-    /// the network. journal/memory.md has the measurements.
-    pub fn ledger_bytes(process_bytes: u64, cache_bytes: u64) -> usize {
-        let margin = (64 << 20) + process_bytes / 4;
-        process_bytes.saturating_sub(margin + cache_bytes) as usize
-    }
-
-    /// The part of the ledger that no other use can take. Reads need the most, since a reply is
-    /// built whole. More than a third is left to whichever use wants it.
-    pub fn reserved_bytes(purpose: Use, ledger_bytes: usize) -> usize {
-        match purpose {
-            Use::Requests => ledger_bytes / 4,
-            Use::Databases | Use::Writes | Use::Checkpoints => ledger_bytes / 8,
-        }
-    }
-
-    /// A tenant may hold this many times what is free: alone, four fifths of all. More would leave
-    /// too little for newcomers when several run away at once.
-    pub const THRESHOLD_OF_FREE: usize = 4;
-    /// What a database holds counts this many more times against that. Alone it gets under a third.
-    pub const DATABASE_WEIGHT: usize = 8;
-    /// A tenant gives memory back from here on, so that one which grows slowly is never refused.
-    pub const RECLAIM_AT_OF_FREE: usize = 3;
-    /// Anyone gives memory back while less than one part in this many is free. That is enough for
-    /// the commits and wakes of the seconds which it takes.
-    pub const FREE_AT_LEAST: usize = 16;
-    /// But only if databases and writes have over one part in this many, which is past their reserves.
-    pub const CROWDED_WHEN_KEPT: usize = 3;
-
-    /// What a request holds while it waits, besides its body.
-    pub const REQUEST_BYTES: usize = 6 << 10;
-    /// SQL that runs is charged in pieces of this size. Its first pays for its stack too, and most
-    /// need no second.
-    pub const SQL_PIECE_BYTES: usize = 128 << 10;
-    /// What a connection holds outside SQLite's heap.
-    pub const CONNECTION_BYTES: usize = 2 << 10;
-    /// What an open database holds besides its pages, indexes and connections.
-    pub const DATABASE_BYTES: usize = 6 << 10;
-    /// What a WebSocket holds when nothing is happening on it.
-    pub const SOCKET_BYTES: usize = 32 << 10;
-
-    /// A database's writes are refused while it has this much that is not checkpointed, or as much
-    /// in idempotency records, however much memory the node has. Its successor must read them all
-    /// before it can answer.
-    pub const MAX_RECOVERY_BYTES: usize = 256 << 20;
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use roost_protocol::scheduler::memory::{Charge, Holder, Use};
-use roost_protocol::scheduler::tuning::REQUEST_BYTES;
+use roost_protocol::scheduler::tuning::memory::REQUEST_BYTES;
 use tokio::sync::Notify;
 
 use crate::request::Failure;

@@ -25,7 +25,7 @@ use roost_format::Tenant;
 use self::books::{Balance, Directory, Entry, Totals};
 pub use self::reclaim::Reclaimable;
 use super::Account;
-use super::tuning::{DATABASE_WEIGHT, THRESHOLD_OF_FREE, reserved_bytes};
+use super::tuning::memory::{DATABASE_WEIGHT, THRESHOLD_OF_FREE, reserved_bytes};
 
 /// What memory is held for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -150,10 +150,6 @@ fn is_within_threshold(tenant_bytes: usize, database_bytes: usize, free_bytes: u
 impl Holder {
     pub fn account(&self) -> &Account {
         &self.0.key
-    }
-
-    pub fn bytes_for(&self, purpose: Use) -> usize {
-        self.0.balance.read().of(purpose)
     }
 
     /// For memory that is in use already, and can no longer be refused. It holds back what comes next.

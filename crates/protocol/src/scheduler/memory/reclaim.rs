@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::{Holder, Ledger, Use};
-use crate::scheduler::tuning::{CROWDED_WHEN_KEPT, FREE_AT_LEAST, RECLAIM_AT_OF_FREE};
+use crate::scheduler::tuning::memory::{CROWDED_WHEN_KEPT, FREE_AT_LEAST, RECLAIM_AT_OF_FREE};
 
 /// Memory that an open database could give back.
 #[derive(Clone, Debug)]
