@@ -6,9 +6,9 @@
 //! is late by chance, and on a full link all are. Late requests close the window, and timely ones
 //! open it for as long as it holds someone back.
 //!
-//! Each priority may have a window's worth in flight. So none waits for another's transfers, which
-//! cannot be called back, or for those that hang. When they fill the link together, the window closes
-//! for all.
+//! Each priority has a *lane* for each size of request, and each lane may have a window's worth in
+//! flight. So nothing waits for transfers that are larger or less pressing than itself, which cannot be
+//! called back, and may hang. When the lanes fill the link together, the window closes for all.
 
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ pub struct Link<T> {
     /// A moving geometric mean, of one transfer among however many share the link. `None` until there
     /// has been a large one.
     bytes_per_s: Option<f64>,
-    lanes: [Lane<T>; Priority::ALL.len()],
+    lanes: [[Lane<T>; SIZES.len()]; Priority::ALL.len()],
 }
 
 struct Lane<T> {
@@ -50,12 +50,12 @@ impl Default for LinkState {
 
 impl<T> Default for Link<T> {
     fn default() -> Self {
+        let lane = |_| Lane { waiters: FairQueue::default(), bytes_in_flight: 0 };
         Self {
             window_bytes: USUAL_WINDOW_BYTES,
             round_trip_s: FIRST_ROUND_TRIP_S,
             bytes_per_s: None,
-            lanes: Priority::ALL
-                .map(|_| Lane { waiters: FairQueue::default(), bytes_in_flight: 0 }),
+            lanes: Priority::ALL.map(|_| SIZES.map(lane)),
         }
     }
 }
@@ -63,43 +63,29 @@ impl<T> Default for Link<T> {
 impl<T: Waiter> Link<T> {
     /// Takes room for a request of `bytes`, unless it has to [wait](Self::push) for that.
     pub fn try_enter(&mut self, priority: Priority, bytes: u64) -> bool {
-        let may_go = self.lanes[priority as usize].waiters.is_empty() && self.fits(priority, bytes);
-        if may_go {
-            self.lanes[priority as usize].bytes_in_flight += in_flight(bytes);
-        }
-        may_go
+        let (limit_bytes, lane) = (self.limit_bytes(priority), self.lane(priority, bytes));
+        lane.waiters.is_empty() && lane.enter(bytes, limit_bytes)
     }
 
     pub fn push(&mut self, priority: Priority, account: &Account, bytes: u64, waiter: T) {
-        self.lanes[priority as usize].waiters.push(account, bytes.max(LEAST_IN_FLIGHT), waiter);
+        self.lane(priority, bytes).waiters.push(account, bytes.max(LEAST_IN_FLIGHT), waiter);
     }
 
     /// The next for whom there is room now, which is taken.
     pub fn poll(&mut self) -> Option<T> {
         Priority::ALL.into_iter().find_map(|priority| {
-            let bytes = first_cost(&mut self.lanes[priority as usize].waiters)?;
-            self.fits(priority, bytes).then(|| {
-                let lane = &mut self.lanes[priority as usize];
-                lane.bytes_in_flight += in_flight(bytes);
-                lane.waiters.pop().expect("it is waiting").1
+            let limit_bytes = self.limit_bytes(priority);
+            self.lanes[priority as usize].iter_mut().find_map(|lane| {
+                let bytes = first_cost(&mut lane.waiters)?;
+                lane.enter(bytes, limit_bytes).then(|| lane.waiters.pop().expect("it waits").1)
             })
         })
-    }
-
-    /// A request may take half of the room that is left, so a flood of large ones leaves some for the
-    /// small (dynamic thresholds, as in a switch's shared buffer).
-    fn fits(&self, priority: Priority, bytes: u64) -> bool {
-        let taken = self.lanes[priority as usize].bytes_in_flight;
-        let part = if priority == Priority::Hedge { HEDGES_OF_WINDOW } else { 1.0 };
-        priority == Priority::Vital
-            || taken == 0
-            || (taken + 2 * in_flight(bytes)) as f64 <= self.window_bytes * part
     }
 }
 
 impl<T> Link<T> {
     pub fn leave(&mut self, priority: Priority, bytes: u64) {
-        let taken = &mut self.lanes[priority as usize].bytes_in_flight;
+        let taken = &mut self.lane(priority, bytes).bytes_in_flight;
         *taken = taken.checked_sub(in_flight(bytes)).expect("only what has entered leaves");
     }
 
@@ -107,7 +93,7 @@ impl<T> Link<T> {
     pub fn handle_sample(&mut self, bytes: u64, took: Duration, is_answered: bool) {
         let took_s = took.as_secs_f64();
         let lateness = took_s / (self.round_trip_s + bytes as f64 / TOLERABLE_BYTES_PER_S);
-        let is_held_back = self.lanes.iter().any(|lane| !lane.waiters.is_empty());
+        let is_held_back = self.lanes.iter().flatten().any(|lane| !lane.waiters.is_empty());
         let change = match () {
             () if lateness > 1.0 => -WINDOW_CLOSES * lateness.min(MOST_LATENESS),
             () if !is_answered => 0.0,
@@ -156,11 +142,35 @@ impl<T> Link<T> {
     }
 
     pub fn bytes_in_flight(&self, priority: Priority) -> u64 {
-        self.lanes[priority as usize].bytes_in_flight
+        self.lanes[priority as usize].iter().map(|lane| lane.bytes_in_flight).sum()
     }
 
     pub fn all_bytes_in_flight(&self) -> u64 {
-        self.lanes.iter().map(|lane| lane.bytes_in_flight).sum()
+        self.lanes.iter().flatten().map(|lane| lane.bytes_in_flight).sum()
+    }
+
+    fn lane(&mut self, priority: Priority, bytes: u64) -> &mut Lane<T> {
+        &mut self.lanes[priority as usize][SIZES.partition_point(|&least| least <= bytes) - 1]
+    }
+
+    fn limit_bytes(&self, priority: Priority) -> f64 {
+        match priority {
+            Priority::Vital => f64::INFINITY,
+            Priority::Hedge => self.window_bytes * HEDGES_OF_WINDOW,
+            _ => self.window_bytes,
+        }
+    }
+}
+
+impl<T> Lane<T> {
+    /// Takes room for a request, if there is any. One always fits.
+    fn enter(&mut self, bytes: u64, limit_bytes: f64) -> bool {
+        let with_it = self.bytes_in_flight + in_flight(bytes);
+        let fits = self.bytes_in_flight == 0 || (with_it as f64) < limit_bytes;
+        if fits {
+            self.bytes_in_flight = with_it;
+        }
+        fits
     }
 }
 

@@ -195,8 +195,12 @@ impl<T: Waiter> Rate<T> {
             let may_borrow = self.clients_waiting() > 0;
             let aim = if may_borrow { MOST_SCALE.min(self.nodes as f64) } else { 1.0 };
             let is_near_the_limit = self.has_decreased_within(THROTTLED_FOR);
-            let step =
-                elapsed_s * if is_near_the_limit { INCREASE_PER_S } else { SLOW_START_PER_S };
+            let step = elapsed_s
+                * if is_near_the_limit {
+                    INCREASE_PER_S * self.scale.min(1.0)
+                } else {
+                    SLOW_START_PER_S
+                };
             self.scale += (aim - self.scale).clamp(-step, step);
         }
     }

@@ -25,7 +25,8 @@ pub const BURST_S: f64 = 1.0;
 pub const DECREASE: f64 = 0.85;
 /// The 503s of requests that were in flight together are one piece of news.
 pub const DECREASE_EVERY: Duration = Duration::from_millis(300);
-/// In shares. A failover lasts seconds, so what its 503s took must come back in one or two.
+/// In shares, or in parts of the rate if that is less. A failover lasts seconds, so what its 503s took
+/// must come back in one or two.
 pub const INCREASE_PER_S: f64 = 0.4;
 /// The increase while the bucket has refused nothing lately, and its limit may be far off.
 pub const SLOW_START_PER_S: f64 = 2.0;
@@ -64,7 +65,9 @@ pub const TOLERABLE_BYTES_PER_S: f64 = 4e6;
 pub const LEAST_IN_FLIGHT: u64 = 32 << 10;
 /// The most. A longer transfer takes no more of the link at any moment, and only stays longer.
 pub const MOST_IN_FLIGHT: u64 = 512 << 10;
-/// One large transfer, and some small ones beside it.
+/// The least request in each lane. They hold records, chunks of pages, and large transfers.
+pub const SIZES: [u64; 3] = [0, 2 * LEAST_IN_FLIGHT, MOST_IN_FLIGHT];
+/// One large transfer at a time.
 pub const LEAST_WINDOW_BYTES: f64 = (2 * MOST_IN_FLIGHT) as f64;
 pub const CONGESTED_WINDOW_BYTES: f64 = 2.0 * LEAST_WINDOW_BYTES;
 /// A busy log's seal, or its hedged copies, fit in this without waiting.

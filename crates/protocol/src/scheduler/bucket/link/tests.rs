@@ -28,7 +28,7 @@ fn flood(link: &mut Link<char>, bytes: u64, bytes_per_s: f64) -> usize {
 fn the_window_opens_on_a_wide_link_and_goes_back_when_it_is_not_needed() {
     let mut link = Link::default();
     assert!(flood(&mut link, 0, 1e9) > 1000);
-    link.lanes[Priority::Client as usize].waiters = FairQueue::default();
+    link.lane(Priority::Client, 0).waiters = FairQueue::default();
     (0..5000).for_each(|_| link.handle_sample(0, Duration::from_millis(20), true));
     assert!(link.window_bytes < USUAL_WINDOW_BYTES * 1.01);
 }
@@ -44,7 +44,9 @@ fn a_flood_of_large_transfers_keeps_neither_another_tenant_nor_another_priority_
     let mut link = Link::default();
     assert_eq!(flood(&mut link, BLOB, 1e6), 1);
     assert_eq!((link.poll(), link.poll()), (Some('f'), None));
-    line_up(&mut link, 'c', 200_000, 1);
+    assert!(link.try_enter(Priority::Client, 200_000));
+    line_up(&mut link, 'c', BLOB, 1);
+    link.leave(Priority::Client, BLOB);
     assert_eq!(link.poll(), Some('c'));
     assert!(link.try_enter(Priority::Seal, BLOB) && link.try_enter(Priority::Upkeep, BLOB));
 }
