@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::admin::{AdminOp, Answer};
 use crate::request::{Description, Failure};
-use crate::storage::store::{Excerpt, Trial};
+use crate::storage::store::{Excerpt, TimeLimit, Trial};
 use crate::world::Instant;
 
 /// What a node that doubts its own health asks a peer to do.
@@ -22,7 +22,7 @@ use crate::world::Instant;
 pub(crate) struct Comparison {
     pub trials: Vec<Trial>,
     /// For each trial.
-    pub allowed: Duration,
+    pub limit: TimeLimit,
     /// The node's own trial got a 503, so the peer's may not try again after one either.
     pub was_throttled: bool,
 }

@@ -28,7 +28,7 @@ use crate::cluster::membership::wait_until_reachable;
 use crate::cluster::messages::{Comparison, Message};
 use crate::cluster::roster::Peer;
 use crate::runtime::tasks::until;
-use crate::storage::store::Trial;
+use crate::storage::store::{TimeLimit, Trial};
 use crate::world::{Instant, Runtime};
 
 /// A peer that is throttled tries at most this many times in the time that a trial allows.
@@ -178,8 +178,8 @@ async fn play_round(
     for_a_round_trip: Duration,
     peers: usize,
 ) -> Round {
-    let allowed = failover.store.allowed_for(&trial, for_a_round_trip);
-    let was_throttled = match failover.store.make_trial(&trial, allowed).await {
+    let limit = failover.store.time_limit(&trial, for_a_round_trip);
+    let was_throttled = match failover.store.make_trial(&trial, limit).await {
         Attempt::Passed => return Round::Passed,
         failed => failed == Attempt::Throttled,
     };
@@ -191,15 +191,16 @@ async fn play_round(
         trials.extend((backlog > trial.upload_bytes()).then(|| trial.with_upload(backlog)));
         // On a bucket that throttles everyone, one of several would get through by luck.
         let peers = if was_throttled { 1 } else { peers };
-        ask_peers(failover, peers, Comparison { trials, allowed, was_throttled }).await
+        ask_peers(failover, peers, Comparison { trials, limit, was_throttled }).await
     };
-    tracing::debug!(?round, ?trial, ?allowed, was_throttled, "a trial failed");
+    tracing::debug!(?round, ?trial, ?limit, was_throttled, "a trial failed");
     record(failover, round, Some(trial).filter(|_| round == Round::OnlyPeerPassed), peer);
     round
 }
 
 async fn report_pause(failover: Arc<Failover>) {
-    let is_it_well = Comparison { trials: Vec::new(), allowed: PAUSE, was_throttled: false };
+    let limit = TimeLimit { round_trip: PAUSE, transfer: Duration::ZERO };
+    let is_it_well = Comparison { trials: Vec::new(), limit, was_throttled: false };
     if let (_, Some(peer)) = ask_peers(&failover, PEERS_FOR_A_DECISION, is_it_well).await {
         record(&failover, Round::Paused, None, Some(peer));
     }
@@ -212,7 +213,7 @@ async fn ask_peers(
     comparison: Comparison,
 ) -> (Round, Option<Arc<Peer>>) {
     // The peer keeps its own time, so this process may be paused again before it hears.
-    let limit = 2 * (comparison.allowed + PAUSE);
+    let limit = 2 * (comparison.limit.total() + PAUSE);
     let message = Message::SecondOpinion(comparison);
     let opinion_of = async |peer: Arc<Peer>| {
         let route = peer.route();
@@ -304,15 +305,19 @@ pub(crate) async fn second_opinion(failover: &Arc<Failover>, comparison: Compari
     {
         return false;
     }
-    let Comparison { trials, allowed, was_throttled } = comparison;
-    let (tasks, allowed) = (&failover.tasks, allowed.min(failover.config.patience));
+    let Comparison { trials, limit, was_throttled } = comparison;
+    let (tasks, longest) = (&failover.tasks, failover.config.patience);
+    let limit = TimeLimit {
+        round_trip: limit.round_trip.min(longest),
+        transfer: limit.transfer.min(longest),
+    };
     for trial in trials.iter().filter(|_| !broken!(ASecondOpinionTriesNothing)) {
-        let deadline = tasks.now() + allowed;
+        let last_try = tasks.now() + limit.round_trip;
         loop {
-            match failover.store.make_trial(trial, deadline - tasks.now()).await {
+            match failover.store.make_trial(trial, limit).await {
                 Attempt::Passed => break,
-                Attempt::Throttled if !was_throttled && tasks.now() < deadline => {
-                    tasks.sleep(allowed / TRIES_IF_THROTTLED).await;
+                Attempt::Throttled if !was_throttled && tasks.now() < last_try => {
+                    tasks.sleep(limit.round_trip / TRIES_IF_THROTTLED).await;
                 }
                 Attempt::Throttled | Attempt::Failed => return false,
             }

@@ -24,7 +24,7 @@ pub(crate) use self::layers::LayerWritten;
 use self::queues::{LinkQueue, RateQueue, Room, Turn};
 use self::retry::Cost;
 use self::trial::Overdue;
-pub(crate) use self::trial::Trial;
+pub(crate) use self::trial::{TimeLimit, Trial};
 use crate::config::Config;
 use crate::request::Damaged;
 use crate::runtime::metrics::{Metrics, Trip, Verb};

@@ -32,6 +32,26 @@ pub(crate) struct Trial {
     expected: Option<Expected>,
 }
 
+/// How long a trial may take, for the node and for its peer alike.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct TimeLimit {
+    pub round_trip: Duration,
+    /// For all of the trial's bytes.
+    pub transfer: Duration,
+}
+
+impl TimeLimit {
+    pub fn total(self) -> Duration {
+        self.round_trip.saturating_add(self.transfer)
+    }
+
+    /// A read that finds a small object is owed no time for the bytes that a large one would have had.
+    fn for_part(self, moved: u64, of: u64) -> Duration {
+        let share = (moved as f64 / of.max(1) as f64).min(1.0);
+        Self { transfer: self.transfer.mul_f64(share), ..self }.total()
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Expected {
     /// The whole object, which may have changed since, passes its own checksums.
@@ -209,27 +229,28 @@ impl Store {
         self.in_flight.link.lock().transfer_time(bytes)
     }
 
-    /// `for_a_round_trip`, and the time of the trial's bytes.
-    pub fn allowed_for(&self, trial: &Trial, for_a_round_trip: Duration) -> Duration {
-        for_a_round_trip + self.transfer_time(trial.bytes)
+    pub fn time_limit(&self, trial: &Trial, round_trip: Duration) -> TimeLimit {
+        TimeLimit { round_trip, transfer: self.transfer_time(trial.bytes) }
     }
 
-    /// It passes if the store itself answers in the time `allowed`. It is made once, on the log's
+    /// It passes if the store itself answers within the `limit`. It is made once, on the log's
     /// runtime, which no load on the node can hold up.
-    pub async fn make_trial(&self, trial: &Trial, allowed: Duration) -> Attempt {
+    pub async fn make_trial(&self, trial: &Trial, limit: TimeLimit) -> Attempt {
         let Some(version) = self.some_version.get().filter(|_| trial.is_valid()) else {
             return Attempt::Failed;
         };
         let progress = Progress::default();
+        // Ends with the number of bytes that were moved.
         let request = async {
             if !trial.is_write {
                 let read =
                     self.bucket.download(Runtime::Log, &trial.key, trial.range(), progress.clone());
-                return match read.await?.zip(trial.expected.as_ref()) {
+                let found = read.await?;
+                return match found.as_ref().zip(trial.expected.as_ref()) {
                     Some((found, expected)) if !expected.is_met_by(&found.bytes) => {
                         Err(BucketError::Failed("the reply is garbled".into()))
                     }
-                    _ => Ok(()),
+                    _ => Ok(found.map_or(0, |found| found.bytes.len() as u64)),
                 };
             }
             // A swap of an object that does not exist: the store takes the bytes, and then refuses.
@@ -239,7 +260,7 @@ impl Store {
                 .put(Runtime::Log, &key, vec![0; trial.bytes as usize].into(), when)
                 .await
             {
-                Put::Lost | Put::Won(_) => Ok(()),
+                Put::Lost | Put::Won(_) => Ok(trial.bytes),
                 Put::TryAgain(error) | Put::Unknown(error) => Err(error),
             }
         };
@@ -253,12 +274,26 @@ impl Store {
         self.rate_of(cost).take_now(1);
         let room = self.room(Purpose::Lease, cost.bytes).await;
         let began = self.tasks.now();
-        let answer = self.tasks.within(allowed, self.attempt(room, cost, &progress, request));
+        let attempt = self.attempt(room, cost, &progress, request);
+        let answer = self.tasks.within(limit.total(), attempt).await;
         // After a pause of the process, the answer and the timer are ready together.
-        match answer.await.filter(|_| self.tasks.now() - began <= allowed) {
-            Some(Ok(())) => Attempt::Passed,
-            Some(Err(BucketError::Throttled)) => Attempt::Throttled,
-            Some(Err(_)) | None => Attempt::Failed,
+        let is_in_time = |moved| self.tasks.now() - began <= limit.for_part(moved, trial.bytes);
+        match answer {
+            Some(Ok(moved)) if is_in_time(moved) => Attempt::Passed,
+            Some(Err(BucketError::Throttled)) if is_in_time(trial.bytes) => Attempt::Throttled,
+            _ => Attempt::Failed,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_is_allowed_time_only_for_the_bytes_that_it_finds() {
+        let [round_trip, transfer] = [1, 8].map(Duration::from_secs);
+        let allowed_s = |moved| TimeLimit { round_trip, transfer }.for_part(moved, 800).as_secs();
+        assert_eq!([0, 200, 800, 9000].map(allowed_s), [1, 3, 9, 9]);
     }
 }
