@@ -15,8 +15,7 @@ const STATES = {
 
 function stateOf(node) {
   const [label, kind, title] = STATES[node.state] ?? [node.state, "warn", ""];
-  const shedding = node.load?.shed ? ` shedding ${percent(node.load.shed)}` : "";
-  return [html("span", { class: `dot ${kind}`, title }, label), html("small", {}, shedding)];
+  return html("span", { class: `dot ${kind}`, title }, label);
 }
 
 function meter(ratio) {
@@ -41,6 +40,7 @@ const COLUMNS = [
   ["Log/s", "Segments sent", load("segments_per_s"), count],
   ["Read lease", "The age of its newest read lease. Past 1.8 s, or 0.9 s if its log was busy, it answers nothing", load("read_lease_age_ms"), wait],
   ["In log", "Commits that are not checkpointed", load("uncheckpointed_bytes"), bytes],
+  ["Busy", "Its request threads. Databases are placed by this", load("utilization"), meter],
   ["CPU", "Of one core", load("cpu_cores"), percent],
   ["Memory", "Resident", load("memory_bytes"), bytes],
   ["Up", "The age of its term", (node) => shown.now - node.started_ms, span],

@@ -1,5 +1,6 @@
 //! `roost status`: the fleet as one node sees it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use indicatif::HumanBytes;
@@ -27,7 +28,7 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Result<()> {
     // Taken loosely, so that it can show a fleet of another version.
     let fleet: Value = args.connection.open()?.get("fleet?load").await?;
-    let parts = [summary, nodes, takeovers, quarantine::crashes];
+    let parts = [summary, nodes, assignments, takeovers, quarantine::crashes];
     output.show(&fleet, || parts.map(|part| part(&fleet)).join("\n\n"))
 }
 
@@ -55,6 +56,7 @@ fn nodes(fleet: &Value) -> String {
         "commits/s",
         "reads/s",
         "commit p99 ms",
+        "busy",
         "cores",
         "memory",
     ];
@@ -68,6 +70,9 @@ fn nodes(fleet: &Value) -> String {
                 .map(|field| number(figure(&load[field]))),
         );
         row.push(number(
+            load["utilization"].as_f64().map_or("-".into(), |part| format!("{:.0}%", part * 100.0)),
+        ));
+        row.push(number(
             load["cpu_cores"].as_f64().map_or("-".into(), |cores| format!("{cores:.2}")),
         ));
         row.push(number(
@@ -78,6 +83,25 @@ fn nodes(fleet: &Value) -> String {
     let mut nodes: Vec<_> = items(&fleet["nodes"]).iter().collect();
     nodes.sort_by_key(|node| (word(&node["name"]).len(), word(&node["name"])));
     table(&titles, nodes.into_iter().map(row))
+}
+
+/// For each node that has been given any.
+fn assignments(fleet: &Value) -> String {
+    let mut by_node: BTreeMap<&str, (Vec<&str>, usize)> = BTreeMap::new();
+    for assignment in items(&fleet["placement"]["assignments"]) {
+        let (databases, shards) = by_node.entry(word(&assignment["node"])).or_default();
+        match assignment["unit"]["database"].as_str() {
+            Some(name) => databases.push(name),
+            None => *shards += 1,
+        }
+    }
+    if by_node.is_empty() {
+        return "Nothing has been moved for its load.".into();
+    }
+    let row = |(node, (databases, shards)): (&str, (Vec<&str>, usize))| {
+        vec![text(node), number(shards.to_string()), text(databases.join(", "))]
+    };
+    table(&["given by load to", "shards", "databases"], by_node.into_iter().map(row))
 }
 
 fn takeovers(fleet: &Value) -> String {

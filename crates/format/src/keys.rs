@@ -4,6 +4,7 @@ use crate::{Cell, DatabaseName, Epoch, LayerId, LayerRef, PackId, PartId, TermId
 
 pub const FLEET: &str = "fleet";
 pub const POLICY: &str = "policy";
+pub const PLACEMENT: &str = "placement";
 pub const MEMBERS: &str = "members/";
 pub const TERMS: &str = "terms/";
 pub const DATABASES: &str = "entities/";
@@ -12,6 +13,7 @@ pub const CREATION_MARKERS: &str = "births/";
 pub const ROOTS: &[&str] = &[
     FLEET,
     POLICY,
+    PLACEMENT,
     MEMBERS,
     TERMS,
     "log/",

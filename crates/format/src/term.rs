@@ -34,8 +34,6 @@ pub struct TermRecord {
     #[serde(deserialize_with = "crate::ids::count")]
     pub revision: u64,
     pub state: TermState,
-    /// How many 256ths of the databases at home here the node asks others to take.
-    pub shed: u8,
     pub packs: Vec<PackRef>,
     pub ring: Ring,
     /// The first slot that may hold something that no pack does.
@@ -69,7 +67,6 @@ impl TermRecord {
             member,
             revision: 0,
             state: TermState::Open,
-            shed: 0,
             packs: Vec::new(),
             ring,
             watermark: Slot(0),

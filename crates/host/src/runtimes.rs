@@ -193,7 +193,14 @@ impl Host for Handles {
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
         let pages: u64 = sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0);
-        Usage { cpu, resident_bytes: pages * rustix::param::page_size() as u64 }
+        let requests = self.requests.metrics();
+        let threads = 0..requests.num_workers();
+        Usage {
+            cpu,
+            resident_bytes: pages * rustix::param::page_size() as u64,
+            request_threads: threads.len() as u32,
+            request_threads_busy: threads.map(|it| requests.worker_total_busy_duration(it)).sum(),
+        }
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -3,10 +3,10 @@
 //! Times run from the start of the load, warm-up included. Nodes are given by their index.
 
 use std::fmt;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use roost_bucket::Requests;
+use roost_format::PlacementRecord;
 use serde::{Deserialize, Serialize};
 
 /// For this long after a fault, a node that it hit may lose its term without blame.
@@ -102,14 +102,12 @@ pub struct TermLoss {
     pub at: Duration,
 }
 
-/// A node began to pass on another part of its databases, at some moment between two looks at it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ShedChange {
-    pub node: usize,
-    /// In 256ths.
-    pub shed: u8,
-    pub after: Duration,
-    pub by: Duration,
+/// The fleet changed the homes that it has chosen by load.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rebalancing {
+    /// When a node was first seen to know of it.
+    pub seen: Duration,
+    pub record: PlacementRecord,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -118,7 +116,8 @@ pub struct Timeline {
     pub faults: Vec<Hit>,
     pub term_losses: Vec<TermLoss>,
     /// In the order in which they were seen.
-    pub shed_changes: Vec<ShedChange>,
+    #[serde(default)]
+    pub rebalancings: Vec<Rebalancing>,
     /// In the order in which they began. Empty if nobody watched the fleet.
     #[serde(default)]
     pub memberships: Vec<Membership>,
@@ -140,18 +139,6 @@ impl Timeline {
             counted_to = counted_to.max(end);
         }
         total
-    }
-
-    /// The least and the most that `node` may have been shedding at any moment from `from` to `to`.
-    pub fn shed_between(&self, node: usize, from: Duration, to: Duration) -> RangeInclusive<u8> {
-        let changes = self.shed_changes.iter().filter(|change| change.node == node);
-        changes.take_while(|change| change.after <= to).fold(0..=0, |range, change| {
-            if change.by < from {
-                change.shed..=change.shed
-            } else {
-                change.shed.min(*range.start())..=change.shed.max(*range.end())
-            }
-        })
     }
 
     /// The terms lost by nodes that no fault had hit in the last 30 s.

@@ -54,7 +54,7 @@ pub trait Host: Send + Sync {
     }
     /// Unpredictable enough for keys.
     fn random(&self) -> u64;
-    /// For people. A host that cannot tell says zero.
+    /// For people, and for placement by load. A host that cannot tell says zero.
     fn usage(&self) -> Usage {
         Usage::default()
     }
@@ -65,6 +65,10 @@ pub trait Host: Send + Sync {
 pub struct Usage {
     pub cpu: Duration,
     pub resident_bytes: u64,
+    pub request_threads: u32,
+    /// The time for which those have had work, added up. Unlike `cpu` it includes waiting for a core,
+    /// so it also shows when the machine gives the process less than it has threads for.
+    pub request_threads_busy: Duration,
 }
 
 /// One attempt at each operation: an implementation never retries. Keys are relative to the fleet's prefix.

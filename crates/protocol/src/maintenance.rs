@@ -11,7 +11,12 @@ use roost_format::TermId;
 /// Some stores refuse to write one key more often.
 pub const MIN_SWAP_GAP: Duration = Duration::from_secs(1);
 /// A move delays the database's requests by a few round trips, so only some go at a time.
-pub const MOVES_PER_ROUND: usize = 12;
+const MOVES_PER_ROUND: usize = 12;
+/// A database whose requests are closer than this would miss pages from the moment that it moved.
+const BUSY_GAP: Duration = Duration::from_millis(200);
+/// A move that failed is tried again after this long, and then after twice as long each time.
+const FIRST_MOVE_BACKOFF: Duration = Duration::from_secs(2);
+const LONGEST_MOVE_BACKOFF: Duration = Duration::from_secs(60);
 /// More than a round can begin.
 const MAX_JOBS: usize = 1024;
 
@@ -20,15 +25,24 @@ const MAX_JOBS: usize = 1024;
 pub struct Standing {
     /// Since its last request.
     pub idle: Duration,
+    /// The time between its requests, of late.
+    pub request_gap: Duration,
     /// Since its record was last written.
     pub since_swap: Duration,
     pub uncheckpointed_bytes: u64,
     /// An earlier job is still under way.
     pub is_in_maintenance: bool,
     /// No transaction or transfer would be lost if its epoch ended.
-    pub may_leave: bool,
-    /// Its home, if that is another node which could take it now.
-    pub home_elsewhere: Option<TermId>,
+    pub may_sleep: bool,
+    /// Its home, if that is another node and a move could be tried now.
+    pub home_elsewhere: Option<Home>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Home {
+    pub term: TermId,
+    /// It was chosen by load. Otherwise it has just joined, and every node has databases for it.
+    pub is_assigned: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -39,7 +53,7 @@ pub struct Limits {
     pub checkpoint_at_bytes: u64,
     /// Beyond this much in all, the largest are checkpointed.
     pub uncheckpointed_target_bytes: u64,
-    /// How many databases may be sent to any one node in this round.
+    /// How many databases may be sent to a node that has just joined, in this round.
     pub moves_per_home: usize,
 }
 
@@ -54,7 +68,7 @@ pub enum Job {
 ///
 /// A round may get no further than its first job, so the kinds take turns, and `round` decides which begins.
 pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, Job)> {
-    let (mut sleeps, mut moves, mut staying) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut sleeps, mut awake) = (Vec::new(), Vec::new());
     let mut unattended_bytes = 0;
     for (index, database) in databases.iter().enumerate() {
         if database.is_in_maintenance {
@@ -64,14 +78,17 @@ pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, 
         if database.since_swap < MIN_SWAP_GAP {
             continue;
         }
-        if database.idle >= limits.sleep_after && database.may_leave {
+        if database.idle >= limits.sleep_after && database.may_sleep {
             sleeps.push((index, Job::Sleep));
-        } else if let Some(home) = destination(database, &moves, limits) {
-            moves.push((index, Job::MoveTo(home)));
-        } else if database.uncheckpointed_bytes > 0 {
-            staying.push((index, database.uncheckpointed_bytes));
+        } else {
+            awake.push((index, database));
         }
     }
+    let moves = moves(&awake, limits);
+    let staying =
+        awake.into_iter().filter(|(index, _)| moves.iter().all(|(moved, _)| moved != index));
+    let staying = staying.map(|(index, database)| (index, database.uncheckpointed_bytes));
+    let staying = staying.filter(|&(_, bytes)| bytes > 0).collect();
     let mut kinds = [checkpoints(staying, unattended_bytes, limits), sleeps, moves];
     kinds.rotate_left((round % 3) as usize);
     let mut jobs: Vec<_> =
@@ -80,15 +97,30 @@ pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, 
     jobs.into_iter().map(|(_, job)| job).take(MAX_JOBS).collect()
 }
 
-/// Where a database should go, given the moves that are planned already.
-fn destination(database: &Standing, moves: &[(usize, Job)], limits: &Limits) -> Option<TermId> {
-    let home = database.home_elsewhere?;
-    let to_home = moves.iter().filter(|(_, job)| *job == Job::MoveTo(home)).count();
-    let has_room = moves.len() < MOVES_PER_ROUND && to_home < limits.moves_per_home;
-    // A release is put off while the database is in use, and its checkpoints must not be with it.
-    let is_ready =
-        database.may_leave && database.uncheckpointed_bytes <= limits.checkpoint_at_bytes;
-    (has_room && is_ready).then_some(home)
+/// Whether a database's next owner should fetch all its pages before it takes over.
+pub fn is_worth_warming(request_gap: Duration) -> bool {
+    request_gap < BUSY_GAP
+}
+
+/// How long to leave a database alone after this many moves in a row were called off.
+pub fn move_backoff(failures: u32) -> Duration {
+    (FIRST_MOVE_BACKOFF * 2u32.pow(failures.clamp(1, 16) - 1)).min(LONGEST_MOVE_BACKOFF)
+}
+
+/// The busiest first. They gain the most, and the idlest may fall asleep before their turn.
+fn moves(awake: &[(usize, &Standing)], limits: &Limits) -> Vec<(usize, Job)> {
+    let away =
+        awake.iter().filter_map(|(index, it)| Some((it.request_gap, *index, it.home_elsewhere?)));
+    let mut away: Vec<_> = away.collect();
+    away.sort_by_key(|&(request_gap, ..)| request_gap);
+    let mut moves = Vec::new();
+    for (_, index, home) in away {
+        let to_home = moves.iter().filter(|(_, job)| *job == Job::MoveTo(home.term)).count();
+        if moves.len() < MOVES_PER_ROUND && (home.is_assigned || to_home < limits.moves_per_home) {
+            moves.push((index, Job::MoveTo(home.term)));
+        }
+    }
+    moves
 }
 
 /// The largest first, because they free the most for one write.
@@ -120,7 +152,7 @@ mod tests {
 
     fn with_bytes(uncheckpointed_bytes: u64) -> Standing {
         let since_swap = MIN_SWAP_GAP;
-        Standing { since_swap, uncheckpointed_bytes, may_leave: true, ..Standing::default() }
+        Standing { since_swap, uncheckpointed_bytes, may_sleep: true, ..Standing::default() }
     }
 
     fn idle() -> Standing {
@@ -128,7 +160,10 @@ mod tests {
     }
 
     fn at_home_on(home: u64) -> Standing {
-        Standing { home_elsewhere: Some(TermId(home)), ..with_bytes(0) }
+        Standing {
+            home_elsewhere: Some(Home { term: TermId(home), is_assigned: false }),
+            ..with_bytes(0)
+        }
     }
 
     #[test]
@@ -146,8 +181,8 @@ mod tests {
     }
 
     #[test]
-    fn a_database_that_may_not_leave_is_still_checkpointed() {
-        let held = Standing { may_leave: false, uncheckpointed_bytes: 101, ..idle() };
+    fn a_database_that_may_not_sleep_is_still_checkpointed() {
+        let held = Standing { may_sleep: false, uncheckpointed_bytes: 101, ..idle() };
         assert_eq!(plan(&[held], &LIMITS, 0), [(0, Job::Checkpoint)]);
     }
 
@@ -156,6 +191,13 @@ mod tests {
         let jobs = plan(&[7, 7, 7, 8].map(at_home_on), &LIMITS, 0);
         let [to_7, to_8] = [7, 8].map(|home| Job::MoveTo(TermId(home)));
         assert_eq!(jobs, [(0, to_7), (1, to_7), (3, to_8)]);
+    }
+
+    #[test]
+    fn the_busiest_databases_move_first() {
+        let with_gap = |ms| Standing { request_gap: Duration::from_millis(ms), ..at_home_on(7) };
+        let jobs = plan(&[900, 1, 5_000, 30].map(with_gap), &LIMITS, 0);
+        assert_eq!(jobs, [1, 3].map(|index| (index, Job::MoveTo(TermId(7)))));
     }
 
     #[test]

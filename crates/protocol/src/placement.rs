@@ -1,103 +1,195 @@
 //! Which node is a database's home. Only a hint: the database's record decides who owns it.
+//!
+//! Names hash into ranges, and rendezvous hashing ranks the nodes for each range, so a node that
+//! comes or goes moves only its own share. That spreads databases evenly, but not their load.
+//! [`rebalance`](crate::rebalance) corrects it with *assignments*, each of which gives another home to
+//! one heavy database, or to one *shard* of the many light ones that hash to a node.
 
 use std::sync::OnceLock;
 
-use roost_format::DatabaseName;
+use roost_format::{Assignment, DatabaseName, Unit};
+use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const RANGES: u64 = 16_384;
+/// For each node. Enough to even out a fleet to a few percent, and few enough to list them all.
+pub const SHARDS: usize = 32;
 
 /// The homes of all names, for one list of node names. Nodes are given by their index in that list.
-///
-/// Names hash into ranges, and rendezvous hashing gives each range to a node, so a node that
-/// comes or goes moves only its own share.
 #[derive(Debug)]
 pub struct Placement {
-    seeds: Vec<u64>,
-    /// For each range: its home, and the node that would follow it. Each is worked out when it is
-    /// first needed, since a fleet that is starting changes faster than all of them could be.
-    ranges: Vec<OnceLock<[u16; 2]>>,
+    /// The nodes, and after them any that are away and have shards with others. Those are still
+    /// ranked, so that their shards stay where they are while they restart.
+    candidates: Vec<Candidate>,
+    nodes: usize,
+    databases: FxHashMap<DatabaseName, usize>,
+    /// Each is worked out when it is first needed, since a fleet that is starting changes faster
+    /// than all of them could be.
+    ranges: Vec<OnceLock<Range>>,
+}
+
+#[derive(Debug)]
+struct Candidate {
+    name: String,
+    seed: u64,
+    /// The node that each of its shards is assigned to.
+    shards: [Option<u16>; SHARDS],
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Range {
+    home: u16,
+    /// The candidate of whose shards it is a part.
+    shard_of: u16,
+    /// Its home if `home` were away.
+    next: Option<u16>,
+}
+
+impl Candidate {
+    fn new(name: &str) -> Self {
+        let seed = xxh3_64_with_seed(name.as_bytes(), 0);
+        Self { name: name.to_owned(), seed, shards: [None; SHARDS] }
+    }
 }
 
 impl Placement {
+    /// By hashing alone.
     pub fn new<S: AsRef<str>>(nodes: &[S]) -> Self {
-        let seeds: Vec<u64> =
-            nodes.iter().map(|node| xxh3_64_with_seed(node.as_ref().as_bytes(), 0)).collect();
-        Self { seeds, ranges: vec![OnceLock::new(); RANGES as usize] }
+        Self::with_assignments(nodes, &[])
+    }
+
+    pub fn with_assignments<S: AsRef<str>>(nodes: &[S], assignments: &[Assignment]) -> Self {
+        let mut placement = Self {
+            candidates: nodes.iter().map(|node| Candidate::new(node.as_ref())).collect(),
+            nodes: nodes.len(),
+            databases: FxHashMap::default(),
+            ranges: vec![OnceLock::new(); RANGES as usize],
+        };
+        assignments.iter().for_each(|assignment| placement.assign(assignment));
+        placement
+    }
+
+    fn assign(&mut self, Assignment { unit, node, .. }: &Assignment) {
+        let Some(home) = self.index_of(node) else { return };
+        match unit {
+            Unit::Database(name) => _ = self.databases.insert(name.clone(), home),
+            Unit::Shard { of, number } => {
+                let known = self.candidates.iter().position(|candidate| candidate.name == *of);
+                let index = known.unwrap_or_else(|| {
+                    self.candidates.push(Candidate::new(of));
+                    self.candidates.len() - 1
+                });
+                self.candidates[index].shards[usize::from(*number) % SHARDS] = Some(home as u16);
+            }
+        }
+    }
+
+    /// `None` if the node is away.
+    pub fn index_of(&self, node: &str) -> Option<usize> {
+        self.candidates[..self.nodes].iter().position(|candidate| candidate.name == node)
+    }
+
+    pub fn name_of(&self, node: usize) -> &str {
+        &self.candidates[node].name
     }
 
     /// `None` only if there are no nodes.
     pub fn home(&self, name: &DatabaseName) -> Option<usize> {
-        self.choices(name).map(|[home, _]| home)
-    }
-
-    /// Like `home`, but where each node passes on `shed(node)` 256ths of its databases to the node
-    /// that would follow it, unless that one is shedding as much.
-    pub fn home_with_shedding(
-        &self,
-        name: &DatabaseName,
-        shed: impl Fn(usize) -> u8,
-    ) -> Option<usize> {
-        let [home, next] = self.choices(name)?;
-        let ticket = (name.spread() / RANGES) as u8;
-        Some(if ticket < shed(home) && ticket >= shed(next) { next } else { home })
+        self.databases.get(name).copied().or_else(|| Some(self.range(name)?.home.into()))
     }
 
     /// The home that `name` would have without `node`.
     pub fn successor(&self, name: &DatabaseName, node: usize) -> Option<usize> {
-        self.choices(name)?.into_iter().find(|&choice| choice != node)
+        let Range { home, next, .. } = self.range(name)?;
+        let by_range = [Some(home), next].into_iter().flatten().map(usize::from);
+        self.databases.get(name).copied().into_iter().chain(by_range).find(|&home| home != node)
     }
 
-    fn choices(&self, name: &DatabaseName) -> Option<[usize; 2]> {
-        self.seeds.first()?;
+    /// The shard that `name` would move with. `None` if it has a home of its own.
+    pub fn shard(&self, name: &DatabaseName) -> Option<Unit> {
+        let range = self.range(name).filter(|_| !self.databases.contains_key(name))?;
+        let of = self.name_of(range.shard_of.into()).to_owned();
+        Some(Unit::Shard { of, number: shard_number(name.spread() % RANGES) as u8 })
+    }
+
+    /// Whether its home was chosen by load.
+    pub fn is_assigned(&self, name: &DatabaseName) -> bool {
+        self.databases.contains_key(name)
+            || self.range(name).is_some_and(|range| range.home != range.shard_of)
+    }
+
+    fn range(&self, name: &DatabaseName) -> Option<Range> {
         let range = name.spread() % RANGES;
-        Some(
-            self.ranges[range as usize]
-                .get_or_init(|| best_two(&self.seeds, range))
-                .map(usize::from),
-        )
+        let work_out = || {
+            let (shard_of, home) = self.best(range, None).expect("there is a node");
+            Range { home, shard_of, next: self.best(range, Some(home)).map(|(_, next)| next) }
+        };
+        (self.nodes > 0).then(|| *self.ranges[range as usize].get_or_init(work_out))
+    }
+
+    /// The candidate that ranks highest of those that can give the range a home, and that home.
+    fn best(&self, range: u64, without: Option<u16>) -> Option<(u16, u16)> {
+        let is_here = |node: &u16| usize::from(*node) < self.nodes && Some(*node) != without;
+        let offers = (0u16..).zip(&self.candidates).filter_map(|(index, candidate)| {
+            let assigned = candidate.shards[shard_number(range)].filter(is_here);
+            let home = assigned.or(Some(index).filter(is_here))?;
+            Some((xxh3_64_with_seed(&range.to_le_bytes(), candidate.seed), index, home))
+        });
+        offers.max().map(|(_, index, home)| (index, home))
     }
 }
 
-fn best_two(seeds: &[u64], range: u64) -> [u16; 2] {
-    let mut best = [(0, 0); 2];
-    for (index, &seed) in (0u16..).zip(seeds) {
-        let candidate = (xxh3_64_with_seed(&range.to_le_bytes(), seed), index);
-        if candidate > best[0] {
-            best = [candidate, best[0]];
-        } else if candidate > best[1] {
-            best[1] = candidate;
-        }
-    }
-    best.map(|(_, index)| index)
+fn shard_number(range: u64) -> usize {
+    range as usize % SHARDS
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const NODES: [&str; 4] = ["a", "b", "c", "d"];
+
     fn names() -> impl Iterator<Item = DatabaseName> {
         (0..20_000).map(|n| format!("agent-{n}").parse().unwrap())
     }
 
+    fn home<'a>(placement: &'a Placement, name: &DatabaseName) -> &'a str {
+        placement.name_of(placement.home(name).unwrap())
+    }
+
+    /// A quarter of a's shards are on b, and a few databases from anywhere on c.
+    fn assignments() -> Vec<Assignment> {
+        let shards = (0..8).map(|number| (Unit::Shard { of: "a".into(), number }, "b"));
+        let units = shards.chain(names().take(20).map(|name| (Unit::Database(name), "c")));
+        units.map(|(unit, node)| Assignment { unit, node: node.into(), revision: 1 }).collect()
+    }
+
     #[test]
     fn a_node_that_leaves_moves_only_its_own_databases_and_to_their_successors() {
-        let nodes: Vec<String> = (0..12).map(|n| format!("n{n}")).collect();
-        let (before, after) = (Placement::new(&nodes), Placement::new(&nodes[..11]));
-        for name in names() {
-            let expected = before.successor(&name, 11);
-            assert_eq!(after.home(&name), expected);
+        let before = Placement::with_assignments(&NODES, &assignments());
+        for (leaver, gone) in NODES.into_iter().enumerate() {
+            let others: Vec<_> = NODES.into_iter().filter(|&node| node != gone).collect();
+            let after = Placement::with_assignments(&others, &assignments());
+            for name in names() {
+                let successor = before.successor(&name, leaver).unwrap();
+                assert_eq!(home(&after, &name), NODES[successor]);
+                assert!([leaver, successor].contains(&before.home(&name).unwrap()));
+            }
         }
     }
 
     #[test]
-    fn a_node_that_sheds_a_quarter_keeps_the_rest_and_moves_nobody_else() {
-        let placement = Placement::new(&["a", "b", "c", "d"]);
-        let shedding =
-            |name: &DatabaseName| placement.home_with_shedding(name, |n| [64, 0, 0, 0][n]);
-        let moved: Vec<_> = names().filter(|name| shedding(name) != placement.home(name)).collect();
-        assert!(moved.iter().all(|name| placement.home(name) == Some(0)));
+    fn an_assignment_moves_its_unit_and_nothing_else() {
+        let hashed = Placement::new(&NODES);
+        let assigned = Placement::with_assignments(&NODES, &assignments());
+        assert!(names().take(20).all(|name| home(&assigned, &name) == "c"));
+        let moved: Vec<_> = names().skip(20).filter(|name| assigned.is_assigned(name)).collect();
         assert!((1_100..1_400).contains(&moved.len()), "{}", moved.len());
+        for name in names().skip(20) {
+            let homes = (home(&hashed, &name), home(&assigned, &name));
+            assert!(if moved.contains(&name) { homes == ("a", "b") } else { homes.0 == homes.1 });
+            assert_eq!(hashed.shard(&name), assigned.shard(&name));
+        }
     }
 
     #[test]

@@ -28,8 +28,10 @@ enum Kind {
     Drain,
     Freeze,
     FreezeRuntime,
-    /// Its requests' threads are always behind, so it refuses work and sheds databases.
+    /// Its requests' threads are always behind, so it refuses work and passes databases on.
     Overload,
+    /// It keeps up, but is much busier than its peers. So databases are moved while they are in use.
+    Busy,
     /// It is frozen for most of the time, and runs for just long enough to seem alive.
     Stutter,
     CutFromBucket,
@@ -54,7 +56,7 @@ enum Kind {
     Ambush,
 }
 
-const WEIGHTS: [(Kind, f64); 22] = [
+const WEIGHTS: [(Kind, f64); 23] = [
     (Kind::Crash, 3.0),
     (Kind::PowerOff, 2.0),
     (Kind::Drain, 2.0),
@@ -67,6 +69,7 @@ const WEIGHTS: [(Kind, f64); 22] = [
     (Kind::SeemGone, 3.0),
     (Kind::Overtaken, 4.0),
     (Kind::Overload, 1.5),
+    (Kind::Busy, 5.0),
     (Kind::Stutter, 1.5),
     (Kind::Disk, 2.0),
     (Kind::Clocks, 1.0),
@@ -79,7 +82,7 @@ const WEIGHTS: [(Kind, f64); 22] = [
     (Kind::Ambush, 8.0),
 ];
 
-const BAD_MOMENTS: [Moment; 15] = [
+const BAD_MOMENTS: [Moment; 16] = [
     Moment::TermBegun,
     Moment::SealBegun,
     Moment::SealPlaced,
@@ -92,6 +95,7 @@ const BAD_MOMENTS: [Moment; 15] = [
     Moment::Settled,
     Moment::Checkpointed,
     Moment::Released,
+    Moment::Rebalanced,
     Moment::Replaced,
     Moment::LayerWritten,
     Moment::LayersMerged,
@@ -217,7 +221,17 @@ impl Striker {
                 while let Some(host) = host.as_ref().filter(|_| sim.now() < end) {
                     sim.sleep(dice.seconds(0.001..0.01)).await;
                     let _behind = host.freeze(Some(Runtime::Requests));
-                    sim.sleep(dice.seconds(0.1..0.3)).await;
+                    let round = dice.seconds(0.1..0.3);
+                    host.count_as_busy(round);
+                    sim.sleep(round).await;
+                }
+            }
+            Kind::Busy => {
+                let (end, utilization) = (sim.now() + lasts * 4, dice.magnitude(0.6..1.0));
+                while let Some(host) = host.as_ref().filter(|_| sim.now() < end) {
+                    let round = Duration::from_millis(100);
+                    host.count_as_busy(round.mul_f64(utilization));
+                    sim.sleep(round).await;
                 }
             }
             Kind::Stutter => {

@@ -4,7 +4,7 @@
 //! that has yet to claim the database, so that one, and no other, is inferred. It is the database's
 //! home: the node that is waking it, or is next in line to own it.
 //!
-//! A home is what the fleet's own placement says, given who was up and how much each was shedding.
+//! A home is what the fleet's own placement says, given who was up and what had been assigned by load.
 //! Both are observed, since a node may give up its term by itself, and return when it sees fit.
 //!
 //! That guess may be wrong, above all when databases move by load, and a wrong guess must not make
@@ -12,7 +12,7 @@
 //! for, is held to P5 whichever node it hit.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::time::Duration;
 
 use roost_format::DatabaseName;
@@ -21,12 +21,12 @@ use roost_protocol::placement::Placement;
 use super::recovery::{FAILOVER_LIMIT, degraded_until};
 use super::subject::Subject;
 use crate::history::{Request, Time};
-use crate::timeline::{FaultKind, Hit, Timeline};
+use crate::timeline::{FaultKind, Hit, Rebalancing, Timeline};
 
 /// How long a node that is back may take to become a home again in the eyes of all its peers.
 const SETTLING: Duration = Duration::from_secs(10);
 
-/// How long after a node came or went the lab may first have seen it. Dating a change too early is
+/// How long after a node came or went, or a home was assigned, the lab may first have seen it. Dating a change too early is
 /// harmless, since [`SETTLING`] allows for the old homes a while longer.
 const SEEN_LATE: Duration = Duration::from_secs(2);
 
@@ -36,7 +36,7 @@ pub struct Homes {
     eras: Vec<Era>,
 }
 
-/// A stretch of time in which no node came or went.
+/// A stretch of time in which no node came or went, and no home was assigned.
 struct Era {
     from: Time,
     live: Vec<usize>,
@@ -87,13 +87,17 @@ impl Homes {
     pub fn new(nodes: &[String], first_fleet: usize, timeline: &Timeline) -> Self {
         let absences = absences(nodes.len(), first_fleet, timeline);
         let edges = absences.iter().flat_map(|(_, away)| [away.start, away.end]);
+        let began = |it: &Rebalancing| Time::from(it.seen).saturating_sub(SEEN_LATE);
+        let edges = edges.chain(timeline.rebalancings.iter().map(began));
         let edges: BTreeSet<Time> = edges.chain([Time::START]).collect();
         let era = |from: Time| {
             let is_away =
                 |node| absences.iter().any(|(n, away)| *n == node && away.contains(&from));
             let live: Vec<usize> = (0..nodes.len()).filter(|&node| !is_away(node)).collect();
             let names: Vec<&String> = live.iter().map(|&node| &nodes[node]).collect();
-            Era { from, live, placement: Placement::new(&names) }
+            let latest = timeline.rebalancings.iter().rfind(|it| began(it) <= from);
+            let assignments = latest.map_or(&[][..], |it| &it.record.assignments);
+            Era { from, live, placement: Placement::with_assignments(&names, assignments) }
         };
         Self { eras: edges.into_iter().filter(|&from| from != Time::NEVER).map(era).collect() }
     }
@@ -102,7 +106,7 @@ impl Homes {
         let tenures = tenures(subject);
         let (mut blows, mut suspects) = (Vec::new(), Vec::new());
         for hit in timeline.faults.iter().filter(|hit| hit.kind.strikes_nodes()) {
-            if let Some(victim) = self.victim(subject, &tenures, timeline, hit) {
+            if let Some(victim) = self.victim(subject, &tenures, hit) {
                 blows.push(Blow { hit, victim });
             } else if came_to(hit, &tenures) || was_in_transit(subject, &tenures, hit) {
                 suspects.push(hit);
@@ -111,16 +115,10 @@ impl Homes {
         Ownership { tenures, blows, suspects }
     }
 
-    fn victim(
-        &self,
-        subject: &Subject,
-        tenures: &[Tenure],
-        timeline: &Timeline,
-        hit: &Hit,
-    ) -> Option<Victim> {
+    fn victim(&self, subject: &Subject, tenures: &[Tenure], hit: &Hit) -> Option<Victim> {
         let began = Time::from(hit.began);
         let is_struck = |node: &usize| hit.nodes.contains(node);
-        let was_home_at = |at| self.at(&subject.history.name, timeline, at).iter().any(is_struck);
+        let was_home_at = |at| self.at(&subject.history.name, at).iter().any(is_struck);
         if let Some(latest) = tenures.iter().rfind(|tenure| tenure.first_seen <= began) {
             if is_struck(&latest.owner) {
                 return Some(Victim::Owner);
@@ -142,32 +140,12 @@ impl Homes {
     }
 
     /// Every node that some peer may have taken for the database's home just before `to`.
-    pub fn at(&self, name: &DatabaseName, timeline: &Timeline, to: Time) -> BTreeSet<usize> {
+    pub fn at(&self, name: &DatabaseName, to: Time) -> BTreeSet<usize> {
         let from = to.saturating_sub(SETTLING);
         let last = self.eras[1..].partition_point(|era| era.from < to);
         let first = self.eras[1..].partition_point(|era| era.from <= from).min(last);
-        let shed = |node| timeline.shed_between(node, from.into(), to.into());
-        self.eras[first..=last].iter().filter_map(|era| era.homes(name, shed)).flatten().collect()
-    }
-}
-
-impl Era {
-    /// The home if its first choice shed as little as it may have and the others as much, and the
-    /// home if it was the other way round. No amounts in between give a third.
-    fn homes(
-        &self,
-        name: &DatabaseName,
-        shed: impl Fn(usize) -> RangeInclusive<u8>,
-    ) -> Option<[usize; 2]> {
-        let first = self.placement.home(name)?;
-        let home = |first_sheds_most: bool| {
-            let extreme = |index: usize| {
-                let (least, most) = shed(self.live[index]).into_inner();
-                if (index == first) == first_sheds_most { most } else { least }
-            };
-            Some(self.live[self.placement.home_with_shedding(name, extreme)?])
-        };
-        Some([home(false)?, home(true)?])
+        let home = |era: &Era| Some(era.live[era.placement.home(name)?]);
+        self.eras[first..=last].iter().filter_map(home).collect()
     }
 }
 

@@ -2,7 +2,7 @@
 
 mod degraded;
 mod moves;
-mod shedding;
+mod rebalancing;
 mod story;
 
 use self::story::{Story, nodes};

@@ -19,6 +19,7 @@ use futures::future::{select_ok, try_join_all};
 use parking_lot::Mutex;
 use roost_bucket::{BucketConfig, Control};
 use roost_format::DatabaseName;
+use roost_format::PlacementRecord;
 use rustix::process::Signal;
 use serde::Deserialize;
 use tokio::net::TcpListener;
@@ -61,7 +62,9 @@ pub struct View {
     pub term: Option<String>,
     pub nodes: Vec<Member>,
     pub terms_lost: u64,
-    shed: f64,
+    /// Empty from a build that does not place by load.
+    #[serde(default)]
+    pub placement: PlacementRecord,
     /// `None` from a build that does not count them.
     pub peer_bytes: Option<u64>,
 }
@@ -73,10 +76,6 @@ impl View {
 
     pub fn lists(&self, term: &str) -> bool {
         self.nodes.iter().any(|member| member.term == term)
-    }
-
-    pub fn shed_256ths(&self) -> u8 {
-        (self.shed * 256.0).round() as u8
     }
 }
 

@@ -71,7 +71,7 @@ mod tests {
     /// A term's name begins with its node's.
     fn view(own: &str, terms: &[&str]) -> View {
         let nodes: Vec<_> = terms.iter().map(|t| json!({ "name": &t[..1], "term": t })).collect();
-        let view = json!({ "term": own, "nodes": nodes, "terms_lost": 0, "shed": 0 });
+        let view = json!({ "term": own, "nodes": nodes, "terms_lost": 0 });
         serde_json::from_value(view).unwrap()
     }
 

@@ -5,9 +5,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_engine::Caller;
 use roost_format::{
-    Crash, DatabaseName, PackRef, PartId, RequestKey, Rules, Slot, Tenant, TermId, TermRecord,
+    Crash, DatabaseName, DatabaseRecord, PackRef, PartId, PlacementRecord, RequestKey, Rules, Slot,
+    Tenant, TermId, TermRecord,
 };
 use roost_hrana::Endpoint;
+use roost_protocol::rebalance::Load;
 use roost_protocol::scheduler::{Account, Receipt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use super::admin::{AdminOp, Answer};
 use crate::request::{Description, Failure};
 use crate::storage::store::{Excerpt, TimeLimit, Trial};
-use crate::world::Instant;
+use crate::storage::warm::Wanted;
+use crate::world::{Instant, Version};
 
 /// What a node that doubts its own health asks a peer to do.
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,6 +62,19 @@ pub(crate) enum Message {
     RulesAfter(u64),
     /// You keep this tenant's token bucket. Answered with how many permits you give me.
     Permits { tenant: Tenant, per_s: u32 },
+    /// This is my copy. Answered with yours, if that is later.
+    Placement(PlacementRecord),
+    /// I mean to hand you this database. Answered, once you are ready, with whether I should.
+    Warm(Box<Wanted>),
+    /// I have released this database, whose upkeep this tenant pays. Answered with whether you are claiming it.
+    Claim(Tenant, Box<Released>),
+}
+
+/// A record that has just been written, and its version in the bucket.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Released {
+    pub record: DatabaseRecord,
+    pub version: Version,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -72,6 +88,9 @@ pub(crate) struct Pong {
     pub excused: bool,
     /// The term that this node last gave up for its health, having shut its output gate.
     pub gave_up: Option<TermId>,
+    pub placement_revision: u64,
+    /// Its load, if it would take more databases.
+    pub offer: Option<Load>,
 }
 
 /// A client's request, on its way to the database's owner.
@@ -124,7 +143,6 @@ pub(crate) enum Addressee {
 pub(crate) struct Ending {
     /// The answerer's.
     pub clock: Instant,
-    pub overloaded: bool,
     pub receipt: Receipt,
     pub outcome: Outcome,
 }

@@ -7,6 +7,7 @@ pub(crate) mod identity;
 pub(crate) mod membership;
 pub(crate) mod messages;
 mod permits;
+pub(crate) mod placement;
 pub(crate) mod policy;
 pub(crate) mod probe;
 pub(crate) mod roster;

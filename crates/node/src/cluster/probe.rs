@@ -9,10 +9,10 @@ use futures::stream::FuturesUnordered;
 use roost_format::Member;
 use roost_protocol::suspicion::Probe;
 
-use super::Cluster;
 use super::envelope::ask;
 use super::messages::{Message, Pong};
 use super::roster::Peer;
+use super::{Cluster, placement};
 use crate::world::CallError;
 
 /// How long a direct answer may take before others are asked to try too.
@@ -43,6 +43,7 @@ pub(crate) async fn probe(cluster: &Arc<Cluster>, peer: &Peer) -> Probe {
     };
     if let Some(pong) = pong.ok().filter(|pong| pong.term == Some(peer.member.term)) {
         *peer.landed_to.lock() = Some(pong.landed_to);
+        placement::compare(cluster, peer, pong.placement_revision);
     }
     let is_unreachable = !probe.is_answer();
     peer.unreachable.store(is_unreachable, Ordering::Relaxed);

@@ -3,12 +3,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use roost_format::{DatabaseName, Member, SealNote, Slot, TermId, TermRecord, TermState};
+use roost_format::{
+    DatabaseName, Member, PlacementRecord, SealNote, Slot, TermId, TermRecord, TermState,
+};
 use roost_protocol::peer_clock::PeerClock;
 use roost_protocol::placement::Placement;
+use roost_protocol::rebalance::Outlook;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
@@ -30,15 +33,12 @@ pub(crate) struct Peer {
     pub suspected: AtomicBool,
     /// By the latest probe, directly or through others.
     pub unreachable: AtomicBool,
-    /// By its latest answer.
-    pub overloaded: AtomicBool,
     pub clock: Mutex<PeerClock>,
     pub throttle: Arc<Throttle>,
     /// How far its log had come when it last answered a probe.
     pub landed_to: Mutex<Option<Slot>>,
     /// It has answered that this node is a stranger to it.
     foreign: AtomicBool,
-    shed: AtomicU8,
     route: Mutex<Route>,
 }
 
@@ -60,12 +60,10 @@ impl Peer {
             over,
             suspected: AtomicBool::new(false),
             unreachable: AtomicBool::new(false),
-            overloaded: AtomicBool::new(false),
             clock: Mutex::default(),
             throttle: Arc::default(),
             landed_to: Mutex::default(),
             foreign: AtomicBool::new(false),
-            shed: AtomicU8::new(0),
         }
     }
 
@@ -96,25 +94,36 @@ impl Peer {
     }
 }
 
-/// The open terms at one moment.
+/// The open terms at one moment, and the homes that follow from them.
 pub(crate) struct View {
     /// One for each name, in order of name.
     pub peers: Vec<Arc<Peer>>,
+    record: Arc<PlacementRecord>,
     placement: Placement,
 }
 
 impl View {
-    fn of(open: &BTreeMap<TermId, Arc<Peer>>) -> Self {
+    fn of(open: &BTreeMap<TermId, Arc<Peer>>, record: Arc<PlacementRecord>) -> Self {
         let mut peers: Vec<_> = open.values().cloned().collect();
         peers.sort_by_key(|peer| (peer.member.name.clone(), u64::MAX - peer.member.started_ms));
         peers.dedup_by(|a, b| a.member.name == b.member.name);
         let names: Vec<&str> = peers.iter().map(|peer| &*peer.member.name).collect();
-        Self { placement: Placement::new(&names), peers }
+        Self { placement: Placement::with_assignments(&names, &record.assignments), peers, record }
     }
 
     pub fn home(&self, name: &DatabaseName) -> Option<&Arc<Peer>> {
-        let shed = |index: usize| self.peers[index].shed.load(Ordering::Relaxed);
-        self.placement.home_with_shedding(name, shed).map(|index| &self.peers[index])
+        self.placement.home(name).map(|index| &self.peers[index])
+    }
+
+    /// Whether the database's home was chosen by load.
+    pub fn is_assigned(&self, name: &DatabaseName) -> bool {
+        self.placement.is_assigned(name)
+    }
+
+    /// `None` if the term is not among the peers.
+    pub fn outlook(&self, term: TermId) -> Option<Outlook<'_>> {
+        let us = self.peers.iter().position(|peer| peer.member.term == term)?;
+        Some(Outlook { record: &self.record, placement: &self.placement, us })
     }
 
     /// A number for the node that would be the database's home without `term`.
@@ -131,7 +140,7 @@ impl View {
 #[derive(Default)]
 pub(crate) struct Roster {
     known: Mutex<Known>,
-    /// A term has begun, or has moved on from one state to the next.
+    /// A term has begun, or has moved on from one state to the next, or homes have been assigned.
     pub changed: Notify,
     pub suspicion_raised: Notify,
 }
@@ -144,6 +153,7 @@ struct Known {
     awaited: BTreeSet<TermId>,
     /// When the sealer of a term that is being sealed was last known to be at work.
     sealers: BTreeMap<TermId, Instant>,
+    placement: Arc<PlacementRecord>,
     /// Built when it is next needed, because changes come in bursts.
     view: Option<Arc<View>>,
 }
@@ -151,7 +161,24 @@ struct Known {
 impl Roster {
     pub fn view(&self) -> Arc<View> {
         let known = &mut *self.known.lock();
-        known.view.get_or_insert_with(|| Arc::new(View::of(&known.open))).clone()
+        let build = || Arc::new(View::of(&known.open, known.placement.clone()));
+        known.view.get_or_insert_with(build).clone()
+    }
+
+    pub fn placement(&self) -> Arc<PlacementRecord> {
+        self.known.lock().placement.clone()
+    }
+
+    /// False if it is no later than the one that is known.
+    pub fn learn_placement(&self, record: PlacementRecord) -> bool {
+        let mut known = self.known.lock();
+        if record.revision <= known.placement.revision {
+            return false;
+        }
+        (known.placement, known.view) = (Arc::new(record), None);
+        drop(known);
+        self.changed.notify_waiters();
+        true
     }
 
     pub fn record(&self, term: TermId) -> Option<Arc<TermRecord>> {
@@ -237,7 +264,7 @@ impl Roster {
         }
         if record.state == TermState::Open {
             let new = || Arc::new(Peer::new(record.member.clone()));
-            known.open.entry(term).or_insert_with(new).shed.store(record.shed, Ordering::Relaxed);
+            known.open.entry(term).or_insert_with(new);
         } else if let Some(peer) = known.open.remove(&term) {
             peer.over.cancel();
         }

@@ -12,8 +12,10 @@ use roost_protocol::merge;
 use roost_protocol::ownership::LostSwap;
 
 use super::gc::GcIntent;
-use super::open::{Base, MaintenanceLock};
+use super::open::{Base, MaintenanceLock, OpenDatabase};
+use super::spill::Spill;
 use super::{Term, marker};
+use crate::cluster::messages::Released;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::image::Image;
@@ -27,13 +29,31 @@ pub(super) enum Then {
     Keep,
     /// The database has been closed: the epoch is dead from the moment that the swap is sent.
     Release,
+    /// The same, but a claim is about to follow and requests are waiting. So the record keeps the changes
+    /// itself if it can, as a successor's does, and the next owner's first checkpoint makes the layer.
+    HandOver,
 }
 
-/// The caller has had its turn. Fails only if the bucket contradicts what this term knows, and then the term resigns.
-pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, then: Then) -> bool {
+/// Waits for a turn at the bucket, and takes the memory, that a checkpoint must keep until it has ended.
+/// `None` if there is no memory for it.
+pub(super) async fn room_for(term: &Term, database: &OpenDatabase) -> Option<impl Sized + use<>> {
+    let bytes = database.standing(term.tasks.now()).uncheckpointed_bytes;
+    let turn = term.service.store.turn(Purpose::Background(&database.account), bytes).await;
+    Some((turn, database.memory_to_checkpoint().ok()?))
+}
+
+/// The bucket contradicts what this term knows, and the term resigns.
+pub(super) struct Contradicted;
+
+/// The caller has had its turn. Returns the record of a release, unless someone has claimed it already.
+pub(super) async fn checkpoint(
+    term: &Arc<Term>,
+    database: &MaintenanceLock,
+    then: Then,
+) -> Result<Option<Released>, Contradicted> {
     let service = &term.service;
     // Requests queue behind a release, so it cannot be left to take its time.
-    let why = if then == Then::Release { Purpose::InTurn } else { Purpose::Upkeep };
+    let why = if then == Then::Keep { Purpose::Upkeep } else { Purpose::InTurn };
     let (mut cut, end_block, uncheckpointed_bytes, mut base) = database.cut();
     if !broken!(NoGateOnCheckpoints) {
         database.gate.pass(cut.txid).await;
@@ -63,7 +83,11 @@ pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, the
     marker::make_sure(service, &mut record).await;
 
     let mut layers = take_stock(&base, &record);
-    let spilled = record.spill();
+    let mut spilled = None;
+    if then != Then::HandOver || Spill::is_needed(&record, &service.config) {
+        layers.retain(|stock| stock.live_bytes(record.age) > 0);
+        spilled = record.spill();
+    }
     let gc_intent = if spilled.is_some() || layers.len() < old.layers.len() {
         Some(GcIntent::begin(term, &record.name).await)
     } else {
@@ -92,7 +116,7 @@ pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, the
             NewLayer::new(id, pages, idempotency_records).in_parts_of(service.config.part_bytes);
         if !gc_intent.write_layer(term, why, &new).await {
             term.wal.give_up("a layer's key was taken");
-            return false;
+            return Err(Contradicted);
         }
         let layer =
             Layer::written(&service.storage, &database.account, new, then == Then::Keep).await;
@@ -114,10 +138,10 @@ pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, the
                 term.wal.serials.lock().retire(old.record.serial);
                 database.gate.mark_checkpointed(record.txid);
                 gc_intent.inspect(|gc_intent| gc_intent.search_at(term.tasks.now()));
-                return true;
+                return Ok(None);
             }
             term.wal.give_up("a database's record was changed by another");
-            return false;
+            return Err(Contradicted);
         }
     }
     term.wal.serials.lock().retire(old.record.serial);
@@ -126,13 +150,14 @@ pub(super) async fn checkpoint(term: &Arc<Term>, database: &MaintenanceLock, the
         let dropped = old.layers.iter().filter(|layer| !record.names(layer.reference.id));
         dropped.for_each(|layer| gc_intent.retire(layer));
     }
-    if then == Then::Keep {
-        base.first_blocks = layers.iter().map(|stock| stock.first_block).collect();
-        let layers = layers.into_iter().map(|stock| stock.layer).collect();
-        base.image = Image::new(&service.storage, record, layers, old.first_reads());
-        database.rebase(base, uncheckpointed_bytes, term.tasks.now());
+    if then != Then::Keep {
+        return Ok(Some(Released { record, version: base.version }));
     }
-    true
+    base.first_blocks = layers.iter().map(|stock| stock.first_block).collect();
+    let layers = layers.into_iter().map(|stock| stock.layer).collect();
+    base.image = Image::new(&service.storage, record, layers, old.first_reads());
+    database.rebase(base, uncheckpointed_bytes, term.tasks.now());
+    Ok(None)
 }
 
 /// An owner knows better than a record that someone has removed or set back, and writes over it.
@@ -202,7 +227,7 @@ impl Stock {
     }
 }
 
-/// The layers that `record` still needs beneath its own pages, newest first.
+/// What `record` still needs of each layer beneath its own pages, newest first.
 fn take_stock(base: &Base, record: &DatabaseRecord) -> Vec<Stock> {
     let mut is_new = is_new_to(record.page_count);
     for (number, _) in &record.pages {
@@ -213,8 +238,7 @@ fn take_stock(base: &Base, record: &DatabaseRecord) -> Vec<Stock> {
         let live = positions.filter(|&position| is_new(layer.index.page_at(position))).collect();
         Stock { layer: layer.clone(), first_block, live }
     };
-    let layers = base.image.layers.iter().zip(&base.first_blocks).map(stock);
-    layers.filter(|stock| stock.live_bytes(record.age) > 0).collect()
+    base.image.layers.iter().zip(&base.first_blocks).map(stock).collect()
 }
 
 fn merge_count(

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, try_join_all};
+use futures::future::join;
 use roost_breaks::broken;
 use roost_format::{
     Damage, DatabaseName, DatabaseRecord, Stored, TermId, TermRecord, TermState, keys,
@@ -25,6 +25,7 @@ use super::open::OpenDatabase;
 use super::spill::Spill;
 use super::table::Absent;
 use super::{Service, Term, marker};
+use crate::cluster::messages::Released;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
@@ -39,13 +40,22 @@ const SEAL_EXPECTED: Duration = Duration::from_secs(1);
 const LINE_LOOKED_AT_EVERY: Duration = Duration::from_secs(1);
 const NEXT_TERM_EXPECTED: Duration = Duration::from_secs(5);
 
+/// What leads to a wake.
+pub(super) enum Lead {
+    Request { may_claim: bool, looks_new: bool },
+    HandedOver(Box<Released>),
+}
+
 /// Three round trips to the first commit: the record, then its swap beside the layers' heads, then the log.
 pub(super) async fn wake(
     term: &Term,
     account: &Account,
-    may_claim: bool,
-    looks_new: bool,
+    lead: Lead,
 ) -> Result<OpenDatabase, Absent> {
+    let (may_claim, looks_new, mut released) = match lead {
+        Lead::Request { may_claim, looks_new } => (may_claim, looks_new, None),
+        Lead::HandedOver(released) => (true, false, Some(released)),
+    };
     let (service, name) = (&term.service, &account.database);
     let home = may_claim.then(|| Home::of(term, name));
     let home = home.as_ref();
@@ -56,10 +66,15 @@ pub(super) async fn wake(
     let is_over_its_share = || until_over_its_share(service, account, began);
     loop {
         let mut steps = Steps::begin(&service.tasks);
-        let is_marked = marker::look_for_mark(term, account, looks_new);
-        let read = read_record_or_mark(&service.store, Purpose::Client(account), name, is_marked);
-        let read = unless(is_over_its_share(), unless(home_moves(), read)).await;
-        let (mut record, when) = read.ok_or_else(over_its_share)?.ok_or(Absent::HomeMoved)??;
+        let (mut record, when) = if let Some(released) = released.take() {
+            (released.record, Condition::Matches(released.version))
+        } else {
+            let is_marked = marker::look_for_mark(term, account, looks_new);
+            let read =
+                read_record_or_mark(&service.store, Purpose::Client(account), name, is_marked);
+            let read = unless(is_over_its_share(), unless(home_moves(), read)).await;
+            read.ok_or_else(over_its_share)?.ok_or(Absent::HomeMoved)??
+        };
         steps.end("record");
         let previous = record.owner;
         if let Some(owner) = ownership::predecessor(&record, term.id)
@@ -82,8 +97,7 @@ pub(super) async fn wake(
         let is_failover = (previous.and_then(|owner| service.cluster.roster.record(owner)))
             .is_some_and(|owner| owner.state.is_being_sealed());
         let age_at_checkpoint = record.age;
-        let open = |layer| Layer::open(&service.storage, account, layer, age_at_checkpoint);
-        let heads = try_join_all(record.layers.iter().copied().map(open));
+        let heads = service.storage.open_layers(account, &record.layers, age_at_checkpoint);
         let claim = async {
             let dead = ownership::predecessor(&record, term.id);
             let why = dead.map_or(Purpose::Client(account), |_| Purpose::Recovery(account));

@@ -5,32 +5,25 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use roost_protocol::maintenance::{self, Job, Limits, MOVES_PER_ROUND};
+use roost_protocol::maintenance::{self, Home, Job, Limits};
 
 use super::Term;
-use super::checkpoint::{Then, checkpoint};
+use super::checkpoint::{Then, checkpoint, room_for};
 use super::gc::GcIntent;
+use super::handover::hand_over;
 use super::memory;
 use super::open::{MaintenanceLock, OpenDatabase};
-use super::shed::shed_when_overloaded;
-use crate::runtime::purpose::Purpose;
 use crate::storage::store::Store;
 use crate::world::Runtime;
 
 const ROUND: Duration = Duration::from_millis(500);
-/// Checkpoints that touch layers wait for a renewal, so this many rounds of them are made ready.
-const ROUNDS_AHEAD: usize = 8;
 /// How much of its budget a node that is filling up spends on it.
 const MOVES_OF_SHARE: f64 = 0.35;
 
 pub(crate) async fn maintain(term: Arc<Term>) {
-    futures::future::join(run_checkpoints(&term), shed_when_overloaded(&term)).await;
-}
-
-async fn run_checkpoints(term: &Arc<Term>) {
     loop {
         let next_round = term.tasks.now() + ROUND;
-        let jobs = plan(term).into_iter().map(|(database, job)| begin(term, database, job));
+        let jobs = plan(&term).into_iter().map(|(database, job)| begin(&term, database, job));
         // A round's plan is stale by the next, but its first checkpoint must get its turn however late.
         let begin_all = jobs.collect::<FuturesUnordered<_>>().count();
         term.tasks.within(ROUND * 3, begin_all).await;
@@ -40,17 +33,26 @@ async fn run_checkpoints(term: &Arc<Term>) {
 
 /// A job has its turn before it takes any memory, or closes its database.
 async fn begin(term: &Arc<Term>, database: Arc<OpenDatabase>, job: Job) {
-    let bytes = database.standing(term.tasks.now()).uncheckpointed_bytes;
-    let turn = term.service.store.turn(Purpose::Background(&database.account), bytes).await;
-    let Ok(memory) = database.memory_to_checkpoint() else { return };
+    let room = match job {
+        // A handover first waits for its peer, and for room only after that.
+        Job::MoveTo(_) => None,
+        _ => {
+            let Some(room) = room_for(term, &database).await else { return };
+            Some(room)
+        }
+    };
     let Some(lock) = MaintenanceLock::begin(database) else { return };
     let owner = term.clone();
     term.tasks.spawn(Runtime::Background, async move {
         match job {
             Job::Checkpoint => _ = checkpoint(&owner, &lock, Then::Keep).await,
-            _ => owner.databases.vacate(&lock, checkpoint(&owner, &lock, Then::Release)).await,
+            Job::Sleep => {
+                let release = async { checkpoint(&owner, &lock, Then::Release).await.is_ok() };
+                owner.databases.vacate(&lock, release).await;
+            }
+            Job::MoveTo(home) => hand_over(&owner, &lock, home).await,
         }
-        drop((turn, memory));
+        drop(room);
     });
 }
 
@@ -62,7 +64,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
     let is_ready = |database: &OpenDatabase| {
         !database.may_change_layers() || GcIntent::expect(term, &database.name)
     };
-    let mut movers_ahead = 0..MOVES_PER_ROUND * ROUNDS_AHEAD;
+    term.service.storage.warm_layers.expire(now);
     let mut uncheckpointed_bytes = 0;
     let take_stock = |database: &Arc<OpenDatabase>| {
         database.expire(now, config.retried_for());
@@ -72,13 +74,17 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
         let away = home.filter(|home| home.member.term != term.id && home.is_reachable());
         maintenance::Standing {
             idle: now - standing.last_used,
+            request_gap: standing.request_gap,
             since_swap: now - standing.last_swap,
             uncheckpointed_bytes: standing.uncheckpointed_bytes,
             is_in_maintenance: standing.is_in_maintenance,
-            may_leave: !standing.is_pinned && !database.engine.has_open_transactions(),
+            may_sleep: !standing.is_pinned && !database.engine.has_open_transactions(),
             home_elsewhere: away
-                .filter(|_| movers_ahead.next().is_some() && is_ready(database))
-                .map(|home| home.member.term),
+                .filter(|_| !standing.is_pinned && now >= standing.stays_until)
+                .map(|home| Home {
+                    term: home.member.term,
+                    is_assigned: view.is_assigned(&database.name),
+                }),
         }
     };
     let standings: Vec<_> = databases.iter().map(take_stock).collect();
@@ -94,7 +100,10 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
     let due = maintenance::plan(&standings, &limits, term.tasks.random()).into_iter();
     // When memory is short, an early renewal is worth its write.
     let urgent = memory::reclaim(&term.service.memory, &databases, &standings).into_iter();
-    let jobs = urgent.chain(due.filter(|&(index, _)| is_ready(&databases[index])));
+    // A handover seldom touches layers.
+    let due =
+        due.filter(|&(index, job)| matches!(job, Job::MoveTo(_)) || is_ready(&databases[index]));
+    let jobs = urgent.chain(due);
     jobs.map(|(index, job)| (databases[index].clone(), job)).collect()
 }
 

@@ -119,7 +119,7 @@ pub(super) fn reclaim(
 /// are most of what it holds.
 fn best_job(database: &OpenDatabase, standing: &Standing) -> Option<(Way, Reclaimable)> {
     let (holder, all_bytes, commit_bytes) = database.holdings();
-    let (job, bytes) = match standing.may_leave && commit_bytes < all_bytes / 2 {
+    let (job, bytes) = match standing.may_sleep && commit_bytes < all_bytes / 2 {
         true => (Job::Sleep, all_bytes),
         false => (Job::Checkpoint, commit_bytes),
     };

@@ -13,6 +13,7 @@ use roost_format::{
     LogRecord, MAX_INLINE_BYTES, RequestKey, TxId,
 };
 use roost_protocol::idempotency::IdempotencyIndex;
+use roost_protocol::maintenance::move_backoff;
 use roost_protocol::ownership::is_ruled_out;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
@@ -27,7 +28,7 @@ use super::pins::Pins;
 use super::quota::Change;
 use crate::cluster::messages::Sql;
 use crate::request::Failure;
-use crate::runtime::tasks::until;
+use crate::runtime::tasks::{Tasks, until};
 use crate::storage::image::Image;
 use crate::storage::layer::Layer;
 use crate::wal::Gate;
@@ -37,6 +38,7 @@ use crate::world::{Instant, Version};
 /// the node that took it knows whether its client is still there, and one that has gone must not
 /// take the writer's turn long afterwards.
 const REPEAT_WAIT: Duration = Duration::from_secs(1);
+const GAPS_AVERAGED: u32 = 8;
 
 pub(super) struct OpenDatabase {
     pub name: DatabaseName,
@@ -62,14 +64,19 @@ struct State {
     idempotency_records: IdempotencyIndex,
     /// A repeat that arrives while the first is still waiting or running must wait for its idempotency record.
     keys_running: FxHashSet<RequestKey>,
+    /// How many of those have had their turn.
+    executing: usize,
     standing: Standing,
     /// Of the log's records of the uncheckpointed commits, and of those up to the latest cut.
     logged_bytes: usize,
     logged_bytes_at_cut: usize,
     charges: Charges,
     pins: Pins,
-    /// Its epoch has been ended by a replacement, so no maintenance may begin.
-    is_replaced: bool,
+    /// It is about to be handed over, so only the steps of open transactions may begin.
+    is_quiescing: bool,
+    failed_moves: u32,
+    /// A replacement or a handover is ending its epoch, so no maintenance or transfer may begin.
+    is_over: bool,
 }
 
 impl State {
@@ -108,12 +115,23 @@ pub(super) struct Base {
 #[derive(Clone, Copy)]
 pub(super) struct Standing {
     pub last_used: Instant,
+    /// The time between requests, as a moving average.
+    pub request_gap: Duration,
     pub last_swap: Instant,
+    /// A move has been called off, and is not to be tried again before this.
+    pub stays_until: Instant,
     /// The bytes of the commits since the last checkpoint, before compression. The changed pages
     /// in memory take no more than this, as each was logged whole.
     pub uncheckpointed_bytes: u64,
     pub is_in_maintenance: bool,
     pub is_pinned: bool,
+}
+
+impl Standing {
+    fn note_request(&mut self, now: Instant) {
+        let gap = now - std::mem::replace(&mut self.last_used, now);
+        self.request_gap = (self.request_gap * (GAPS_AVERAGED - 1) + gap) / GAPS_AVERAGED;
+    }
 }
 
 /// A reply that may leave the node once `needs` is durable.
@@ -161,7 +179,9 @@ impl OpenDatabase {
         let image = Image::new(&term.service.storage, record, layers, Vec::new());
         let standing = Standing {
             last_used: now,
+            request_gap: Duration::from_secs(1),
             last_swap: now,
+            stays_until: now,
             uncheckpointed_bytes,
             is_in_maintenance: false,
             is_pinned: false,
@@ -183,7 +203,10 @@ impl OpenDatabase {
                 logged_bytes_at_cut: 0,
                 charges,
                 pins: Pins::default(),
-                is_replaced: false,
+                executing: 0,
+                is_quiescing: false,
+                failed_moves: 0,
+                is_over: false,
             }),
             key_freed: Notify::new(),
             maintenance_ended: Notify::new(),
@@ -205,7 +228,10 @@ impl OpenDatabase {
 
     pub fn standing(&self, now: Instant) -> Standing {
         let mut state = self.state.lock();
-        Standing { is_pinned: state.pins.expire(now), ..state.standing }
+        let Standing { last_used, request_gap, .. } = state.standing;
+        // The gap that has not ended yet counts too, or a database would seem busy until its next request.
+        let request_gap = request_gap.max((now - last_used) / GAPS_AVERAGED);
+        Standing { is_pinned: state.pins.expire(now), request_gap, ..state.standing }
     }
 
     /// Drops what has been kept for long enough. Call it about once a second.
@@ -235,7 +261,9 @@ impl OpenDatabase {
 
     /// Begins a pin to the record as it is now.
     pub fn pin(&self, now: Instant) -> Result<Arc<Image>, Failure> {
-        let State { pins, base, .. } = &mut *self.state.lock();
+        let State { pins, base, is_over: false, .. } = &mut *self.state.lock() else {
+            return Err(ExecuteError::Closed.into());
+        };
         let has_begun = pins.begin(&base.image, now);
         let refusal = || Failure::overloaded("Too many transfers of this database are under way");
         has_begun.then(|| base.image.clone()).ok_or_else(refusal)
@@ -251,10 +279,34 @@ impl OpenDatabase {
         let mut state = self.state.lock();
         let exists = state.base.image.record.exists_with(self.engine.page_count());
         (!is_spared(exists)).then(|| {
-            state.is_replaced = true;
+            state.is_over = true;
             self.engine.close();
             exists
         })
+    }
+
+    /// Closes it for a handover, at a moment when that loses no work. A database that is always in use
+    /// has no such moment of its own accord, so new requests are turned away for up to `limit`.
+    pub async fn close_when_quiet(&self, tasks: &Tasks, limit: Duration) -> bool {
+        self.state.lock().is_quiescing = true;
+        let close = until(&self.key_freed, || {
+            let mut state = self.state.lock();
+            let is_pinned = state.pins.expire(tasks.now());
+            if !is_pinned && state.executing == 0 && !self.engine.has_open_transactions() {
+                state.is_over = true;
+                self.engine.close();
+            }
+            (state.is_over || is_pinned).then_some(state.is_over)
+        });
+        let is_closed = tasks.within(limit, close).await == Some(true);
+        self.state.lock().is_quiescing = is_closed;
+        is_closed
+    }
+
+    pub fn put_off_move(&self, now: Instant) {
+        let mut state = self.state.lock();
+        state.failed_moves += 1;
+        state.standing.stays_until = now + move_backoff(state.failed_moves);
     }
 
     /// The state to checkpoint, the end of its idempotency records' blocks, the uncheckpointed bytes that it saves, and what it builds on.
@@ -341,6 +393,7 @@ impl OpenDatabase {
         account: &Account,
         deadline: Instant,
     ) -> Result<Ungated, Failure> {
+        let _executing = self.begin_executing(request)?;
         let (key, hash) = (first.key_held.key, first.hash);
         let offload = term.service.scheduler.offload.of(account);
         let executed = self.engine.execute(request, u128::from_le_bytes(key.0), &offload).await?;
@@ -390,18 +443,38 @@ impl OpenDatabase {
 
     async fn hold_key(&self, key: RequestKey, now: Instant) -> HeldKey<'_> {
         until(&self.key_freed, || {
-            let mut state = self.state.lock();
-            state.standing.last_used = now;
-            state.keys_running.insert(key).then_some(())
+            let state = &mut *self.state.lock();
+            state.keys_running.insert(key).then(|| state.standing.note_request(now))
         })
         .await;
         HeldKey { database: self, key }
+    }
+
+    fn begin_executing(
+        &self,
+        request: &roost_engine::Request,
+    ) -> Result<Executing<'_>, ExecuteError> {
+        let mut state = self.state.lock();
+        if state.is_quiescing && !request.in_transaction() {
+            return Err(ExecuteError::Closed);
+        }
+        state.executing += 1;
+        Ok(Executing(self))
     }
 }
 
 fn reused(baton: bool) -> Failure {
     let message = "An earlier request ended this transaction, and may have committed it. Look, on a new stream.";
     if baton { Failure::bad_request("BATON_REUSED", message) } else { Failure::key_reused() }
+}
+
+/// Its request's key is freed after this is dropped, which tells whoever waits for quiet.
+struct Executing<'a>(&'a OpenDatabase);
+
+impl Drop for Executing<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().executing -= 1;
+    }
 }
 
 struct HeldKey<'a> {
@@ -423,15 +496,15 @@ impl MaintenanceLock {
     pub fn begin(database: Arc<OpenDatabase>) -> Option<Self> {
         let mut state = database.state.lock();
         let is_free =
-            !state.is_replaced && !std::mem::replace(&mut state.standing.is_in_maintenance, true);
+            !state.is_over && !std::mem::replace(&mut state.standing.is_in_maintenance, true);
         drop(state);
         is_free.then(|| Self(database))
     }
 
-    /// `None` if the database is replaced first. The caller must keep it from being released.
+    /// `None` if the database is replaced or handed over first. The caller must keep it from being released.
     pub async fn wait_for(database: &Arc<OpenDatabase>) -> Option<Self> {
         until(&database.maintenance_ended, || match Self::begin(database.clone()) {
-            None => database.state.lock().is_replaced.then_some(None),
+            None => database.state.lock().is_over.then_some(None),
             begun => Some(begun),
         })
         .await

@@ -113,7 +113,7 @@ pub(super) async fn replace(
         database.gate.mark_checkpointed(cut.txid);
         true
     };
-    term.databases.evict(&database, release).await;
+    term.databases.evict(&database, None, release).await;
     // Otherwise the next owner's idempotency records will tell.
     is_certain
         .then(|| recall(replacement, &idempotency_record))

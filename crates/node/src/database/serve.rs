@@ -106,6 +106,7 @@ async fn run(
                 if runs_on_after_a_hang_up(sql, &request) {
                     hang_up = Either::Left(pending());
                 }
+                term.service.cpu_meter.count_request(&account);
                 let cpu = &term.service.scheduler.cpu;
                 let work = in_use.execute(term, &first, &request, &account, call.deadline);
                 let work = cpu.run(&account, turn, &mut receipt.used, work);

@@ -15,9 +15,10 @@ use roost_protocol::scheduler::memory::Use;
 use roost_protocol::scheduler::tuning::memory::DATABASE_BYTES;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::claim::Lead;
 use super::open::OpenDatabase;
 use super::{Term, claim};
-use crate::cluster::messages::Addressee;
+use crate::cluster::messages::{Addressee, Released};
 use crate::request::{Damaged, Failure};
 use crate::world::Runtime;
 
@@ -199,19 +200,31 @@ impl Table {
         if !broken!(ResumeAfterASlowRelease) {
             database.engine.close();
         }
-        self.empty_seat(database, release, done).await;
+        self.empty_seat(database, None, release, done).await;
     }
 
-    /// The same for a database that has been closed, although it may be in use.
-    pub(super) async fn evict(&self, database: &OpenDatabase, release: impl Future<Output = bool>) {
+    /// The same for a database that has been closed, although it may be in use. If it is being
+    /// handed to `next`, the requests that wait are sent there.
+    pub(super) async fn evict(
+        &self,
+        database: &OpenDatabase,
+        next: Option<TermId>,
+        release: impl Future<Output = bool>,
+    ) {
         let done = self.0.lock().seats.get_mut(&database.name).map(Seat::begin_change);
-        self.empty_seat(database, release, done.expect("a database in maintenance has a seat"))
-            .await;
+        self.empty_seat(
+            database,
+            next,
+            release,
+            done.expect("a database in maintenance has a seat"),
+        )
+        .await;
     }
 
     async fn empty_seat(
         &self,
         database: &OpenDatabase,
+        next: Option<TermId>,
         release: impl Future<Output = bool>,
         done: Done,
     ) {
@@ -220,7 +233,20 @@ impl Table {
             return std::future::pending().await;
         }
         self.0.lock().seats.remove(&database.name);
-        let _ = done.send(Ok(()));
+        let _ = done.send(next.map_or(Ok(()), |next| Err(Absent::PerhapsAt(next))));
+    }
+
+    /// Begins to claim a database that has been handed to this term. False if it cannot.
+    pub(super) fn take_over(
+        &self,
+        term: &Arc<Term>,
+        account: &Account,
+        released: Released,
+    ) -> bool {
+        let mut table = self.0.lock();
+        table.elsewhere.remove(&account.database);
+        table.seats.contains_key(&account.database)
+            || table.spawn_wake(term, account, Lead::HandedOver(Box::new(released))).is_ok()
     }
 
     fn finish_wake(
@@ -281,7 +307,17 @@ impl Seats {
             }
             _ => {}
         }
-        let holder = term.service.memory.holder(account);
+        let (may_claim, looks_new) = (addressee != Addressee::Owner, if_unused == IfUnused::Expect);
+        self.spawn_wake(term, account, Lead::Request { may_claim, looks_new })
+    }
+
+    fn spawn_wake(
+        &mut self,
+        term: &Arc<Term>,
+        account: &Account,
+        lead: Lead,
+    ) -> Result<Change, Absent> {
+        let (name, holder) = (&account.database, term.service.memory.holder(account));
         let memory = holder.try_charge(Use::Databases, DATABASE_BYTES).map_err(Failure::from)?;
         self.elsewhere.remove(name);
         let (done, change) = oneshot::channel();
@@ -290,10 +326,9 @@ impl Seats {
 
         // A task of its own, because a claim must be seen through even if its client leaves.
         let (owner, account, name) = (term.clone(), account.clone(), name.clone());
-        let (may_claim, looks_new) = (addressee != Addressee::Owner, if_unused == IfUnused::Expect);
         term.tasks.spawn(Runtime::Requests, async move {
             let (began, _memory) = (owner.tasks.now(), memory);
-            let woken = claim::wake(&owner, &account, may_claim, looks_new).await;
+            let woken = claim::wake(&owner, &account, lead).await;
             if woken.is_ok() {
                 owner.service.metrics.wakes.observe((owner.tasks.now() - began).as_secs_f64());
             }

@@ -7,6 +7,7 @@ use roost_format::TermId;
 use super::Service;
 use super::gc::{GarbageCollector, collect_layers};
 use super::maintenance::maintain;
+use super::rebalance::{Rebalancer, rebalance};
 use super::table::Table;
 use crate::cluster::membership::{Reserved, mark_member};
 use crate::runtime::scheduler::Admission;
@@ -23,6 +24,7 @@ pub(crate) struct Term {
     pub admission: Admission,
     pub databases: Table,
     pub garbage_collector: GarbageCollector,
+    pub rebalancer: Rebalancer,
 }
 
 impl Term {
@@ -37,6 +39,7 @@ impl Term {
             admission: Admission::default(),
             databases: Table::default(),
             garbage_collector: GarbageCollector::default(),
+            rebalancer: Rebalancer::default(),
         });
         // A peer that finds it listed may ping at once, and would take any other answer for a death.
         service.set_term(Some(term.clone()));
@@ -46,6 +49,7 @@ impl Term {
         term.wal.start();
         term.tasks.spawn(Runtime::Background, maintain(term.clone()));
         term.tasks.spawn(Runtime::Background, collect_layers(term.clone()));
+        term.tasks.spawn(Runtime::Background, rebalance(term.clone()));
         term
     }
 }

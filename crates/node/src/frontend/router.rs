@@ -2,7 +2,6 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use roost_breaks::broken;
@@ -288,9 +287,8 @@ async fn forward(
         }
     };
     match unless(route.abandoned.cancelled(), answered).await {
-        Some(Ok(Ending { clock, overloaded, receipt: given, outcome })) => {
+        Some(Ok(Ending { clock, receipt: given, outcome })) => {
             *receipt = given;
-            peer.overloaded.store(overloaded, Ordering::Relaxed);
             peer.clock.lock().handle_reading(clock, frontend.tasks.now());
             outcome
         }

@@ -56,6 +56,7 @@ pub(crate) struct Metrics {
     pub commit_waits: Histogram,
     pub read_waits: Histogram,
     pub wakes: Histogram,
+    pub handovers: Histogram,
     pub databases: IntGauge,
     pub uncheckpointed_bytes: IntGauge,
     pub page_misses: IntCounter,
@@ -118,6 +119,10 @@ impl Metrics {
             wakes: waits(
                 "roost_wake_seconds",
                 "Databases woken or inherited, and how long each took.",
+            ),
+            handovers: waits(
+                "roost_handover_seconds",
+                "Databases handed to another node, and how long each was closed here.",
             ),
             databases: gauge("roost_databases", "Databases that this node owns."),
             uncheckpointed_bytes: gauge(

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::Stream;
-use futures::future::join;
+use futures::future::join3;
 use roost_engine::{Caller, Engine};
 use roost_format::{Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, Reason};
 use roost_protocol::scheduler::Account;
@@ -20,7 +20,7 @@ use self::observe::History;
 use crate::cluster::membership::fleet_record;
 use crate::cluster::policy::quarantine::{CrashExit, ListedCrash};
 use crate::cluster::policy::{Policy, read_stored};
-use crate::cluster::{Cluster, dialling};
+use crate::cluster::{Cluster, dialling, placement};
 use crate::config::Config;
 use crate::database::Service;
 use crate::failover;
@@ -62,13 +62,19 @@ impl Node {
         let (config, tasks) = (Arc::new(config), Tasks::new(world.host));
         let storage = Storage::new(&config, tasks.clone(), world.bucket, world.disk.clone());
         let (store, metrics) = (storage.store.clone(), storage.metrics.clone());
-        let (fleet, stored) = join(fleet_record(&store, &tasks), read_stored(&store)).await;
+        let (fleet, stored, (homes, _)) = join3(
+            fleet_record(&store, &tasks),
+            read_stored(&store),
+            placement::read_stored(&store),
+        )
+        .await;
         let secret = fleet?.secret;
         world.network.set_key(&blake3::derive_key("roost peer", &secret));
         let baton_key = blake3::derive_key("roost baton", &secret);
         let engine =
             Engine::new(Arc::new(tasks.clone()), &config.name, baton_key, config.limits.clone());
         let cluster = Cluster::new(config.clone(), &storage, world.network);
+        cluster.roster.learn_placement(homes);
         let policy = Policy::new(cluster.clone(), engine.clone());
         policy.learn_stored(stored.as_ref());
         let service = Service::new(storage, cluster.clone(), policy.clone(), engine);

@@ -8,8 +8,8 @@ use super::{Node, observe};
 use crate::cluster::envelope::{Envelope, Reply};
 use crate::cluster::messages::{Ending, Message, Pong};
 use crate::cluster::witness;
-use crate::cluster::{dialling, envelope, membership};
-use crate::database;
+use crate::cluster::{dialling, envelope, membership, placement};
+use crate::database::{self, handover};
 use crate::failover::health;
 use crate::runtime::tasks::unless;
 use crate::world::{CallError, HangUp};
@@ -26,9 +26,7 @@ impl Node {
             Message::Call(call) => {
                 let mut receipt = Receipt::default();
                 let outcome = server.service.serve(to, call, Some(hang_up), &mut receipt).await;
-                let (clock, overloaded) =
-                    (server.tasks.now(), server.service.scheduler.is_overloaded());
-                Reply::of(&Ending { clock, overloaded, receipt, outcome })
+                Reply::of(&Ending { clock: server.tasks.now(), receipt, outcome })
             }
             Message::News(news) => {
                 // The rare cases are boxed, or every request's task would have room for them.
@@ -60,7 +58,12 @@ impl Node {
             Message::Ping => {
                 dialling::note_ping(&server.cluster, from);
                 let term = server.service.term();
+                let placement_revision = server.cluster.roster.placement().revision;
                 Reply::of(&Pong {
+                    placement_revision,
+                    offer: (term.as_ref()).and_then(|term| {
+                        term.rebalancer.offer(&server.service, placement_revision)
+                    }),
                     term: term.as_ref().map(|term| term.id),
                     landed_to: term.as_ref().map_or(Slot(0), |term| term.wal.log.landed_to()),
                     has_read_lease: term.is_some_and(|term| term.wal.log.has_read_lease()),
@@ -81,6 +84,15 @@ impl Node {
             Message::Crashes(news) => {
                 server.policy.learn_crashes(news);
                 Reply::of(&())
+            }
+            Message::Placement(theirs) => {
+                Reply::of(&placement::handle_copy(&server.cluster, theirs))
+            }
+            Message::Warm(wanted) => {
+                Reply::of(&Box::pin(handover::handle_warm(&server.service, to, &wanted)).await)
+            }
+            Message::Claim(tenant, released) => {
+                Reply::of(&handover::handle_claim(&server.service, to, tenant, *released))
             }
             Message::Relay { address, envelope } => {
                 let answer =

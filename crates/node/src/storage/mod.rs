@@ -8,12 +8,14 @@ pub(crate) mod prefetch;
 mod reader;
 pub(crate) mod record;
 pub(crate) mod store;
+pub(crate) mod warm;
 
 use std::sync::Arc;
 
 use self::cache::Caches;
 use self::prefetch::Prefetcher;
 use self::store::Store;
+use self::warm::WarmLayers;
 use crate::config::Config;
 use crate::runtime::metrics::Metrics;
 use crate::runtime::tasks::Tasks;
@@ -26,6 +28,7 @@ pub(crate) struct Storage {
     pub store: Arc<Store>,
     pub caches: Caches,
     pub prefetcher: Prefetcher,
+    pub warm_layers: WarmLayers,
 }
 
 impl Storage {
@@ -40,6 +43,7 @@ impl Storage {
             store: Arc::new(Store::new(bucket, tasks.clone(), metrics.clone(), config)),
             caches: Caches::new(config, disk, &tasks),
             prefetcher: Prefetcher::default(),
+            warm_layers: WarmLayers::default(),
             tasks,
             metrics,
         })

@@ -14,6 +14,7 @@ pub mod tuning;
 mod window;
 
 use roost_format::{DatabaseName, Tenant};
+use serde::{Deserialize, Serialize};
 
 pub use self::backlog::{End, Waiter};
 pub use self::cpu::CpuQueue;
@@ -23,7 +24,7 @@ pub use self::sustained::Sustained;
 pub use self::window::{Receipt, Window};
 
 /// Who pays for a piece of work.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Account {
     pub tenant: Tenant,
     pub database: DatabaseName,

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
-    Cell, Damage, DatabaseName, DatabaseRecord, LayerRef, LogRecord, Slot, Stored, TermId,
-    TermRecord, TermState, TxId, keys,
+    Cell, Damage, DatabaseName, DatabaseRecord, LayerRef, LogRecord, PlacementRecord, Slot, Stored,
+    TermId, TermRecord, TermState, TxId, keys,
 };
 
 /// One write or deletion that has taken effect.
@@ -24,6 +24,8 @@ pub enum Change<'a> {
     Member(TermId),
     /// The fleet's record or its crashes, on which no data depends.
     Fleet,
+    /// Nor on the homes that are chosen by load.
+    Placement,
     Deletion(&'a str),
 }
 
@@ -53,6 +55,7 @@ impl<'a> Change<'a> {
             Some("overflow") => Self::Overflow(key),
             Some("members") => Self::Member(term()?),
             Some(keys::FLEET | keys::POLICY) => Self::Fleet,
+            Some(keys::PLACEMENT) => PlacementRecord::decode(bytes).map(|_| Self::Placement)?,
             _ => return Err(Damage::Misplaced),
         })
     }
@@ -127,7 +130,7 @@ impl Ledger {
             Change::Layer(key) => drop(self.layers.insert(key.to_owned())),
             Change::Overflow(key) => drop(self.overflow.insert(key.to_owned(), bytes.clone())),
             Change::Member(term) => drop(self.members.insert(term)),
-            Change::Fleet => {}
+            Change::Fleet | Change::Placement => {}
             Change::Deletion(key) => {
                 if let Some((term, cell)) = cell_of(key) {
                     self.empty(term, cell);

@@ -45,7 +45,8 @@ pub enum Moment {
     Shrunk,
     /// A swap of the record of a database whose first idempotency records have expired.
     Aged,
-    Shed,
+    /// The homes that are chosen by load have changed.
+    Rebalanced,
 }
 
 /// `ledger` is from before the change.
@@ -54,7 +55,6 @@ pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
         Change::Database(new) => return of_database(ledger, new),
         Change::Term(new) => match (ledger.terms.get(&new.member.term), new.state) {
             (None, _) => Moment::TermBegun,
-            (Some(old), TermState::Open) if old.shed != new.shed => Moment::Shed,
             (_, TermState::Open) => Moment::Renewed,
             (_, TermState::Sealing) => Moment::SealBegun,
             (_, TermState::Fenced) => Moment::Fenced,
@@ -74,6 +74,7 @@ pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
         }
         Change::Seal(..) => Moment::SealPlaced,
         Change::Pack(..) => Moment::PackWritten,
+        Change::Placement => Moment::Rebalanced,
         Change::Layer(_) => Moment::LayerWritten,
         Change::Overflow(_) => Moment::OverflowWritten,
         Change::Deletion(key) if key.starts_with("layers/") => Moment::LayerDeleted,

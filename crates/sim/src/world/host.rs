@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use roost_node::world::{self, BoxFuture, Instant, Runtime};
+use roost_node::world::{self, BoxFuture, Instant, Runtime, Usage};
 
 use super::InForce;
 use crate::sim::{Process, Sim};
@@ -18,6 +18,7 @@ pub struct Host {
     sim: Sim,
     process: Process,
     clock: Arc<Mutex<Clock>>,
+    busy: Arc<Mutex<Duration>>,
 }
 
 struct Clock {
@@ -45,7 +46,7 @@ impl Host {
         let set = (sim.dice().seconds(0.001..1e6), sim.now());
         let wall_offset = Duration::from_secs_f64(WALL_CLOCK_S);
         let clock = Clock { rate: 1.0, set, stops: 0, wall_offset };
-        Self { sim: sim.clone(), process, clock: Arc::new(Mutex::new(clock)) }
+        Self { sim: sim.clone(), process, clock: Arc::new(Mutex::new(clock)), busy: Arc::default() }
     }
 
     pub fn set_clock_rate(&self, rate: f64) {
@@ -57,6 +58,11 @@ impl Host {
         let dice = self.sim.dice();
         let jump_s = dice.magnitude(1.0..3e8) * dice.pick(&[-1.0, 1.0]);
         self.clock.lock().wall_offset = Duration::from_secs_f64(WALL_CLOCK_S + jump_s);
+    }
+
+    /// Its request thread counts this much more time as work. Nothing is held up by it.
+    pub fn count_as_busy(&self, time: Duration) {
+        *self.busy.lock() += time;
     }
 
     pub fn freeze(&self, runtime: Option<Runtime>) -> InForce {
@@ -123,6 +129,10 @@ impl world::Host for Host {
 
     fn spawn(&self, runtime: Runtime, task: BoxFuture<'static, ()>) {
         self.sim.spawn(self.process, Some(runtime), task);
+    }
+
+    fn usage(&self) -> Usage {
+        Usage { request_threads: 1, request_threads_busy: *self.busy.lock(), ..Usage::default() }
     }
 
     fn random(&self) -> u64 {

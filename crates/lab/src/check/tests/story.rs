@@ -161,7 +161,7 @@ impl Story {
     /// The nodes that the check would suppose to be waking the database, or next in line for it.
     pub fn homes_at(&self, at_s: f64) -> Vec<usize> {
         let homes = Homes::new(&nodes(), self.workload.fleet.nodes, &self.timeline);
-        homes.at(&self.database.name, &self.timeline, Time::from_secs(at_s)).into_iter().collect()
+        homes.at(&self.database.name, Time::from_secs(at_s)).into_iter().collect()
     }
 
     pub fn is_moved(&self) -> bool {

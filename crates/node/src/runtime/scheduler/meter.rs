@@ -29,6 +29,8 @@ pub(crate) struct CpuUsage {
     pub cores: f64,
     /// It starts from zero again after half a minute without a request.
     pub total: Duration,
+    /// How many requests that was for.
+    pub requests: u64,
 }
 
 struct Entry {
@@ -47,14 +49,24 @@ impl Default for Entry {
 
 impl CpuMeter {
     pub fn record(&self, account: &Account, time: Duration) {
+        self.update(account, |entry| {
+            entry.usage.total += time;
+            entry.since_sample += time;
+            entry.usual_slice = (entry.usual_slice * 3 + time.min(SLICE)) / 4;
+        });
+    }
+
+    pub fn count_request(&self, account: &Account) {
+        self.update(account, |entry| entry.usage.requests += 1);
+    }
+
+    fn update(&self, account: &Account, change: impl FnOnce(&mut Entry)) {
         let mut shard = self.shard(account).lock();
         let entry = match shard.get_mut(account) {
             Some(entry) => entry,
             None => shard.entry(account.clone()).or_default(),
         };
-        entry.usage.total += time;
-        entry.since_sample += time;
-        entry.usual_slice = (entry.usual_slice * 3 + time.min(SLICE)) / 4;
+        change(entry);
     }
 
     /// A guess at the account's next slice, from its last few.
@@ -67,7 +79,6 @@ impl CpuMeter {
     }
 
     /// Every account that has had a request lately, in no order. It takes time in proportion.
-    #[allow(dead_code, reason = "nothing reads the meter yet")]
     pub fn usage(&self) -> Vec<(Account, CpuUsage)> {
         let mut all = Vec::new();
         for shard in &self.0 {

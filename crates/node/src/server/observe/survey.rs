@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use roost_format::{Member, Reason, SealNote};
+use roost_format::{Member, PlacementRecord, Reason, SealNote};
 use serde::{Deserialize, Serialize};
 
 use super::history::{KEPT, Rates, TICK, Tally};
-use super::vitals::{Levels, State, VERSION, shed_ratio};
+use super::vitals::{Levels, State, VERSION};
 use crate::cluster::envelope;
 use crate::cluster::messages::{Message, Question};
 use crate::cluster::policy::quarantine::ListedCrash;
@@ -32,8 +32,8 @@ pub struct Fleet<N = FleetNode> {
     pub nodes: Vec<N>,
     /// How often this process has found its term sealed by a peer.
     pub terms_lost: u64,
-    /// The part of its databases that it asks others to take.
-    pub shed: f64,
+    /// The homes that have been chosen by load.
+    pub placement: PlacementRecord,
     /// In the messages that this process has answered for its peers, and in its answers.
     pub peer_bytes: u64,
 }
@@ -185,7 +185,7 @@ fn fleet_of<N>(server: &Server, nodes: Vec<N>) -> Fleet<N> {
         term: server.service.term().map(|term| term.id.to_string()),
         nodes,
         terms_lost: server.metrics.terms_lost.get(),
-        shed: shed_ratio(server),
+        placement: (*server.cluster.roster.placement()).clone(),
         peer_bytes: server.metrics.peer_bytes.get(),
     }
 }

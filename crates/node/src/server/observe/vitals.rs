@@ -1,7 +1,9 @@
 //! How a node is at this moment. These are read when somebody asks, and cost nothing otherwise.
 
 use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TextEncoder};
+use roost_format::Unit;
 use roost_protocol::quarantine::Scope;
+use roost_protocol::rebalance::Load;
 use roost_protocol::scheduler::memory::Use;
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +38,8 @@ pub struct Levels {
     pub read_lease_age_ms: Option<u64>,
     /// Slots that the log may still use before its watermark has to move.
     pub ring_room: u64,
-    /// The part of the databases at home here that it asks others to take.
-    pub shed: f64,
+    /// How busy its request threads have been for the last few seconds, from 0 to 1.
+    pub utilization: Option<f64>,
     pub terms_lost: u64,
 }
 
@@ -66,16 +68,14 @@ impl Levels {
             cache_bytes: caches.pages.bytes + caches.blocks.bytes,
             read_lease_age_ms: (term.as_ref().and_then(|term| term.wal.log.read_lease_age()))
                 .map(|age| age.as_millis() as u64),
+            utilization: term
+                .as_ref()
+                .and_then(|term| term.rebalancer.load())
+                .map(Load::utilization),
             ring_room: term.map_or(server.config.ring.cells(), |term| term.wal.log.room()),
-            shed: shed_ratio(server),
             terms_lost: metrics.terms_lost.get(),
         }
     }
-}
-
-pub(super) fn shed_ratio(server: &Server) -> f64 {
-    let record = server.service.term().and_then(|term| server.cluster.roster.record(term.id));
-    record.map_or(0.0, |record| f64::from(record.shed) / 256.0)
 }
 
 impl Node {
@@ -107,9 +107,26 @@ fn gauges(server: &Server) -> Registry {
     );
     gauge("roost_overloaded", "1 while the node refuses work.", flag(state == State::Overloaded));
     gauge(
-        "roost_shed_ratio",
-        "The part of its databases that it asks others to take.",
-        levels.shed,
+        "roost_utilization",
+        "How busy the request threads are, from 0 to 1. Databases are placed by it.",
+        levels.utilization.unwrap_or(0.0),
+    );
+    let placement = server.cluster.roster.placement();
+    let units = placement.assignments.iter().map(|assignment| &assignment.unit);
+    let databases = units.filter(|unit| matches!(unit, Unit::Database(_))).count();
+    gauges(
+        "roost_assignments",
+        "What has been given a home by load, in the whole fleet.",
+        "unit",
+        &[
+            ("database", databases as f64),
+            ("shard", (placement.assignments.len() - databases) as f64),
+        ],
+    );
+    gauge(
+        "roost_placement_revision",
+        "Rises with each change to those.",
+        placement.revision as f64,
     );
     let nodes = server.cluster.roster.view().peers.len();
     gauge("roost_fleet_nodes", "Nodes with an open term, as this node sees it.", nodes as f64);

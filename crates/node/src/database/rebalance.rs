@@ -1,0 +1,99 @@
+//! Measuring this node's load, and publishing what [`roost_protocol::rebalance`] decides about it.
+//!
+//! That changes only homes. Maintenance then [hands over](super::handover) whatever is away from home.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use roost_format::PlacementRecord;
+use roost_protocol::rebalance::{Balancer, Load, Offer, Outlook, READ_EVERY, Reading, Used};
+
+use super::{Service, Term};
+use crate::cluster::placement::publish;
+use crate::cluster::probe::ping;
+use crate::cluster::roster::{Peer, View};
+
+/// A peer that takes longer has no room to offer.
+const ANSWER_LIMIT: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Rebalancer(Mutex<Balancer>);
+
+impl Rebalancer {
+    /// `None` for the first seconds of a term.
+    pub fn load(&self) -> Option<Load> {
+        self.0.lock().load()
+    }
+
+    /// The load to tell a peer of, unless this node should not be given more databases now.
+    pub fn offer(&self, service: &Service, revision: u64) -> Option<Load> {
+        let is_willing = service.config.rebalance && service.is_serving();
+        is_willing.then(|| self.0.lock().offer(service.tasks.now(), revision))?
+    }
+
+    pub(super) fn note_upheaval(&self, term: &Term) {
+        self.0.lock().handle_upheaval(term.tasks.now());
+    }
+}
+
+pub(super) async fn rebalance(term: Arc<Term>) {
+    let (service, balancer) = (&term.service, &term.rebalancer.0);
+    let mut members = Vec::new();
+    loop {
+        term.tasks.sleep(READ_EVERY).await;
+        let view = service.cluster.roster.view();
+        // A failover's backlog is no load to place by, and its claims need the bucket.
+        let terms: Vec<_> = view.peers.iter().map(|peer| peer.member.term).collect();
+        let has_one_left = members.iter().any(|member| !terms.contains(member));
+        if has_one_left || !service.cluster.roster.sealing_terms().is_empty() {
+            term.rebalancer.note_upheaval(&term);
+        }
+        members = terms;
+
+        let (Some(outlook), reading) = (view.outlook(term.id), read(service)) else { continue };
+        let is_due = balancer.lock().handle_reading(reading, outlook);
+        if is_due
+            && service.config.rebalance
+            && let Some(record) = survey_and_decide(&term, &view).await
+            && publish(&service.cluster, record.clone()).await
+        {
+            term.rebalancer.note_upheaval(&term);
+            report(&record);
+        }
+    }
+}
+
+fn read(service: &Service) -> Reading {
+    let (usage, accounts) = (service.tasks.usage(), service.cpu_meter.usage().into_iter());
+    Reading {
+        at: service.tasks.now(),
+        threads: usage.request_threads,
+        busy: usage.request_threads_busy,
+        received: service.metrics.request_waits.get_sample_count(),
+        accounts: accounts
+            .map(|(account, cpu)| (account, Used { time: cpu.total, requests: cpu.requests }))
+            .collect(),
+    }
+}
+
+async fn survey_and_decide(term: &Term, view: &View) -> Option<PlacementRecord> {
+    let outlook: Outlook<'_> = view.outlook(term.id)?;
+    let ask = async |(node, peer): (usize, &Arc<Peer>)| {
+        // Only directly: a node that needs a relay is a poor home.
+        let answer = ping(&term.service.cluster, &peer.member, None);
+        let pong = term.tasks.within(ANSWER_LIMIT, answer).await?.ok()?;
+        let load = pong.offer.filter(|_| pong.term == Some(peer.member.term))?;
+        Some(Offer { node, revision: pong.placement_revision, load })
+    };
+    let others = view.peers.iter().enumerate().filter(|&(node, _)| node != outlook.us);
+    let offers: Vec<_> = join_all(others.map(&ask)).await.into_iter().flatten().collect();
+    term.rebalancer.0.lock().decide(term.tasks.now(), outlook, &offers)
+}
+
+fn report(record: &PlacementRecord) {
+    for new in record.assignments.iter().filter(|it| it.revision == record.revision) {
+        tracing::info!(unit = ?new.unit, to = new.node, "assigning a new home, to even out the load");
+    }
+}

@@ -1,0 +1,96 @@
+//! Layers that are opened ahead of the claim that will need them.
+//!
+//! A layer never changes, so one that is kept here is good for any later record that names it, whoever
+//! asked for it and whatever has happened since. Every claim looks here first.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use roost_format::{Age, DatabaseName, IdempotencyBlock, LayerRef};
+use roost_protocol::misses::Urgency;
+use roost_protocol::scheduler::Account;
+use serde::{Deserialize, Serialize};
+
+use super::Storage;
+use super::layer::Layer;
+use crate::request::Damaged;
+use crate::world::Instant;
+
+/// Several times as long as a handover takes.
+const KEPT: Duration = Duration::from_secs(20);
+const MAX_DATABASES: usize = 512;
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// From a database's record.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Wanted {
+    pub account: Account,
+    pub layers: Vec<LayerRef>,
+    pub age: Age,
+    /// Otherwise only their heads are read.
+    pub with_pages: bool,
+}
+
+/// A layer, and the idempotency records in its head.
+pub(crate) type Opened = (Arc<Layer>, Vec<IdempotencyBlock>);
+
+#[derive(Default)]
+pub(crate) struct WarmLayers(Mutex<BTreeMap<DatabaseName, (Instant, Vec<Opened>)>>);
+
+impl WarmLayers {
+    /// Call it now and then.
+    pub fn expire(&self, now: Instant) {
+        self.0.lock().retain(|_, (since, _)| now - *since < KEPT);
+    }
+
+    fn take(&self, name: &DatabaseName) -> Vec<Opened> {
+        self.0.lock().remove(name).map(|(_, layers)| layers).unwrap_or_default()
+    }
+}
+
+impl Storage {
+    /// Opens the layers of a record of this `age`, with no read for those that are warm.
+    pub fn open_layers(
+        self: &Arc<Self>,
+        account: &Account,
+        layers: &[LayerRef],
+        age: Age,
+    ) -> impl Future<Output = Result<Vec<Opened>, Damaged>> + use<> {
+        let mut warm = self.warm_layers.take(&account.database);
+        try_join_all(layers.iter().map(|&reference| {
+            let found = warm.iter().position(|(layer, _)| layer.reference == reference);
+            let (found, storage, account) =
+                (found.map(|at| warm.swap_remove(at)), self.clone(), account.clone());
+            async move {
+                match found {
+                    Some(opened) => Ok(opened),
+                    None => Layer::open(&storage, &account, reference, age).await,
+                }
+            }
+        }))
+    }
+
+    /// Whether the layers were opened within `limit`. Their pages get what is left of it, and go on
+    /// coming afterwards.
+    pub async fn warm(self: &Arc<Self>, wanted: &Wanted, limit: Duration) -> bool {
+        let (Wanted { account, layers, age, with_pages }, end) = (wanted, self.tasks.now() + limit);
+        if self.warm_layers.0.lock().len() >= MAX_DATABASES {
+            return false;
+        }
+        let opened = self.tasks.within(limit, self.open_layers(account, layers, *age)).await;
+        let Some(Ok(opened)) = opened else { return false };
+        let layers: Vec<_> = opened.iter().map(|(layer, _)| layer.clone()).collect();
+        self.warm_layers.0.lock().insert(account.database.clone(), (self.tasks.now(), opened));
+        if *with_pages && !self.caches.disk.bypassed().contains(&true) {
+            layers.iter().for_each(|layer| self.prefetcher.add(layer, Urgency::Now));
+            let is_missing_some = || layers.iter().any(|layer| !layer.missing_spans().is_empty());
+            while is_missing_some() && self.tasks.now() < end {
+                self.tasks.sleep(LOOK_EVERY).await;
+            }
+        }
+        true
+    }
+}

@@ -1,0 +1,238 @@
+//! A fleet on paper, whose databases move the moment that they are assigned.
+
+use roost_format::DatabaseName;
+
+use super::*;
+use crate::scheduler::Account;
+use crate::scheduler::tuning::placement::FULL;
+
+struct Fleet {
+    nodes: Vec<String>,
+    balancers: BTreeMap<String, (Balancer, Reading)>,
+    /// The cores that each database would use if it could.
+    demands: BTreeMap<Account, f64>,
+    record: PlacementRecord,
+    now: Instant,
+}
+
+impl Fleet {
+    /// Each node has one thread, of which 200 light databases use about `base`.
+    fn new(nodes: usize, base: f64) -> Self {
+        let mut fleet = Self {
+            nodes: (0..nodes).map(|node| format!("n{node}")).collect(),
+            balancers: BTreeMap::new(),
+            demands: BTreeMap::new(),
+            record: PlacementRecord::default(),
+            now: Instant::default(),
+        };
+        (0..nodes).for_each(|node| _ = fleet.add("base", node, 200, base / 200.0));
+        fleet
+    }
+
+    /// Adds databases that hash to `node`, or changes their demand.
+    fn add(&mut self, group: &str, node: usize, count: usize, cores: f64) -> Vec<DatabaseName> {
+        let hashed = Placement::new(&self.nodes);
+        let names = (0..).map(|number| format!("{group}-{number}").parse().unwrap());
+        let names: Vec<_> = names.filter(|it| hashed.home(it) == Some(node)).take(count).collect();
+        self.demands.extend(names.iter().map(|name| (Account::own(name), cores)));
+        names
+    }
+
+    fn placement(&self) -> Placement {
+        Placement::with_assignments(&self.nodes, &self.record.assignments)
+    }
+
+    fn homes(&self, names: &[DatabaseName]) -> Vec<String> {
+        let placement = self.placement();
+        names.iter().map(|name| self.nodes[placement.home(name).unwrap()].clone()).collect()
+    }
+
+    fn loads(&self, placement: &Placement) -> Vec<f64> {
+        let mut loads = vec![0.0; self.nodes.len()];
+        for (account, cores) in &self.demands {
+            loads[placement.home(&account.database).unwrap()] += cores;
+        }
+        loads
+    }
+
+    fn busiest(&self) -> f64 {
+        self.loads(&self.placement()).into_iter().fold(0.0, f64::max)
+    }
+
+    fn run(&mut self, seconds: u32) {
+        let mut placement = self.placement();
+        for _ in 0..seconds {
+            self.now = self.now + READ_EVERY;
+            self.work(&placement);
+            for us in 0..self.nodes.len() {
+                if let Some(record) = self.take_turn(Outlook {
+                    record: &self.record.clone(),
+                    placement: &placement,
+                    us,
+                }) {
+                    self.record = record;
+                    placement = self.placement();
+                }
+            }
+        }
+    }
+
+    /// A node that cannot meet its demand gives each database the same fraction.
+    fn work(&mut self, placement: &Placement) {
+        let loads = self.loads(placement);
+        for (account, cores) in &self.demands {
+            let node = placement.home(&account.database).unwrap();
+            let time = READ_EVERY.mul_f64(cores / loads[node].max(1.0));
+            let (_, reading) = self.balancers.entry(self.nodes[node].clone()).or_default();
+            (reading.at, reading.threads) = (self.now, 1);
+            reading.busy += time;
+            reading.accounts.entry(account.clone()).or_default().time += time;
+        }
+    }
+
+    fn take_turn(&mut self, outlook: Outlook<'_>) -> Option<PlacementRecord> {
+        let (now, revision) = (self.now, outlook.record.revision);
+        let offer = |node: usize| {
+            let load = self.balancers.get(&self.nodes[node])?.0.offer(now, revision)?;
+            (node != outlook.us).then_some(Offer { node, revision, load })
+        };
+        let offers: Vec<_> = (0..self.nodes.len()).filter_map(offer).collect();
+        let (balancer, reading) = self.balancers.get_mut(&self.nodes[outlook.us])?;
+        let is_due = balancer.handle_reading(reading.clone(), outlook);
+        is_due.then(|| balancer.decide(now, outlook, &offers))?
+    }
+}
+
+#[test]
+fn heavy_databases_are_spread_before_their_node_is_in_trouble_and_then_stay() {
+    let mut fleet = Fleet::new(8, 0.1);
+    let hot = fleet.add("hot", 0, 4, 0.15);
+    fleet.run(6);
+    let mut homes = fleet.homes(&hot);
+    let spread = fleet.record.clone();
+    assert_eq!(spread.assignments.len(), 3, "{spread:?}");
+    homes.sort();
+    homes.dedup();
+    assert_eq!(homes.len(), 4);
+    for cores in [0.6, 0.05, 0.6, 0.15] {
+        fleet.add("hot", 0, 4, cores);
+        fleet.run(200);
+    }
+    assert_eq!(fleet.record, spread);
+}
+
+#[test]
+fn a_node_with_too_many_light_databases_passes_shards_to_all_its_peers() {
+    let mut fleet = Fleet::new(4, 0.05);
+    fleet.add("crowd", 0, 200, 1.5 / 200.0);
+    fleet.run(60);
+    assert!(fleet.busiest() < BUSY, "{:?}", fleet.loads(&fleet.placement()));
+    assert!(fleet.record.assignments.iter().all(|it| matches!(it.unit, Unit::Shard { .. })));
+    assert!(fleet.record.revision <= 2);
+}
+
+#[test]
+fn nothing_moves_when_nothing_would_be_gained() {
+    let evenly_busy = Fleet::new(4, 0.7);
+    let mut wholly_overloaded = Fleet::new(4, 1.2);
+    wholly_overloaded.add("hot", 0, 5, 0.3);
+    let mut filled_by_one = Fleet::new(4, 0.2);
+    filled_by_one.add("hot", 0, 1, 3.0);
+    let mut alone = Fleet::new(1, 0.2);
+    alone.add("hot", 0, 5, 0.3);
+    for mut fleet in [evenly_busy, wholly_overloaded, filled_by_one, alone] {
+        fleet.run(60);
+        assert_eq!(fleet.record, PlacementRecord::default());
+    }
+}
+
+#[test]
+fn a_burst_moves_nothing() {
+    let mut fleet = Fleet::new(4, 0.1);
+    for _ in 0..10 {
+        fleet.add("hot", 0, 4, 0.5);
+        fleet.run(2);
+        fleet.add("hot", 0, 4, 0.01);
+        fleet.run(1);
+    }
+    assert_eq!(fleet.record, PlacementRecord::default());
+}
+
+#[test]
+fn busy_nodes_do_not_all_fill_the_one_that_has_room() {
+    let mut fleet = Fleet::new(4, 0.05);
+    (0..3).for_each(|node| _ = fleet.add("hot", node, 6, 0.15));
+    for _ in 0..60 {
+        fleet.run(1);
+        assert!(fleet.loads(&fleet.placement())[3] <= FULL);
+    }
+    assert!(fleet.record.revision > 0);
+}
+
+#[test]
+fn a_runaway_tenant_moves_nobody_else() {
+    let mut fleet = Fleet::new(4, 0.15);
+    let neighbours: Vec<_> = (0..4).flat_map(|node| fleet.add("warm", node, 1, 0.1)).collect();
+    let before = fleet.homes(&neighbours);
+    for node in [0, 1, 2, 3, 0, 1] {
+        let mut accounts = Vec::new();
+        for database in fleet.add("runaway", node, 3, 0.0) {
+            accounts.push(Account { tenant: "runaway".parse().unwrap(), database });
+        }
+        fleet.demands.extend(accounts.iter().map(|account| (account.clone(), 0.25)));
+        fleet.run(40);
+        accounts.iter().for_each(|account| _ = fleet.demands.remove(account));
+    }
+    let is_runaway = |unit: &Unit| format!("{unit:?}").contains("runaway");
+    assert!(fleet.record.assignments.iter().all(|assignment| is_runaway(&assignment.unit)));
+    assert_eq!(fleet.homes(&neighbours), before);
+}
+
+#[test]
+fn homes_outlast_a_restart_of_either_node() {
+    let mut fleet = Fleet::new(6, 0.1);
+    let hot = fleet.add("hot", 0, 3, 0.3);
+    fleet.run(60);
+    let homes = fleet.homes(&hot);
+    for name in &homes {
+        let node = fleet.nodes.iter().position(|node| node == name).unwrap();
+        fleet.nodes.remove(node);
+        fleet.balancers.remove(name);
+        fleet.run(20);
+        fleet.nodes.insert(node, name.clone());
+        fleet.run(60);
+        assert_eq!(fleet.homes(&hot), homes, "after the restart of {name}");
+    }
+}
+
+#[test]
+fn assignments_are_given_up_long_after_their_load_or_their_node_has_gone() {
+    let mut fleet = Fleet::new(5, 0.05);
+    fleet.add("hot", 0, 3, 0.3);
+    fleet.add("crowd", 1, 200, 0.9 / 200.0);
+    fleet.run(60);
+    let spread = fleet.record.clone();
+    fleet.add("hot", 0, 3, 0.001);
+    fleet.add("crowd", 1, 200, 0.1 / 200.0);
+    fleet.nodes.pop();
+    fleet.run(500);
+    assert!(!spread.assignments.is_empty() && fleet.record == spread);
+    fleet.run(1_000);
+    assert_eq!(fleet.record.assignments, []);
+}
+
+#[test]
+fn time_outside_sql_is_blamed_on_requests_and_forwarding_stays_with_the_node() {
+    let (small, scan) = ["small", "scan"].map(|name| Account::own(&name.parse().unwrap())).into();
+    let used = |ms, requests| Used { time: Duration::from_millis(ms), requests };
+    let last = Reading {
+        at: Instant::default() + READ_EVERY,
+        threads: 1,
+        busy: Duration::from_millis(900),
+        received: 990,
+        accounts: [(small, used(100, 4_000)), (scan, used(300, 10))].into(),
+    };
+    let window = Window { first: &Reading::default(), last: &last };
+    let ms = window.cores_by_account().map(|(_, cores)| (cores * 1e3).round() as u64);
+    assert_eq!(ms.collect::<Vec<_>>(), [301, 500]);
+}

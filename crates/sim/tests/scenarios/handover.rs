@@ -1,0 +1,117 @@
+//! Moving an open database to its home, here a node that has come back.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use roost_sim::check::Moment;
+use roost_sim::clients::{Effect, Manner};
+use roost_sim::world::{BucketFault, Machine, Requests, Verb};
+
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds};
+
+const WRITERS: u32 = 16;
+
+/// Leaves a database of a few megabytes with its home's successor. Returns the home, which is down.
+async fn away_from_home(stage: &Stage) -> Machine {
+    for _ in 0..6 {
+        stage.write(0, Effect::Blob { bytes: 500_000 }).await;
+    }
+    let home = stage.owner(0);
+    stage.crash(home);
+    stage.wipe(home);
+    stage.write(0, ROW).await;
+    home
+}
+
+/// Keeps the database in use at every moment. Returns the longest wait of those who never retry.
+async fn keep_in_use(stage: &Stage, via: Machine, time: Duration) -> Duration {
+    let write = async |writer| {
+        stage.sim.sleep(ROUND_TRIP * writer / WRITERS).await;
+        stage.keep_writing(1, time, Manner::once_via(via)).await
+    };
+    join_all((0..WRITERS).map(&write)).await.into_iter().max().unwrap()
+}
+
+#[test]
+fn a_busy_database_moves_in_a_few_round_trips_and_its_next_owner_reads_nothing_afterwards() {
+    play(3, config(), async |stage| {
+        let home = away_from_home(&stage).await;
+        let come_back = async {
+            stage.sim.sleep(seconds(3)).await;
+            stage.start(home);
+            stage.audit.next(Moment::Released).await;
+            let read_all = async {
+                stage.sim.sleep(seconds(1)).await;
+                stage.clients.read(&name(0), true, Manner::DOGGED).await;
+            };
+            stage.bucket.requests_during(read_all).await
+        };
+        let (requests, longest) =
+            join(come_back, keep_in_use(&stage, stage.owner(0), seconds(12))).await;
+        assert_eq!(stage.owner(0), home);
+        // The gate, the release, the claim and the commit, and the log's pace before two of them.
+        assert!(longest < ROUND_TRIP * 5, "{longest:?}");
+        let mut reads = requests.iter().filter(|it| it.verb == Verb::Get);
+        assert!(!reads.any(|it| it.key.starts_with("layers/") || it.key.starts_with("entities/")));
+        stage.read_back(1).await;
+    });
+}
+
+#[test]
+fn a_database_that_always_has_a_transaction_open_moves_and_loses_none() {
+    play(3, config(), async |stage| {
+        let home = away_from_home(&stage).await;
+        let (manner, end) = (Manner::once_via(stage.owner(0)), stage.sim.now() + seconds(10));
+        let transact = async |_| {
+            while stage.sim.now() < end {
+                stage.clients.transact(&name(0), ROW, ROUND_TRIP, manner).await.unwrap();
+            }
+        };
+        stage.start(home);
+        join_all((0..4).map(&transact)).await;
+        assert_eq!(stage.owner(0), home);
+    });
+}
+
+#[test]
+fn a_long_transaction_puts_a_move_off_and_is_not_lost() {
+    play(3, config(), async |stage| {
+        let home = away_from_home(&stage).await;
+        let manner = Manner::once_via(stage.owner(0));
+        stage.start(home);
+        stage.clients.transact(&name(0), ROW, seconds(4), manner).await.unwrap();
+        stage.until(|| stage.audit.owner(&name(0)) == Some(home)).await;
+    });
+}
+
+#[test]
+fn a_database_stays_in_service_while_its_home_cannot_read_its_layers() {
+    play(3, config(), async |stage| {
+        let (home, owner) = (away_from_home(&stage).await, stage.owner(0));
+        let _fault = stage.bucket.inject(Some(home), BucketFault::Hang(Requests::Under("layers/")));
+        stage.start(home);
+        let longest = keep_in_use(&stage, owner, seconds(15)).await;
+        assert!(longest < seconds(1), "{longest:?}");
+        assert_eq!(stage.owner(0), owner);
+    });
+}
+
+#[test]
+fn nothing_is_lost_when_either_node_dies_at_either_swap() {
+    for moment in [Moment::Released, Moment::Claimed] {
+        for kills_home in [false, true] {
+            play(3, config(), move |stage| async move {
+                let (home, owner) = (away_from_home(&stage).await, stage.owner(0));
+                let strike = async {
+                    stage.start(home);
+                    stage.audit.next(moment).await;
+                    stage.crash(if kills_home { home } else { owner });
+                };
+                let write = |_| stage.keep_writing(1, seconds(8), Manner::DOGGED);
+                let ((), waits) = join(strike, join_all((0..4).map(write))).await;
+                assert!(waits.iter().all(|&wait| wait < seconds(6)), "{waits:?}");
+                stage.read_back(1).await;
+            });
+        }
+    }
+}
