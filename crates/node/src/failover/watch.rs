@@ -177,7 +177,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
             if is_our_turn(watcher, subject, line_opens) {
                 let verdict = suspicion.lock().verdict(watcher.tasks.now(), failover.config.lease);
                 match verdict {
-                    Some(Reason::Refusing) if !is_outnumbered(watcher, subject).await => {
+                    Some(Reason::Refusing) if !refuses_alone(watcher, peer).await => {
                         watcher.tasks.sleep(PING_EVERY / 2).await;
                     }
                     // With any other verdict the log has moved on since the last look.
@@ -242,6 +242,13 @@ async fn listen_to_log(watcher: &Watcher, subject: TermId, suspicion: &Mutex<Sus
     let sighting =
         suspicion.lock().handle_look(found.sighting, asked, watcher.wal.log.healthy_since());
     Leads { record, look: Some(Look { sighting, ..found }), ..Leads::default() }
+}
+
+/// Whether a peer refuses connections while most of the fleet takes them. It is asked once more after the
+/// others have answered, since a firewall of our own may have been lifted between its probe and theirs.
+async fn refuses_alone(watcher: &Watcher, peer: &Peer) -> bool {
+    is_outnumbered(watcher, peer.member.term).await
+        && matches!(probe(&watcher.failover.cluster, peer).await, Probe::Refused | Probe::Gone)
 }
 
 /// Probes everyone, and says whether this node is on the larger side and `subject` on the other.
