@@ -62,6 +62,8 @@ pub struct Balancer {
     revision: u64,
     /// Until then the readings show a load that is about to change, or that will not last.
     unsettled_until: Instant,
+    /// At the latest reading.
+    was_settled: bool,
     last_survey: Instant,
 }
 
@@ -86,7 +88,10 @@ impl Balancer {
         let since_survey = now - self.last_survey;
         let has_some_to_review =
             || outlook.record.assignments.iter().any(|assignment| is_ours(assignment, outlook));
-        let is_due = self.is_settled(now)
+        // Peers settle after the same events, but each by its own readings. One more lets them all offer.
+        let is_settled = self.is_settled(now);
+        let is_due = std::mem::replace(&mut self.was_settled, is_settled)
+            && is_settled
             && (self.is_busy() && since_survey >= SURVEY_EVERY
                 || since_survey >= REVIEW_EVERY && has_some_to_review());
         if is_due {

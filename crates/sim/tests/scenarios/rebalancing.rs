@@ -89,6 +89,7 @@ fn nothing_moves_from_an_evenly_busy_fleet_nor_for_one_database_that_fills_a_nod
     play(NODES, config(), async |stage| {
         let even: Vec<_> = stage.running().into_iter().flat_map(|it| hashed_to(it, 3)).collect();
         under_load(&stage, &even, 0.25, stage.sim.sleep(seconds(15))).await;
+        stage.sim.sleep(seconds(5)).await;
         under_load(&stage, &hashed_to(FIRST, 1), 1.0, stage.sim.sleep(seconds(15))).await;
         assert_eq!(stage.times(Moment::Rebalanced), 0);
     });
