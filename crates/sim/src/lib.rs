@@ -13,6 +13,7 @@
 mod campaign;
 pub mod check;
 pub mod clients;
+mod cpu;
 mod dice;
 mod differential;
 mod faults;
@@ -25,9 +26,10 @@ mod sim;
 pub mod world;
 
 pub use campaign::{Run, campaign};
+pub use cpu::CpuCost;
 pub use differential::run_sql_seed;
 pub use fleet::{Fleet, Unanswered};
 pub use lasting::run_lasting_seed;
 pub use record::{Logs, Report, Violation};
 pub use run::run_seed;
-pub use sim::Sim;
+pub use sim::{Process, Sim};

@@ -15,6 +15,7 @@ use futures::future::{BoxFuture, Either, select};
 use parking_lot::{Mutex, MutexGuard};
 use roost_node::world::Runtime;
 
+use crate::cpu::{Cpu, CpuCost};
 use crate::dice::Dice;
 use crate::record::{Logs, NodeLogs, Report};
 use crate::world::InForce;
@@ -61,9 +62,10 @@ struct ProcessState {
     /// `None` freezes every runtime.
     freezes: BTreeMap<u64, Option<Runtime>>,
     frozen_tasks: Vec<Arc<Task>>,
+    cpu: Option<Cpu<Arc<Task>>>,
 }
 
-struct Task {
+pub(crate) struct Task {
     id: u64,
     process: Process,
     /// Only a node's tasks have one.
@@ -200,6 +202,7 @@ impl Sim {
             let state = &mut self.0.state.lock().processes[process.0];
             state.is_dead = true;
             state.frozen_tasks.clear();
+            state.cpu = None;
             std::mem::take(&mut state.tasks)
         };
         for task in tasks.into_values() {
@@ -222,6 +225,19 @@ impl Sim {
     /// The chance that a node's task, when it is about to run, is held up alone for up to seconds.
     pub fn set_hiccups(&self, probability: f64) {
         self.0.state.lock().hiccups = probability;
+    }
+
+    pub(crate) fn set_cpu_cost(&self, process: Process, cost: CpuCost, stopwatch: Duration) {
+        self.0.state.lock().processes[process.0].cpu = Some(Cpu::new(cost, stopwatch));
+    }
+
+    /// `None` if the process's code takes no time.
+    pub(crate) fn with_cpu<T>(
+        &self,
+        process: Process,
+        visit: impl FnOnce(&mut Cpu<Arc<Task>>) -> T,
+    ) -> Option<T> {
+        self.0.state.lock().processes[process.0].cpu.as_mut().map(visit)
     }
 
     pub(crate) fn new_id(&self) -> u64 {
@@ -288,6 +304,33 @@ impl Sim {
             return self.spawn(Process::WORLD, None, held_up.map(|()| task.enqueue()).boxed());
         }
 
+        let (process, runtime) = (task.process, task.runtime);
+        let take = |cpu: &mut Cpu<_>| {
+            let has_thread = cpu.thread(runtime)?.take(task.id, task.clone());
+            Some(has_thread.then(|| cpu.begin_poll()))
+        };
+        match self.with_cpu(process, take).flatten() {
+            None => self.run_task(task),
+            Some(Some(began)) => {
+                self.run_task(task);
+                self.keep_busy(process, runtime, began);
+            }
+            Some(None) => {}
+        }
+    }
+
+    /// The thread goes to its next task once the time that this poll cost has passed.
+    fn keep_busy(&self, process: Process, runtime: Option<Runtime>, began: Duration) {
+        let Some(took) = self.with_cpu(process, |cpu| cpu.time_since(began)) else { return };
+        let sim = self.clone();
+        let release = move |()| {
+            let next = sim.with_cpu(process, |cpu| cpu.thread(runtime)?.release());
+            next.flatten().into_iter().for_each(Task::enqueue);
+        };
+        self.spawn(Process::WORLD, None, self.sleep(took).map(release).boxed());
+    }
+
+    fn run_task(&self, task: Arc<Task>) {
         self.trace(&(task.id ^ self.0.now_ns.load(Relaxed)).to_le_bytes());
         task.is_queued.store(false, Relaxed);
         let Some(mut future) = task.future.lock().take() else { return };

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use roost_node::world::{self, BoxFuture, Instant, Runtime, Usage};
 
 use super::InForce;
+use crate::cpu::CpuCost;
 use crate::sim::{Process, Sim};
 
 /// Some time in 2030.
@@ -51,6 +52,11 @@ impl Host {
 
     pub fn set_clock_rate(&self, rate: f64) {
         self.clock.lock().change(self.sim.now(), |clock| clock.rate = rate);
+    }
+
+    /// From now on its code takes time. Call it once.
+    pub fn set_cpu_cost(&self, cost: CpuCost) {
+        self.sim.set_cpu_cost(self.process, cost, world::Host::stopwatch(self));
     }
 
     /// By up to ten years, either way.
@@ -106,6 +112,11 @@ impl world::Host for Host {
         self.clock.lock().wall_offset + self.sim.now()
     }
 
+    fn stopwatch(&self) -> Duration {
+        let counted = self.sim.with_cpu(self.process, |cpu| cpu.read_stopwatch());
+        counted.unwrap_or_else(|| self.now().since_origin())
+    }
+
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         let (host, due) = (self.clone(), self.now() + duration);
         async move {
@@ -122,9 +133,10 @@ impl world::Host for Host {
         .boxed()
     }
 
-    /// A task yields because it has been computing, and that takes time.
+    /// A task yields because it has been computing. That takes time, whether or not it is counted.
     fn yield_now(&self) -> BoxFuture<'static, ()> {
-        self.sim.sleep(self.sim.dice().seconds(0.000_05..0.002)).boxed()
+        let counted = self.sim.with_cpu(self.process, |_| Duration::from_nanos(1));
+        self.sim.sleep(counted.unwrap_or_else(|| self.sim.dice().seconds(0.000_05..0.002))).boxed()
     }
 
     fn spawn(&self, runtime: Runtime, task: BoxFuture<'static, ()>) {

@@ -5,6 +5,7 @@ mod backlog;
 mod bucket_shares;
 mod copies;
 mod cost;
+mod cpu;
 mod damage;
 mod deletion;
 mod dialling;

@@ -48,6 +48,7 @@ pub fn pipeline(database: usize, body: impl Into<Bytes>) -> Request {
     }
 }
 
+#[derive(Clone)]
 pub struct Stage {
     fleet: Arc<Fleet>,
     pub clients: Arc<Clients>,

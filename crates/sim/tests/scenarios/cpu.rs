@@ -1,0 +1,182 @@
+//! Nodes whose CPU has a cost, and is wanted by more than it can serve.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{join, join_all};
+use parking_lot::Mutex;
+use roost_node::{Config, Request};
+use roost_sim::CpuCost;
+use roost_sim::check::Moment;
+use roost_sim::clients::Manner;
+use roost_sim::world::{Dropped, Machine};
+use serde_json::json;
+
+use crate::stage::{ROUND_TRIP, Stage, config, pipeline, play, seconds};
+
+/// Several times a real machine's, so that a few hundred requests a second are too many.
+const COST: CpuCost = CpuCost {
+    per_poll: Duration::from_micros(40),
+    per_stopwatch_reading: Duration::from_micros(50),
+};
+const OWNER: Machine = Machine(0);
+/// Rows to count. The first takes about 4 ms, and the second is offloaded.
+const QUICK: u64 = 1_000;
+const SLOW: u64 = 100_000;
+const ENDLESS: u64 = 1 << 60;
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Databases stay where they are, however busy.
+fn fixed() -> Config {
+    Config { rebalance: false, ..config() }
+}
+
+/// Wakes databases until `count` are the owner's, and gives every node's CPU its cost.
+async fn prepare(stage: &Stage, count: usize) -> Vec<usize> {
+    let candidates = count * stage.running().len() * 3 / 2 + 20;
+    stage.write_all(candidates, Manner::DOGGED).await;
+    stage.network.set_dropped_calls(Dropped::Reported);
+    stage.running().into_iter().for_each(|node| stage.host(node).unwrap().set_cpu_cost(COST));
+    let owned = (0..candidates).filter(|&database| stage.owner(database) == OWNER);
+    owned.collect::<Vec<_>>()[..count].to_vec()
+}
+
+/// With no `tenant`, the database is its own.
+fn count_to(rows: u64, tenant: Option<&str>, database: usize) -> Request {
+    let sql = format!(
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {rows}) \
+         SELECT count(*) FROM n"
+    );
+    let requests = json!([{"type": "execute", "stmt": {"sql": sql}}, {"type": "close"}]);
+    let request = pipeline(database, json!({ "requests": requests }).to_string());
+    let tenant = tenant.map_or(request.tenant.clone(), |tenant| tenant.parse().unwrap());
+    Request { tenant, ..request }
+}
+
+/// Sends the request through one node after another, with no pause, until it is answered.
+async fn insist(stage: &Stage, request: &Request) {
+    loop {
+        let attempt = stage.request(stage.sim.dice().pick(&stage.running()), request.clone());
+        if let Some(Ok(_)) = stage.sim.within(ATTEMPT_TIMEOUT, attempt).await {
+            return;
+        }
+    }
+}
+
+/// The longest that a small commit waits, of those made in the next few seconds.
+async fn neighbours_wait(stage: &Stage, database: usize) -> Duration {
+    let (end, mut longest) = (stage.sim.now() + seconds(4), Duration::ZERO);
+    while stage.sim.now() < end {
+        longest = longest.max(stage.timed(stage.write(database, crate::stage::ROW)).await.1);
+    }
+    longest
+}
+
+/// Sends quick queries at a fixed rate, whatever becomes of them. Returns when each was answered.
+async fn flood(stage: &Stage, databases: &[usize], per_s: u32, time: Duration) -> Vec<Duration> {
+    let (began, answered) = (stage.sim.now(), Arc::new(Mutex::new(Vec::new())));
+    let mut clients = Vec::new();
+    while stage.sim.now() < began + time {
+        let request = count_to(QUICK, None, stage.sim.dice().pick(databases));
+        let (own, answered) = (stage.clone(), answered.clone());
+        let client = async move {
+            insist(&own, &request).await;
+            answered.lock().push(own.sim.now() - began);
+        };
+        clients.push(stage.sim.call(roost_sim::Process::WORLD, None, client.boxed()));
+        stage.sim.sleep(seconds(1) / per_s).await;
+    }
+    join_all(clients).await;
+    answered.lock().clone()
+}
+
+/// How many quick queries the owner can answer each second, with clients that wait for their answers.
+async fn capacity_per_s(stage: &Stage, databases: &[usize]) -> u32 {
+    let client = async |&database| {
+        for _ in 0..25 {
+            insist(stage, &count_to(QUICK, None, database)).await;
+        }
+    };
+    let (_, took) = stage.timed(join_all(databases.iter().cycle().take(8).map(&client))).await;
+    (200.0 / took.as_secs_f64()) as u32
+}
+
+/// Offers the owner three times what it can do, over `count` databases that are each a tenant.
+async fn overload(stage: &Stage, count: usize) {
+    let (owned, time) = (prepare(stage, count + 1).await, seconds(8));
+    let (&neighbour, crowd) = owned.split_first().unwrap();
+    let capacity = capacity_per_s(stage, crowd).await;
+    let neighbour = async {
+        stage.sim.sleep(time / 2).await;
+        neighbours_wait(stage, neighbour).await
+    };
+    let (answered, wait) = join(flood(stage, crowd, 3 * capacity, time), neighbour).await;
+
+    let work = seconds(answered.len() as u64) / capacity;
+    let last = *answered.last().unwrap();
+    eprintln!("capacity {capacity} work {work:?} last {last:?} wait {wait:?}");
+    assert!(last < work * 5 / 4, "{work:?} of work took {last:?}");
+    assert!(wait < ROUND_TRIP * 2, "{wait:?}");
+    assert_eq!(stage.times(Moment::SealBegun), 0);
+}
+
+#[test]
+fn an_overloaded_database_keeps_its_owner_at_useful_work_and_spares_its_neighbour() {
+    play(4, fixed(), async |stage| overload(&stage, 1).await);
+}
+
+#[test]
+fn an_overload_of_many_databases_ends_when_its_work_is_done_and_spares_their_neighbour() {
+    play(4, fixed(), async |stage| overload(&stage, 60).await);
+}
+
+#[test]
+fn a_tenant_with_200_runaway_queries_gets_one_share_and_no_node_is_sealed() {
+    play(2, fixed(), async |stage| {
+        let owned = prepare(&stage, 201).await;
+        let (&calm, runaways) = owned.split_first().unwrap();
+        let slow_query = count_to(SLOW, None, calm);
+        let (_, alone) = stage.timed(insist(&stage, &slow_query)).await;
+
+        let run_away = async |&database| {
+            loop {
+                insist(&stage, &count_to(ENDLESS, Some("runaway"), database)).await;
+            }
+        };
+        let neighbour = async {
+            for _ in 0..3 {
+                let wait = neighbours_wait(&stage, calm).await;
+                let (_, beside) = stage.timed(insist(&stage, &slow_query)).await;
+                eprintln!("wait {wait:?} alone {alone:?} beside {beside:?}");
+                assert!(wait < ROUND_TRIP * 2, "{wait:?}");
+                assert!(beside < alone * 3, "{alone:?} alone, and {beside:?} beside them");
+            }
+        };
+        futures::select_biased! {
+            () = neighbour.fuse() => {}
+            _ = join_all(runaways.iter().map(&run_away)).fuse() => {}
+        }
+        assert_eq!(stage.times(Moment::SealBegun), 0);
+    });
+}
+
+#[test]
+fn copies_of_a_waiting_write_join_it_and_take_no_turns_from_their_database() {
+    play(2, fixed(), async |stage| {
+        let database = prepare(&stage, 1).await[0];
+        let sql = "CREATE TABLE once AS WITH RECURSIVE n(i) AS \
+            (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100000) SELECT count(*) FROM n";
+        let requests = json!([{"type": "execute", "stmt": {"sql": sql}}, {"type": "close"}]);
+        let write = pipeline(database, json!({ "requests": requests }).to_string());
+        let write = Request { idempotency_key: Some("once".into()), ..write };
+        let copies = join_all((0..200).map(|_| stage.request(OWNER, write.clone())));
+        let read = async {
+            stage.sim.sleep(ROUND_TRIP).await;
+            stage.timed(insist(&stage, &count_to(QUICK, None, database))).await.1
+        };
+        let (replies, read_took) = join(copies, read).await;
+        assert!(replies.iter().all(|reply| reply.is_ok() && *reply == replies[0]));
+        assert!(read_took < ROUND_TRIP / 2, "{read_took:?}");
+    });
+}
