@@ -43,6 +43,10 @@ pub fn skim_baton(body: &[u8]) -> Option<&str> {
     struct Skimmed<'a> {
         baton: Option<&'a str>,
     }
+    // Most requests have none, and an overloaded node skims thousands for each that it runs.
+    if body.starts_with(br#"{"baton":null"#) || memchr::memmem::find(body, b"baton").is_none() {
+        return None;
+    }
     serde_json::from_slice::<Skimmed<'_>>(body).ok()?.baton
 }
 

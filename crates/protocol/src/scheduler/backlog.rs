@@ -27,7 +27,14 @@ pub(super) struct Backlog<W> {
 
 impl<W> Default for Backlog<W> {
     fn default() -> Self {
-        Self { accounts: FairQueue::default(), lines: FxHashMap::default() }
+        Self::with_credit(Duration::ZERO)
+    }
+}
+
+impl<W> Backlog<W> {
+    pub fn with_credit(credit: Duration) -> Self {
+        let accounts = FairQueue::with_credit(credit.as_micros() as u64);
+        Self { accounts, lines: FxHashMap::default() }
     }
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use super::Account;
 use super::backlog::{Backlog, End, Waiter};
-use super::tuning::cpu::{BUDGET_PER_THREAD, REFUND, SLICE, SMALLEST_SLICE};
+use super::tuning::cpu::{BUDGET_PER_THREAD, BURST, REFUND, SLICE, SMALLEST_SLICE};
 
 const _: () = assert!(REFUND.as_nanos() < BUDGET_PER_THREAD.as_nanos(), "or none would be sent");
 
@@ -41,7 +41,7 @@ impl<W: Waiter> Waiter for Slice<W> {
 impl<W: Waiter> CpuQueue<W> {
     pub fn new(threads: usize) -> Self {
         Self {
-            backlog: Backlog::default(),
+            backlog: Backlog::with_credit(BURST),
             budget: BUDGET_PER_THREAD * threads as u32,
             committed: Duration::ZERO,
             unclaimed: Duration::ZERO,

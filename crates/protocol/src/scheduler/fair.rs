@@ -6,6 +6,9 @@
 //! starts from the virtual time, so it saves up no credit, and goes ahead of all that have had more
 //! than their share. Tenants are the flows of the queue, and databases are the flows of a tenant.
 //!
+//! A queue may allow a little *credit*: an idle flow then starts that far behind the virtual time, so
+//! that a short burst is served at once, however many others are waiting.
+//!
 //! Virtual time also runs with the service that is given, as in WF²Q+. Otherwise an endless stream of
 //! new flows, such as a flood of creations, would hold it still, and no flow would get a second turn.
 
@@ -21,15 +24,20 @@ use super::Account;
 pub struct FairQueue<T> {
     tenants: Level<Tenant, Level<DatabaseName, VecDeque<(u64, T)>>>,
     len: usize,
+    credit: u64,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        Self { tenants: Level::default(), len: 0 }
+        Self::with_credit(0)
     }
 }
 
 impl<T> FairQueue<T> {
+    pub fn with_credit(credit: u64) -> Self {
+        Self { tenants: Level::default(), len: 0, credit }
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }
@@ -40,8 +48,8 @@ impl<T> FairQueue<T> {
 
     /// The account is charged `cost` when the item leaves.
     pub fn push(&mut self, account: &Account, cost: u64, item: T) {
-        let databases = self.tenants.wait(&account.tenant);
-        databases.wait(&account.database).push_back((cost, item));
+        let databases = self.tenants.wait(&account.tenant, self.credit);
+        databases.wait(&account.database, self.credit).push_back((cost, item));
         self.len += 1;
     }
 
@@ -72,7 +80,8 @@ impl<T> FairQueue<T> {
     /// nothing is scarce, and nothing is counted.
     pub fn charge(&mut self, account: &Account, cost: u64) {
         if !self.is_empty() {
-            self.tenants.charge(&account.tenant, cost).charge(&account.database, cost);
+            let databases = self.tenants.charge(&account.tenant, cost, self.credit);
+            databases.charge(&account.database, cost, self.credit);
         }
     }
 }
@@ -113,11 +122,12 @@ impl<K, V> Default for Level<K, V> {
 
 impl<K: Clone + Eq + Hash, V: Default> Level<K, V> {
     /// Has the flow wait, unless it does already.
-    fn wait(&mut self, key: &K) -> &mut V {
-        self.forget_idle_flows();
+    fn wait(&mut self, key: &K, credit: u64) -> &mut V {
+        let start = self.virtual_time.saturating_sub(credit);
+        self.forget_idle_flows(start);
         let flow = self.flows.entry(key.clone()).or_default();
         if flow.place.is_none() {
-            flow.tag = flow.tag.max(self.virtual_time);
+            flow.tag = flow.tag.max(start);
             self.arrivals += 1;
             self.waiting.insert(*flow.place.insert((flow.tag, self.arrivals)), key.clone());
         }
@@ -128,26 +138,33 @@ impl<K: Clone + Eq + Hash, V: Default> Level<K, V> {
         let ((tag, _), key) = self.waiting.pop_first()?;
         let flow = self.flows.get_mut(&key).expect("a flow that waits is not forgotten");
         let Served { cost, has_more, item } = take(&mut flow.content);
-        // Shared with one more flow than there is, so that a newcomer still starts ahead of a backlog.
-        let (service, flows) = (self.remainder + cost, self.waiting.len() as u64 + 2);
-        self.virtual_time = tag.max(self.virtual_time + service / flows);
-        self.remainder = service % flows;
         (flow.tag, flow.place) = (tag + cost, None);
         if has_more {
             self.arrivals += 1;
             self.waiting.insert(*flow.place.insert((flow.tag, self.arrivals)), key.clone());
         }
+        self.advance(cost);
+        self.virtual_time = self.virtual_time.max(tag);
         Some((key, item))
+    }
+
+    fn advance(&mut self, service: u64) {
+        // Shared with more flows than there are, so that a newcomer still starts ahead of a backlog.
+        let (service, flows) = (self.remainder + service, self.waiting.len() as u64 + 2);
+        self.virtual_time += service / flows;
+        self.remainder = service % flows;
     }
 
     fn first(&self) -> Option<&V> {
         self.waiting.first_key_value().map(|(_, key)| &self.flows[key].content)
     }
 
-    fn charge(&mut self, key: &K, cost: u64) -> &mut V {
-        self.forget_idle_flows();
+    fn charge(&mut self, key: &K, cost: u64, credit: u64) -> &mut V {
+        let start = self.virtual_time.saturating_sub(credit);
+        self.forget_idle_flows(start);
+        self.advance(cost);
         let flow = self.flows.entry(key.clone()).or_default();
-        flow.tag = flow.tag.max(self.virtual_time) + cost;
+        flow.tag = flow.tag.max(start) + cost;
         if let Some(place) = &mut flow.place {
             self.waiting.remove(place);
             place.0 = flow.tag;
@@ -157,8 +174,8 @@ impl<K: Clone + Eq + Hash, V: Default> Level<K, V> {
     }
 
     /// Keeps the flows that wait, and as many of the idle ones that are furthest ahead of their
-    /// share, or a few. Any other starts from the virtual time again, which is little to forgive.
-    fn forget_idle_flows(&mut self) {
+    /// share, or a few. Any other is at the `start` again, which is little to forgive.
+    fn forget_idle_flows(&mut self, start: u64) {
         const FEW: usize = 64;
         if self.flows.len() < 2 * self.flows_kept.max(FEW) {
             return;
@@ -167,7 +184,7 @@ impl<K: Clone + Eq + Hash, V: Default> Level<K, V> {
         let mut tags: Vec<_> = idle.map(|flow| flow.tag).collect();
         tags.sort_unstable_by(|a, b| b.cmp(a));
         let forgiven = tags.get(self.waiting.len().max(FEW)).map_or(0, |&tag| tag);
-        let forgiven = forgiven.max(self.virtual_time);
+        let forgiven = forgiven.max(start);
         self.flows.retain(|_, flow| flow.place.is_some() || flow.tag > forgiven);
         self.flows_kept = self.flows.len();
     }
@@ -236,6 +253,16 @@ mod tests {
             count(&mut queue, 1, 'o')
         });
         assert!(turns.sum::<usize>() >= 20);
+    }
+
+    #[test]
+    fn with_credit_a_short_burst_goes_ahead_of_many_backlogs_and_a_long_one_does_not() {
+        let mut queue = FairQueue::with_credit(50);
+        (0..2_000).for_each(|n| queue.push(&account(&format!("t{}", n % 100), 0), 10, 'o'));
+        count(&mut queue, 1_000, 'o');
+        (0..100).for_each(|_| queue.push(&account("new", 0), 10, 'n'));
+        assert_eq!(count(&mut queue, 5, 'n'), 5);
+        assert!(count(&mut queue, 100, 'n') <= 2);
     }
 
     #[test]

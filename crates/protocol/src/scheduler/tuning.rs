@@ -15,6 +15,9 @@ pub mod cpu {
     pub const FIRST_SLICE: Duration = Duration::from_micros(150);
     /// What a slice is charged at the least, since being scheduled has a cost of its own.
     pub const SMALLEST_SLICE: Duration = Duration::from_micros(10);
+    /// An account that has been idle may have this much ahead of all that are busy. So a request of
+    /// several slices, or a transaction of several requests, does not wait a round between each two.
+    pub const BURST: Duration = Duration::from_millis(3);
     /// How much SQL may stand in the runtime's own queue, for each thread. Everything else in that
     /// queue waits about this long, at each of its steps.
     pub const BUDGET_PER_THREAD: Duration = Duration::from_millis(2);

@@ -141,7 +141,7 @@ fn a_tenant_with_200_runaway_queries_gets_one_share_and_no_node_is_sealed() {
 
         let run_away = async |&database| {
             loop {
-                insist(&stage, &count_to(ENDLESS, Some("runaway"), database)).await;
+                let _ = stage.request(OWNER, count_to(ENDLESS, Some("runaway"), database)).await;
             }
         };
         let neighbour = async {
