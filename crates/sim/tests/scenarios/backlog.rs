@@ -19,7 +19,10 @@ fn a_crowd_that_a_failover_holds_up_is_delayed_and_not_refused() {
 
 #[test]
 fn a_crowd_that_waits_for_a_transaction_holds_up_neither_its_end_nor_other_databases() {
-    play(4, config(), async |stage| {
+    // The crowd alone could take every stack.
+    let mut config = config();
+    config.limits.requests_per_node = 500;
+    play(4, config, async |stage| {
         stage.write_all(8, Manner::DOGGED).await;
         let manner = Manner::once_via(stage.owner(0));
         let write =

@@ -6,14 +6,14 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use roost_node::{Config, Request};
-use roost_sim::CpuCost;
+use roost_node::{Config, Failure, Request};
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::{Dropped, Machine};
+use roost_sim::{CpuCost, Process, Unanswered};
 use serde_json::json;
 
-use crate::stage::{ROUND_TRIP, Stage, config, pipeline, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, pipeline, play, seconds};
 
 /// Several times a real machine's, so that a few hundred requests a second are too many.
 const COST: CpuCost = CpuCost {
@@ -68,7 +68,7 @@ async fn insist(stage: &Stage, request: &Request) {
 async fn neighbours_wait(stage: &Stage, database: usize) -> Duration {
     let (end, mut longest) = (stage.sim.now() + seconds(4), Duration::ZERO);
     while stage.sim.now() < end {
-        longest = longest.max(stage.timed(stage.write(database, crate::stage::ROW)).await.1);
+        longest = longest.max(stage.timed(stage.write(database, ROW)).await.1);
     }
     longest
 }
@@ -84,7 +84,7 @@ async fn flood(stage: &Stage, databases: &[usize], per_s: u32, time: Duration) -
             insist(&own, &request).await;
             answered.lock().push(own.sim.now() - began);
         };
-        clients.push(stage.sim.call(roost_sim::Process::WORLD, None, client.boxed()));
+        clients.push(stage.sim.call(Process::WORLD, None, client.boxed()));
         stage.sim.sleep(seconds(1) / per_s).await;
     }
     join_all(clients).await;
@@ -115,8 +115,7 @@ async fn overload(stage: &Stage, count: usize) {
 
     let work = seconds(answered.len() as u64) / capacity;
     let last = *answered.last().unwrap();
-    eprintln!("capacity {capacity} work {work:?} last {last:?} wait {wait:?}");
-    assert!(last < work * 5 / 4, "{work:?} of work took {last:?}");
+    assert!(last < work * 11 / 10, "{work:?} of work took {last:?}");
     assert!(wait < ROUND_TRIP * 2, "{wait:?}");
     assert_eq!(stage.times(Moment::SealBegun), 0);
 }
@@ -148,7 +147,6 @@ fn a_tenant_with_200_runaway_queries_gets_one_share_and_no_node_is_sealed() {
             for _ in 0..3 {
                 let wait = neighbours_wait(&stage, calm).await;
                 let (_, beside) = stage.timed(insist(&stage, &slow_query)).await;
-                eprintln!("wait {wait:?} alone {alone:?} beside {beside:?}");
                 assert!(wait < ROUND_TRIP * 2, "{wait:?}");
                 assert!(beside < alone * 3, "{alone:?} alone, and {beside:?} beside them");
             }
@@ -178,5 +176,23 @@ fn copies_of_a_waiting_write_join_it_and_take_no_turns_from_their_database() {
         let (replies, read_took) = join(copies, read).await;
         assert!(replies.iter().all(|reply| reply.is_ok() && *reply == replies[0]));
         assert!(read_took < ROUND_TRIP / 2, "{read_took:?}");
+    });
+}
+
+#[test]
+fn a_client_that_retries_each_refusal_at_once_makes_few_attempts() {
+    play(1, Config { memory_bytes: 1 << 30, ..fixed() }, async |stage| {
+        let database = prepare(&stage, 1).await[0];
+        let too_large = pipeline(database, vec![0; 200 << 20]);
+        let (end, mut attempts) = (stage.sim.now() + seconds(6), 0);
+        while stage.sim.now() < end {
+            let answer = stage.request(OWNER, too_large.clone()).await;
+            assert!(
+                matches!(answer, Err(Unanswered::Failed(Failure::Overloaded(_)))),
+                "{answer:?}"
+            );
+            attempts += 1;
+            assert!(attempts <= 6);
+        }
     });
 }
