@@ -127,7 +127,7 @@ async fn snapshot(
             let now = term.tasks.now();
             term.tasks.sleep(lock.standing(now).last_swap + MIN_SWAP_GAP - now).await;
             let bytes = lock.standing(now).uncheckpointed_bytes;
-            let _turn = term.service.store.turn(Purpose::Client(&lock.account), bytes).await;
+            let _turn = term.service.store.turn(Purpose::Checkpoint(&lock.account), bytes).await;
             if checkpoint(&term, &lock, Then::Keep).await.is_err() {
                 // The term is ending, and nothing may write the record meanwhile.
                 std::future::pending::<()>().await;

@@ -38,7 +38,7 @@ pub(super) enum Then {
 /// `None` if there is no memory for it.
 pub(super) async fn room_for(term: &Term, database: &OpenDatabase) -> Option<impl Sized + use<>> {
     let bytes = database.standing(term.tasks.now()).uncheckpointed_bytes;
-    let turn = term.service.store.turn(Purpose::Background(&database.account), bytes).await;
+    let turn = term.service.store.turn(Purpose::Checkpoint(&database.account), bytes).await;
     Some((turn, database.memory_to_checkpoint().ok()?))
 }
 
@@ -53,7 +53,11 @@ pub(super) async fn checkpoint(
 ) -> Result<Option<Released>, Contradicted> {
     let service = &term.service;
     // Requests queue behind a release, so it cannot be left to take its time.
-    let why = if then == Then::Keep { Purpose::Upkeep } else { Purpose::InTurn };
+    // Its turn was for a write or two, and a merge may need hundreds of reads.
+    let (why, why_read) = match then {
+        Then::Release | Then::HandOver => (Purpose::InTurn, Purpose::Client(&database.account)),
+        Then::Keep => (Purpose::Upkeep, Purpose::Background(&database.account)),
+    };
     let (mut cut, end_block, uncheckpointed_bytes, mut base) = database.cut();
     if !broken!(NoGateOnCheckpoints) {
         database.gate.pass(cut.txid).await;
@@ -98,7 +102,7 @@ pub(super) async fn checkpoint(
         let mut first_block = std::mem::replace(&mut base.first_inline_block, end_block);
         let absorbed = merge_count(&layers, &pages, &idempotency_records, record.age);
         // A damaged layer is left as it is. The pages that can be saved still must be.
-        match live_pages(&layers[..absorbed], why).await {
+        match live_pages(&layers[..absorbed], why_read).await {
             Ok(older) => {
                 pages.extend(older);
                 first_block =
@@ -114,6 +118,8 @@ pub(super) async fn checkpoint(
         let id = LayerId { epoch: record.epoch, number: record.revision };
         let new =
             NewLayer::new(id, pages, idempotency_records).in_parts_of(service.config.part_bytes);
+        // Each part is written now, and deleted one day.
+        service.store.charge(&database.account, 2 * new.parts().count());
         if !gc_intent.write_layer(term, why, &new).await {
             term.wal.give_up("a layer's key was taken");
             return Err(Contradicted);
@@ -130,6 +136,7 @@ pub(super) async fn checkpoint(
         let dropped = old.record.layers.iter().filter(|layer| !record.names(layer.id));
         dropped.for_each(|layer| gc_intent.delete(layer));
     }
+    service.store.charge(&database.account, 1);
     match swap(term, why, &record, base.version).await {
         Written::Won(version) => base.version = version,
         Written::Lost(found) => {

@@ -252,8 +252,7 @@ pub(super) async fn release(
 async fn swap_to_released(service: &Service, mut record: DatabaseRecord, when: Condition) -> bool {
     record.owner = None;
     marker::make_sure(service, &mut record).await;
-    let account = Account::own(&record.name);
-    matches!(swap(service, Purpose::Background(&account), &mut record, when).await, Written::Won(_))
+    matches!(swap(service, Purpose::Cleanup, &mut record, when).await, Written::Won(_))
 }
 
 /// The claim itself, which has had its turn. `None` if the record has changed since it was read.

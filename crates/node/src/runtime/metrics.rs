@@ -220,7 +220,7 @@ fn label_of(purpose: Purpose<'_>) -> usize {
         Purpose::Seal => 1,
         Purpose::Client(_) | Purpose::InTurn => 2,
         Purpose::Recovery(_) => 3,
-        Purpose::Upkeep | Purpose::Background(_) => 4,
+        Purpose::Upkeep | Purpose::Checkpoint(_) | Purpose::Background(_) => 4,
         Purpose::Cleanup => 5,
     }
 }

@@ -19,7 +19,9 @@ pub(crate) enum Purpose<'a> {
     InTurn,
     /// Packs, and checkpoints and sweeps that have had their turn.
     Upkeep,
-    /// Checkpoints that wait for their turn, transfers, and prefetch that is pressing.
+    /// A checkpoint's turn.
+    Checkpoint(&'a Account),
+    /// Transfers, the reads of merges, and prefetch that is pressing.
     Background(&'a Account),
     Cleanup,
 }
@@ -29,7 +31,9 @@ impl<'a> Purpose<'a> {
         match self {
             Self::Lease | Self::Seal => Runtime::Log,
             Self::Recovery(_) | Self::Client(_) | Self::InTurn => Runtime::Requests,
-            Self::Upkeep | Self::Background(_) | Self::Cleanup => Runtime::Background,
+            Self::Upkeep | Self::Checkpoint(_) | Self::Background(_) | Self::Cleanup => {
+                Runtime::Background
+            }
         }
     }
 
@@ -39,6 +43,7 @@ impl<'a> Purpose<'a> {
             Self::Seal => Priority::Seal,
             Self::Recovery(_) => Priority::Failover,
             Self::Client(_) => Priority::Client,
+            Self::Checkpoint(_) => Priority::Checkpoint,
             Self::Background(_) => Priority::Upkeep,
             Self::Cleanup => Priority::Cleanup,
         }
@@ -47,9 +52,10 @@ impl<'a> Purpose<'a> {
     /// `None` for the node's own work.
     pub fn account(self) -> Option<&'a Account> {
         match self {
-            Self::Recovery(account) | Self::Client(account) | Self::Background(account) => {
-                Some(account)
-            }
+            Self::Recovery(account)
+            | Self::Client(account)
+            | Self::Checkpoint(account)
+            | Self::Background(account) => Some(account),
             _ => None,
         }
     }

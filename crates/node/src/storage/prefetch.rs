@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use roost_protocol::misses::Urgency;
+use roost_protocol::scheduler::tuning::bucket::{AFTERMATH, AFTERMATH_BYTES_PER_S, BACKLOG_TIME};
 use tokio::sync::Notify;
 
 use super::Storage;
@@ -20,12 +21,6 @@ use crate::world::Instant;
 const URGENT_READS: usize = 8;
 /// Beyond this a span is not prefetched, and is fetched when it is missed.
 const MAX_QUEUED: usize = 100_000;
-/// How long the requests that piled up in a failover take to run, once their database is claimed.
-const BACKLOG_TIME: Duration = Duration::from_secs(2);
-/// For this long after that, every successor has much to fetch, and each keeps to the rate.
-const AFTERMATH: Duration = Duration::from_secs(60);
-/// About half of what a node moves at peak, so that all successors together add half to the bucket's traffic.
-const AFTERMATH_BYTES_PER_S: f64 = 2e6;
 
 #[derive(Default)]
 pub(crate) struct Prefetcher {

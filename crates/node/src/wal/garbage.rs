@@ -41,7 +41,8 @@ pub(super) async fn collect(
         let now = series();
         let candidates = collected.needed.iter().copied().chain(collected.written..now.written);
         let garbage: Vec<_> = candidates.filter(|&it| now.is_garbage(it)).map(&key_of).collect();
-        store.delete(Purpose::Cleanup, &garbage).await;
+        // Each has had its turn when it was written, so they cannot be written faster than they go.
+        store.delete(Purpose::Upkeep, &garbage).await;
 
         if now.written > 0 && tasks.now() - looked >= STRAGGLERS_EVERY {
             looked = tasks.now();

@@ -53,6 +53,8 @@ impl Overflows {
             let key = keys::overflow_object(self.term, number);
             store.write(Purpose::Client(payer), &key, bytes, Condition::Absent).await
         };
+        // For their deletion.
+        store.charge(payer, objects.len());
         let written = join_all(objects.into_iter().map(&write)).await;
         written.iter().all(|written| matches!(written, Written::Won(_)))
     }

@@ -17,7 +17,9 @@ use roost_breaks::broken;
 use roost_format::Damage;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::bucket::{LinkState, Priority};
-use roost_protocol::scheduler::tuning::bucket::{MOST_IN_FLIGHT, SEGMENTS_IN_FLIGHT};
+use roost_protocol::scheduler::tuning::bucket::{
+    DELETE_BATCH_S, LEAST_DELETE_BATCH, MOST_IN_FLIGHT, SEGMENTS_IN_FLIGHT,
+};
 
 pub(crate) use self::confirm::{Excerpt, Fingerprint, Witness};
 pub(crate) use self::layers::LayerWritten;
@@ -40,11 +42,6 @@ pub(crate) const LATE_WRITES: Duration = Duration::from_secs(360);
 
 /// What every store gives in one reply to a listing.
 pub(crate) const PAGE_KEYS: usize = 1000;
-
-/// Deletes go in small batches, because the bucket counts each key.
-const DELETE_BATCH_S: f64 = 0.25;
-/// On the shortest budget deletes get one turn a second, and must still outrun what is written.
-const MIN_DELETE_BATCH: usize = 4;
 
 const DAMAGE_LOGGED_EVERY: Duration = Duration::from_millis(100);
 
@@ -140,6 +137,11 @@ impl Store {
         is_waiting(&self.writes) || is_waiting(&self.reads)
     }
 
+    /// For writes and deletes that are made for an account, and that stand in no line of its clients'.
+    pub fn charge(&self, account: &Account, writes: usize) {
+        self.writes.rate.lock().charge(account, writes as u64);
+    }
+
     /// Waits as a write of `bytes` would. It is for work that must not begin, or cannot be given up,
     /// until its write may be sent.
     pub async fn turn(&self, why: Purpose<'_>, bytes: u64) -> Turn {
@@ -200,7 +202,7 @@ impl Store {
     pub async fn delete(&self, why: Purpose<'_>, mut keys: &[String]) {
         while !keys.is_empty() {
             let most =
-                ((self.writes.share() * DELETE_BATCH_S) as usize).clamp(MIN_DELETE_BATCH, 1000);
+                ((self.writes.share() * DELETE_BATCH_S) as usize).clamp(LEAST_DELETE_BATCH, 1000);
             let batch = keys.split_off(..most.min(keys.len())).expect("within the slice");
             let cost = Cost::new(Trip::For(why, Verb::Delete), batch.len() as u64, 0);
             self.persist(why, &batch[0], cost, |_| {

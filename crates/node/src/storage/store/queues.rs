@@ -51,9 +51,8 @@ impl RateQueue {
         self.rate.lock().clients_waiting()
     }
 
-    /// For a request that has had its turn, or needs none.
-    pub(super) fn take_now(&self, requests: u64) {
-        self.rate.lock().try_take(Priority::Vital, requests, self.tasks.now());
+    pub(super) fn take_on_credit(&self, priority: Priority, requests: u64) {
+        self.rate.lock().take_on_credit(priority, requests, self.tasks.now());
     }
 
     pub(super) async fn take(self: &Arc<Self>, priority: Priority, payer: &Account, requests: u64) {

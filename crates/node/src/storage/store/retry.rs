@@ -106,7 +106,7 @@ impl Store {
                 // At the back of a line that is seconds long, each refusal would add the whole wait
                 // again. It does wait for room, or requests that time out together would for ever.
                 let room = self.room(why, cost.bytes).await;
-                rate.take_now(cost.requests);
+                rate.take_on_credit(why.priority(), cost.requests);
                 copies.push(send(room, cost));
             } else if copies.len() < most_copies && !cost.is_queued(&progress) {
                 copies.extend(self.room_for_a_copy(why, cost).map(|room| send(room, cost)));
@@ -127,7 +127,7 @@ impl Store {
         let is_the_logs = why.runtime() == Runtime::Log;
         let priority = if is_the_logs { why.priority() } else { Priority::Hedge };
         let room = self.in_flight.try_enter(priority, cost.bytes)?;
-        self.rate_of(cost).take_now(cost.requests);
+        self.rate_of(cost).take_on_credit(why.priority(), cost.requests);
         Some(room)
     }
 

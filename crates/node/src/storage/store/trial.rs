@@ -9,6 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_format::{Cell, DatabaseName, TermId, bundle, keys};
 use roost_protocol::health::{Attempt, MAX_TRIAL_BYTES, Wait};
+use roost_protocol::scheduler::bucket::Priority;
 use serde::{Deserialize, Serialize};
 
 use super::retry::Cost;
@@ -271,7 +272,7 @@ impl Store {
             1,
             if trial.is_write { trial.bytes } else { 0 },
         );
-        self.rate_of(cost).take_now(1);
+        self.rate_of(cost).take_on_credit(Priority::Vital, 1);
         let room = self.room(Purpose::Lease, cost.bytes).await;
         let began = self.tasks.now();
         let attempt = self.attempt(room, cost, &progress, request);

@@ -16,7 +16,8 @@ use super::FairQueue;
 pub enum Priority {
     /// The log, its packs and the lease, and the rest of any work that has had its turn. It never waits.
     Vital,
-    /// It waits only for room that other seals hold.
+    /// It waits only for room that other seals hold. It takes no token either: the work is the whole
+    /// fleet's, and a sealer that was left in debt would be the last to claim its databases.
     Seal,
     /// A second copy of a slow request. It is sent at once if there is room, or else not at all.
     Hedge,
@@ -24,17 +25,21 @@ pub enum Priority {
     Failover,
     /// Anything else that a client is waiting for.
     Client,
+    /// Beginning a checkpoint, or putting a database to sleep.
+    Checkpoint,
+    /// Imports, exports, and the reads of merges.
     Upkeep,
     Cleanup,
 }
 
 impl Priority {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Vital,
         Self::Seal,
         Self::Hedge,
         Self::Failover,
         Self::Client,
+        Self::Checkpoint,
         Self::Upkeep,
         Self::Cleanup,
     ];

@@ -77,6 +77,12 @@ impl<T: Waiter> Rate<T> {
         may_go
     }
 
+    /// For a request that has had its turn, or needs none.
+    pub fn take_on_credit(&mut self, priority: Priority, cost: u64, now: Instant) {
+        self.advance(now);
+        self.take(priority, cost);
+    }
+
     /// For a segment, which keeps to [`Self::segment_gap`] and so need not ask.
     pub fn take_for_log(&mut self, now: Instant) {
         self.advance(now);
@@ -97,6 +103,12 @@ impl<T: Waiter> Rate<T> {
             self.lines[priority as usize].pass = passes.reduce(f64::min).unwrap_or(0.0);
         }
         self.lines[priority as usize].waiters.push(account, cost, waiter);
+    }
+
+    /// For tokens that are spent on an account's behalf without its standing in line for them. Its
+    /// clients pay, since it is their requests that bring all other work about.
+    pub fn charge(&mut self, account: &Account, cost: u64) {
+        self.lines[Priority::Client as usize].waiters.charge(account, cost);
     }
 
     pub fn poll(&mut self, now: Instant) -> Next<T> {
@@ -172,6 +184,9 @@ impl<T: Waiter> Rate<T> {
     }
 
     fn take(&mut self, priority: Priority, cost: u64) {
+        if priority == Priority::Seal {
+            return;
+        }
         self.add_tokens(-(cost as f64));
         self.others_per_s += cost as f64 / LOG_YIELDS_OVER_S;
         self.lines[priority as usize].last_turn = self.updated;

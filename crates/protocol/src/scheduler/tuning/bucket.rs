@@ -13,14 +13,18 @@ pub const fn weight(priority: Priority) -> Option<f64> {
         Priority::Vital | Priority::Seal | Priority::Hedge => None,
         Priority::Failover => Some(128.0),
         Priority::Client => Some(8.0),
-        Priority::Upkeep => Some(4.0),
-        Priority::Cleanup => Some(1.0),
+        Priority::Checkpoint => Some(4.0),
+        Priority::Upkeep | Priority::Cleanup => Some(2.0),
     }
 }
 /// However much is taken by what never waits, each line gets a turn this often.
 pub const STARVATION: Duration = Duration::from_secs(1);
 /// Tokens are saved up, and debts remembered, for as long as the bucket is taken to.
 pub const BURST_S: f64 = 1.0;
+/// The bucket counts each key of a delete, so a batch is this much of a share, which others wait behind.
+pub const DELETE_BATCH_S: f64 = 0.1;
+/// On the shortest budget deletes get one turn a second, and must still outrun what is written.
+pub const LEAST_DELETE_BATCH: usize = 4;
 /// What a 503 leaves of the rate. It also ends any borrowing.
 pub const DECREASE: f64 = 0.85;
 /// The 503s of requests that were in flight together are one piece of news.
@@ -105,3 +109,12 @@ pub const LEAST_TAIL_BYTES: usize = 4 << 20;
 pub const FIRST_TAIL_BYTES: usize = 16 << 20;
 /// A node with 500 commits a second has about a tenth of this.
 pub const MOST_TAIL_BYTES: usize = 64 << 20;
+
+// Prefetch that can wait.
+
+/// How long the requests that piled up in a failover take to run, once their database is claimed.
+pub const BACKLOG_TIME: Duration = Duration::from_secs(2);
+/// For this long after that, every successor has much to fetch, and each keeps to the rate.
+pub const AFTERMATH: Duration = Duration::from_secs(60);
+/// About half of what a node moves at peak, so that all successors together add half to the bucket's traffic.
+pub const AFTERMATH_BYTES_PER_S: f64 = 2e6;

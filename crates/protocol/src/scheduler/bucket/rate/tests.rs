@@ -91,7 +91,7 @@ fn a_large_fleet_keeps_under_the_limit_and_gives_the_rest_to_the_log() {
 fn a_tenants_flood_leaves_the_log_its_reserve_and_everyone_else_their_turns() {
     let mut rate = rate_among(80);
     line_up(&mut rate, Priority::Client, 'f', 100_000);
-    line_up(&mut rate, Priority::Upkeep, 'u', 100_000);
+    line_up(&mut rate, Priority::Checkpoint, 'u', 100_000);
     let gone: String = (0..60_000).map(|ms| let_go(&mut rate, ms)).collect();
     assert!(gone.matches('u').count() > gone.len() / 4);
     assert!(rate.segment_gap(at(60_000)).as_secs_f64() < 1.01 * 80.0 / LIMIT / LOG_RESERVE);
@@ -112,7 +112,7 @@ fn the_log_gives_way_to_a_failover_for_as_long_as_its_claims_wait() {
 #[test]
 fn a_backlog_of_upkeep_keeps_no_client_waiting() {
     let mut rate = rate_among(80);
-    line_up(&mut rate, Priority::Upkeep, 'u', 1000);
+    line_up(&mut rate, Priority::Checkpoint, 'u', 1000);
     (0..5000).for_each(|ms| _ = let_go(&mut rate, ms));
     assert!((0..20).all(|_| rate.try_take(Priority::Client, 1, at(5000))));
 }
