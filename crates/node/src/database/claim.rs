@@ -34,10 +34,9 @@ use crate::storage::layer::Layer;
 use crate::storage::record::{read_record, read_record_or_mark, replay};
 use crate::storage::store::{Store, Written};
 use crate::wal::recovery::Unreadable;
-use crate::world::{Condition, Instant, Version};
+use crate::world::{Condition, Version};
 
 const SEAL_EXPECTED: Duration = Duration::from_secs(1);
-const LINE_LOOKED_AT_EVERY: Duration = Duration::from_secs(1);
 const NEXT_TERM_EXPECTED: Duration = Duration::from_secs(5);
 
 /// What leads to a wake.
@@ -62,8 +61,7 @@ pub(super) async fn wake(
     let home_moves = || until(&service.cluster.roster.changed, || home?.has_moved().then_some(()));
     let is_misled =
         || until(&service.cluster.roster.changed, || home?.has_moved_from_newcomer().then_some(()));
-    let began = service.tasks.now();
-    let is_over_its_share = || until_over_its_share(service, account, began);
+    let is_over_its_share = || until_over_its_share(term, account);
     loop {
         let mut steps = Steps::begin(&service.tasks);
         let (mut record, when) = if let Some(released) = released.take() {
@@ -158,15 +156,19 @@ pub(super) async fn wake(
     }
 }
 
-/// Returns if a wake is still in line for the bucket when its first caller's time is nearly up. The line
-/// is fair, so its tenant is asking for more than its share, and would otherwise fill the node with wakes.
-async fn until_over_its_share(service: &Service, account: &Account, began: Instant) {
-    let due = began + service.config.patience.mul_f64(LONGEST_WAIT_OF_PATIENCE);
+/// Returns if a wake is still queued for the bucket when the time of its last request is nearly up. The
+/// queue is fair, so its tenant is asking for more than its share, and would otherwise fill the node with
+/// wakes that nobody waits for. One whose client keeps retrying keeps its place.
+async fn until_over_its_share(term: &Term, account: &Account) {
+    let Term { tasks, service, databases, .. } = term;
+    let longest = service.config.patience.mul_f64(LONGEST_WAIT_OF_PATIENCE);
     loop {
-        service.tasks.sleep((due - service.tasks.now()).max(LINE_LOOKED_AT_EVERY)).await;
-        if service.store.is_holding_back(account) {
+        let asked = databases.last_asked(&account.database).unwrap_or(tasks.now());
+        let left = asked + longest - tasks.now();
+        if left.is_zero() && service.store.is_holding_back(account) {
             return;
         }
+        tasks.sleep(if left.is_zero() { longest } else { left }).await;
     }
 }
 

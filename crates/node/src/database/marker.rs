@@ -48,7 +48,7 @@ pub(super) fn look_for_mark(
     }
 }
 
-/// For a claim that has won. No commit waits for this, but the write stands in the same line as its
+/// For a claim that has won. No commit waits for this, but the write stands in the same queue as its
 /// tenant's creations, which therefore cannot outrun it.
 pub(super) fn mark_soon(term: &Term, account: &Account, claimed: &DatabaseRecord) {
     if !claimed.has_marker {

@@ -13,14 +13,14 @@ use roost_format::{DatabaseName, TermId};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Use;
 use roost_protocol::scheduler::tuning::memory::DATABASE_BYTES;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::claim::Lead;
 use super::open::OpenDatabase;
 use super::{Term, claim};
 use crate::cluster::messages::{Addressee, Released};
 use crate::request::{Damaged, Failure};
-use crate::world::Runtime;
+use crate::world::{Instant, Runtime};
 
 const MAX_HINTS: usize = 100_000;
 const FILLING_UP: Duration = Duration::from_secs(600);
@@ -36,9 +36,15 @@ struct Seats {
     seats: FxHashMap<DatabaseName, Seat>,
     /// Databases at home here that were last seen with another term.
     elsewhere: FxHashMap<DatabaseName, TermId>,
-    /// The wakes for which only readers wait. A writer that joins one makes it its own, since it
-    /// might never get to begin the next before they did.
-    not_to_create: FxHashSet<DatabaseName>,
+    wakes: FxHashMap<DatabaseName, Demand>,
+}
+
+/// What the callers of a wake want of it.
+struct Demand {
+    /// Not while only readers wait. A writer that joins a wake makes it its own, since it might never
+    /// get to begin the next before they did.
+    may_create: bool,
+    last_asked: Instant,
 }
 
 /// At most one thing at a time happens to a database's record, and the seat says which.
@@ -128,10 +134,11 @@ impl Table {
                     Some(Seat::Changing(change)) => (change.clone(), false),
                     None => (table.begin_wake(term, account, addressee, if_unused)?, true),
                 };
-                match if_unused {
-                    IfUnused::Create | IfUnused::Expect => _ = table.not_to_create.remove(name),
-                    IfUnused::Refuse if is_ours => _ = table.not_to_create.insert(name.clone()),
-                    IfUnused::Refuse => {}
+                let (may_create, last_asked) = (if_unused != IfUnused::Refuse, term.tasks.now());
+                if is_ours {
+                    table.wakes.insert(name.clone(), Demand { may_create, last_asked });
+                } else if let Some(demand) = table.wakes.get_mut(name) {
+                    *demand = Demand { may_create: may_create || demand.may_create, last_asked };
                 }
                 is_news |= is_ours;
                 change
@@ -153,7 +160,12 @@ impl Table {
 
     /// For a wake that has found no record.
     pub(super) fn may_create(&self, name: &DatabaseName) -> bool {
-        !self.0.lock().not_to_create.contains(name)
+        self.0.lock().wakes.get(name).is_none_or(|demand| demand.may_create)
+    }
+
+    /// When a request last joined the database's wake.
+    pub(super) fn last_asked(&self, name: &DatabaseName) -> Option<Instant> {
+        self.0.lock().wakes.get(name).map(|demand| demand.last_asked)
     }
 
     /// Whether the database is held, or on its way in or out.
@@ -256,7 +268,7 @@ impl Table {
     ) -> Result<(), Absent> {
         let mut table = self.0.lock();
         table.seats.remove(&name);
-        table.not_to_create.remove(&name);
+        table.wakes.remove(&name);
         if let Err(Absent::OwnedBy(owner)) = woken {
             if table.elsewhere.len() >= MAX_HINTS {
                 table.elsewhere.clear();

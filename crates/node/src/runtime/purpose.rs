@@ -1,4 +1,4 @@
-//! Why a request is made, which decides its runtime, its line, who pays, and how soon it is sent again.
+//! Why a request is made, which decides its runtime, its queue, who pays, and how soon it is sent again.
 
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::bucket::Priority;

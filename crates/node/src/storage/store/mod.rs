@@ -23,7 +23,7 @@ use roost_protocol::scheduler::tuning::bucket::{
 
 pub(crate) use self::confirm::{Excerpt, Fingerprint, Witness};
 pub(crate) use self::layers::LayerWritten;
-use self::queues::{LinkQueue, RateQueue, Room, Turn};
+use self::queues::{LinkQueue, Permit, RateQueue, Turn};
 use self::retry::Cost;
 use self::trial::Overdue;
 pub(crate) use self::trial::{TimeLimit, Trial};
@@ -130,14 +130,14 @@ impl Store {
         is_throttled || link.bytes_in_flight(Priority::Seal) >= enough
     }
 
-    /// Whether a client's request of this account stands in line for a token.
+    /// Whether a client's request of this account is queued for a token.
     pub fn is_holding_back(&self, account: &Account) -> bool {
         let is_waiting =
             |queue: &RateQueue| queue.rate.lock().is_waiting(Priority::Client, account);
         is_waiting(&self.writes) || is_waiting(&self.reads)
     }
 
-    /// For writes and deletes that are made for an account, and that stand in no line of its clients'.
+    /// For writes and deletes that are made for an account, and that stand in no queue of its clients'.
     pub fn charge(&self, account: &Account, writes: usize) {
         self.writes.rate.lock().charge(account, writes as u64);
     }
@@ -146,8 +146,8 @@ impl Store {
     /// until its write may be sent.
     pub async fn turn(&self, why: Purpose<'_>, bytes: u64) -> Turn {
         self.writes.take(why.priority(), self.payer(why), 1).await;
-        let mut turn = Turn { writes: self.writes.clone(), room: None };
-        turn.room = Some(self.room(why, bytes).await);
+        let mut turn = Turn { writes: self.writes.clone(), permit: None };
+        turn.permit = Some(self.permit(why, bytes).await);
         turn
     }
 
@@ -255,10 +255,10 @@ impl Store {
     pub async fn write_segment(&self, key: &str, bytes: Bytes, when: Condition) -> Option<Written> {
         let cost = Cost::new(Trip::Segment, 1, bytes.len() as u64);
         self.writes.rate.lock().take_for_log(self.tasks.now());
-        let room = self.room(Purpose::Lease, cost.bytes).await;
+        let permit = self.permit(Purpose::Lease, cost.bytes).await;
         let progress = Progress::default();
         let write = self.write_once(Runtime::Log, key, &bytes, &when, progress.clone());
-        let written = self.attempt(room, cost, &progress, write).await;
+        let written = self.attempt(permit, cost, &progress, write).await;
         written.map_err(|error| self.overdue.note_failed_segment(error)).ok()
     }
 
@@ -293,7 +293,7 @@ impl Store {
         why.account().unwrap_or(&self.own_account)
     }
 
-    async fn room(&self, why: Purpose<'_>, bytes: u64) -> Room {
+    async fn permit(&self, why: Purpose<'_>, bytes: u64) -> Permit {
         self.in_flight.enter(why.priority(), self.payer(why), bytes).await
     }
 }

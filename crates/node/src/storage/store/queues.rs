@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::bucket::{Link, Next, Priority, Rate, Waiter};
+use roost_protocol::scheduler::bucket::{Link, Next, Priority, Rate};
+use roost_protocol::scheduler::{Account, Waiter};
 
 use crate::runtime::tasks::Tasks;
 use crate::world::Runtime;
@@ -15,11 +15,11 @@ use crate::world::Runtime;
 /// Timers are no finer than this.
 const TICK: Duration = Duration::from_millis(1);
 
-/// A place in line. Whoever drops the other end has left.
+/// A place in the queue. Whoever drops the other end has left.
 pub(crate) struct Ticket<T>(oneshot::Sender<T>);
 
 impl<T> Waiter for Ticket<T> {
-    fn has_left(&self) -> bool {
+    fn is_gone(&self) -> bool {
         self.0.is_canceled()
     }
 }
@@ -66,7 +66,7 @@ impl RateQueue {
             if self.is_served.swap(true, Ordering::Relaxed) {
                 self.joined.notify_one();
             } else {
-                // On the log's runtime, so that no line stands still behind a thread that is busy.
+                // On the log's runtime, so that no queue stands still behind a thread that is busy.
                 self.tasks.spawn(Runtime::Log, self.clone().serve());
             }
             called
@@ -100,33 +100,38 @@ pub(super) struct LinkQueue {
 }
 
 pub(super) struct Entrant {
-    ticket: Ticket<Room>,
+    ticket: Ticket<Permit>,
     priority: Priority,
     bytes: u64,
 }
 
 impl Waiter for Entrant {
-    fn has_left(&self) -> bool {
-        self.ticket.has_left()
+    fn is_gone(&self) -> bool {
+        self.ticket.is_gone()
     }
 }
 
-/// Room on the link, until it is dropped.
-pub(super) struct Room {
+/// A place among the requests in flight, until it is dropped.
+pub(super) struct Permit {
     queue: Arc<LinkQueue>,
     priority: Priority,
     bytes: u64,
 }
 
 impl LinkQueue {
-    pub fn try_enter(self: &Arc<Self>, priority: Priority, bytes: u64) -> Option<Room> {
+    pub fn try_enter(self: &Arc<Self>, priority: Priority, bytes: u64) -> Option<Permit> {
         let has_entered = self.link.lock().try_enter(priority, bytes);
-        has_entered.then(|| Room { queue: self.clone(), priority, bytes })
+        has_entered.then(|| Permit { queue: self.clone(), priority, bytes })
     }
 
-    pub async fn enter(self: &Arc<Self>, priority: Priority, payer: &Account, bytes: u64) -> Room {
-        if let Some(room) = self.try_enter(priority, bytes) {
-            return room;
+    pub async fn enter(
+        self: &Arc<Self>,
+        priority: Priority,
+        payer: &Account,
+        bytes: u64,
+    ) -> Permit {
+        if let Some(permit) = self.try_enter(priority, bytes) {
+            return permit;
         }
         let (ticket, called) = oneshot::channel();
         let entrant = Entrant { ticket: Ticket(ticket), priority, bytes };
@@ -139,12 +144,12 @@ impl LinkQueue {
         let next = || self.link.lock().poll();
         // Not under the lock, since the room comes straight back if its entrant has just left.
         while let Some(Entrant { ticket, priority, bytes }) = next() {
-            let _ = ticket.0.send(Room { queue: self.clone(), priority, bytes });
+            let _ = ticket.0.send(Permit { queue: self.clone(), priority, bytes });
         }
     }
 }
 
-impl Drop for Room {
+impl Drop for Permit {
     fn drop(&mut self) {
         self.queue.link.lock().leave(self.priority, self.bytes);
         self.queue.let_in();
@@ -155,7 +160,7 @@ impl Drop for Room {
 /// room until it is dropped. The work's own requests then wait no more, and pay as they go.
 pub(crate) struct Turn {
     pub(super) writes: Arc<RateQueue>,
-    pub(super) room: Option<Room>,
+    pub(super) permit: Option<Permit>,
 }
 
 impl Drop for Turn {

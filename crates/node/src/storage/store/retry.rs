@@ -10,7 +10,7 @@ use roost_protocol::scheduler::bucket::Priority;
 use roost_protocol::scheduler::tuning::bucket::MOST_IN_FLIGHT;
 
 use super::Store;
-use super::queues::Room;
+use super::queues::Permit;
 use crate::runtime::metrics::{Answer, Trip, Verb};
 use crate::runtime::purpose::Purpose;
 use crate::world::{BucketError, Instant, Progress, Runtime};
@@ -40,8 +40,9 @@ const ATTEMPT_LIMIT: Duration = Duration::from_secs(10);
 /// for them would all be started over for ever.
 const SLOWEST_UPLOAD_BYTES_PER_S: f64 = 200e3;
 const MAX_DOUBLINGS: u32 = 4;
-/// A seal waits for the slowest of its writes, so those up to this size are sent twice from the start.
-const SENT_TWICE_BYTES: u64 = 4 << 20;
+/// A seal waits for the slowest of its writes, so one that is at most this part of what it could move
+/// in good time is sent twice from the start.
+const SENT_TWICE_PARTS: usize = 8;
 
 /// One operation's size, as the scheduler and the network see it.
 #[derive(Clone, Copy)]
@@ -69,11 +70,11 @@ impl Store {
     {
         let (rate, progress) = (self.rate_of(cost), Progress::default());
         rate.take(why.priority(), self.payer(why), cost.requests).await;
-        let send = |room, cost| self.attempt(room, cost, &progress, request(progress.clone()));
-        let room = self.room(why, cost.bytes).await;
-        let mut copies: FuturesUnordered<_> = [send(room, cost)].into_iter().collect();
+        let send = |permit, cost| self.attempt(permit, cost, &progress, request(progress.clone()));
+        let permit = self.permit(why, cost.bytes).await;
+        let mut copies: FuturesUnordered<_> = [send(permit, cost)].into_iter().collect();
         if self.is_worth_sending_twice(cost) {
-            copies.extend(self.room_for_a_copy(why, cost).map(|room| send(room, cost)));
+            copies.extend(self.permit_for_a_copy(why, cost).map(|permit| send(permit, cost)));
         }
         let longest_pause = match why {
             Purpose::Lease | Purpose::Seal | Purpose::Recovery(_) if cost.is_read() => {
@@ -103,13 +104,13 @@ impl Store {
             }
             let most_copies = MAX_COPIES - usize::from(cost.bytes >= MOST_IN_FLIGHT);
             if copies.is_empty() {
-                // At the back of a line that is seconds long, each refusal would add the whole wait
+                // At the back of a queue that is seconds long, each refusal would add the whole wait
                 // again. It does wait for room, or requests that time out together would for ever.
-                let room = self.room(why, cost.bytes).await;
+                let permit = self.permit(why, cost.bytes).await;
                 rate.take_on_credit(why.priority(), cost.requests);
-                copies.push(send(room, cost));
+                copies.push(send(permit, cost));
             } else if copies.len() < most_copies && !cost.is_queued(&progress) {
-                copies.extend(self.room_for_a_copy(why, cost).map(|room| send(room, cost)));
+                copies.extend(self.permit_for_a_copy(why, cost).map(|permit| send(permit, cost)));
             }
         }
     }
@@ -117,18 +118,17 @@ impl Store {
     /// A later copy of a write mostly finds that the slow one has landed, and needs a read as well.
     fn is_worth_sending_twice(&self, cost: Cost<'_>) -> bool {
         matches!(cost.trip, Trip::For(Purpose::Seal, Verb::Put))
-            && cost.bytes <= SENT_TWICE_BYTES
+            && cost.bytes as usize <= self.link().tail_bytes / SENT_TWICE_PARTS
             && !self.writes.is_throttled()
-            && self.link().tail_bytes > 2 * SENT_TWICE_BYTES as usize
     }
 
-    /// Also takes its token. It joins no line, or the first copy's answer could come and not be seen.
-    fn room_for_a_copy(&self, why: Purpose<'_>, cost: Cost<'_>) -> Option<Room> {
+    /// Also takes its token. It joins no queue, or the first copy's answer could come and not be seen.
+    fn permit_for_a_copy(&self, why: Purpose<'_>, cost: Cost<'_>) -> Option<Permit> {
         let is_the_logs = why.runtime() == Runtime::Log;
         let priority = if is_the_logs { why.priority() } else { Priority::Hedge };
-        let room = self.in_flight.try_enter(priority, cost.bytes)?;
+        let permit = self.in_flight.try_enter(priority, cost.bytes)?;
         self.rate_of(cost).take_on_credit(why.priority(), cost.requests);
-        Some(room)
+        Some(permit)
     }
 
     fn time_before_a_copy(&self, why: Purpose<'_>, cost: Cost<'_>) -> Duration {
@@ -163,7 +163,7 @@ impl Store {
 
     pub(super) async fn attempt<T>(
         &self,
-        _room: Room,
+        _permit: Permit,
         cost: Cost<'_>,
         progress: &Progress,
         request: impl Future<Output = Result<T, BucketError>>,

@@ -273,9 +273,9 @@ impl Store {
             if trial.is_write { trial.bytes } else { 0 },
         );
         self.rate_of(cost).take_on_credit(Priority::Vital, 1);
-        let room = self.room(Purpose::Lease, cost.bytes).await;
+        let permit = self.permit(Purpose::Lease, cost.bytes).await;
         let began = self.tasks.now();
-        let attempt = self.attempt(room, cost, &progress, request);
+        let attempt = self.attempt(permit, cost, &progress, request);
         let answer = self.tasks.within(limit.total(), attempt).await;
         // After a pause of the process, the answer and the timer are ready together.
         let is_in_time = |moved| self.tasks.now() - began <= limit.for_part(moved, trial.bytes);

@@ -6,15 +6,15 @@
 //! is late by chance, and on a full link all are. Late requests close the window, and timely ones
 //! open it for as long as it holds someone back.
 //!
-//! Each priority has a *lane* for each size of request, and each lane may have a window's worth in
+//! Each priority has a queue for each size of request, and each queue may have a window's worth in
 //! flight. So nothing waits for transfers that are larger or less pressing than itself, which cannot be
-//! called back, and may hang. When the lanes fill the link together, the window closes for all.
+//! called back, and may hang. When the queues fill the link together, the window closes for all.
 
 use std::time::Duration;
 
-use super::{Priority, Waiter, first_cost};
+use super::{Priority, first_cost};
 use crate::scheduler::tuning::bucket::*;
-use crate::scheduler::{Account, FairQueue};
+use crate::scheduler::{Account, FairQueue, Waiter};
 
 pub struct Link<T> {
     window_bytes: f64,
@@ -24,10 +24,10 @@ pub struct Link<T> {
     /// A moving geometric mean, of one transfer among however many share the link. `None` until there
     /// has been a large one.
     bytes_per_s: Option<f64>,
-    lanes: [[Lane<T>; SIZES.len()]; Priority::ALL.len()],
+    queues: [[Queue<T>; SIZES.len()]; Priority::ALL.len()],
 }
 
-struct Lane<T> {
+struct Queue<T> {
     waiters: FairQueue<T>,
     bytes_in_flight: u64,
 }
@@ -50,12 +50,12 @@ impl Default for LinkState {
 
 impl<T> Default for Link<T> {
     fn default() -> Self {
-        let lane = |_| Lane { waiters: FairQueue::default(), bytes_in_flight: 0 };
+        let queue = |_| Queue { waiters: FairQueue::default(), bytes_in_flight: 0 };
         Self {
             window_bytes: USUAL_WINDOW_BYTES,
             round_trip_s: FIRST_ROUND_TRIP_S,
             bytes_per_s: None,
-            lanes: Priority::ALL.map(|_| SIZES.map(lane)),
+            queues: Priority::ALL.map(|_| SIZES.map(queue)),
         }
     }
 }
@@ -63,21 +63,21 @@ impl<T> Default for Link<T> {
 impl<T: Waiter> Link<T> {
     /// Takes room for a request of `bytes`, unless it has to [wait](Self::push) for that.
     pub fn try_enter(&mut self, priority: Priority, bytes: u64) -> bool {
-        let (limit_bytes, lane) = (self.limit_bytes(priority), self.lane(priority, bytes));
-        lane.waiters.is_empty() && lane.enter(bytes, limit_bytes)
+        let (limit_bytes, queue) = (self.limit_bytes(priority), self.queue(priority, bytes));
+        queue.waiters.is_empty() && queue.enter(bytes, limit_bytes)
     }
 
     pub fn push(&mut self, priority: Priority, account: &Account, bytes: u64, waiter: T) {
-        self.lane(priority, bytes).waiters.push(account, bytes.max(LEAST_IN_FLIGHT), waiter);
+        self.queue(priority, bytes).waiters.push(account, bytes.max(LEAST_IN_FLIGHT), waiter);
     }
 
     /// The next for whom there is room now, which is taken.
     pub fn poll(&mut self) -> Option<T> {
         Priority::ALL.into_iter().find_map(|priority| {
             let limit_bytes = self.limit_bytes(priority);
-            self.lanes[priority as usize].iter_mut().find_map(|lane| {
-                let bytes = first_cost(&mut lane.waiters)?;
-                lane.enter(bytes, limit_bytes).then(|| lane.waiters.pop().expect("it waits").1)
+            self.queues[priority as usize].iter_mut().find_map(|queue| {
+                let bytes = first_cost(&mut queue.waiters)?;
+                queue.enter(bytes, limit_bytes).then(|| queue.waiters.pop().expect("it waits").1)
             })
         })
     }
@@ -85,7 +85,7 @@ impl<T: Waiter> Link<T> {
 
 impl<T> Link<T> {
     pub fn leave(&mut self, priority: Priority, bytes: u64) {
-        let taken = &mut self.lane(priority, bytes).bytes_in_flight;
+        let taken = &mut self.queue(priority, bytes).bytes_in_flight;
         *taken = taken.checked_sub(in_flight(bytes)).expect("only what has entered leaves");
     }
 
@@ -93,7 +93,7 @@ impl<T> Link<T> {
     pub fn handle_sample(&mut self, bytes: u64, took: Duration, is_answered: bool) {
         let took_s = took.as_secs_f64();
         let lateness = took_s / (self.round_trip_s + bytes as f64 / TOLERABLE_BYTES_PER_S);
-        let is_held_back = self.lanes.iter().flatten().any(|lane| !lane.waiters.is_empty());
+        let is_held_back = self.queues.iter().flatten().any(|queue| !queue.waiters.is_empty());
         let change = match () {
             () if lateness > 1.0 => -WINDOW_CLOSES * lateness.min(MOST_LATENESS),
             () if !is_answered => 0.0,
@@ -116,7 +116,7 @@ impl<T> Link<T> {
 
     pub fn state(&self) -> LinkState {
         let measured =
-            self.bytes_per_s.map_or(FIRST_TAIL_BYTES, |it| (it * TAIL_TRANSFER_S) as usize);
+            (self.bytes_per_s.unwrap_or(TOLERABLE_BYTES_PER_S) * TAIL_TRANSFER_S) as usize;
         LinkState {
             round_trip: Duration::from_secs_f64(self.round_trip_s),
             window_bytes: self.window_bytes as usize,
@@ -142,15 +142,15 @@ impl<T> Link<T> {
     }
 
     pub fn bytes_in_flight(&self, priority: Priority) -> u64 {
-        self.lanes[priority as usize].iter().map(|lane| lane.bytes_in_flight).sum()
+        self.queues[priority as usize].iter().map(|queue| queue.bytes_in_flight).sum()
     }
 
     pub fn all_bytes_in_flight(&self) -> u64 {
-        self.lanes.iter().flatten().map(|lane| lane.bytes_in_flight).sum()
+        self.queues.iter().flatten().map(|queue| queue.bytes_in_flight).sum()
     }
 
-    fn lane(&mut self, priority: Priority, bytes: u64) -> &mut Lane<T> {
-        &mut self.lanes[priority as usize][SIZES.partition_point(|&least| least <= bytes) - 1]
+    fn queue(&mut self, priority: Priority, bytes: u64) -> &mut Queue<T> {
+        &mut self.queues[priority as usize][SIZES.partition_point(|&least| least <= bytes) - 1]
     }
 
     fn limit_bytes(&self, priority: Priority) -> f64 {
@@ -162,7 +162,7 @@ impl<T> Link<T> {
     }
 }
 
-impl<T> Lane<T> {
+impl<T> Queue<T> {
     /// Takes room for a request, if there is any. One always fits.
     fn enter(&mut self, bytes: u64, limit_bytes: f64) -> bool {
         let with_it = self.bytes_in_flight + in_flight(bytes);

@@ -1,15 +1,15 @@
 //! A node's use of the bucket, which is three resources: writes a second, reads a second, and the
 //! link that carries their bytes.
 //!
-//! A request waits for a token of its [`Rate`], and then for room on the [`Link`]. Each has one line
-//! for every [`Priority`], and each line is a [`FairQueue`].
+//! A request waits for a token of its [`Rate`], and then for room on the [`Link`]. Each has one queue
+//! for every [`Priority`], and each queue is a [`FairQueue`].
 
 mod link;
 mod rate;
 
 pub use self::link::{Link, LinkState};
 pub use self::rate::{Next, Rate};
-use super::FairQueue;
+use super::{FairQueue, Waiter};
 
 /// What a request is for, most pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,23 +45,10 @@ impl Priority {
     ];
 }
 
-/// Whoever stands in a line.
-pub trait Waiter {
-    /// Its turn then goes to the next.
-    fn has_left(&self) -> bool;
-}
-
-/// The cost of the first in line who is still there.
-fn first_cost<T: Waiter>(line: &mut FairQueue<T>) -> Option<u64> {
-    while line.peek()?.1.has_left() {
-        line.pop();
+/// The cost of the first in the queue who is still there.
+fn first_cost<T: Waiter>(queue: &mut FairQueue<T>) -> Option<u64> {
+    while queue.peek()?.1.is_gone() {
+        queue.pop();
     }
-    line.peek().map(|(cost, _)| cost)
-}
-
-#[cfg(test)]
-impl Waiter for char {
-    fn has_left(&self) -> bool {
-        *self == '-'
-    }
+    queue.peek().map(|(cost, _)| cost)
 }

@@ -1,16 +1,16 @@
 //! A node's share of one of the bucket's limits on requests: a token bucket whose rate follows the
 //! bucket's 503s by additive increase and multiplicative decrease (AIMD).
 //!
-//! What never waits takes its tokens on credit, and the lines share what is left, by weight (stride
+//! What never waits takes its tokens on credit, and the queues share what is left, by weight (stride
 //! scheduling). The bucket saves up about a second of its own limit, so the dip after a decrease is
 //! made up during the next increase, and a fleet with work waiting uses all that the bucket gives.
 
 use std::time::Duration;
 
-use super::{Priority, Waiter, first_cost};
+use super::{Priority, first_cost};
 use crate::Instant;
 use crate::scheduler::tuning::bucket::*;
-use crate::scheduler::{Account, FairQueue};
+use crate::scheduler::{Account, FairQueue, Waiter};
 
 pub struct Rate<T> {
     fleet_per_s: f64,
@@ -22,13 +22,13 @@ pub struct Rate<T> {
     decreased: Option<Instant>,
     /// A moving average of all spending but the log's.
     others_per_s: f64,
-    lines: [Line<T>; Priority::ALL.len()],
+    queues: [Queue<T>; Priority::ALL.len()],
     updated: Instant,
 }
 
-struct Line<T> {
+struct Queue<T> {
     waiters: FairQueue<T>,
-    /// The tokens that it has had, over its weight. The line with the lowest goes next.
+    /// The tokens that it has had, over its weight. The queue with the lowest goes next.
     pass: f64,
     last_turn: Instant,
 }
@@ -43,7 +43,7 @@ pub enum Next<T> {
 
 impl<T: Waiter> Rate<T> {
     pub fn new(fleet_per_s: f64, now: Instant) -> Self {
-        let line = |_| Line { waiters: FairQueue::default(), pass: 0.0, last_turn: now };
+        let queue = |_| Queue { waiters: FairQueue::default(), pass: 0.0, last_turn: now };
         Self {
             fleet_per_s,
             nodes: 1,
@@ -51,7 +51,7 @@ impl<T: Waiter> Rate<T> {
             tokens: 0.0,
             decreased: None,
             others_per_s: 0.0,
-            lines: Priority::ALL.map(line),
+            queues: Priority::ALL.map(queue),
             updated: now,
         }
     }
@@ -96,33 +96,37 @@ impl<T: Waiter> Rate<T> {
     }
 
     pub fn push(&mut self, priority: Priority, account: &Account, cost: u64, waiter: T) {
-        assert!(weight(priority).is_some(), "what never waits joins no line");
-        if self.line(priority).waiters.is_empty() {
-            // An idle line neither saves up turns nor stays in debt.
-            let passes = self.waiting().map(|other| self.line(other).pass);
-            self.lines[priority as usize].pass = passes.reduce(f64::min).unwrap_or(0.0);
+        assert!(weight(priority).is_some(), "what never waits joins no queue");
+        if self.queue(priority).waiters.is_empty() {
+            // An idle queue neither saves up turns nor stays in debt.
+            let passes = self.waiting().map(|other| self.queue(other).pass);
+            self.queues[priority as usize].pass = passes.reduce(f64::min).unwrap_or(0.0);
         }
-        self.lines[priority as usize].waiters.push(account, cost, waiter);
+        self.queues[priority as usize].waiters.push(account, cost, waiter);
     }
 
-    /// For tokens that are spent on an account's behalf without its standing in line for them. Its
-    /// clients pay, since it is their requests that bring all other work about.
+    /// For tokens that are spent on an account's behalf, outside its clients' queue. Those pay, since it
+    /// is their requests that bring all other work about. But a tenant with no client waiting is within
+    /// its share, and a burst of its checkpoints should not hold up its next wake.
     pub fn charge(&mut self, account: &Account, cost: u64) {
-        self.lines[Priority::Client as usize].waiters.charge(account, cost);
+        let clients = &mut self.queues[Priority::Client as usize].waiters;
+        if clients.has_tenant_waiting(&account.tenant) {
+            clients.charge(account, cost);
+        }
     }
 
     pub fn poll(&mut self, now: Instant) -> Next<T> {
         self.advance(now);
-        let costs = self.lines.each_mut().map(|line| first_cost(&mut line.waiters));
-        let by_turn = self.waiting().map(|it| (self.time_to_turn(it), self.line(it).pass, it));
+        let costs = self.queues.each_mut().map(|queue| first_cost(&mut queue.waiters));
+        let by_turn = self.waiting().map(|it| (self.time_to_turn(it), self.queue(it).pass, it));
         match by_turn.min_by(|a, b| a.partial_cmp(b).expect("a pass is a number")) {
             None => Next::Idle,
             Some((Duration::ZERO, _, priority)) => {
                 let cost = costs[priority as usize].expect("it is waiting");
                 self.take(priority, cost);
-                let line = &mut self.lines[priority as usize];
-                line.pass += cost as f64 / weight(priority).expect("it is waiting");
-                Next::Go(line.waiters.pop().expect("it is waiting").1)
+                let queue = &mut self.queues[priority as usize];
+                queue.pass += cost as f64 / weight(priority).expect("it is waiting");
+                Next::Go(queue.waiters.pop().expect("it is waiting").1)
             }
             Some((wait, ..)) => Next::Wait(wait),
         }
@@ -143,31 +147,31 @@ impl<T: Waiter> Rate<T> {
 
     /// The time between the log's segments. The log has a reserve that no tenant can take from it,
     /// and beyond that what others leave. It gives up its reserve only to a failover: it then waits
-    /// as long between segments as a dead node's databases wait in line.
+    /// as long between segments as a dead node's databases wait in the queue.
     pub fn segment_gap(&mut self, now: Instant) -> Duration {
         self.advance(now);
         let left = self.share() * STEADY_USE - self.others_per_s;
         let per_s =
             left.max(self.share() * LOG_RESERVE).clamp(SLOWEST_LOG_PER_S, FASTEST_LOG_PER_S);
-        let failover_s = self.line(Priority::Failover).waiters.len() as f64 / self.per_s();
+        let failover_s = self.queue(Priority::Failover).waiters.len() as f64 / self.per_s();
         Duration::from_secs_f64(failover_s.min(FAILOVER_GAP_S).max(1.0 / per_s))
     }
 
-    /// The requests in line that clients are waiting for.
+    /// The requests in the queue that clients are waiting for.
     pub fn clients_waiting(&self) -> usize {
-        [Priority::Failover, Priority::Client].map(|it| self.line(it).waiters.len()).iter().sum()
+        [Priority::Failover, Priority::Client].map(|it| self.queue(it).waiters.len()).iter().sum()
     }
 
     pub fn is_waiting(&self, priority: Priority, account: &Account) -> bool {
-        self.line(priority).waiters.is_waiting(account)
+        self.queue(priority).waiters.is_waiting(account)
     }
 
-    fn line(&self, priority: Priority) -> &Line<T> {
-        &self.lines[priority as usize]
+    fn queue(&self, priority: Priority) -> &Queue<T> {
+        &self.queues[priority as usize]
     }
 
     fn waiting(&self) -> impl Iterator<Item = Priority> {
-        Priority::ALL.into_iter().filter(|&priority| !self.line(priority).waiters.is_empty())
+        Priority::ALL.into_iter().filter(|&priority| !self.queue(priority).waiters.is_empty())
     }
 
     fn per_s(&self) -> f64 {
@@ -175,12 +179,12 @@ impl<T: Waiter> Rate<T> {
     }
 
     /// Work in the background leaves half of the tokens, so that a client who comes need not wait.
-    /// Once clients wait anyway, all lines take turns.
+    /// Once clients wait anyway, all queues take turns.
     fn time_to_turn(&self, priority: Priority) -> Duration {
         let leaves_some = priority > Priority::Client && self.clients_waiting() == 0;
         let level = if leaves_some { self.per_s() * BURST_S / 2.0 } else { 0.0 };
         let refilled_in = Duration::from_secs_f64((level - self.tokens).max(0.0) / self.per_s());
-        refilled_in.min(self.line(priority).last_turn + STARVATION - self.updated)
+        refilled_in.min(self.queue(priority).last_turn + STARVATION - self.updated)
     }
 
     fn take(&mut self, priority: Priority, cost: u64) {
@@ -189,7 +193,7 @@ impl<T: Waiter> Rate<T> {
         }
         self.add_tokens(-(cost as f64));
         self.others_per_s += cost as f64 / LOG_YIELDS_OVER_S;
-        self.lines[priority as usize].last_turn = self.updated;
+        self.queues[priority as usize].last_turn = self.updated;
     }
 
     fn add_tokens(&mut self, tokens: f64) {

@@ -6,7 +6,7 @@ use crate::scheduler::bucket::Priority;
 
 // Requests a second.
 
-/// The turns that each line gets while all are waiting, or `None` for what never waits. A client's
+/// The turns that each queue gets while all are waiting, or `None` for what never waits. A client's
 /// write brings about half as much upkeep after it, which must not pile up.
 pub const fn weight(priority: Priority) -> Option<f64> {
     match priority {
@@ -17,7 +17,7 @@ pub const fn weight(priority: Priority) -> Option<f64> {
         Priority::Upkeep | Priority::Cleanup => Some(2.0),
     }
 }
-/// However much is taken by what never waits, each line gets a turn this often.
+/// However much is taken by what never waits, each queue gets a turn this often.
 pub const STARVATION: Duration = Duration::from_secs(1);
 /// Tokens are saved up, and debts remembered, for as long as the bucket is taken to.
 pub const BURST_S: f64 = 1.0;
@@ -39,8 +39,8 @@ pub const LEAST_SCALE: f64 = 0.02;
 pub const MOST_SCALE: f64 = 3.0;
 /// Several cycles of increase and decrease.
 pub const THROTTLED_FOR: Duration = Duration::from_secs(2);
-/// A wake that has stood in line for this part of a request's time is refused, while it can still
-/// be said not to have run.
+/// A wake that is still queued when its latest request has had this part of its time is dropped, while
+/// that can still be said not to have run.
 pub const LONGEST_WAIT_OF_PATIENCE: f64 = 0.75;
 
 // The log's pace.
@@ -63,13 +63,14 @@ pub const SEGMENTS_IN_FLIGHT: u32 = 12;
 
 // Bytes in flight.
 
-/// At this speed the largest chunk of pages, or commit in the log, loses 60 ms.
+/// At this speed the largest chunk of pages, or commit in the log, loses 60 ms. A link is taken to be no
+/// faster until a transfer has shown otherwise.
 pub const TOLERABLE_BYTES_PER_S: f64 = 4e6;
 /// The least that a request counts as, because it takes a connection. So does a read of unknown size.
 pub const LEAST_IN_FLIGHT: u64 = 32 << 10;
 /// The most. A longer transfer takes no more of the link at any moment, and only stays longer.
 pub const MOST_IN_FLIGHT: u64 = 512 << 10;
-/// The least request in each lane. They hold records, chunks of pages, and large transfers.
+/// The least request in each queue. They hold records, chunks of pages, and large transfers.
 pub const SIZES: [u64; 3] = [0, 2 * LEAST_IN_FLIGHT, MOST_IN_FLIGHT];
 /// One large transfer at a time.
 pub const LEAST_WINDOW_BYTES: f64 = (2 * MOST_IN_FLIGHT) as f64;
@@ -105,8 +106,6 @@ pub const TAIL_TRANSFER_S: f64 = 2.0;
 pub const TAIL_ROOM_PARTS: usize = 4;
 /// An empty tail must have room for the largest commit, and for as long as a pack takes, for others.
 pub const LEAST_TAIL_BYTES: usize = 4 << 20;
-/// Until a transfer has shown the link's speed.
-pub const FIRST_TAIL_BYTES: usize = 16 << 20;
 /// A node with 500 commits a second has about a tenth of this.
 pub const MOST_TAIL_BYTES: usize = 64 << 20;
 

@@ -2,7 +2,7 @@ use super::*;
 
 const BLOB: u64 = 4 << 20;
 
-fn line_up(link: &mut Link<char>, tenant: char, bytes: u64, count: usize) {
+fn enqueue(link: &mut Link<char>, tenant: char, bytes: u64, count: usize) {
     let account = Account::own(&tenant.to_string().parse().unwrap());
     (0..count).for_each(|_| link.push(Priority::Client, &account, bytes, tenant));
 }
@@ -11,7 +11,7 @@ fn line_up(link: &mut Link<char>, tenant: char, bytes: u64, count: usize) {
 /// round trips of 50 to 150 ms. Returns how many were in flight in the last.
 fn flood(link: &mut Link<char>, bytes: u64, bytes_per_s: f64) -> usize {
     let mut round = || {
-        line_up(link, 'f', bytes, 1100);
+        enqueue(link, 'f', bytes, 1100);
         let sent = std::iter::from_fn(|| link.poll()).count();
         for n in 0..sent {
             let transfer_s = (sent as u64 * bytes) as f64 / bytes_per_s;
@@ -28,7 +28,7 @@ fn flood(link: &mut Link<char>, bytes: u64, bytes_per_s: f64) -> usize {
 fn the_window_opens_on_a_wide_link_and_goes_back_when_it_is_not_needed() {
     let mut link = Link::default();
     assert!(flood(&mut link, 0, 1e9) > 1000);
-    link.lane(Priority::Client, 0).waiters = FairQueue::default();
+    link.queue(Priority::Client, 0).waiters = FairQueue::default();
     (0..5000).for_each(|_| link.handle_sample(0, Duration::from_millis(20), true));
     assert!(link.window_bytes < USUAL_WINDOW_BYTES * 1.01);
 }
@@ -45,7 +45,7 @@ fn a_flood_of_large_transfers_keeps_neither_another_tenant_nor_another_priority_
     assert_eq!(flood(&mut link, BLOB, 1e6), 1);
     assert_eq!((link.poll(), link.poll()), (Some('f'), None));
     assert!(link.try_enter(Priority::Client, 200_000));
-    line_up(&mut link, 'c', BLOB, 1);
+    enqueue(&mut link, 'c', BLOB, 1);
     link.leave(Priority::Client, BLOB);
     assert_eq!(link.poll(), Some('c'));
     assert!(link.try_enter(Priority::Seal, BLOB) && link.try_enter(Priority::Upkeep, BLOB));

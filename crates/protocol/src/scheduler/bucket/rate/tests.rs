@@ -14,7 +14,7 @@ fn rate_among(nodes: usize) -> Rate<char> {
     rate
 }
 
-fn line_up(rate: &mut Rate<char>, priority: Priority, tenant: char, count: usize) {
+fn enqueue(rate: &mut Rate<char>, priority: Priority, tenant: char, count: usize) {
     let account = Account::own(&tenant.to_string().parse().unwrap());
     (0..count).for_each(|_| rate.push(priority, &account, 1, tenant));
 }
@@ -24,13 +24,13 @@ fn let_go(rate: &mut Rate<char>, ms: u64) -> String {
     std::iter::from_fn(next).collect()
 }
 
-/// Each node has a line of claims for a bucket that accepts `per_s`, with a second of burst.
+/// Each node has a queue of claims for a bucket that accepts `per_s`, with a second of burst.
 /// Returns the seconds until all are made, and the fraction of requests that were refused.
-fn drain(lines: Vec<usize>, per_s: f64) -> (f64, f64) {
+fn drain(queues: Vec<usize>, per_s: f64) -> (f64, f64) {
     const ROUND_TRIP_MS: u64 = 120;
-    let (nodes, claims) = (lines.len(), lines.iter().sum::<usize>());
-    let mut rates: Vec<_> = lines.iter().map(|_| rate_among(nodes)).collect();
-    rates.iter_mut().zip(lines).for_each(|(rate, n)| line_up(rate, Priority::Failover, 'c', n));
+    let (nodes, claims) = (queues.len(), queues.iter().sum::<usize>());
+    let mut rates: Vec<_> = queues.iter().map(|_| rate_among(nodes)).collect();
+    rates.iter_mut().zip(queues).for_each(|(rate, n)| enqueue(rate, Priority::Failover, 'c', n));
     let (mut tokens, mut refusals, mut sent, mut made) = (per_s, VecDeque::new(), 0, 0);
     let mut ms = 0;
     while made < claims {
@@ -38,7 +38,7 @@ fn drain(lines: Vec<usize>, per_s: f64) -> (f64, f64) {
         tokens = per_s.min(tokens + per_s / 1000.0);
         while let Some((_, node)) = refusals.pop_front_if(|(due, _)| *due <= ms) {
             Rate::handle_throttled(&mut rates[node], at(ms));
-            line_up(&mut rates[node], Priority::Failover, 'c', 1);
+            enqueue(&mut rates[node], Priority::Failover, 'c', 1);
         }
         for node in (0..nodes).map(|turn| (turn + ms as usize * 7) % nodes) {
             for _ in let_go(&mut rates[node], ms).chars() {
@@ -55,10 +55,10 @@ fn drain(lines: Vec<usize>, per_s: f64) -> (f64, f64) {
 }
 
 #[test]
-fn uneven_lines_use_nearly_the_whole_limit_with_few_refusals() {
+fn uneven_queues_use_nearly_the_whole_limit_with_few_refusals() {
     for nodes in [8usize, 24, 80] {
-        let line = |node: usize| 60_000 / nodes * (90 + 20 * node / (nodes - 1)) / 100;
-        let (took_s, refused) = drain((0..nodes).map(line).collect(), LIMIT);
+        let queue = |node: usize| 60_000 / nodes * (90 + 20 * node / (nodes - 1)) / 100;
+        let (took_s, refused) = drain((0..nodes).map(queue).collect(), LIMIT);
         let used = 60_000.0 / LIMIT / took_s;
         assert!(used > 0.95 && refused < 0.12, "{nodes}: {used} {refused}");
     }
@@ -72,9 +72,9 @@ fn a_bucket_with_a_fraction_of_the_stated_limit_is_not_flooded() {
 }
 
 #[test]
-fn a_node_alone_with_a_line_goes_beyond_its_share() {
-    let lines = (0..24).map(|node| if node == 0 { 2000 } else { 0 }).collect();
-    let (took_s, _) = drain(lines, LIMIT);
+fn a_node_alone_with_a_queue_goes_beyond_its_share() {
+    let queues = (0..24).map(|node| if node == 0 { 2000 } else { 0 }).collect();
+    let (took_s, _) = drain(queues, LIMIT);
     assert!(took_s < 5.0, "{took_s}");
 }
 
@@ -90,12 +90,12 @@ fn a_large_fleet_keeps_under_the_limit_and_gives_the_rest_to_the_log() {
 #[test]
 fn a_tenants_flood_leaves_the_log_its_reserve_and_everyone_else_their_turns() {
     let mut rate = rate_among(80);
-    line_up(&mut rate, Priority::Client, 'f', 100_000);
-    line_up(&mut rate, Priority::Checkpoint, 'u', 100_000);
+    enqueue(&mut rate, Priority::Client, 'f', 100_000);
+    enqueue(&mut rate, Priority::Checkpoint, 'u', 100_000);
     let gone: String = (0..60_000).map(|ms| let_go(&mut rate, ms)).collect();
     assert!(gone.matches('u').count() > gone.len() / 4);
     assert!(rate.segment_gap(at(60_000)).as_secs_f64() < 1.01 * 80.0 / LIMIT / LOG_RESERVE);
-    line_up(&mut rate, Priority::Client, 'c', 1);
+    enqueue(&mut rate, Priority::Client, 'c', 1);
     let gone: String = (60_000..61_000).map(|ms| let_go(&mut rate, ms)).collect();
     assert!(gone[..2].contains('c'), "{gone}");
 }
@@ -103,7 +103,7 @@ fn a_tenants_flood_leaves_the_log_its_reserve_and_everyone_else_their_turns() {
 #[test]
 fn the_log_gives_way_to_a_failover_for_as_long_as_its_claims_wait() {
     let mut rate = rate_among(24);
-    line_up(&mut rate, Priority::Failover, 'c', 100);
+    enqueue(&mut rate, Priority::Failover, 'c', 100);
     assert_eq!(rate.segment_gap(at(0)), Duration::from_millis(250));
     let_go(&mut rate, 1000);
     assert_eq!(rate.segment_gap(at(1000)), Duration::from_millis(20));
@@ -112,15 +112,15 @@ fn the_log_gives_way_to_a_failover_for_as_long_as_its_claims_wait() {
 #[test]
 fn a_backlog_of_upkeep_keeps_no_client_waiting() {
     let mut rate = rate_among(80);
-    line_up(&mut rate, Priority::Checkpoint, 'u', 1000);
+    enqueue(&mut rate, Priority::Checkpoint, 'u', 1000);
     (0..5000).for_each(|ms| _ = let_go(&mut rate, ms));
     assert!((0..20).all(|_| rate.try_take(Priority::Client, 1, at(5000))));
 }
 
 #[test]
-fn every_line_moves_although_what_never_waits_uses_up_the_share() {
+fn every_queue_moves_although_what_never_waits_uses_up_the_share() {
     let mut rate = rate_among(3500);
-    line_up(&mut rate, Priority::Cleanup, 'c', 100);
+    enqueue(&mut rate, Priority::Cleanup, 'c', 100);
     let gone = (1..=100).map(|n| {
         rate.take_for_log(at(n * 100));
         let_go(&mut rate, n * 100).len()
@@ -129,10 +129,10 @@ fn every_line_moves_although_what_never_waits_uses_up_the_share() {
 }
 
 #[test]
-fn one_who_has_left_takes_no_token() {
+fn one_who_is_gone_takes_no_token() {
     let mut rate = rate_among(80);
-    line_up(&mut rate, Priority::Client, '-', 1000);
-    line_up(&mut rate, Priority::Client, 'c', 10);
+    enqueue(&mut rate, Priority::Client, 'x', 1000);
+    enqueue(&mut rate, Priority::Client, 'c', 10);
     assert_eq!(let_go(&mut rate, 1000).len(), 10);
     assert_eq!(rate.poll(at(1000)), Next::Idle);
 }
