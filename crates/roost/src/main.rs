@@ -3,6 +3,7 @@
 mod crash;
 mod dev;
 mod logs;
+mod purge;
 mod security;
 mod serve;
 mod stop;

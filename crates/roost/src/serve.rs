@@ -24,9 +24,9 @@ use roost_node::{Config, Node};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::time::timeout;
 
-use crate::crash;
 use crate::security::{self, Security};
 use crate::stop::StopSignals;
+use crate::{crash, purge};
 
 const MAX_DEFAULT_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 const MAX_CLIENT_CONNECTIONS: u64 = 100_000;
@@ -110,6 +110,7 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
     let config = args.config(peer_address)?;
     let name = config.name.clone();
 
+    purge::start(handles.clone(), config.memory_bytes)?;
     let network = Arc::new(TcpNetwork::new(args.peer_listen.ip(), &handles));
     let disk = ScratchFile::open(&args.data)
         .await

@@ -35,6 +35,12 @@ impl Recycler {
     pub fn keep_freed_memory_longer() {
         mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     }
+
+    /// Gives the system the memory that has been free for long enough, or with `at_once` all of it.
+    /// The allocator would otherwise look only when it is next busy.
+    pub fn purge(at_once: bool) {
+        mimalloc::collect(at_once);
+    }
 }
 
 // SAFETY: a layout always has the same class, whose blocks are large and aligned enough for it. A

@@ -80,15 +80,16 @@ struct State {
 }
 
 impl State {
-    /// Whether `holder` may commit, and leave this much more in memory.
-    fn admit_commit(&mut self, holder: &Holder, bytes: usize) -> Result<(), Failure> {
+    /// Whether `holder` may commit. The result stands in for what the commit will leave in memory,
+    /// until that is known.
+    fn admit_commit(&mut self, holder: &Holder, bytes: usize) -> Result<Charge, Failure> {
         let uncheckpointed_bytes = self.standing.uncheckpointed_bytes as usize;
         if uncheckpointed_bytes.max(self.idempotency_records.memory_bytes()) > MAX_RECOVERY_BYTES {
             return Err(Failure::overloaded("This database has too many recent commits"));
         }
-        holder.check(Use::Writes, bytes)?;
+        let expected = holder.try_charge(Use::Writes, bytes)?;
         self.charges.move_to(holder);
-        Ok(())
+        Ok(expected)
     }
 
     /// What a checkpoint would give back.
@@ -412,7 +413,9 @@ impl OpenDatabase {
         if now >= deadline {
             return Err(Failure::retry("The request ran out of time"));
         }
-        state.admit_commit(request.holder(), write.page_bytes() + executed.reply.len())?;
+        // A reply is kept for repeats, and is in the commit both before and after that is compressed.
+        let bytes = write.page_bytes() + 3 * executed.reply.len();
+        let expected = state.admit_commit(request.holder(), bytes)?;
         let age = self.age(now);
         let published = write.publish(|txid, changes| {
             let changes = changes.as_bytes().clone();
@@ -422,6 +425,7 @@ impl OpenDatabase {
             let commit = Commit { age, idempotency_record, changes };
             let record = LogRecord::new(self.name.clone(), self.epoch, txid, &commit);
             state.logged_bytes += record.stored_bytes();
+            drop(expected);
             state.charge_writes();
             term.wal.append(&self.account, record, self.gate.clone());
         });

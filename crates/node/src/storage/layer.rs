@@ -361,6 +361,7 @@ impl Layer {
 
 impl Drop for Layer {
     fn drop(&mut self) {
+        self.storage.caches.retire_source(self.source);
         if let Some(delete) = self.retired.get() {
             delete(&self.reference);
         }

@@ -32,6 +32,10 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
+    pub async fn sweep_caches(self: Arc<Self>) {
+        self.caches.keep_sweeping(&self.tasks).await;
+    }
+
     pub fn new(
         config: &Config,
         tasks: Tasks,

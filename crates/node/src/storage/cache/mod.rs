@@ -6,12 +6,14 @@ mod guard;
 use std::hash::Hash;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use roost_format::{PAGE_BYTES, PackId, Page, PageNo};
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::disk::{DiskCache, DiskPlace};
@@ -22,6 +24,8 @@ use crate::world::Disk;
 
 /// Fixed, like the hash, so that a simulation evicts the same entries on any machine.
 const SHARDS: usize = 4;
+/// A sweep visits every entry, which takes about a millisecond.
+const SWEEP_PERIOD: Duration = Duration::from_secs(10);
 const SCANS_AT_ONCE: usize = 8;
 /// Every shard must have room for a layer's chunk. Otherwise, without a disk, a scan would fetch a
 /// whole chunk for each page, and run out of time however often it was tried.
@@ -68,6 +72,8 @@ pub(crate) struct Caches {
     /// pages, and none would finish in time. The turns also bound the memory for reading ahead.
     pub scans: Arc<Semaphore>,
     sources: AtomicU64,
+    /// Those that nobody can ask for again, and whose entries have yet to be swept out.
+    retired: Mutex<FxHashSet<SourceId>>,
 }
 
 #[derive(Clone, Copy)]
@@ -92,6 +98,7 @@ impl Caches {
             disk: DiskCache::new(disk, config.disk_bytes, tasks),
             scans: Arc::new(Semaphore::new(SCANS_AT_ONCE)),
             sources: AtomicU64::new(0),
+            retired: Mutex::default(),
         }
     }
 
@@ -107,6 +114,25 @@ impl Caches {
 
     pub fn new_source(&self) -> SourceId {
         SourceId(self.sources.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub fn retire_source(&self, source: SourceId) {
+        self.retired.lock().insert(source);
+    }
+
+    /// Frees the entries of retired sources, which a node that has gone quiet would never evict.
+    pub async fn keep_sweeping(&self, tasks: &Tasks) {
+        loop {
+            tasks.sleep(SWEEP_PERIOD).await;
+            let retired = std::mem::take(&mut *self.retired.lock());
+            if !retired.is_empty() {
+                self.pages.retain(|(source, _), _| !retired.contains(source));
+                self.blocks.retain(|key, _| match key {
+                    BlockKey::Chunk(source, _) => !retired.contains(source),
+                    BlockKey::Pack(..) => true,
+                });
+            }
+        }
     }
 
     pub fn page(&self, source: SourceId, number: PageNo) -> Option<Page> {

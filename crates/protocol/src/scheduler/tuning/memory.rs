@@ -10,6 +10,12 @@ pub fn ledger_bytes(process_bytes: u64, cache_bytes: u64) -> usize {
     process_bytes.saturating_sub(margin + cache_bytes) as usize
 }
 
+/// The allocator keeps what is freed for some seconds, which saves a busy node its page faults. A
+/// process that has more than this resident cannot afford that.
+pub fn purge_above_bytes(process_bytes: u64) -> u64 {
+    process_bytes / 4 * 3
+}
+
 /// The part of the ledger that no other use can take. Reads need the most, since a reply is
 /// built whole. More than a third is left to whichever use wants it.
 pub fn reserved_bytes(purpose: Use, ledger_bytes: usize) -> usize {
