@@ -10,7 +10,7 @@ and databases that are not where the hash puts them. [docs/lab.md](../docs/lab.m
 the spike really is three times that figure and is the only fault. A plain switch would have been shorter, and could have been copied into any workload that failed.
 
 The clients' retries set the size of the run. Two thirds of the requests cannot be served, and each is tried for a minute: 20 times if the node holds it, about 85 if it refuses at once.
-With the ordinary mix, two threads serve about 6,000 requests a second, so three times that would be 240,000 to a million attempts a second, and 720,000 requests waiting.
+With the ordinary mix, at about 320 µs a request, two threads serve 6,000 a second, so three times that would be 240,000 to a million attempts a second, and 720,000 requests waiting.
 No 8 cores can send that. We made the requests dearer instead, with scans of 2 MB, and left the clients as merciless as they were. The price is that these runs
 say less about cheap requests, where the cost of turning one away is nearer to the cost of serving it.
 
@@ -52,3 +52,13 @@ And a database with no owner at the moment of a fault was held to P5 only if the
 
 The home is still a guess, since a node that dies before it claims leaves no trace in any reply. Treating every fault as one that hit the next owner would need no guess, but each fault restarts
 P5's 20 s, so that would have excused slow failovers. Instead the guess stays as it was, and a fault that finds a database in transit is checked besides, without restarting anything.
+
+Scripted histories pin each rule, but they show only what their author expects of a fleet. So `doctor_a_run` forges breaches in the record of a real run with moves, one database at a time.
+Two runs of `moves.toml`, freezing the node that had taken databases in and then the node that had passed them on:
+
+| the frozen node was | databases | counted as moved | forged `FencedWrite` caught | forged `SlowFailover` caught |
+|---|---|---|---|---|
+| the owner, and the home by hash | 97 | 97 | 97 | 97 |
+| the owner, after a move | 6 | 6 | 6 | 6 |
+| the home by hash, but the database had moved away | 14 | 0 | | |
+| neither | 231 | 0 | | |

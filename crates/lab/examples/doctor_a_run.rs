@@ -69,7 +69,9 @@ fn main() -> Result<()> {
     for ((owner_was_hit, hash_was_hit), tally) in &tallies {
         println!("hit its owner: {owner_was_hit:5}, its home by hash: {hash_was_hit:5}, {tally:?}");
     }
-    ensure!(tallies.contains_key(&(true, false)), "nothing had moved to the frozen node");
+    let has_moves =
+        tallies.keys().any(|(owner_was_hit, hash_was_hit)| owner_was_hit != hash_was_hit);
+    ensure!(has_moves, "nothing had moved to the frozen node, or from it");
     for (&(owner_was_hit, _), tally) in &tallies {
         let found = [tally.counted_as_moved, tally.fenced_write_caught, tally.slow_failover_caught];
         ensure!(found == [if owner_was_hit { tally.databases } else { 0 }; 3], "the check erred");
