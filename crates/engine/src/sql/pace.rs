@@ -9,7 +9,7 @@
 use std::ffi::c_int;
 use std::time::Duration;
 
-use roost_protocol::scheduler::tuning::cpu::{OFFLOAD_AFTER, OFFLOADED_SLICE, SLICE};
+use roost_protocol::scheduler::tuning::cpu::{OFFLOADED_SLICE, SLICE};
 
 use crate::pages::View;
 use crate::{ExecuteError, vfs};
@@ -51,8 +51,8 @@ impl Pace {
         self.statement_spent += spent;
         self.slice_spent += spent;
         // One long tick is likelier to mean a machine that is short of processors.
-        self.request_spent += spent.min(OFFLOAD_AFTER / 4);
-        if self.request_spent >= OFFLOAD_AFTER {
+        self.request_spent += spent.min(OFFLOADED_SLICE / 4);
+        if self.request_spent >= OFFLOADED_SLICE {
             vfs::offload();
         }
         if vfs::is_cancelled() {

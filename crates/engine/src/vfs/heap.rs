@@ -11,7 +11,7 @@ use std::ffi::{c_int, c_void};
 use std::ptr;
 
 use roost_protocol::scheduler::memory::{Charge, OverShare};
-use roost_protocol::scheduler::tuning::cpu::OFFLOAD_AFTER;
+use roost_protocol::scheduler::tuning::cpu::OFFLOADED_SLICE;
 use roost_protocol::scheduler::tuning::memory::SQL_PIECE_BYTES;
 use rusqlite::ffi;
 
@@ -172,7 +172,7 @@ fn may_go_on(fiber: &Fiber<'_>, block_bytes: usize) -> bool {
         return true;
     }
     let unpaused = fiber.time_without_pause();
-    if !is_large && unpaused < OFFLOAD_AFTER {
+    if !is_large && unpaused < OFFLOADED_SLICE {
         return true;
     }
     fiber::offload();

@@ -10,7 +10,8 @@ use roost_format::{
 };
 use roost_hrana::Endpoint;
 use roost_protocol::rebalance::Load;
-use roost_protocol::scheduler::{Account, Receipt};
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::cpu::Feedback;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -143,7 +144,7 @@ pub(crate) enum Addressee {
 pub(crate) struct Ending {
     /// The answerer's.
     pub clock: Instant,
-    pub receipt: Receipt,
+    pub feedback: Feedback,
     pub outcome: Outcome,
 }
 

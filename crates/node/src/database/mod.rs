@@ -26,7 +26,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::Mutex;
 use roost_engine::Engine;
 use roost_format::TermId;
-use roost_protocol::scheduler::Receipt;
+use roost_protocol::scheduler::cpu::Feedback;
 use roost_protocol::scheduler::memory::Ledger;
 
 use self::quota::Ledgers;
@@ -118,7 +118,7 @@ impl Service {
         to: TermId,
         call: Call,
         hang_up: Option<HangUp>,
-        receipt: &mut Receipt,
+        feedback: &mut Feedback,
     ) -> Outcome {
         let is_addressed = |term: &Arc<Term>| term.id == to && !term.tasks.has_ended();
         let Some(term) = self.term().filter(is_addressed) else { return Outcome::TermOver };
@@ -126,7 +126,7 @@ impl Service {
         if time_left.is_zero() {
             return Outcome::Late;
         }
-        let work = self.tasks.within(time_left, serve::serve(&term, call, hang_up, receipt));
+        let work = self.tasks.within(time_left, serve::serve(&term, call, hang_up, feedback));
         match unless(term.tasks.ended(), work).await.flatten() {
             Some(outcome) => outcome,
             None => Outcome::Failed(Failure::unknown("The database's owner could not finish")),

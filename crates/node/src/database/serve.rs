@@ -9,11 +9,12 @@ use roost_engine::Request;
 use roost_format::{DatabaseRecord, PAGE_BYTES, TxId};
 use roost_hrana::Pipeline;
 use roost_protocol::read_lease;
+use roost_protocol::scheduler::cpu::Feedback;
 use roost_protocol::scheduler::memory::Holder;
 use roost_protocol::scheduler::tuning::cpu::{
     LONGEST_WAIT, PARSED_ON_REQUEST_THREAD_BYTES, PARSED_WITHOUT_A_TURN_BYTES,
 };
-use roost_protocol::scheduler::{Account, End, Receipt};
+use roost_protocol::scheduler::{Account, End};
 use tokio::sync::SemaphorePermit;
 
 use super::open::{OpenDatabase, Recalled, Ungated};
@@ -35,7 +36,7 @@ pub(crate) async fn serve(
     term: &Arc<Term>,
     call: Call,
     hang_up: Option<HangUp>,
-    receipt: &mut Receipt,
+    feedback: &mut Feedback,
 ) -> Outcome {
     // At once, or a node that is overloaded or cut off from the bucket would hold up others' databases.
     // A claim that is under way is waited for, or the home would begin a rival one.
@@ -43,7 +44,7 @@ pub(crate) async fn serve(
         return Outcome::NotOwner;
     }
     let served = match &call.work {
-        Work::Sql(sql) => run(term, &call, sql, hang_up, receipt).await,
+        Work::Sql(sql) => run(term, &call, sql, hang_up, feedback).await,
         Work::Describe => Box::pin(describe(term, &call.account(), call.addressee)).await,
         Work::Admin(what) => {
             let answer = Box::pin(admin::serve(term, &call, what)).await;
@@ -71,7 +72,7 @@ async fn run(
     call: &Call,
     sql: &Sql,
     hang_up: Option<HangUp>,
-    receipt: &mut Receipt,
+    feedback: &mut Feedback,
 ) -> Result<Outcome, Absent> {
     let arrived = term.tasks.now();
     let account = call.account();
@@ -81,7 +82,7 @@ async fn run(
     let body_bytes = copies * sql.body.len() + Pipeline::bytes_at_most(&sql.body);
     let mut inside = term.admission.admit(&holder, body_bytes)?;
     // Parsed before the claim, so that bad input creates nothing.
-    let request = parse(term, &holder, sql, receipt).await?;
+    let request = parse(term, &holder, sql, feedback).await?;
     admit(term, request.in_transaction(), call.deadline).await?;
     let read_lease = term.wal.log.need_read_lease(sql.strict && !broken!(StrictReadsTrustTheClock));
     let (database, ungated) = {
@@ -97,7 +98,7 @@ async fn run(
         let recalled = unless(&mut hang_up, in_use.recall(term, sql, &request)).await;
         let ungated = match recalled.ok_or_else(hung_up)? {
             Ok(Recalled::First(first)) => {
-                let wait = first_turn(term, &in_use, &account, &request, call.deadline, receipt);
+                let wait = first_turn(term, &in_use, &account, &request, call.deadline, feedback);
                 let Some((_running, turn)) =
                     unless(&mut hang_up, wait).await.ok_or_else(hung_up)?
                 else {
@@ -109,7 +110,7 @@ async fn run(
                 term.service.cpu_meter.count_request(&account);
                 let cpu = &term.service.scheduler.cpu;
                 let work = in_use.execute(term, &first, &request, &account, call.deadline);
-                let work = cpu.run(&account, turn, &mut receipt.used, work);
+                let work = cpu.run(&account, turn, &mut feedback.used, work);
                 unless(hang_up, work).await.ok_or_else(hung_up)?
             }
             Ok(Recalled::Repeat(ungated)) => Ok(ungated),
@@ -152,7 +153,7 @@ async fn parse(
     term: &Term,
     holder: &Holder,
     sql: &Sql,
-    receipt: &mut Receipt,
+    feedback: &mut Feedback,
 ) -> Result<Request, Failure> {
     let (Service { engine, scheduler, .. }, account) = (&*term.service, holder.account());
     let Sql { caller, endpoint, body, .. } = sql;
@@ -161,7 +162,7 @@ async fn parse(
         parse()
     } else if body.len() <= PARSED_ON_REQUEST_THREAD_BYTES {
         let turn = scheduler.cpu.turn(account, End::Back).await;
-        scheduler.cpu.run(account, turn, &mut receipt.used, lazy(|_| parse())).await
+        scheduler.cpu.run(account, turn, &mut feedback.used, lazy(|_| parse())).await
     } else {
         let offload = scheduler.offload.of(account);
         Ok(Box::pin(engine.parse_offloaded(holder, *caller, *endpoint, body, &offload)).await?)
@@ -175,7 +176,7 @@ async fn first_turn<'a>(
     account: &Account,
     request: &Request,
     deadline: Instant,
-    receipt: &mut Receipt,
+    feedback: &mut Feedback,
 ) -> Option<(Option<SemaphorePermit<'a>>, Turn)> {
     let cpu = &term.service.scheduler.cpu;
     // All the database's other requests may be waiting for this transaction to end.
@@ -189,7 +190,7 @@ async fn first_turn<'a>(
     let began = term.tasks.now();
     // It goes back in good time, while it can still be said not to have run.
     let may_begin = term.tasks.within(LONGEST_WAIT.min((deadline - began) / 2), wait).await;
-    receipt.waited = term.tasks.now() - began;
+    feedback.waited = term.tasks.now() - began;
     may_begin
 }
 

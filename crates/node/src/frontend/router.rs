@@ -7,7 +7,8 @@ use std::time::Duration;
 use roost_breaks::broken;
 use roost_engine::continues_a_stream;
 use roost_format::{TermId, TermState};
-use roost_protocol::scheduler::{Account, Receipt};
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::cpu::Feedback;
 
 use super::Frontend;
 use crate::cluster::envelope::ask;
@@ -231,12 +232,12 @@ impl Journey<'_> {
     }
 
     async fn attempt(&mut self, peer: &Peer, place: Option<Place>) -> Outcome {
-        let (had_a_place, mut receipt) = (place.is_some(), Receipt::default());
+        let (had_a_place, mut feedback) = (place.is_some(), Feedback::default());
         let mut keep_place = pin!(Place::keep(place));
         self.attempt_under_way = true;
-        let outcome = unless(&mut keep_place, self.call(peer, &mut receipt)).await;
+        let outcome = unless(&mut keep_place, self.call(peer, &mut feedback)).await;
         self.attempt_under_way = false;
-        peer.throttle.note(&self.frontend.tasks, &self.account, receipt, had_a_place);
+        peer.throttle.note(&self.frontend.tasks, &self.account, feedback, had_a_place);
         let outcome = outcome.expect("keeping a place never ends");
         if let Outcome::TermOver = outcome {
             self.frontend.cluster.roster.suspect(peer);
@@ -244,7 +245,7 @@ impl Journey<'_> {
         outcome
     }
 
-    async fn call(&self, peer: &Peer, receipt: &mut Receipt) -> Outcome {
+    async fn call(&self, peer: &Peer, feedback: &mut Feedback) -> Outcome {
         let call = Call {
             name: self.account.database.clone(),
             tenant: self.account.tenant.clone(),
@@ -254,10 +255,10 @@ impl Journey<'_> {
         };
         if peer.member.address == self.frontend.config.address {
             // Boxed, or every request that waits or is forwarded would have room for it.
-            Box::pin(self.frontend.service.serve(peer.member.term, call, None, receipt)).await
+            Box::pin(self.frontend.service.serve(peer.member.term, call, None, feedback)).await
         } else {
             let call = Call { deadline: peer.clock.lock().at_least(call.deadline), ..call };
-            forward(self.frontend, peer, call, receipt).await
+            forward(self.frontend, peer, call, feedback).await
         }
     }
 }
@@ -268,7 +269,7 @@ async fn forward(
     frontend: &Arc<Frontend>,
     peer: &Peer,
     call: Call,
-    receipt: &mut Receipt,
+    feedback: &mut Feedback,
 ) -> Outcome {
     let route = peer.route();
     if route.abandoned.is_cancelled() {
@@ -287,8 +288,8 @@ async fn forward(
         }
     };
     match unless(route.abandoned.cancelled(), answered).await {
-        Some(Ok(Ending { clock, receipt: given, outcome })) => {
-            *receipt = given;
+        Some(Ok(Ending { clock, feedback: given, outcome })) => {
+            *feedback = given;
             peer.clock.lock().handle_reading(clock, frontend.tasks.now());
             outcome
         }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use roost_format::Slot;
-use roost_protocol::scheduler::Receipt;
+use roost_protocol::scheduler::cpu::Feedback;
 
 use super::{Node, observe};
 use crate::cluster::envelope::{Envelope, Reply};
@@ -24,9 +24,9 @@ impl Node {
         };
         let reply = match message {
             Message::Call(call) => {
-                let mut receipt = Receipt::default();
-                let outcome = server.service.serve(to, call, Some(hang_up), &mut receipt).await;
-                Reply::of(&Ending { clock: server.tasks.now(), receipt, outcome })
+                let mut feedback = Feedback::default();
+                let outcome = server.service.serve(to, call, Some(hang_up), &mut feedback).await;
+                Reply::of(&Ending { clock: server.tasks.now(), feedback, outcome })
             }
             Message::News(news) => {
                 // The rare cases are boxed, or every request's task would have room for them.

@@ -5,23 +5,16 @@
 
 mod backlog;
 pub mod bucket;
-mod cpu;
+pub mod cpu;
 mod fair;
 pub mod memory;
-mod offload;
-mod sustained;
 pub mod tuning;
-mod window;
 
 use roost_format::{DatabaseName, Tenant};
 use serde::{Deserialize, Serialize};
 
 pub use self::backlog::{End, Waiter};
-pub use self::cpu::CpuQueue;
 pub use self::fair::FairQueue;
-pub use self::offload::{OffloadQueue, SliceId};
-pub use self::sustained::Sustained;
-pub use self::window::{Receipt, Window};
 
 /// Who pays for a piece of work.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

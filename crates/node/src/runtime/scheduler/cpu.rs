@@ -9,7 +9,8 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use parking_lot::{Mutex, MutexGuard};
 use pin_project_lite::pin_project;
-use roost_protocol::scheduler::{Account, CpuQueue, End};
+use roost_protocol::scheduler::cpu::CpuQueue;
+use roost_protocol::scheduler::{Account, End};
 
 use super::CpuMeter;
 use super::handoff::Handoff;

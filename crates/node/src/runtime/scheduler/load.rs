@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_protocol::scheduler::Sustained;
+use roost_protocol::scheduler::cpu::Sustained;
 use roost_protocol::scheduler::tuning::cpu::{LONGEST_LAG, SAMPLE_EVERY};
 
 use super::Scheduler;

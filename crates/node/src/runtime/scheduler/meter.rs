@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::tuning::cpu::{FIRST_SLICE, SLICE};
+use roost_protocol::scheduler::tuning::cpu::SLICE;
 use rustc_hash::FxHashMap;
 
 use crate::runtime::tasks::Tasks;
@@ -33,18 +33,12 @@ pub(crate) struct CpuUsage {
     pub requests: u64,
 }
 
+#[derive(Default)]
 struct Entry {
-    usual_slice: Duration,
+    usual_slice: Option<Duration>,
     usage: CpuUsage,
     since_sample: Duration,
     idle_samples: u32,
-}
-
-impl Default for Entry {
-    fn default() -> Self {
-        let (usage, since_sample, idle_samples) = Default::default();
-        Self { usual_slice: FIRST_SLICE, usage, since_sample, idle_samples }
-    }
 }
 
 impl CpuMeter {
@@ -52,7 +46,8 @@ impl CpuMeter {
         self.update(account, |entry| {
             entry.usage.total += time;
             entry.since_sample += time;
-            entry.usual_slice = (entry.usual_slice * 3 + time.min(SLICE)) / 4;
+            let slice = time.min(SLICE);
+            entry.usual_slice = Some((entry.usual_slice.unwrap_or(slice) * 3 + slice) / 4);
         });
     }
 
@@ -71,7 +66,7 @@ impl CpuMeter {
 
     /// A guess at the account's next slice, from its last few.
     pub(super) fn usual_slice(&self, account: &Account) -> Duration {
-        self.shard(account).lock().get(account).map_or(FIRST_SLICE, |entry| entry.usual_slice)
+        self.shard(account).lock().get(account).and_then(|entry| entry.usual_slice).unwrap_or(SLICE)
     }
 
     fn shard(&self, account: &Account) -> &Mutex<FxHashMap<Account, Entry>> {

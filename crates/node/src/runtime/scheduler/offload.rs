@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roost_protocol::scheduler::{Account, OffloadQueue, Waiter};
+use roost_protocol::scheduler::cpu::OffloadQueue;
+use roost_protocol::scheduler::{Account, Waiter};
 
 use super::CpuMeter;
 use crate::runtime::tasks::Tasks;

@@ -4,8 +4,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::cpu::{Feedback, Window};
 use roost_protocol::scheduler::tuning::cpu::LONGEST_WAIT;
-use roost_protocol::scheduler::{Account, Receipt, Window};
 
 use super::handoff::Handoff;
 use crate::runtime::tasks::Tasks;
@@ -39,11 +40,11 @@ impl Throttle {
         self: &Arc<Self>,
         tasks: &Tasks,
         account: &Account,
-        receipt: Receipt,
+        feedback: Feedback,
         had_a_place: bool,
     ) {
         let mut window = self.0.lock();
-        window.handle_receipt(account, receipt, had_a_place, tasks.now());
+        window.handle_feedback(account, feedback, had_a_place, tasks.now());
         self.give_places(tasks, window);
     }
 

@@ -1,6 +1,6 @@
 //! Telling a state that lasts from a burst.
 
-use super::tuning::cpu::{SAMPLES_TO_BEGIN, SAMPLES_TO_END};
+use crate::scheduler::tuning::cpu::{SAMPLES_TO_BEGIN, SAMPLES_TO_END};
 
 /// A flag with hysteresis. It counts samples and not time, so a pause of the process is one sample.
 #[derive(Debug, Default)]

@@ -7,10 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Account;
-use super::backlog::{Backlog, End, Waiter};
-use super::tuning::cpu::{OFFLOAD_THREADS, OFFLOADED_SLICE_STUCK, SMALLEST_SLICE};
 use crate::Instant;
+use crate::scheduler::Account;
+use crate::scheduler::backlog::{Backlog, End, Waiter};
+use crate::scheduler::tuning::cpu::{OFFLOAD_THREADS, OFFLOADED_SLICE_STUCK, SMALLEST_SLICE};
 
 pub struct OffloadQueue<W> {
     backlog: Backlog<W>,
@@ -54,9 +54,9 @@ impl<W: Waiter> OffloadQueue<W> {
 
 #[cfg(test)]
 mod tests {
-    use super::super::backlog::tests::account;
-    use super::super::tuning::cpu::OFFLOADED_SLICE;
     use super::*;
+    use crate::scheduler::backlog::tests::account;
+    use crate::scheduler::tuning::cpu::OFFLOADED_SLICE;
 
     #[test]
     fn a_tenant_with_many_slow_queries_gets_one_share() {

@@ -11,11 +11,11 @@
 
 use std::time::Duration;
 
-use super::Account;
-use super::backlog::{Backlog, End, Waiter};
-use super::tuning::cpu::{BUDGET_PER_THREAD, BURST, REFUND, SLICE, SMALLEST_SLICE};
+use crate::scheduler::Account;
+use crate::scheduler::backlog::{Backlog, End, Waiter};
+use crate::scheduler::tuning::cpu::{BUDGET_PER_THREAD, BURST, SLICE, SMALLEST_SLICE};
 
-const _: () = assert!(REFUND.as_nanos() < BUDGET_PER_THREAD.as_nanos(), "or none would be sent");
+const _: () = assert!(SLICE.as_nanos() < BUDGET_PER_THREAD.as_nanos(), "or none would be sent");
 
 pub struct CpuQueue<W> {
     backlog: Backlog<Slice<W>>,
@@ -86,7 +86,7 @@ impl<W: Waiter> CpuQueue<W> {
         self.backlog.charge(account, took.saturating_sub(reserved));
         self.committed = self.committed + took - reserved;
         self.unclaimed += took;
-        (self.unclaimed >= REFUND).then(|| std::mem::take(&mut self.unclaimed))
+        (self.unclaimed >= SLICE).then(|| std::mem::take(&mut self.unclaimed))
     }
 
     /// Also for the reservation of a turn that was not used.
@@ -103,8 +103,8 @@ impl<W: Waiter> CpuQueue<W> {
 
 #[cfg(test)]
 mod tests {
-    use super::super::backlog::tests::account;
     use super::*;
+    use crate::scheduler::backlog::tests::account;
 
     const SMALL: Duration = Duration::from_micros(100);
 
@@ -119,7 +119,7 @@ mod tests {
         while queue.is_free() {
             refunds.extend(queue.handle_ran(&account("t", 0), Duration::ZERO, SMALL));
         }
-        assert_eq!(refunds.iter().sum::<Duration>(), BUDGET_PER_THREAD);
+        assert!(refunds.iter().sum::<Duration>() > BUDGET_PER_THREAD - SLICE);
         queue.handle_refund(refunds[0]);
         assert!(queue.is_free());
     }

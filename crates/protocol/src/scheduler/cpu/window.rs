@@ -4,7 +4,7 @@
 //! behind, they alone would keep it so. A backlog should stand where its requests entered the fleet,
 //! which spreads that cost over all nodes, and where it is known at once that a client has gone.
 //!
-//! Every answer has a [`Receipt`], which says how long the call waited for the owner's CPU. The
+//! Every answer carries [`Feedback`], which says how long the call waited for the owner's CPU. The
 //! owner's queue is fair, so only an account that wants more than its share waits long. Such an
 //! account is *throttled*: its calls pass through a window, which grows or shrinks so that they wait
 //! about [`TARGET_WAIT`] at the owner, as in TCP Vegas. All other calls go around the window.
@@ -14,16 +14,14 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::Account;
-use super::backlog::{Backlog, End, Waiter};
-use super::tuning::cpu::{
-    LONGEST_WAIT, NEWEST_FIRST_AFTER, SMALLEST_SLICE, SMALLEST_WINDOW, TARGET_WAIT, THROTTLED_FOR,
-};
 use crate::Instant;
+use crate::scheduler::Account;
+use crate::scheduler::backlog::{Backlog, End, Waiter};
+use crate::scheduler::tuning::cpu::{LONGEST_WAIT, SMALLEST_SLICE, SMALLEST_WINDOW, TARGET_WAIT};
 
 /// What a call met at the owner.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Receipt {
+pub struct Feedback {
     /// Before it began to run, or was sent back.
     pub waited: Duration,
     /// Its time on the request threads.
@@ -60,7 +58,7 @@ impl<W> Default for Window<W> {
 impl<W: Waiter> Window<W> {
     /// If so, a call must be [pushed](Self::push), and wait for a place.
     pub fn is_throttled(&mut self, account: &Account, now: Instant) -> bool {
-        let is_recent = |since: &Instant| now - *since < THROTTLED_FOR;
+        let is_recent = |since: &Instant| now - *since < LONGEST_WAIT;
         if !is_recent(&self.last_swept) {
             self.last_swept = now;
             self.throttled.retain(|_, since| is_recent(since));
@@ -81,7 +79,7 @@ impl<W: Waiter> Window<W> {
             return None;
         }
         // Adaptive LIFO.
-        let end = |oldest: &Held<W>| match now - oldest.since > NEWEST_FIRST_AFTER {
+        let end = |oldest: &Held<W>| match now - oldest.since > LONGEST_WAIT {
             true => End::Back,
             false => End::Front,
         };
@@ -96,10 +94,10 @@ impl<W: Waiter> Window<W> {
     }
 
     /// For the answer to any call, whether or not it `had_a_place`.
-    pub fn handle_receipt(
+    pub fn handle_feedback(
         &mut self,
         account: &Account,
-        Receipt { waited, used }: Receipt,
+        Feedback { waited, used }: Feedback,
         had_a_place: bool,
         now: Instant,
     ) {
@@ -123,15 +121,15 @@ impl<W: Waiter> Window<W> {
 
 #[cfg(test)]
 mod tests {
-    use super::super::backlog::tests::account;
     use super::*;
+    use crate::scheduler::backlog::tests::account;
 
     fn at(ms: u64) -> Instant {
         Instant::from_origin(Duration::from_millis(ms))
     }
 
-    fn waited(waited: Duration) -> Receipt {
-        Receipt { waited, used: SMALLEST_SLICE }
+    fn waited(waited: Duration) -> Feedback {
+        Feedback { waited, used: SMALLEST_SLICE }
     }
 
     fn places(window: &mut Window<char>, now: Instant) -> String {
@@ -145,7 +143,7 @@ mod tests {
         waits.map(|wait| {
             let sent = places(&mut window, at(0)).len();
             for _ in 0..sent {
-                window.handle_receipt(&busy, waited(wait), true, at(0));
+                window.handle_feedback(&busy, waited(wait), true, at(0));
                 window.handle_place_freed();
             }
             sent
@@ -156,10 +154,10 @@ mod tests {
     fn only_an_account_whose_calls_wait_long_is_throttled_and_only_for_a_while() {
         let (mut window, busy, calm) =
             (Window::<char>::default(), account("t", 0), account("t", 1));
-        window.handle_receipt(&busy, waited(TARGET_WAIT * 2), false, at(0));
-        window.handle_receipt(&calm, waited(TARGET_WAIT / 2), false, at(0));
+        window.handle_feedback(&busy, waited(TARGET_WAIT * 2), false, at(0));
+        window.handle_feedback(&calm, waited(TARGET_WAIT / 2), false, at(0));
         assert!(window.is_throttled(&busy, at(500)) && !window.is_throttled(&calm, at(500)));
-        assert!(!window.is_throttled(&busy, at(0) + THROTTLED_FOR));
+        assert!(!window.is_throttled(&busy, at(0) + LONGEST_WAIT));
     }
 
     #[test]
@@ -175,7 +173,7 @@ mod tests {
     fn accounts_that_one_stall_has_throttled_can_all_send_again_at_once() {
         let mut window = Window::default();
         for n in 0..1_000 {
-            window.handle_receipt(&account("t", n), waited(TARGET_WAIT * 3), false, at(0));
+            window.handle_feedback(&account("t", n), waited(TARGET_WAIT * 3), false, at(0));
             window.push(&account("t", n), 'a', at(0));
         }
         assert_eq!(places(&mut window, at(0)).len(), 1_000);

@@ -1,0 +1,52 @@
+//! The request threads, the offload threads, and the windows in front of them.
+
+use std::time::Duration;
+
+/// SQL gives up a request thread this often. It is several times what a small commit takes, so
+/// most requests need one turn.
+pub const SLICE: Duration = Duration::from_micros(750);
+/// What a slice is charged at the least, since being scheduled has a cost of its own.
+pub const SMALLEST_SLICE: Duration = Duration::from_micros(10);
+/// An account that has been idle may have this much ahead of all that are busy. So a request of
+/// several slices, or a transaction of several requests, does not wait a round between each two.
+pub const BURST: Duration = Duration::from_millis(3);
+/// How much SQL may stand in the runtime's own queue, for each thread. Everything else in that
+/// queue waits about this long, at each of its steps.
+pub const BUDGET_PER_THREAD: Duration = Duration::from_millis(2);
+/// Parsing a smaller body costs about what receiving it did, and is not worth a turn.
+pub const PARSED_WITHOUT_A_TURN_BYTES: usize = 16 << 10;
+/// Parsing cannot pause, and a larger body could take more than a few milliseconds.
+pub const PARSED_ON_REQUEST_THREAD_BYTES: usize = 512 << 10;
+/// The requests of one database that may have begun. Each has a stack and a connection, even if
+/// it only waits for the writer's turn.
+pub const RUNNING_PER_DATABASE: usize = 64;
+
+/// Long enough that the two hops between threads which each costs hardly count. A request is
+/// offloaded once it has had this much of the request threads.
+pub const OFFLOADED_SLICE: Duration = Duration::from_millis(10);
+/// A slice that has not paused by now may never, so it stops counting against those that do.
+pub const OFFLOADED_SLICE_STUCK: Duration = Duration::from_millis(100);
+/// Nearly all of them are for slices that are stuck.
+pub const OFFLOAD_THREADS: usize = 256;
+
+/// How long calls should wait at a busy owner: long enough that it never runs dry between two
+/// segments of its log. An account whose call waits longer is using more than its share.
+pub const TARGET_WAIT: Duration = Duration::from_millis(100);
+/// Clients give an attempt a few seconds. So a call that has not begun by now is sent back, and a
+/// backlog that is older is served newest first, or each request would get its turn as its client left.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// Enough to learn soon that the owner has caught up, and little even from hundreds of nodes.
+pub const SMALLEST_WINDOW: f64 = 4.0;
+/// A refusal is not sent before its request is about this old. A client that retries at once
+/// would otherwise multiply the load that got it refused. It must still come before that
+/// client's timeout.
+pub const REFUSAL_DELAY: Duration = Duration::from_millis(1500);
+
+/// How often the node looks at its own load.
+pub const SAMPLE_EVERY: Duration = Duration::from_millis(50);
+/// A runtime that takes longer to run a task is too slow to judge whether peers answer.
+pub const LONGEST_LAG: Duration = Duration::from_millis(200);
+/// A burst, or a pause of the process, is over in fewer samples.
+pub const SAMPLES_TO_BEGIN: u32 = 12;
+/// More, so that the signal does not flap.
+pub const SAMPLES_TO_END: u32 = 40;
