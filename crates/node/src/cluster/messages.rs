@@ -9,7 +9,7 @@ use roost_format::{
     Tenant, TermId, TermRecord,
 };
 use roost_hrana::Endpoint;
-use roost_protocol::rebalance::Load;
+use roost_protocol::rebalance::Loads;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::cpu::Feedback;
 use serde::de::DeserializeOwned;
@@ -91,7 +91,7 @@ pub(crate) struct Pong {
     pub gave_up: Option<TermId>,
     pub placement_revision: u64,
     /// Its load, if it would take more databases.
-    pub offer: Option<Load>,
+    pub offer: Option<Loads>,
 }
 
 /// A client's request, on its way to the database's owner.

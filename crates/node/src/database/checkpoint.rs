@@ -59,13 +59,15 @@ pub(super) async fn checkpoint(
         Then::Keep => (Purpose::Upkeep, Purpose::Background(&database.account)),
     };
     let (mut cut, end_block, uncheckpointed_bytes, mut base) = database.cut();
+    let old = base.image.clone();
+    cut.pages.sort_by_key(|&(number, changed, _)| std::cmp::Reverse((changed, number)));
+    let changed = cut.pages.into_iter().map(|(number, _, page)| (number, page)).collect();
+    // While the last commits are on their way to the bucket.
+    let changed = pack_pages(&term.tasks, changed).await;
     if !broken!(NoGateOnCheckpoints) {
         database.gate.pass(cut.txid).await;
     }
 
-    let old = base.image.clone();
-    cut.pages.sort_by_key(|&(number, changed, _)| std::cmp::Reverse((changed, number)));
-    let changed = cut.pages.into_iter().map(|(number, _, page)| (number, page)).collect();
     let mut record = DatabaseRecord {
         name: database.name.clone(),
         epoch: database.epoch,
@@ -80,7 +82,7 @@ pub(super) async fn checkpoint(
         serial: if then == Then::Keep { term.wal.serials.lock().issue() } else { 0 },
         wakes: old.record.wakes,
         layers: Vec::new(),
-        pages: hottest_first(&old, pack_pages(&term.tasks, changed).await, cut.page_count),
+        pages: hottest_first(&old, changed, cut.page_count),
         idempotency_records: database.idempotency_blocks(base.first_inline_block..end_block),
     };
     record.idempotency_records.retain(|_| !broken!(KeysDroppedAtACheckpoint));

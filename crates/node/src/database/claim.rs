@@ -95,7 +95,7 @@ pub(super) async fn wake(
         let is_failover = (previous.and_then(|owner| service.cluster.roster.record(owner)))
             .is_some_and(|owner| owner.state.is_being_sealed());
         let age_at_checkpoint = record.age;
-        let heads = service.storage.open_layers(account, &record.layers, age_at_checkpoint);
+        let heads = service.storage.open_layers(account, &record);
         let claim = async {
             let dead = ownership::predecessor(&record, term.id);
             let why = dead.map_or(Purpose::Client(account), |_| Purpose::Recovery(account));

@@ -20,16 +20,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_format::{DatabaseName, Tenant, TermId};
+use roost_format::{DatabaseName, DatabaseRecord, Tenant, TermId};
 use roost_protocol::maintenance::{MIN_SWAP_GAP, is_worth_warming};
 use roost_protocol::scheduler::Account;
 
 use super::checkpoint::{Then, checkpoint, room_for};
+use super::memory::Charges;
 use super::open::MaintenanceLock;
 use super::{Service, Term};
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::{Message, Released};
 use crate::cluster::roster::Peer;
+use crate::runtime::steps::Steps;
 use crate::runtime::tasks::unless;
 use crate::storage::warm::Wanted;
 
@@ -44,24 +46,31 @@ const QUIESCING: Duration = Duration::from_secs(1);
 /// If it cannot be done now, the database stays open and is tried again later.
 pub(super) async fn hand_over(term: &Arc<Term>, database: &MaintenanceLock, to: TermId) {
     let Some(next) = term.service.cluster.roster.peer(to) else { return };
+    let mut steps = Steps::begin(&term.tasks);
     if !pre_copy(term, database, &next).await {
         return database.put_off_move(term.tasks.now());
     }
     let room = room_for(term, database).await;
+    steps.end("warm");
     let may_go = room.is_some() && next.is_reachable() && !next.over.is_cancelled();
     if !may_go || !database.close_when_quiet(&term.tasks, QUIESCING).await {
         return database.put_off_move(term.tasks.now());
     }
-    let closed = term.tasks.now();
+    steps.end("quiesce");
+    let (closed, mut bytes) = (term.tasks.now(), 0);
     let release = async {
         let Ok(released) = checkpoint(term, database, Then::HandOver).await else { return false };
+        steps.end("release");
         if let Some(released) = released {
+            bytes = released.record.inline_bytes();
             let claim = Message::Claim(database.account.tenant.clone(), Box::new(released));
             is_agreed(term, &next, claim, ANSWER_LIMIT).await;
         }
         true
     };
     term.databases.evict(database, Some(to), release).await;
+    steps.end("tell");
+    tracing::debug!(name = %database.name, to = next.member.name, bytes, ms = %steps, "handed over");
     term.service.metrics.handovers.observe((term.tasks.now() - closed).as_secs_f64());
 }
 
@@ -71,9 +80,13 @@ async fn pre_copy(term: &Arc<Term>, database: &MaintenanceLock, next: &Peer) -> 
     let with_pages = is_worth_warming(standing().request_gap);
     let warm = async || {
         let record = &database.image().record;
-        let (layers, age) = (record.layers.clone(), record.age);
+        let outline = DatabaseRecord {
+            layers: record.layers.clone(),
+            age: record.age,
+            ..DatabaseRecord::unused(record.name.clone())
+        };
         let account = database.account.clone();
-        let message = Message::Warm(Box::new(Wanted { account, layers, age, with_pages }));
+        let message = Message::Warm(Box::new(Wanted { account, outline, with_pages }));
         is_agreed(term, next, message, WARMING + ANSWER_LIMIT).await
     };
     if !warm().await {
@@ -101,8 +114,11 @@ async fn is_agreed(term: &Term, next: &Peer, message: Message, limit: Duration) 
 /// Makes ready to own a database, and says whether its owner should go ahead.
 pub(crate) async fn handle_warm(service: &Service, to: TermId, wanted: &Wanted) -> bool {
     let Some(term) = as_home(service, to, &wanted.account.database) else { return false };
+    // Refused now, it stays in service where it is. Refused at the claim, it would be served nowhere.
+    let holder = service.memory.holder(&wanted.account);
+    let Ok(memory) = Charges::to_wake(&holder, &wanted.outline) else { return false };
     term.rebalancer.note_upheaval(&term);
-    service.storage.warm(wanted, WARMING).await
+    service.storage.warm(wanted, memory, WARMING).await
         && as_home(service, to, &wanted.account.database).is_some()
 }
 

@@ -8,12 +8,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use roost_format::PlacementRecord;
-use roost_protocol::rebalance::{Balancer, Load, Offer, Outlook, READ_EVERY, Reading, Used};
+use roost_protocol::rebalance::{Balancer, Loads, Offer, Outlook, Pool, READ_EVERY, Reading, Used};
 
 use super::{Service, Term};
 use crate::cluster::placement::publish;
 use crate::cluster::probe::ping;
 use crate::cluster::roster::{Peer, View};
+use crate::runtime::scheduler::CpuUsage;
 
 /// A peer that takes longer has no room to offer.
 const ANSWER_LIMIT: Duration = Duration::from_millis(500);
@@ -22,14 +23,15 @@ const ANSWER_LIMIT: Duration = Duration::from_millis(500);
 pub(crate) struct Rebalancer(Mutex<Balancer>);
 
 impl Rebalancer {
-    /// `None` for the first seconds of a term.
-    pub fn load(&self) -> Option<Load> {
-        self.0.lock().load()
+    /// Of the request threads. `None` for the first seconds of a term.
+    pub fn utilization(&self) -> Option<f64> {
+        Some(self.0.lock().loads()?[Pool::Requests as usize].utilization())
     }
 
     /// The load to tell a peer of, unless this node should not be given more databases now.
-    pub fn offer(&self, service: &Service, revision: u64) -> Option<Load> {
-        let is_willing = service.config.rebalance && service.is_serving();
+    pub fn offer(&self, service: &Service, revision: u64) -> Option<Loads> {
+        let is_willing =
+            service.config.rebalance && service.is_serving() && !service.memory.is_short();
         is_willing.then(|| self.0.lock().offer(service.tasks.now(), revision))?
     }
 
@@ -67,14 +69,16 @@ pub(super) async fn rebalance(term: Arc<Term>) {
 
 fn read(service: &Service) -> Reading {
     let (usage, accounts) = (service.tasks.usage(), service.cpu_meter.usage().into_iter());
+    let used = |CpuUsage { total, offloaded, requests, .. }| Used {
+        time: [total.saturating_sub(offloaded), offloaded],
+        requests,
+    };
     Reading {
         at: service.tasks.now(),
         threads: usage.request_threads,
         busy: usage.request_threads_busy,
         received: service.metrics.request_waits.get_sample_count(),
-        accounts: accounts
-            .map(|(account, cpu)| (account, Used { time: cpu.total, requests: cpu.requests }))
-            .collect(),
+        accounts: accounts.map(|(account, cpu)| (account, used(cpu))).collect(),
     }
 }
 
@@ -84,8 +88,8 @@ async fn survey_and_decide(term: &Term, view: &View) -> Option<PlacementRecord> 
         // Only directly: a node that needs a relay is a poor home.
         let answer = ping(&term.service.cluster, &peer.member, None);
         let pong = term.tasks.within(ANSWER_LIMIT, answer).await?.ok()?;
-        let load = pong.offer.filter(|_| pong.term == Some(peer.member.term))?;
-        Some(Offer { node, revision: pong.placement_revision, load })
+        let loads = pong.offer.filter(|_| pong.term == Some(peer.member.term))?;
+        Some(Offer { node, revision: pong.placement_revision, loads })
     };
     let others = view.peers.iter().enumerate().filter(|&(node, _)| node != outlook.us);
     let offers: Vec<_> = join_all(others.map(&ask)).await.into_iter().flatten().collect();

@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use roost_format::{Age, DatabaseName, IdempotencyBlock, LayerRef};
+use roost_format::{DatabaseName, DatabaseRecord, IdempotencyBlock};
 use roost_protocol::misses::Urgency;
 use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::memory::Charge;
 use serde::{Deserialize, Serialize};
 
 use super::Storage;
@@ -21,15 +22,13 @@ use crate::world::Instant;
 
 /// Several times as long as a handover takes.
 const KEPT: Duration = Duration::from_secs(20);
-const MAX_DATABASES: usize = 512;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
-/// From a database's record.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Wanted {
     pub account: Account,
-    pub layers: Vec<LayerRef>,
-    pub age: Age,
+    /// The database's record, with only its layers and its age.
+    pub outline: DatabaseRecord,
     /// Otherwise only their heads are read.
     pub with_pages: bool,
 }
@@ -38,29 +37,34 @@ pub(crate) struct Wanted {
 pub(crate) type Opened = (Arc<Layer>, Vec<IdempotencyBlock>);
 
 #[derive(Default)]
-pub(crate) struct WarmLayers(Mutex<BTreeMap<DatabaseName, (Instant, Vec<Opened>)>>);
+pub(crate) struct WarmLayers(Mutex<BTreeMap<DatabaseName, Warm>>);
+
+struct Warm {
+    since: Instant,
+    layers: Vec<Opened>,
+    _memory: [Charge; 2],
+}
 
 impl WarmLayers {
     /// Call it now and then.
     pub fn expire(&self, now: Instant) {
-        self.0.lock().retain(|_, (since, _)| now - *since < KEPT);
+        self.0.lock().retain(|_, warm| now - warm.since < KEPT);
     }
 
     fn take(&self, name: &DatabaseName) -> Vec<Opened> {
-        self.0.lock().remove(name).map(|(_, layers)| layers).unwrap_or_default()
+        self.0.lock().remove(name).map(|warm| warm.layers).unwrap_or_default()
     }
 }
 
 impl Storage {
-    /// Opens the layers of a record of this `age`, with no read for those that are warm.
+    /// Opens the layers of a record, with no read for those that are warm.
     pub fn open_layers(
         self: &Arc<Self>,
         account: &Account,
-        layers: &[LayerRef],
-        age: Age,
+        record: &DatabaseRecord,
     ) -> impl Future<Output = Result<Vec<Opened>, Damaged>> + use<> {
-        let mut warm = self.warm_layers.take(&account.database);
-        try_join_all(layers.iter().map(|&reference| {
+        let (mut warm, age) = (self.warm_layers.take(&account.database), record.age);
+        try_join_all(record.layers.iter().map(|&reference| {
             let found = warm.iter().position(|(layer, _)| layer.reference == reference);
             let (found, storage, account) =
                 (found.map(|at| warm.swap_remove(at)), self.clone(), account.clone());
@@ -75,15 +79,18 @@ impl Storage {
 
     /// Whether the layers were opened within `limit`. Their pages get what is left of it, and go on
     /// coming afterwards.
-    pub async fn warm(self: &Arc<Self>, wanted: &Wanted, limit: Duration) -> bool {
-        let (Wanted { account, layers, age, with_pages }, end) = (wanted, self.tasks.now() + limit);
-        if self.warm_layers.0.lock().len() >= MAX_DATABASES {
-            return false;
-        }
-        let opened = self.tasks.within(limit, self.open_layers(account, layers, *age)).await;
+    pub async fn warm(
+        self: &Arc<Self>,
+        wanted: &Wanted,
+        memory: [Charge; 2],
+        limit: Duration,
+    ) -> bool {
+        let (Wanted { account, outline, with_pages }, end) = (wanted, self.tasks.now() + limit);
+        let opened = self.tasks.within(limit, self.open_layers(account, outline)).await;
         let Some(Ok(opened)) = opened else { return false };
         let layers: Vec<_> = opened.iter().map(|(layer, _)| layer.clone()).collect();
-        self.warm_layers.0.lock().insert(account.database.clone(), (self.tasks.now(), opened));
+        let warm = Warm { since: self.tasks.now(), layers: opened, _memory: memory };
+        self.warm_layers.0.lock().insert(account.database.clone(), warm);
         if *with_pages && !self.caches.disk.bypassed().contains(&true) {
             layers.iter().for_each(|layer| self.prefetcher.add(layer, Urgency::Now));
             let is_missing_some = || layers.iter().any(|layer| !layer.missing_spans().is_empty());

@@ -12,10 +12,10 @@ use std::collections::BTreeMap;
 
 use roost_format::{DatabaseName, Tenant, Unit};
 
-use super::load::{Load, Window};
+use super::load::{Load, Pool, Window};
 use super::{Offer, Outlook};
 use crate::placement::SHARDS;
-use crate::scheduler::tuning::placement::{ABOVE_PEERS, BUSY, CALM, FULL, MARGIN};
+use crate::scheduler::tuning::placement::{ABOVE_PEERS, BUSY, FULL, MARGIN};
 
 /// A node's load, in cores, by what could be moved. Databases that are leaving already are left out.
 pub(super) struct Stock {
@@ -102,12 +102,13 @@ impl Stock {
 pub(super) struct Room(BTreeMap<usize, Load>);
 
 impl Room {
-    pub fn new<'a>(offers: impl Iterator<Item = &'a Offer>) -> Self {
-        Self(offers.map(|offer| (offer.node, offer.load)).collect())
+    pub fn new<'a>(offers: impl Iterator<Item = &'a Offer>, pool: Pool) -> Self {
+        Self(offers.map(|offer| (offer.node, offer.loads[pool as usize])).collect())
     }
 
+    /// Whether it would be as far from busy as a busy node must be from its peers.
     pub fn would_stay_calm(&self, node: usize, cores: f64) -> Option<bool> {
-        self.0.get(&node).map(|load| load.plus(cores).utilization() <= CALM)
+        self.0.get(&node).map(|load| load.plus(cores).utilization() <= BUSY - ABOVE_PEERS)
     }
 
     pub fn fill(&mut self, node: usize, cores: f64) {

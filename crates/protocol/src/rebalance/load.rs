@@ -1,4 +1,4 @@
-//! How busy a node's request threads are, and how much of that each database is to blame for.
+//! How busy a node's threads are, and how much of that each database is to blame for.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,6 +7,21 @@ use serde::{Deserialize, Serialize};
 
 use crate::Instant;
 use crate::scheduler::Account;
+
+/// The two are balanced apart. Slow SQL has a lower priority, so a node that is full of it still has
+/// room for short requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    Requests,
+    Offload,
+}
+
+impl Pool {
+    pub const ALL: [Self; 2] = [Self::Requests, Self::Offload];
+}
+
+/// By [`Pool`].
+pub type Loads = [Load; 2];
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Load {
@@ -30,8 +45,9 @@ impl Load {
 #[derive(Clone, Debug, Default)]
 pub struct Reading {
     pub at: Instant,
+    /// In each pool.
     pub threads: u32,
-    /// The time for which those have had work, added up.
+    /// The time for which the request threads have had work, added up.
     pub busy: Duration,
     /// Requests of the node's own clients, wherever they were run.
     pub received: u64,
@@ -41,51 +57,56 @@ pub struct Reading {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Used {
-    pub time: Duration,
+    /// By [`Pool`].
+    pub time: [Duration; 2],
     pub requests: u64,
 }
 
-/// What happened between two readings.
+/// What happened in one pool between two readings.
 pub(super) struct Window<'a> {
     pub first: &'a Reading,
     pub last: &'a Reading,
+    pub pool: Pool,
 }
 
 impl Window<'_> {
     pub fn load(&self) -> Load {
         let threads = self.last.threads;
-        let cores = self.cores(self.last.busy.saturating_sub(self.first.busy));
+        let cores = match self.pool {
+            Pool::Requests => self.cores(self.first.busy, self.last.busy),
+            // All that runs there is metered.
+            Pool::Offload => self.metered().map(|(_, cores, _)| cores).sum(),
+        };
         Load { cores: cores.min(threads.into()), threads }
     }
 
-    /// The cores that would leave with each account. They add up to no more than the load.
+    /// The cores that would leave with each account.
     ///
     /// Most of what a small request costs is outside its SQL, in sockets and wake-ups that are no
     /// account's alone. So the time that no meter saw is divided evenly among all requests.
     pub fn cores_by_account(&self) -> impl Iterator<Item = (&Account, f64)> {
-        let (mut metered, mut requests) = (0.0, self.last.received - self.first.received);
-        for (_, used) in self.used() {
-            metered += self.cores(used.time);
-            requests += used.requests;
+        let (mut unmetered, mut requests) =
+            (self.load().cores, self.last.received - self.first.received);
+        for (_, its_cores, its_requests) in self.metered() {
+            unmetered -= its_cores;
+            requests += its_requests;
         }
-        let busy = self.load().cores;
-        let per_request = (busy - metered).max(0.0) / requests.max(1) as f64;
-        // A meter also counts slow SQL that was moved off the request threads.
-        let on_threads = if metered > busy { busy / metered } else { 1.0 };
-        self.used().map(move |(account, Used { time, requests })| {
-            (account, self.cores(time) * on_threads + requests as f64 * per_request)
-        })
+        let each = unmetered.max(0.0) / requests.max(1) as f64;
+        self.metered().map(move |(account, cores, count)| (account, cores + count as f64 * each))
     }
 
-    fn used(&self) -> impl Iterator<Item = (&Account, Used)> {
-        self.last.accounts.iter().map(|(account, last)| {
+    /// Each account's cores and requests.
+    fn metered(&self) -> impl Iterator<Item = (&Account, f64, u64)> {
+        let pool = self.pool as usize;
+        self.last.accounts.iter().map(move |(account, last)| {
             let first = self.first.accounts.get(account).copied().unwrap_or_default();
-            let time = last.time.saturating_sub(first.time);
-            (account, Used { time, requests: last.requests.saturating_sub(first.requests) })
+            let requests = last.requests.saturating_sub(first.requests);
+            (account, self.cores(first.time[pool], last.time[pool]), requests)
         })
     }
 
-    fn cores(&self, time: Duration) -> f64 {
+    fn cores(&self, first: Duration, last: Duration) -> f64 {
+        let time = last.saturating_sub(first);
         time.div_duration_f64((self.last.at - self.first.at).max(Duration::from_millis(1)))
     }
 }

@@ -1,6 +1,6 @@
 //! Placement by load: when a node passes databases on, which ones, and to whom.
 //!
-//! Each node decides for its own databases, since only it knows what they cost. Once its request threads
+//! Each node decides for its own databases, since only it knows what they cost. Once its threads
 //! have been busy for a few seconds it asks its peers how busy theirs are, and [chooses](choice) some
 //! assignments. It publishes them by a compare-and-swap on the fleet's one [`PlacementRecord`].
 //!
@@ -14,6 +14,7 @@
 
 mod choice;
 mod load;
+mod review;
 #[cfg(test)]
 mod tests;
 
@@ -24,12 +25,12 @@ use roost_format::{Assignment, PlacementRecord, Unit};
 
 use self::choice::{Room, Stock};
 use self::load::Window;
-pub use self::load::{Load, Reading, Used};
+pub use self::load::{Load, Loads, Pool, Reading, Used};
+use self::review::{Review, is_ours, review};
 use crate::Instant;
 use crate::placement::Placement;
 use crate::scheduler::tuning::placement::{
-    ASSIGNMENT_UNNEEDED, BUSY, MAX_ASSIGNMENTS, REVIEW_EVERY, SETTLING, STANDING_READINGS, STAY,
-    SURVEY_EVERY,
+    ASSIGNMENT_UNNEEDED, BUSY, MAX_ASSIGNMENTS, SETTLING, STANDING_READINGS, STAY,
 };
 
 pub const READ_EVERY: Duration = Duration::from_secs(1);
@@ -50,13 +51,15 @@ pub struct Offer {
     pub node: usize,
     /// Of the latest record that it knows.
     pub revision: u64,
-    pub load: Load,
+    pub loads: Loads,
 }
 
 #[derive(Debug, Default)]
 pub struct Balancer {
     /// Oldest first.
     readings: VecDeque<Reading>,
+    /// Over those. Every ping asks for it.
+    loads: Option<Loads>,
     assignments: BTreeMap<Unit, Watched>,
     /// Of the record that `assignments` are from.
     revision: u64,
@@ -84,6 +87,7 @@ impl Balancer {
         if self.readings.len() > STANDING_READINGS + 1 {
             self.readings.pop_front();
         }
+        self.loads = self.windows().map(|windows| windows.map(|window| window.load()));
         self.watch_assignments(now, outlook);
         let since_survey = now - self.last_survey;
         let has_some_to_review =
@@ -92,8 +96,8 @@ impl Balancer {
         let is_settled = self.is_settled(now);
         let is_due = std::mem::replace(&mut self.was_settled, is_settled)
             && is_settled
-            && (self.is_busy() && since_survey >= SURVEY_EVERY
-                || since_survey >= REVIEW_EVERY && has_some_to_review());
+            && (Pool::ALL.into_iter().any(|pool| self.is_busy(pool)) && since_survey >= SETTLING
+                || since_survey >= STAY && has_some_to_review());
         if is_due {
             self.last_survey = now;
         }
@@ -106,13 +110,13 @@ impl Balancer {
     }
 
     /// Over the last few readings.
-    pub fn load(&self) -> Option<Load> {
-        self.window().map(|window| window.load())
+    pub fn loads(&self) -> Option<Loads> {
+        self.loads
     }
 
     /// What to tell a peer that looks for room, if the latest record has `revision`.
-    pub fn offer(&self, now: Instant, revision: u64) -> Option<Load> {
-        self.load().filter(|_| self.is_settled(now) && revision == self.revision)
+    pub fn offer(&self, now: Instant, revision: u64) -> Option<Loads> {
+        self.loads().filter(|_| self.is_settled(now) && revision == self.revision)
     }
 
     /// The record's next version, if it should change.
@@ -124,30 +128,24 @@ impl Balancer {
     ) -> Option<PlacementRecord> {
         // The record may have changed during the survey.
         self.watch_assignments(now, outlook);
-        let stock = Stock::take(&self.window().filter(|_| self.is_settled(now))?, outlook);
-        let offers = offers.iter().filter(|offer| offer.revision == outlook.record.revision);
-        let mut room = Room::new(offers);
+        let current = || offers.iter().filter(|offer| offer.revision == outlook.record.revision);
+        let windows = self.windows().filter(|_| self.is_settled(now))?;
+        let mut pools =
+            windows.map(|it| (Stock::take(&it, outlook), Room::new(current(), it.pool)));
+
         let may_move =
             |unit: &Unit| self.assignments.get(unit).is_none_or(|it| now - it.changed >= STAY);
-        let mut moves =
-            if self.is_busy() { choice::relieve(&stock, &mut room, may_move) } else { Vec::new() };
-
-        let mut assignments = outlook.record.assignments.clone();
-        let may_return = moves.is_empty();
-        assignments.retain(|assignment| {
-            let watched = self.assignments.get_mut(&assignment.unit).expect("all are watched");
-            let is_overdue = now - watched.needed >= ASSIGNMENT_UNNEEDED && may_return;
-            match review(assignment, outlook, &stock, &room) {
-                Review::Needed => watched.needed = now,
-                Review::Needless if is_overdue => return false,
-                Review::CouldGoBack(node) if is_overdue => {
-                    room.fill(node, stock.cores_of(&assignment.unit));
-                    moves.push((assignment.unit.clone(), node));
-                }
-                Review::Needless | Review::CouldGoBack(_) | Review::Unknown => {}
+        let mut moves = Vec::new();
+        // One pool at a time, since a move changes the load of both.
+        for (pool, (stock, room)) in Pool::ALL.into_iter().zip(&mut pools) {
+            if moves.is_empty() && self.is_busy(pool) {
+                moves = choice::relieve(stock, room, may_move);
             }
-            true
-        });
+        }
+        let mut assignments = outlook.record.assignments.clone();
+        if moves.is_empty() {
+            moves = self.give_up_the_needless(now, outlook, &mut pools, &mut assignments);
+        }
 
         let revision = outlook.record.revision + 1;
         for (unit, node) in moves {
@@ -160,6 +158,35 @@ impl Balancer {
         }
         (assignments != outlook.record.assignments)
             .then_some(PlacementRecord { revision, assignments })
+    }
+
+    /// Returns the shards that are to go back. That is a move like any other, so that they do not all
+    /// crowd into the same room. Their first home later drops its assignments to itself.
+    fn give_up_the_needless(
+        &mut self,
+        now: Instant,
+        outlook: Outlook<'_>,
+        pools: &mut [(Stock, Room)],
+        assignments: &mut Vec<Assignment>,
+    ) -> Vec<(Unit, usize)> {
+        let mut going_back = Vec::new();
+        assignments.retain(|assignment @ Assignment { unit, .. }| {
+            let watched = self.assignments.get_mut(unit).expect("all are watched");
+            let is_overdue = now - watched.needed >= ASSIGNMENT_UNNEEDED;
+            match is_ours(assignment, outlook).then(|| review(assignment, outlook, pools)) {
+                None | Some(Review::Needed) => watched.needed = now,
+                Some(Review::Needless) if is_overdue => return false,
+                Some(Review::CouldGoBack(node)) if is_overdue => {
+                    pools
+                        .iter_mut()
+                        .for_each(|(stock, room)| room.fill(node, stock.cores_of(unit)));
+                    going_back.push((unit.clone(), node));
+                }
+                Some(_) => {}
+            }
+            true
+        });
+        going_back
     }
 
     fn watch_assignments(&mut self, now: Instant, outlook: Outlook<'_>) {
@@ -177,50 +204,18 @@ impl Balancer {
         }
     }
 
-    fn window(&self) -> Option<Window<'_>> {
-        Some(Window { first: self.readings.front()?, last: self.readings.get(STANDING_READINGS)? })
+    fn windows(&self) -> Option<[Window<'_>; 2]> {
+        let (first, last) = (self.readings.front()?, self.readings.get(STANDING_READINGS)?);
+        Some(Pool::ALL.map(|pool| Window { first, last, pool }))
     }
 
     fn is_settled(&self, now: Instant) -> bool {
-        now >= self.unsettled_until && self.window().is_some()
+        now >= self.unsettled_until && self.windows().is_some()
     }
 
     /// In every interval, so that one burst or one pause of the process does not count.
-    fn is_busy(&self) -> bool {
+    fn is_busy(&self, pool: Pool) -> bool {
         let mut intervals = self.readings.iter().zip(self.readings.iter().skip(1));
-        intervals.all(|(first, last)| Window { first, last }.load().utilization() >= BUSY)
-    }
-}
-
-enum Review {
-    Needed,
-    /// Dropping it would move no load to speak of.
-    Needless,
-    /// It is a shard, and the node that it hashes to has room for it.
-    CouldGoBack(usize),
-    /// That node made no offer.
-    Unknown,
-}
-
-/// An assignment is reviewed by its node. While that is away, the fleet's first node stands in.
-fn is_ours(assignment: &Assignment, outlook: Outlook<'_>) -> bool {
-    outlook.placement.index_of(&assignment.node).unwrap_or(0) == outlook.us
-}
-
-fn review(assignment: &Assignment, outlook: Outlook<'_>, stock: &Stock, room: &Room) -> Review {
-    let Outlook { placement, us, .. } = outlook;
-    match &assignment.unit {
-        _ if !is_ours(assignment, outlook) => Review::Needed,
-        _ if placement.index_of(&assignment.node).is_none() => Review::Needless,
-        unit @ Unit::Database(_) if stock.cores_of(unit) > 0.0 => Review::Needed,
-        Unit::Database(_) => Review::Needless,
-        unit @ Unit::Shard { of, .. } => match placement.index_of(of).filter(|&of| of != us) {
-            None => Review::Needless,
-            Some(of) => match room.would_stay_calm(of, stock.cores_of(unit)) {
-                Some(true) => Review::CouldGoBack(of),
-                Some(false) => Review::Needed,
-                None => Review::Unknown,
-            },
-        },
+        intervals.all(|(first, last)| Window { first, last, pool }.load().utilization() >= BUSY)
     }
 }

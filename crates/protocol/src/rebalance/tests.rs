@@ -11,6 +11,8 @@ struct Fleet {
     balancers: BTreeMap<String, (Balancer, Reading)>,
     /// The cores that each database would use if it could.
     demands: BTreeMap<Account, f64>,
+    /// Where all of that runs.
+    pool: Pool,
     record: PlacementRecord,
     now: Instant,
 }
@@ -22,6 +24,7 @@ impl Fleet {
             nodes: (0..nodes).map(|node| format!("n{node}")).collect(),
             balancers: BTreeMap::new(),
             demands: BTreeMap::new(),
+            pool: Pool::Requests,
             record: PlacementRecord::default(),
             now: Instant::default(),
         };
@@ -85,16 +88,16 @@ impl Fleet {
             let time = READ_EVERY.mul_f64(cores / loads[node].max(1.0));
             let (_, reading) = self.balancers.entry(self.nodes[node].clone()).or_default();
             (reading.at, reading.threads) = (self.now, 1);
-            reading.busy += time;
-            reading.accounts.entry(account.clone()).or_default().time += time;
+            reading.busy += if self.pool == Pool::Requests { time } else { Duration::ZERO };
+            reading.accounts.entry(account.clone()).or_default().time[self.pool as usize] += time;
         }
     }
 
     fn take_turn(&mut self, outlook: Outlook<'_>) -> Option<PlacementRecord> {
         let (now, revision) = (self.now, outlook.record.revision);
         let offer = |node: usize| {
-            let load = self.balancers.get(&self.nodes[node])?.0.offer(now, revision)?;
-            (node != outlook.us).then_some(Offer { node, revision, load })
+            let loads = self.balancers.get(&self.nodes[node])?.0.offer(now, revision)?;
+            (node != outlook.us).then_some(Offer { node, revision, loads })
         };
         let offers: Vec<_> = (0..self.nodes.len()).filter_map(offer).collect();
         let (balancer, reading) = self.balancers.get_mut(&self.nodes[outlook.us])?;
@@ -129,6 +132,14 @@ fn a_node_with_too_many_light_databases_passes_shards_to_all_its_peers() {
     assert!(fleet.busiest() < BUSY, "{:?}", fleet.loads(&fleet.placement()));
     assert!(fleet.record.assignments.iter().all(|it| matches!(it.unit, Unit::Shard { .. })));
     assert!(fleet.record.revision <= 2);
+}
+
+#[test]
+fn slow_sql_is_spread_too() {
+    let mut fleet = Fleet { pool: Pool::Offload, ..Fleet::new(4, 0.05) };
+    fleet.add("reports", 0, 8, 0.2);
+    fleet.run(60);
+    assert!(fleet.busiest() < FULL, "{:?}", fleet.loads(&fleet.placement()));
 }
 
 #[test]
@@ -224,7 +235,8 @@ fn assignments_are_given_up_long_after_their_load_or_their_node_has_gone() {
 #[test]
 fn time_outside_sql_is_blamed_on_requests_and_forwarding_stays_with_the_node() {
     let (small, scan) = ["small", "scan"].map(|name| Account::own(&name.parse().unwrap())).into();
-    let used = |ms, requests| Used { time: Duration::from_millis(ms), requests };
+    let time = |ms| [Duration::from_millis(ms), Duration::from_secs(9)];
+    let used = |ms, requests| Used { time: time(ms), requests };
     let last = Reading {
         at: Instant::default() + READ_EVERY,
         threads: 1,
@@ -232,7 +244,7 @@ fn time_outside_sql_is_blamed_on_requests_and_forwarding_stays_with_the_node() {
         received: 990,
         accounts: [(small, used(100, 4_000)), (scan, used(300, 10))].into(),
     };
-    let window = Window { first: &Reading::default(), last: &last };
+    let window = Window { first: &Reading::default(), last: &last, pool: Pool::Requests };
     let ms = window.cores_by_account().map(|(_, cores)| (cores * 1e3).round() as u64);
     assert_eq!(ms.collect::<Vec<_>>(), [301, 500]);
 }

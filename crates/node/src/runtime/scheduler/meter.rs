@@ -29,6 +29,8 @@ pub(crate) struct CpuUsage {
     pub cores: f64,
     /// It starts from zero again after half a minute without a request.
     pub total: Duration,
+    /// The part of it that was on the offload threads.
+    pub offloaded: Duration,
     /// How many requests that was for.
     pub requests: u64,
 }
@@ -49,6 +51,11 @@ impl CpuMeter {
             let slice = time.min(SLICE);
             entry.usual_slice = Some((entry.usual_slice.unwrap_or(slice) * 3 + slice) / 4);
         });
+    }
+
+    pub(super) fn record_offloaded(&self, account: &Account, time: Duration) {
+        self.record(account, time);
+        self.update(account, |entry| entry.usage.offloaded += time);
     }
 
     pub fn count_request(&self, account: &Account) {

@@ -21,7 +21,7 @@ pub(crate) use self::admission::Admission;
 use self::cpu::Cpu;
 pub(crate) use self::cpu::Turn;
 pub(crate) use self::load::{CpuLoad, watch_load};
-pub(crate) use self::meter::CpuMeter;
+pub(crate) use self::meter::{CpuMeter, CpuUsage};
 use self::offload::OffloadThreads;
 pub(crate) use self::throttle::{Place, Throttle};
 use super::tasks::Tasks;

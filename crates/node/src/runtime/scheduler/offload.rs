@@ -45,7 +45,7 @@ impl OffloadThreads {
                 let began = threads.tasks.stopwatch();
                 work();
                 let took = threads.tasks.stopwatch().saturating_sub(began);
-                threads.meter.record(&account, took);
+                threads.meter.record_offloaded(&account, took);
                 threads.queue.lock().handle_ran(id, &account, took);
                 threads.begin_slices();
             }));

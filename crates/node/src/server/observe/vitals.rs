@@ -3,7 +3,6 @@
 use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TextEncoder};
 use roost_format::Unit;
 use roost_protocol::quarantine::Scope;
-use roost_protocol::rebalance::Load;
 use roost_protocol::scheduler::memory::Use;
 use serde::{Deserialize, Serialize};
 
@@ -68,10 +67,7 @@ impl Levels {
             cache_bytes: caches.pages.bytes + caches.blocks.bytes,
             read_lease_age_ms: (term.as_ref().and_then(|term| term.wal.log.read_lease_age()))
                 .map(|age| age.as_millis() as u64),
-            utilization: term
-                .as_ref()
-                .and_then(|term| term.rebalancer.load())
-                .map(Load::utilization),
+            utilization: term.as_ref().and_then(|term| term.rebalancer.utilization()),
             ring_room: term.map_or(server.config.ring.cells(), |term| term.wal.log.room()),
             terms_lost: metrics.terms_lost.get(),
         }
