@@ -19,6 +19,8 @@ pub struct CpuCost {
 pub(crate) struct Cpu<T> {
     cost: CpuCost,
     stopwatch: Duration,
+    /// What the polls on `requests` have cost.
+    pub requests_busy: Duration,
     requests: Thread<T>,
     /// Offloaded SQL runs here too.
     background: Thread<T>,
@@ -34,7 +36,13 @@ pub(crate) struct Thread<T> {
 impl<T> Cpu<T> {
     pub fn new(cost: CpuCost, stopwatch: Duration) -> Self {
         let idle = || Thread { holder: None, has_run: false, waiting: VecDeque::new() };
-        Self { cost, stopwatch, requests: idle(), background: idle() }
+        Self {
+            cost,
+            stopwatch,
+            requests_busy: Duration::ZERO,
+            requests: idle(),
+            background: idle(),
+        }
     }
 
     /// The log's thread has little to do, and a processor to itself.

@@ -322,6 +322,9 @@ impl Sim {
     /// The thread goes to its next task once the time that this poll cost has passed.
     fn keep_busy(&self, process: Process, runtime: Option<Runtime>, began: Duration) {
         let Some(took) = self.with_cpu(process, |cpu| cpu.time_since(began)) else { return };
+        if runtime == Some(Runtime::Requests) {
+            self.with_cpu(process, |cpu| cpu.requests_busy += took);
+        }
         let sim = self.clone();
         let release = move |()| {
             let next = sim.with_cpu(process, |cpu| cpu.thread(runtime)?.release());

@@ -144,7 +144,12 @@ impl world::Host for Host {
     }
 
     fn usage(&self) -> Usage {
-        Usage { request_threads: 1, request_threads_busy: *self.busy.lock(), ..Usage::default() }
+        let costs = self.sim.with_cpu(self.process, |cpu| cpu.requests_busy).unwrap_or_default();
+        Usage {
+            request_threads: 1,
+            request_threads_busy: *self.busy.lock() + costs,
+            ..Usage::default()
+        }
     }
 
     fn random(&self) -> u64 {

@@ -121,6 +121,36 @@ async fn overload(stage: &Stage, count: usize) {
 }
 
 #[test]
+fn databases_that_together_overload_their_node_are_spread_and_then_keep_up() {
+    play(4, config(), async |stage| {
+        let busy = prepare(&stage, 4).await;
+        let (capacity, time) = (capacity_per_s(&stage, &busy).await, seconds(20));
+        let answered = flood(&stage, &busy, capacity * 3 / 2, time).await;
+        let last = *answered.last().unwrap();
+        assert!(last < time + seconds(1), "{last:?}");
+    });
+}
+
+#[test]
+fn a_runaway_tenant_causes_no_move_of_its_neighbours() {
+    play(3, config(), async |stage| {
+        let owned = prepare(&stage, 6).await;
+        let (runaways, neighbours) = owned.split_at(3);
+        let run_away = async |&database| {
+            let request = count_to(QUICK, Some("runaway"), database);
+            loop {
+                insist(&stage, &request).await;
+            }
+        };
+        let runaways = join_all(runaways.iter().cycle().take(12).map(&run_away));
+        let load = join(runaways, flood(&stage, neighbours, 30, seconds(15)));
+        stage.sim.within(seconds(15), load).await;
+        assert!(stage.times(Moment::Rebalanced) > 0, "its own databases are spread");
+        assert!(neighbours.iter().all(|&database| stage.owner(database) == OWNER));
+    });
+}
+
+#[test]
 fn an_overloaded_database_keeps_its_owner_at_useful_work_and_spares_its_neighbour() {
     play(4, fixed(), async |stage| overload(&stage, 1).await);
 }
