@@ -137,8 +137,9 @@ async def slow_writers(client):
 @scene(300)
 async def cursors(client):
     """Each on a WebSocket of its own, and never fetched."""
+    sockets = []
     while True:
-        ws = Socket(client.node, client.db, client.token)
+        sockets.append(ws := Socket(client.node, client.db, client.token))
         ws.ask(type="open_stream", stream_id=1)
         steps = [{"stmt": wire.statement(rows(50, "zeroblob(100000)"))}]
         ws.ask(type="open_cursor", stream_id=1, cursor_id=1, batch={"steps": steps})
@@ -227,10 +228,10 @@ async def play(name, args, data):
         if args.kill:
             await fleet.nodes[0].stop()
             await asyncio.sleep(args.seconds)
-        load = asyncio.all_tasks() - before
-        for task in load:
-            task.cancel()
-        await asyncio.gather(*load, return_exceptions=True)
+        while load := asyncio.all_tasks() - before:
+            for task in load:
+                task.cancel()
+            await asyncio.gather(*load, return_exceptions=True)
         for task in attacks + lasting:
             if not task.cancelled() and not isinstance(task.exception(), OSError):
                 task.result()

@@ -19,7 +19,7 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
-use crate::compress::{compress_quickly, decompress_either};
+use crate::compress::{compress_quickly, decompress_either, stated_len};
 use crate::{
     Age, Damage, DatabaseName, Epoch, IdempotencyRecord, MAX_CHANGES_BYTES, MAX_REPLY_BYTES, TxId,
 };
@@ -27,6 +27,7 @@ use crate::{
 const HEADER_BYTES: usize = 16;
 /// The most that a [`Commit`]'s other fields and lengths take.
 const OVERHEAD_BYTES: usize = 64;
+const MAX_PLAIN_BYTES: usize = MAX_CHANGES_BYTES + MAX_REPLY_BYTES + OVERHEAD_BYTES;
 /// No compressed commit begins with this.
 const POINTER_MARK: [u8; 4] = [0xff; 4];
 
@@ -133,9 +134,13 @@ impl LogRecord {
 
     /// A pointer must be [joined](Self::join) with its objects first.
     pub fn commit(&self) -> Result<Commit, Damage> {
-        let max_bytes = MAX_CHANGES_BYTES + MAX_REPLY_BYTES + OVERHEAD_BYTES;
-        let plain = decompress_either(&self.frame[HEADER_BYTES..], max_bytes)?;
+        let plain = decompress_either(&self.frame[HEADER_BYTES..], MAX_PLAIN_BYTES)?;
         postcard::from_bytes(&plain).ok().filter(Commit::is_within_bounds).ok_or(Damage::Malformed)
+    }
+
+    /// How large its commit is before compression, if it is intact.
+    pub fn plain_bytes(&self) -> usize {
+        stated_len(&self.frame[HEADER_BYTES..]).map_or(0, |bytes| bytes.min(MAX_PLAIN_BYTES))
     }
 
     pub fn stored_bytes(&self) -> usize {

@@ -73,6 +73,13 @@ pub(crate) fn compress_quickly(bytes: &[u8]) -> Vec<u8> {
     out
 }
 
+/// How long the bytes were, by the word of what [`compress_quickly`] made of them.
+pub(crate) fn stated_len(packed: &[u8]) -> Option<usize> {
+    let lz4 = u32::from_le_bytes(*packed.first_chunk()?) as usize;
+    let zstd = || zstd::zstd_safe::get_frame_content_size(packed).ok()?.map(|len| len as usize);
+    if lz4 > MAX_LZ4_BYTES { zstd() } else { Some(lz4) }
+}
+
 /// Undoes [`compress_quickly`].
 pub(crate) fn decompress_either(packed: &[u8], max_bytes: usize) -> Result<Vec<u8>, Damage> {
     let (stated, block) = packed.split_first_chunk().ok_or(Damage::Malformed)?;
@@ -96,6 +103,7 @@ mod tests {
         for len in [0, 1, MAX_LZ4_BYTES, MAX_LZ4_BYTES + 1] {
             let bytes: Vec<u8> = (0..len).map(|at| (at * at % 251) as u8).collect();
             let packed = compress_quickly(&bytes);
+            assert_eq!(stated_len(&packed), Some(len));
             assert_eq!(decompress_either(&packed, len), Ok(bytes));
             assert!(decompress_either(&packed[..packed.len() - 1], len).is_err());
         }

@@ -91,7 +91,7 @@ pub(super) async fn wake(
             record.is_void_if_empty = service.policy.in_force().storage_quota_over(name).is_some();
         }
         let holder = service.memory.holder(account);
-        let _memory = Charges::to_wake(&holder, &record).map_err(Failure::from)?;
+        let mut memory = Some(Charges::to_wake(&holder, &record).map_err(Failure::from)?);
         let is_failover = (previous.and_then(|owner| service.cluster.roster.record(owner)))
             .is_some_and(|owner| owner.state.is_being_sealed());
         let age_at_checkpoint = record.age;
@@ -110,6 +110,10 @@ pub(super) async fn wake(
                     }
                 }
             };
+            if commits > 0 {
+                drop(memory.take());
+                memory = Some(Charges::to_wake(&holder, &record).map_err(Failure::from)?);
+            }
             if broken!(ReusedEpoch) && previous.is_some() {
                 record.revision = 0;
             }
@@ -337,7 +341,10 @@ async fn inherit(
     };
     let commits = unless(read_ahead, read).await.expect("reading ahead never ends")?;
     steps.end("packs");
+    let payer = why.account().cloned().unwrap_or_else(|| Account::own(&record.name));
+    let memory = Charges::to_replay(&service.tasks, &service.memory.holder(&payer), &commits).await;
     let replayed = replay(&service.tasks, record, &commits).await;
+    drop(memory);
     steps.end("replay");
     replayed.map_err(|damage| Unreadable::Damaged(Damaged { key: keys::packs(dead), damage }))?;
     let count = commits.len();

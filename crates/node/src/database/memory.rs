@@ -1,15 +1,17 @@
 //! What an open database is charged in the node's ledger, and taking that back when memory is short.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_engine::StreamId;
-use roost_format::{DatabaseRecord, LayerRef, MAX_INLINE_BYTES};
+use roost_format::{DatabaseRecord, LayerRef, LogRecord, MAX_INLINE_BYTES};
 use roost_protocol::maintenance::{Job, MIN_SWAP_GAP, Standing};
 use roost_protocol::merge;
 use roost_protocol::scheduler::memory::{Charge, Holder, Ledger, OverShare, Reclaimable, Use};
 use roost_protocol::scheduler::tuning::memory::DATABASE_BYTES;
 
 use super::open::OpenDatabase;
+use crate::runtime::tasks::Tasks;
 use crate::storage::image::Image;
 use crate::storage::layer::has_live_idempotency_records;
 
@@ -17,6 +19,8 @@ use crate::storage::layer::has_live_idempotency_records;
 const BYTES_PER_INLINE_PAGE: usize = 96;
 /// An index in memory is this many times as large as it is stored.
 const INDEX_GROWTH: usize = 3;
+/// About what the checkpoint or the replay that is in the way takes.
+const ASK_AGAIN: Duration = Duration::from_millis(100);
 
 /// It is paid by whoever wrote last, or else by whoever woke it.
 pub(super) struct Charges {
@@ -31,14 +35,28 @@ impl Charges {
         Self { image, writes: holder.charge(Use::Writes, 0) }
     }
 
-    /// What a wake from this record is about to read. It is asked for before the claim is sent.
+    /// What a database that wakes from this record will hold. It is asked for before the claim is sent.
     pub fn to_wake(holder: &Holder, record: &DatabaseRecord) -> Result<[Charge; 2], OverShare> {
         let live = record.layers.iter().filter(|it| has_live_idempotency_records(it, record.age));
-        let replies = live.map(|layer| layer.idempotency_bytes as usize).sum();
-        // So that only a database which has hoarded replies is kept asleep by what writes hold.
-        let purpose = if replies > MAX_INLINE_BYTES { Use::Writes } else { Use::Databases };
-        let image = holder.try_charge_again(Use::Databases, image_bytes(record))?;
-        Ok([image, holder.try_charge_again(purpose, replies)?])
+        let replies: usize = live.map(|layer| layer.idempotency_bytes as usize).sum();
+        let written = replies + record.inline_bytes().saturating_sub(MAX_INLINE_BYTES);
+        // So that only a database which has hoarded replies, or whose log has just been replayed, is
+        // kept asleep by what writes hold.
+        let purpose = if written > MAX_INLINE_BYTES { Use::Writes } else { Use::Databases };
+        let image_bytes = image_bytes(record).max(record.inline_bytes());
+        let image = holder.try_charge_again(Use::Databases, image_bytes)?;
+        Ok([image, holder.try_charge_again(purpose, written)?])
+    }
+
+    /// Waits for room to replay these commits, which are held unpacked and as pages.
+    pub async fn to_replay(tasks: &Tasks, holder: &Holder, commits: &[LogRecord]) -> Charge {
+        let bytes = 2 * commits.iter().map(LogRecord::plain_bytes).sum::<usize>();
+        loop {
+            match holder.try_charge_oversized(Use::Checkpoints, bytes) {
+                Ok(charge) => return charge,
+                Err(_) => tasks.sleep_about(ASK_AGAIN).await,
+            }
+        }
     }
 
     pub fn holder(&self) -> &Holder {
