@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use roost_breaks::broken;
-use roost_engine::{Cut, Database, ExecuteError, SourceError};
+use roost_engine::{Caller, Cut, Database, ExecuteError, SourceError};
 use roost_format::{
     Age, Commit, DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, IdempotencyRecord, LayerId,
     LogRecord, MAX_INLINE_BYTES, RequestKey, TxId,
@@ -51,8 +51,8 @@ pub(super) struct OpenDatabase {
     state: Mutex<State>,
     key_freed: Notify,
     maintenance_ended: Notify,
-    /// For the requests that have begun, or are in line for their first turn.
-    pub running: Semaphore,
+    running: Semaphore,
+    running_read_only: Semaphore,
     woke: Instant,
     age_at_wake: Age,
 }
@@ -212,11 +212,18 @@ impl OpenDatabase {
             key_freed: Notify::new(),
             maintenance_ended: Notify::new(),
             running: Semaphore::new(RUNNING_PER_DATABASE),
+            running_read_only: Semaphore::new(RUNNING_PER_DATABASE),
             woke: now,
             age_at_wake: age,
         };
         database.state.lock().charge_writes();
         database
+    }
+
+    /// Bounds the requests that have begun, or are in line for their first turn. Callers that may
+    /// only read are counted apart, since they must not be able to stop the database's writers.
+    pub fn running(&self, caller: Caller) -> &Semaphore {
+        if caller.read_only { &self.running_read_only } else { &self.running }
     }
 
     pub fn image(&self) -> Arc<Image> {

@@ -15,7 +15,7 @@ use roost_protocol::scheduler::tuning::cpu::{
     LONGEST_WAIT, PARSED_ON_REQUEST_THREAD_BYTES, PARSED_WITHOUT_A_TURN_BYTES,
 };
 use roost_protocol::scheduler::{Account, End};
-use tokio::sync::SemaphorePermit;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::open::{OpenDatabase, Recalled, Ungated};
 use super::table::{Absent, IfUnused};
@@ -98,7 +98,8 @@ async fn run(
         let recalled = unless(&mut hang_up, in_use.recall(term, sql, &request)).await;
         let ungated = match recalled.ok_or_else(hung_up)? {
             Ok(Recalled::First(first)) => {
-                let wait = first_turn(term, &in_use, &account, &request, call.deadline, feedback);
+                let running = in_use.running(sql.caller);
+                let wait = first_turn(term, running, &account, &request, call.deadline, feedback);
                 let Some((_running, turn)) =
                     unless(&mut hang_up, wait).await.ok_or_else(hung_up)?
                 else {
@@ -172,7 +173,7 @@ async fn parse(
 /// Waits until the request may begin. `None` if that takes too long.
 async fn first_turn<'a>(
     term: &Term,
-    database: &'a OpenDatabase,
+    running: &'a Semaphore,
     account: &Account,
     request: &Request,
     deadline: Instant,
@@ -184,13 +185,14 @@ async fn first_turn<'a>(
         return Some((None, cpu.turn(account, End::Front).await));
     }
     let wait = async {
-        let running = database.running.acquire().await.expect("it is never closed");
+        let running = running.acquire().await.expect("it is never closed");
         (Some(running), cpu.turn(account, End::Back).await)
     };
     let began = term.tasks.now();
     // It goes back in good time, while it can still be said not to have run.
     let may_begin = term.tasks.within(LONGEST_WAIT.min((deadline - began) / 2), wait).await;
     feedback.waited = term.tasks.now() - began;
+    term.service.scheduler.note_wait(feedback.waited);
     may_begin
 }
 

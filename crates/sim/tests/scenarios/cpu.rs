@@ -1,19 +1,20 @@
 //! Nodes whose CPU has a cost, and is wanted by more than it can serve.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{join, join_all};
+use futures::future::{Either, join, join_all, select};
 use parking_lot::Mutex;
-use roost_node::{Config, Failure, Request};
+use roost_node::{Caller, Config, Failure, Request};
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::{Dropped, Machine};
 use roost_sim::{CpuCost, Process, Unanswered};
 use serde_json::json;
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, pipeline, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
 
 /// Several times a real machine's, so that a few hundred requests a second are too many.
 const COST: CpuCost = CpuCost {
@@ -61,6 +62,14 @@ async fn insist(stage: &Stage, request: &Request) {
         if let Some(Ok(_)) = stage.sim.within(ATTEMPT_TIMEOUT, attempt).await {
             return;
         }
+    }
+}
+
+/// The `load` must outlast the `work`.
+async fn beside<T>(load: impl Future, work: impl Future<Output = T>) -> T {
+    match select(pin!(load), pin!(work)).await {
+        Either::Left(_) => panic!("the load ended first"),
+        Either::Right((output, _)) => output,
     }
 }
 
@@ -161,6 +170,24 @@ fn an_overload_of_many_databases_ends_when_its_work_is_done_and_spares_their_nei
 }
 
 #[test]
+fn writes_that_are_sent_back_and_retried_apply_once_although_their_overloaded_owner_dies() {
+    play(4, fixed(), async |stage| {
+        let owned = prepare(&stage, 3).await;
+        let manner = Manner { timeout: ATTEMPT_TIMEOUT, ..Manner::DOGGED };
+        let write = async |number: usize| {
+            stage.clients.write(&name(owned[number % owned.len()]), ROW, manner).await.unwrap()
+        };
+        let crash = async {
+            stage.sim.sleep(seconds(2)).await;
+            assert_eq!(stage.metric(OWNER, "roost_overloaded"), 1.0);
+            stage.crash(OWNER);
+        };
+        join(join_all((0..3_000).map(&write)), crash).await;
+        join_all(owned.iter().map(async |&it| stage.clients.read_back(&name(it)).await)).await;
+    });
+}
+
+#[test]
 fn a_tenant_with_200_runaway_queries_gets_one_share_and_no_node_is_sealed() {
     play(2, fixed(), async |stage| {
         let owned = prepare(&stage, 201).await;
@@ -176,16 +203,25 @@ fn a_tenant_with_200_runaway_queries_gets_one_share_and_no_node_is_sealed() {
         let neighbour = async {
             for _ in 0..3 {
                 let wait = neighbours_wait(&stage, calm).await;
-                let (_, beside) = stage.timed(insist(&stage, &slow_query)).await;
+                let (_, shared) = stage.timed(insist(&stage, &slow_query)).await;
                 assert!(wait < ROUND_TRIP * 2, "{wait:?}");
-                assert!(beside < alone * 3, "{alone:?} alone, and {beside:?} beside them");
+                assert!(shared < alone * 3, "{alone:?} alone, and {shared:?} beside them");
             }
         };
-        futures::select_biased! {
-            () = neighbour.fuse() => {}
-            _ = join_all(runaways.iter().map(&run_away)).fuse() => {}
-        }
+        beside(join_all(runaways.iter().map(&run_away)), neighbour).await;
         assert_eq!(stage.times(Moment::SealBegun), 0);
+    });
+}
+
+#[test]
+fn a_readers_runaway_queries_do_not_stop_their_databases_writers() {
+    play(1, fixed(), async |stage| {
+        let database = prepare(&stage, 1).await[0];
+        let caller = Caller { read_only: true, ..Caller::ANY_WRITER };
+        let endless = Request { caller, ..count_to(ENDLESS, Some("guest"), database) };
+        let runaways = join_all((0..200).map(|_| stage.request(OWNER, endless.clone())));
+        let wait = beside(runaways, neighbours_wait(&stage, database)).await;
+        assert!(wait < ROUND_TRIP * 2, "{wait:?}");
     });
 }
 

@@ -57,11 +57,6 @@ impl Cpu {
         InTurns { work, cpu: self, account, used, first: Some(first), queued: None }
     }
 
-    /// Whether something has been waiting at every moment since this was last asked.
-    pub(super) fn has_stood(&self) -> bool {
-        self.queue.lock().has_stood()
-    }
-
     fn queue_unless_free(
         self: &Arc<Self>,
         account: &Account,

@@ -1,6 +1,7 @@
 //! Whether this node is short of CPU.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,7 +16,7 @@ use crate::world::{Instant, Runtime};
 pub(crate) enum CpuLoad {
     #[default]
     Normal,
-    /// SQL has been waiting for the request threads without a break. All else is as quick as ever.
+    /// Calls keep waiting long for their turn. All else is as quick as ever.
     Saturated,
     /// The runtime's own queue is long, as when clients send more than the node can even read.
     /// Peers' answers wait there too, so their silence may be this node's own.
@@ -35,7 +36,7 @@ pub(crate) async fn watch_load(scheduler: Arc<Scheduler>, tasks: Tasks) {
     let probe = Arc::default();
     loop {
         tasks.sleep(SAMPLE_EVERY).await;
-        let is_saturated = saturated.handle_sample(scheduler.cpu.has_stood());
+        let is_saturated = saturated.handle_sample(scheduler.had_long_wait.swap(false, Relaxed));
         let is_lagging = lagging.handle_sample(lag(&probe, &tasks) > LONGEST_LAG);
         *scheduler.load.lock() = match (is_lagging, is_saturated) {
             (true, _) => CpuLoad::Lagging,

@@ -14,8 +14,11 @@ mod offload;
 mod throttle;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_protocol::scheduler::tuning::cpu::TARGET_WAIT;
 
 pub(crate) use self::admission::Admission;
 use self::cpu::Cpu;
@@ -30,6 +33,8 @@ pub(crate) struct Scheduler {
     pub cpu: Arc<Cpu>,
     pub offload: Arc<OffloadThreads>,
     load: Mutex<CpuLoad>,
+    /// Since the load was last sampled.
+    had_long_wait: AtomicBool,
 }
 
 impl Scheduler {
@@ -38,7 +43,15 @@ impl Scheduler {
             cpu: Cpu::new(tasks.clone(), meter.clone(), threads),
             offload: OffloadThreads::new(tasks.clone(), meter.clone(), threads),
             load: Mutex::default(),
+            had_long_wait: AtomicBool::new(false),
         })
+    }
+
+    /// A call has waited this long for its first turn.
+    pub fn note_wait(&self, waited: Duration) {
+        if waited > TARGET_WAIT {
+            self.had_long_wait.store(true, Ordering::Relaxed);
+        }
     }
 
     pub fn load(&self) -> CpuLoad {

@@ -24,7 +24,6 @@ pub struct CpuQueue<W> {
     committed: Duration,
     /// The part of that for which no refund is on its way.
     unclaimed: Duration,
-    has_been_empty: bool,
 }
 
 struct Slice<W> {
@@ -45,7 +44,6 @@ impl<W: Waiter> CpuQueue<W> {
             budget: BUDGET_PER_THREAD * threads as u32,
             committed: Duration::ZERO,
             unclaimed: Duration::ZERO,
-            has_been_empty: true,
         }
     }
 
@@ -66,9 +64,7 @@ impl<W: Waiter> CpuQueue<W> {
         if self.committed >= self.budget {
             return None;
         }
-        let next = self.backlog.pop(|_| End::Front);
-        self.has_been_empty |= self.backlog.is_empty();
-        let (account, Slice { waiter, expected }) = next?;
+        let (account, Slice { waiter, expected }) = self.backlog.pop(|_| End::Front)?;
         self.backlog.charge(&account, expected);
         self.committed += expected;
         Some((waiter, expected))
@@ -93,11 +89,6 @@ impl<W: Waiter> CpuQueue<W> {
     pub fn handle_refund(&mut self, time: Duration) {
         self.committed -= time;
         assert!(self.committed >= self.unclaimed, "nothing is refunded twice");
-    }
-
-    /// Whether something has been waiting at every moment since this was last asked.
-    pub fn has_stood(&mut self) -> bool {
-        !std::mem::replace(&mut self.has_been_empty, self.backlog.is_empty())
     }
 }
 
