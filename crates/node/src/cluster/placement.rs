@@ -19,7 +19,8 @@ use crate::runtime::purpose::Purpose;
 use crate::storage::store::{Store, Written};
 use crate::world::{Condition, Runtime};
 
-const ANSWER_LIMIT: Duration = Duration::from_secs(2);
+/// For any message about placement. Nothing depends on an answer, so a slow peer is simply left out.
+pub(crate) const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 
 /// One that is missing or damaged counts as empty, since it is only a hint. The condition for
 /// replacing it is `None` if a newer node wrote it.

@@ -30,6 +30,7 @@ use super::open::MaintenanceLock;
 use super::{Service, Term};
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::{Message, Released};
+use crate::cluster::placement::ANSWER_LIMIT;
 use crate::cluster::roster::Peer;
 use crate::runtime::steps::Steps;
 use crate::runtime::tasks::unless;
@@ -37,7 +38,6 @@ use crate::storage::warm::Wanted;
 
 /// The most that one round of warming takes. What is left then is fetched behind the requests.
 const WARMING: Duration = Duration::from_secs(3);
-const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 /// More than this would lengthen the pause, in which it is written twice. So it is checkpointed before.
 const CARRIED_BYTES: u64 = 1 << 20;
 /// How long new requests are turned away for the sake of a move that may then be called off.

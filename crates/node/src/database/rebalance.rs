@@ -3,7 +3,6 @@
 //! That changes only homes. Maintenance then [hands over](super::handover) whatever is away from home.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -11,13 +10,10 @@ use roost_format::PlacementRecord;
 use roost_protocol::rebalance::{Balancer, Loads, Offer, Outlook, Pool, READ_EVERY, Reading, Used};
 
 use super::{Service, Term};
-use crate::cluster::placement::publish;
+use crate::cluster::placement::{ANSWER_LIMIT, publish};
 use crate::cluster::probe::ping;
 use crate::cluster::roster::{Peer, View};
 use crate::runtime::scheduler::CpuUsage;
-
-/// A peer that takes longer has no room to offer.
-const ANSWER_LIMIT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Rebalancer(Mutex<Balancer>);
@@ -93,7 +89,9 @@ async fn survey_and_decide(term: &Term, view: &View) -> Option<PlacementRecord> 
     };
     let others = view.peers.iter().enumerate().filter(|&(node, _)| node != outlook.us);
     let offers: Vec<_> = join_all(others.map(&ask)).await.into_iter().flatten().collect();
-    term.rebalancer.0.lock().decide(term.tasks.now(), outlook, &offers)
+    let mut balancer = term.rebalancer.0.lock();
+    tracing::debug!(own = ?balancer.loads(), ?offers, "surveyed the fleet");
+    balancer.decide(term.tasks.now(), outlook, &offers)
 }
 
 fn report(record: &PlacementRecord) {

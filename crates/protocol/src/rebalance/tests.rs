@@ -4,7 +4,7 @@ use roost_format::DatabaseName;
 
 use super::*;
 use crate::scheduler::Account;
-use crate::scheduler::tuning::placement::FULL;
+use crate::scheduler::tuning::placement::{ABOVE_PEERS, FULL};
 
 struct Fleet {
     nodes: Vec<String>,
@@ -129,7 +129,7 @@ fn a_node_with_too_many_light_databases_passes_shards_to_all_its_peers() {
     let mut fleet = Fleet::new(4, 0.05);
     fleet.add("crowd", 0, 200, 1.5 / 200.0);
     fleet.run(60);
-    assert!(fleet.busiest() < BUSY, "{:?}", fleet.loads(&fleet.placement()));
+    assert!(fleet.busiest() < 1.7 / 4.0 + ABOVE_PEERS, "{:?}", fleet.loads(&fleet.placement()));
     assert!(fleet.record.assignments.iter().all(|it| matches!(it.unit, Unit::Shard { .. })));
     assert!(fleet.record.revision <= 2);
 }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-/// From here a node looks for relief. It could still take half as much again, so it is not yet in trouble.
-pub const BUSY: f64 = 0.6;
+/// From here a node looks for relief. Below it, its load can double without a queue forming in the
+/// seconds that a move takes.
+pub const BUSY: f64 = 0.5;
 /// For this many readings in a row, a second apart. A burst is over before a move could help.
 pub const STANDING_READINGS: usize = 3;
 /// It must also be this far above its peers' mean, which chance alone does not make an even fleet.
