@@ -158,6 +158,29 @@ fn nothing_moves_when_nothing_would_be_gained() {
 }
 
 #[test]
+fn nothing_moves_for_a_small_gain_or_to_a_peer_that_it_would_fill() {
+    // The peers' load, the first node's light load, and each of its two heavy databases.
+    for (peers, light, heavy) in [(0.45, 0.65, 0.0), (0.4, 0.15, 0.3), (0.62, 0.5, 0.25)] {
+        let mut fleet = Fleet::new(4, peers);
+        fleet.add("base", 0, 200, light / 200.0);
+        fleet.add("hot", 0, 2, heavy);
+        fleet.run(30);
+        assert_eq!(fleet.record, PlacementRecord::default(), "with peers at {peers}");
+    }
+}
+
+#[test]
+fn a_heavy_database_is_not_carried_off_in_its_shard() {
+    for group in ["a", "b", "c", "d", "e", "f"] {
+        let mut fleet = Fleet::new(4, 0.05);
+        fleet.add("crowd", 0, 200, 0.6 / 200.0);
+        let heavy = fleet.add(group, 0, 1, 0.3);
+        fleet.run(10);
+        assert!(fleet.record.revision > 0 && fleet.homes(&heavy) == ["n0"]);
+    }
+}
+
+#[test]
 fn a_burst_moves_nothing() {
     let mut fleet = Fleet::new(4, 0.1);
     for _ in 0..10 {
@@ -172,8 +195,10 @@ fn a_burst_moves_nothing() {
 #[test]
 fn busy_nodes_do_not_all_fill_the_one_that_has_room() {
     let mut fleet = Fleet::new(4, 0.05);
-    (0..3).for_each(|node| _ = fleet.add("hot", node, 6, 0.15));
-    for _ in 0..60 {
+    fleet.run(10);
+    for second in 0..60 {
+        // One after another, so that each decides before the last one's moves show.
+        fleet.add("hot", second.min(2), 6, 0.15);
         fleet.run(1);
         assert!(fleet.loads(&fleet.placement())[3] <= FULL);
     }
