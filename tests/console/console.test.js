@@ -54,7 +54,17 @@ test("opening a database creates nothing, and SQL then does", async (t) => {
 
   const [owner] = await fleet.ownerAndOther("notes");
   await sees(page, "#details", owner.name);
-  await sees(page, "#details", /^databases\/.*\/notes$/);
+  await sees(page, "#details", /^entities\/.*\/notes$/);
+});
+
+test("a busy database is among the heaviest, and leads to its page", async (t) => {
+  const page = await open(t, fleet.nodes[0].url);
+  const requests = [{ type: "execute", stmt: { sql: "CREATE TABLE IF NOT EXISTS t AS SELECT zeroblob(1e6)" } }];
+  const write = () => fetch(`${fleet.url("busy", fleet.nodes[0])}v3/pipeline`, { method: "POST", body: JSON.stringify({ requests }) });
+  const writing = setInterval(write, 200);
+  await sees(page, "#tenants", "busy").finally(() => clearInterval(writing));
+  await page.locator("#databases").getByRole("link", { name: "busy" }).click();
+  await sees(page, "#details", /busy$/);
 });
 
 test("hostile results, errors and names stay text", async (t) => {

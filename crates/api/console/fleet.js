@@ -5,6 +5,7 @@ import { Chart } from "./chart.js";
 import { $, html } from "./dom.js";
 import { bytes, count, percent, plural, span, wait } from "./format.js";
 import { showNodes } from "./nodes.js";
+import { showUsage } from "./usage.js";
 
 const HISTORY_S = 600;
 /** Points are asked for more than once, in case a node was slow to answer the first time. */
@@ -61,6 +62,7 @@ export async function refreshFleet() {
   showTotals(fleet);
   showNodes(fleet.nodes, fleet.now_ms);
   showTakeovers(fleet);
+  showUsage(fleet.heaviest);
 }
 
 /** A node that dies takes its past with it, so the version of a point that covers most nodes stays. */

@@ -43,6 +43,7 @@ static PARTS: &[File] = &[
     embed!("format.js", SCRIPT),
     embed!("main.js", SCRIPT),
     embed!("nodes.js", SCRIPT),
+    embed!("usage.js", SCRIPT),
 ];
 
 impl File {

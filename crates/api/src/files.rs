@@ -57,7 +57,7 @@ impl Handler {
             Operation::Delete | Operation::Import => access.replace(&name)?,
         };
         let key = idempotency_key(headers, access.caller())?;
-        self.node.count_request(&account.tenant).await?;
+        self.node.count_request(&account).await?;
         // A transfer may go on for hours, so it is checked again with each piece.
         let (node, held, database) = (self.node.clone(), access.clone(), name.clone());
         let is_allowed = move || held.obeys(&node.in_force().rules, Some(&database));

@@ -143,8 +143,8 @@ impl Handler {
         let wants_route = headers.contains_key(&ROOST_ROUTE);
         // They can be large, and are not counted.
         drop(headers);
-        self.node.count_request(&tenant).await?;
         let account = Account { tenant: tenant.clone(), database: name.clone() };
+        self.node.count_request(&account).await?;
         let holder = self.node.memory().holder(&account);
         let (body, _charge) = body::read(&holder, body).await?;
         // The body may have taken a minute.
@@ -161,7 +161,7 @@ impl Handler {
     }
 
     async fn describe(&self, account: Account) -> Result<Reply, Problem> {
-        self.node.count_request(&account.tenant).await?;
+        self.node.count_request(&account).await?;
         let found = self.node.describe(&account).await?;
         let name = account.database;
         let Some(found) = found else { return Err(Failure::no_database(&name).into()) };

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::join;
 use http::Method;
 use http::request::Parts;
 use hyper::body::Incoming;
@@ -73,7 +74,9 @@ impl Handler {
             RuleRoute::Revocations => return Ok(revocations(&self.node.in_force().rules)),
             RuleRoute::Tenant(name) => {
                 let mut shown = tenant(&self.node.in_force().rules, &name);
-                shown["stored"] = json!(self.node.stored(&name).await?);
+                let (stored, heaviest) =
+                    join(self.node.stored(&name), self.node.heaviest(Some(&name))).await;
+                (shown["stored"], shown["heaviest"]) = (json!(stored?), json!(heaviest));
                 return Ok(json_reply(&shown));
             }
             RuleRoute::Recount(name) => {

@@ -15,6 +15,7 @@ mod sql;
 mod status;
 mod table;
 mod tenant;
+mod usage;
 mod verify;
 
 use std::process::ExitCode;
@@ -42,7 +43,7 @@ pub enum Command {
     List(Args<list::Args>),
     /// Show a database's record, owner and layers
     Inspect(Args<inspect::Args>),
-    /// Show the nodes, their load and recent takeovers
+    /// Show the nodes, who uses them most, and recent takeovers
     Status(Args<status::Args>),
     /// List or lift what is refused because it crashed a node
     #[command(subcommand)]

@@ -9,8 +9,8 @@ use serde_json::Value;
 use crate::client::Connection;
 use crate::error::Result;
 use crate::output::{Output, count, one_line};
-use crate::quarantine;
 use crate::table::{Cell, number, table, text};
+use crate::{quarantine, usage};
 
 const TAKEOVERS_SHOWN: usize = 10;
 
@@ -28,7 +28,15 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Result<()> {
     // Taken loosely, so that it can show a fleet of another version.
     let fleet: Value = args.connection.open()?.get("fleet?load").await?;
-    let parts = [summary, nodes, assignments, takeovers, quarantine::crashes];
+    let parts = [
+        summary,
+        nodes,
+        usage::tenants,
+        usage::databases,
+        assignments,
+        takeovers,
+        quarantine::crashes,
+    ];
     output.show(&fleet, || parts.map(|part| part(&fleet)).join("\n\n"))
 }
 
@@ -142,7 +150,7 @@ pub fn word(value: &Value) -> &str {
     value.as_str().unwrap_or("-")
 }
 
-fn figure(value: &Value) -> String {
+pub fn figure(value: &Value) -> String {
     match value.as_f64() {
         Some(small) if small < 10.0 && small.fract() != 0.0 => format!("{small:.1}"),
         Some(figure) => format!("{figure:.0}"),

@@ -13,6 +13,7 @@ use crate::error::Result;
 use crate::output::Output;
 use crate::status::{items, word};
 use crate::table::{Cell, columns, number, table, text};
+use crate::usage;
 
 const EXAMPLES: &str = "A token's tenant is its --tenant, or else its --prefix or --db. Without keys it is the database.
 These take an admin token. `roost status` shows what the busiest tenants use.
@@ -27,7 +28,7 @@ Examples:
 pub enum Command {
     /// Show the tenants that are suspended or have a quota
     List(crate::Args<List>),
-    /// Show a tenant's quota, and how much of it is taken
+    /// Show a tenant's quota, and what it uses
     Show(crate::Args<Named>),
     /// Refuse all of a tenant's requests, on every node
     Suspend(crate::Args<Named>),
@@ -140,7 +141,8 @@ async fn show(client: &Client, tenant: &Tenant, output: Output) -> Result<()> {
             line("prefix", word(&shown["quota"]["prefix"]).into()),
         ]);
     }
-    output.show(&shown, || columns(&lines))
+    let parts = || [columns(&lines), usage::tenants(&shown), usage::databases(&shown)];
+    output.show(&shown, || parts().join("\n\n"))
 }
 
 async fn suspend(Named { tenant, connection }: Named, is_so: bool, output: Output) -> Result<()> {

@@ -45,5 +45,6 @@ pub use roost_protocol::rules::{Edit, InForce};
 pub use roost_protocol::scheduler::Account;
 pub use server::Node;
 pub use server::observe::{
-    Fleet, FleetNode, Levels, Load, Point, Rates, State, Survey, SurveyedNode, Takeover,
+    DatabaseUsage, Fleet, FleetNode, Heaviest, Levels, Load, Point, Rates, State, Survey,
+    SurveyedNode, Takeover, TenantUsage, Used,
 };

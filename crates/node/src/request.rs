@@ -57,12 +57,20 @@ impl Failure {
     pub const QUARANTINED: &str = roost_protocol::quarantine::Hold::CODE;
 
     pub(crate) fn is_quarantined(&self) -> bool {
-        matches!(self, Self::BadRequest { code, .. } if code == Self::QUARANTINED)
+        self.has_code(&[Self::QUARANTINED])
     }
 
     /// Whether an owner refused the request after it had looked for the reply to an earlier copy.
     pub(crate) fn follows_a_look(&self) -> bool {
-        let codes = [Self::QUARANTINED, Self::DATABASE_QUOTA, Self::STORAGE_QUOTA];
+        self.has_code(&[Self::QUARANTINED, Self::DATABASE_QUOTA, Self::STORAGE_QUOTA])
+    }
+
+    pub(crate) fn is_for_load_or_quota(&self) -> bool {
+        matches!(self, Self::Overloaded(_))
+            || self.has_code(&[Self::DATABASE_QUOTA, Self::STORAGE_QUOTA])
+    }
+
+    fn has_code(&self, codes: &[&str]) -> bool {
         matches!(self, Self::BadRequest { code, .. } if codes.contains(&code.as_str()))
     }
 

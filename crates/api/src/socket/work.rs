@@ -70,6 +70,7 @@ impl<'a> Work<'a> {
                     let (node, name, strict) =
                         (self.handler.node.clone(), self.name.clone(), self.strict);
                     let memory = self.memory_of(tenant.clone());
+                    let account = Account { tenant: tenant.clone(), database: name.clone() };
                     let request = Request {
                         name,
                         tenant: tenant.clone(),
@@ -83,7 +84,7 @@ impl<'a> Work<'a> {
                         let _body = memory.charge(Use::Requests, request.body.len());
                         // Letting go of a transaction is never refused.
                         let counted =
-                            if is_release { Ok(()) } else { node.count_request(&tenant).await };
+                            if is_release { Ok(()) } else { node.count_request(&account).await };
                         let reply = match counted {
                             Ok(()) => node.request(request).await,
                             Err(refusal) => Err(refusal),

@@ -55,6 +55,8 @@ pub(crate) enum Message {
     Relay { address: String, envelope: Bytes },
     /// An operator wants to know how you are.
     Report(Question),
+    /// An operator wants to know who uses you most, or how much this tenant does.
+    Usage(Option<Tenant>),
     /// SQL has caused these crashes, or they have been lifted. Answered once that has taken effect.
     Crashes(Vec<Crash>),
     /// An operator has changed the rules to these. Answered likewise.

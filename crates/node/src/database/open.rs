@@ -424,10 +424,11 @@ impl OpenDatabase {
         let bytes = write.page_bytes() + 3 * executed.reply.len();
         let expected = state.admit_commit(request.holder(), bytes)?;
         let age = self.age(now);
+        let mut written_bytes = 0;
         let published = write.publish(|txid, changes| {
             let changes = changes.as_bytes().clone();
-            state.standing.uncheckpointed_bytes +=
-                (changes.len() + idempotency_record.reply.len()) as u64;
+            written_bytes = (changes.len() + idempotency_record.reply.len()) as u64;
+            state.standing.uncheckpointed_bytes += written_bytes;
             state.idempotency_records.insert(idempotency_record.clone(), age);
             let commit = Commit { age, idempotency_record, changes };
             let record = LogRecord::new(self.name.clone(), self.epoch, txid, &commit);
@@ -438,6 +439,7 @@ impl OpenDatabase {
         });
         let txid = published.map_err(|_| ExecuteError::Closed)?;
         drop(state);
+        term.service.metrics.by_account.count(account, |it| it.written_bytes += written_bytes);
         charge.give_back(&term.service, &self.name);
         Ok(Ungated { reply: executed.reply, needs: Some(txid), committed: true })
     }

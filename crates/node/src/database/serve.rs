@@ -135,6 +135,7 @@ async fn run(
     };
     pass_gate(term, &database, needs, read_lease).await;
     let metrics = &term.service.metrics;
+    metrics.by_account.count(&account, |it| it.requests += 1);
     let waits = if committed { &metrics.commit_waits } else { &metrics.read_waits };
     waits.observe((term.tasks.now() - arrived).as_secs_f64());
     Ok(outcome)

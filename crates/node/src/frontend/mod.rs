@@ -63,6 +63,10 @@ impl Frontend {
         async move {
             let ended = self.reply(self.send(&request, arrived).await, arrived).await;
             self.service.metrics.count_request(ended.as_ref().err(), self.tasks.now() - arrived);
+            if ended.as_ref().is_err_and(Failure::is_for_load_or_quota) {
+                let account = Account { tenant: request.tenant, database: request.name };
+                self.service.metrics.by_account.count(&account, |it| it.refusals += 1);
+            }
             ended
         }
     }

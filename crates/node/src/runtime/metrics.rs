@@ -9,6 +9,7 @@ use prometheus::{
 };
 use roost_format::Reason;
 
+use super::accounts::AccountCounts;
 use super::purpose::Purpose;
 use crate::request::Failure;
 
@@ -53,6 +54,7 @@ pub(crate) enum Answer {
 
 pub(crate) struct Metrics {
     pub(crate) registry: Registry,
+    pub by_account: AccountCounts,
     pub commit_waits: Histogram,
     pub read_waits: Histogram,
     pub wakes: Histogram,
@@ -164,6 +166,7 @@ impl Metrics {
             }),
             bucket_waits: PURPOSES.map(|purpose| bucket_waits.with_label_values(&[purpose])),
             registry,
+            by_account: AccountCounts::default(),
         }
     }
 

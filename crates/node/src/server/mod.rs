@@ -16,7 +16,7 @@ use roost_format::{Crash, CrashId, CrashRecord, CrashState, DatabaseName, Eviden
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Ledger;
 
-use self::observe::History;
+use self::observe::{History, LatestRanking};
 use crate::cluster::membership::fleet_record;
 use crate::cluster::policy::quarantine::{CrashExit, ListedCrash};
 use crate::cluster::policy::{Policy, read_stored};
@@ -53,6 +53,7 @@ struct Server {
     failover: Arc<Failover>,
     frontend: Arc<Frontend>,
     history: History,
+    ranking: LatestRanking,
     draining: AtomicBool,
 }
 
@@ -82,6 +83,7 @@ impl Node {
             failover: Failover::new(&service),
             frontend: Frontend::new(&service, world.disk),
             history: History::default(),
+            ranking: LatestRanking::default(),
             draining: AtomicBool::new(false),
             config,
             tasks,
@@ -228,6 +230,7 @@ impl Server {
         tasks.spawn(Runtime::Background, prefetch(service.storage.clone()));
         tasks.spawn(Runtime::Background, service.storage.clone().sweep_caches());
         tasks.spawn(Runtime::Background, observe::keep_history(self.clone()));
+        tasks.spawn(Runtime::Background, observe::keep_ranking(self.clone()));
         tasks.spawn(Runtime::Requests, dialling::watch(self.cluster.clone()));
         tasks.spawn(Runtime::Log, health::monitor(failover.clone()));
         tasks.spawn(Runtime::Log, failover::follow_members(service.clone()));

@@ -73,6 +73,7 @@ impl Node {
                 })
             }
             Message::Report(question) => Reply::of(&observe::report(server, question)),
+            Message::Usage(only) => Reply::of(&observe::report_usage(server, only.as_ref())),
             Message::Rules(rules) => {
                 server.policy.learn_rules(*rules);
                 Reply::of(&())

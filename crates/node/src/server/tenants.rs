@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use roost_format::{DatabaseName, Tenant};
 use roost_protocol::rules::{Edit, InForce};
+use roost_protocol::scheduler::Account;
 use tokio::sync::watch;
 
 use super::Node;
@@ -31,8 +32,9 @@ impl Node {
 
     /// Counts one request against the tenant's quota on its rate. It is called once, before the
     /// request is made, so the router's retries are free and a refusal leaves no doubt.
-    pub async fn count_request(&self, tenant: &Tenant) -> Result<(), Failure> {
-        self.0.policy.count_request(tenant).await
+    pub async fn count_request(&self, account: &Account) -> Result<(), Failure> {
+        let counted = self.0.policy.count_request(&account.tenant).await;
+        counted.inspect_err(|_| self.0.metrics.by_account.count(account, |it| it.refusals += 1))
     }
 
     /// What counts against the tenant's quota on storage, if it has one.

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::join_all;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Fleet, until};
+use crate::harness::{Fleet, Issuer, until};
 
 /// The sum over all nodes of the series that start so.
 async fn total(fleet: &Fleet, nodes: impl IntoIterator<Item = usize>, series: &str) -> f64 {
@@ -81,6 +82,45 @@ async fn a_frozen_node_holds_up_no_survey_and_every_node_can_say_why_it_was_take
     let takeovers = survey(&fleet, 1).await["takeovers"].clone();
     assert_eq!([&takeovers[0]["reason"], &takeovers[0]["by"]], ["draining", "n1"]);
     assert_eq!(takeovers[1], takeover);
+}
+
+#[tokio::test]
+async fn the_heaviest_tenants_and_databases_are_shown_in_a_bounded_number_of_series() {
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys(2, &issuer).await;
+    let (acme, admin) =
+        (issuer.token("--prefix a --tenant acme").await, issuer.token("--admin").await);
+    let write = async |name: String, token, bytes: usize| {
+        let insert = format!("REPLACE INTO t (rowid, x) VALUES (1, randomblob({bytes}))");
+        let call = fleet.db(0, &name).call(&["CREATE TABLE IF NOT EXISTS t (x)", &insert]);
+        call.token(token).executed().await.column();
+    };
+    let is_all_shown = async || {
+        // With an admin's token, each database is a tenant.
+        let small = join_all((0..40).map(|n| write(format!("small{n}"), &admin, 1)));
+        let light = join_all((1..6).map(|n| write(format!("a{n}"), &acme, 1)));
+        tokio::join!(small, light, write("a0".into(), &acme, 500_000));
+        let heaviest = survey(&fleet, 1).await["heaviest"].take();
+        let own = fleet.get(1, "/tenants/acme").await.json()["heaviest"].take();
+        [&heaviest["tenants"][0]["name"], &heaviest["databases"][0]["name"]] == ["acme", "a0"]
+            && heaviest["tenants"].as_array().unwrap().len() == 10
+            && own["tenants"][0]["active_databases"] == 6
+            && total(&fleet, 0..2, r#"roost_tenant_written_bytes_per_second{tenant="acme"}"#).await
+                > 0.0
+    };
+    until("the usage", is_all_shown).await;
+
+    let status = fleet.operate("status").await.ok();
+    assert!(
+        status.lines().any(|line| line.split_whitespace().take(2).eq(["a0", "acme"])),
+        "{status}"
+    );
+    for node in 0..2 {
+        let metrics = fleet.get(node, "/metrics").await.text;
+        for family in ["roost_tenant_cpu_cores{", "roost_database_cpu_cores{"] {
+            assert!(metrics.lines().filter(|line| line.starts_with(family)).count() <= 11);
+        }
+    }
 }
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");

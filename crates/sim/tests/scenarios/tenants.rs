@@ -250,7 +250,9 @@ fn a_rate_is_the_same_through_one_node_or_all_and_a_dead_node_takes_none_of_it()
             stage.sim.sleep(seconds(3)).await;
             let count = async |turn: u32| {
                 stage.sim.sleep(gap * turn).await;
-                let count = async |node: Node| node.count_request(&tenant()).await;
+                let count = async |node: Node| {
+                    node.count_request(&Account { tenant: tenant(), database: name(0) }).await
+                };
                 stage.call(nodes[turn as usize % nodes.len()], count).await.is_ok()
             };
             let turns = 0..seconds(10).div_duration_f64(gap) as u32;

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use roost_format::{Member, PlacementRecord, Reason, SealNote};
 use serde::{Deserialize, Serialize};
 
 use super::history::{KEPT, Rates, TICK, Tally};
+use super::usage::Heaviest;
 use super::vitals::{Levels, State, VERSION};
 use crate::cluster::envelope;
 use crate::cluster::messages::{Message, Question};
@@ -17,7 +18,7 @@ use crate::cluster::policy::quarantine::ListedCrash;
 use crate::cluster::roster::Peer;
 use crate::server::{Node, Server};
 
-const ANSWER_LIMIT: Duration = Duration::from_secs(1);
+pub(super) const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 /// A node's present rates are those of this many ticks.
 const RECENT_TICKS: u32 = 3;
 /// By this long after a tick, every node that is well has counted it.
@@ -52,6 +53,7 @@ pub struct Survey {
     pub fleet: Fleet<SurveyedNode>,
     pub now_ms: u64,
     pub total: Rates,
+    pub heaviest: Heaviest,
     /// Newest first.
     pub takeovers: Vec<Takeover>,
     /// Newest first.
@@ -144,7 +146,7 @@ impl Node {
         let question = |peer: &Peer| Question { history, seals: Some(peer.member.term) == eldest };
         let reports = join_all(view.peers.iter().map(|peer| ask(server, peer, question(peer))));
         let (now, mut seals) = (server.tasks.wall_clock(), server.cluster.roster.seals());
-        let reports = reports.await;
+        let (reports, heaviest) = join(reports, self.heaviest(None)).await;
 
         let answered = || reports.iter().flatten().map(|(report, _)| report);
         seals.extend(answered().flat_map(|report| report.seals.iter().cloned()));
@@ -155,6 +157,7 @@ impl Node {
             fleet: fleet_of(server, nodes.collect()),
             now_ms: now.as_millis() as u64,
             total: total.rates(TICK * RECENT_TICKS),
+            heaviest,
             takeovers: takeovers(seals),
             quarantine: server.policy.list_crashes(),
             history: points(reports.iter().flatten(), now, history.min(KEPT)),

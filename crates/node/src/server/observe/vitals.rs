@@ -1,11 +1,12 @@
 //! How a node is at this moment. These are read when somebody asks, and cost nothing otherwise.
 
 use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TextEncoder};
-use roost_format::Unit;
+use roost_format::{Rules, Unit};
 use roost_protocol::quarantine::Scope;
 use roost_protocol::scheduler::memory::Use;
 use serde::{Deserialize, Serialize};
 
+use super::usage;
 use crate::runtime::metrics::register;
 use crate::server::{Node, Server};
 
@@ -137,6 +138,17 @@ fn gauges(server: &Server) -> Registry {
     );
     let holds = Scope::ALL.map(|scope| (scope.label(), holds.count(scope) as f64));
     gauges("roost_quarantine_holds", "What is refused because of those.", "scope", &holds);
+
+    let Rules { revoked, suspended, quotas, .. } = &server.policy.in_force().rules;
+    let rules =
+        [("revocation", revoked.len()), ("suspension", suspended.len()), ("quota", quotas.len())];
+    gauges(
+        "roost_rules",
+        "What operators have ordered.",
+        "kind",
+        &rules.map(|(kind, count)| (kind, count as f64)),
+    );
+    usage::register_gauges(server, &registry);
 
     let read_lease_age = levels.read_lease_age_ms.map_or(f64::NAN, |ms| ms as f64 / 1e3);
     gauge(

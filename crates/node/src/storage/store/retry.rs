@@ -69,6 +69,9 @@ impl Store {
         F: Future<Output = Result<T, BucketError>>,
     {
         let (rate, progress) = (self.rate_of(cost), Progress::default());
+        if let Some(account) = why.account() {
+            self.metrics.by_account.count(account, |it| it.bucket_requests += cost.requests);
+        }
         rate.take(why.priority(), self.payer(why), cost.requests).await;
         let send = |permit, cost| self.attempt(permit, cost, &progress, request(progress.clone()));
         let permit = self.permit(why, cost.bytes).await;
