@@ -70,6 +70,7 @@ impl Handler {
     ) -> Result<Reply, Problem> {
         self.guard.check_sender(&head)?;
         let access = || self.admit(&head.headers, activity, None);
+        self.node.until_rules_are_fresh().await;
         match Route::find(&head.method, head.uri.path())? {
             Route::Hrana(name, endpoint) => {
                 self.hrana(name, endpoint, head.headers, body, activity).await

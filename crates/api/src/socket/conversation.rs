@@ -78,6 +78,7 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         let (mut drain_began, mut grace) = (pin!(draining.cancelled()), pin!(sleep(DRAIN_GRACE)));
         let (mut is_draining, mut rule_changes) = (false, self.work.rule_changes());
         loop {
+            self.work.until_rules_are_fresh().await;
             self.listen()?;
             if !self.wire.is_backlogged() {
                 self.work.begin_calls();

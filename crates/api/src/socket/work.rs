@@ -58,6 +58,10 @@ impl<'a> Work<'a> {
         access.sql(&self.name)
     }
 
+    pub async fn until_rules_are_fresh(&self) {
+        self.handler.node.until_rules_are_fresh().await;
+    }
+
     pub fn rule_changes(&self) -> watch::Receiver<()> {
         self.handler.node.rule_changes()
     }

@@ -47,6 +47,8 @@ impl Permits {
     pub async fn take(&self, cluster: &Arc<Cluster>, tenant: &Tenant, per_s: u32) -> bool {
         let (ours, tasks) = (self.of(tenant), &cluster.tasks);
         let mut stock = ours.stock.lock().await;
+        // They may have been fetched under a far higher quota.
+        stock.permits = stock.permits.min(batch(per_s));
         if stock.permits == 0 && tasks.now() >= stock.dry_until {
             let is_alone = tasks.now() < stock.alone_until;
             let fetched = if is_alone { None } else { fetch(cluster, tenant, per_s).await };
@@ -63,8 +65,7 @@ impl Permits {
 
     /// Takes one batch from this node's bucket, or what there is of it.
     pub fn grant(&self, tenant: &Tenant, per_s: u32, now: Instant) -> u32 {
-        let batch = (f64::from(per_s) * PERMITS_BATCH.as_secs_f64()).ceil() as u32;
-        self.of(tenant).limiter.lock().take(batch, per_s, now)
+        self.of(tenant).limiter.lock().take(batch(per_s), per_s, now)
     }
 
     fn of(&self, tenant: &Tenant) -> Arc<TenantPermits> {
@@ -75,6 +76,10 @@ impl Permits {
         }
         all.entry(tenant.clone()).or_default().clone()
     }
+}
+
+fn batch(per_s: u32) -> u32 {
+    (f64::from(per_s) * PERMITS_BATCH.as_secs_f64()).ceil() as u32
 }
 
 /// `None` if this node has to go by its own bucket.

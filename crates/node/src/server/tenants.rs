@@ -21,6 +21,11 @@ impl Node {
         self.0.policy.in_force()
     }
 
+    /// For before those are consulted. It waits only at a node that has been frozen or cut off.
+    pub async fn until_rules_are_fresh(&self) {
+        self.0.policy.until_fresh().await;
+    }
+
     pub fn rule_changes(&self) -> watch::Receiver<()> {
         self.0.policy.rule_changes()
     }

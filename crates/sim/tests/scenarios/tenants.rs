@@ -40,6 +40,11 @@ impl Stage {
         self.node(machine).is_some_and(|node| node.in_force().rules.suspended.contains(&tenant()))
     }
 
+    async fn is_within_its_rate(&self, via: Machine) -> bool {
+        let account = Account { tenant: tenant(), database: name(0) };
+        self.call(via, async move |node: Node| node.count_request(&account).await).await.is_ok()
+    }
+
     /// One attempt, through any node. Returns the last statement's result.
     async fn sql(&self, database: usize, statements: &[&str]) -> Result<Value, Unanswered> {
         let execute = |sql| json!({ "type": "execute", "stmt": { "sql": sql } });
@@ -196,7 +201,7 @@ fn rules_add_nothing_to_an_idle_fleets_requests() {
         };
         let before = about_policy().await;
         stage.edit(Machine(0), Edit::Suspend(tenant())).await;
-        // Each node reads once in 5.1 s, and now and then hedges that read.
+        // Each node reads once in 5 s, and now and then hedges that read.
         for reads in [before, about_policy().await] {
             assert!((60..=70).contains(&reads), "{reads}");
         }
@@ -224,6 +229,23 @@ fn a_node_learns_the_rules_from_the_bucket_or_a_peer_whichever_it_can_reach() {
 }
 
 #[test]
+fn a_node_that_was_frozen_catches_up_with_the_rules_before_it_consults_them() {
+    play(3, config(), async |stage| {
+        let (alone, others) = (Machine(2), [Machine(0), Machine(1)]);
+        let frozen = stage.host(alone).unwrap().freeze(None);
+        let cuts = stage.network.split(&[alone], &others, Cut::Refused);
+        stage.edit(Machine(0), Edit::Suspend(tenant())).await;
+        stage.sim.sleep(seconds(7)).await;
+        drop((cuts, frozen));
+        let consult = async |node: Node| {
+            node.until_rules_are_fresh().await;
+            Ok(node.in_force().rules.suspended.len())
+        };
+        assert!(matches!(stage.call(alone, consult).await, Ok(1)));
+    });
+}
+
+#[test]
 fn edits_through_different_nodes_all_hold_and_an_older_object_undoes_none() {
     play(3, config(), async |stage| {
         stage.edit(Machine(0), Edit::Suspend(tenant())).await;
@@ -245,15 +267,17 @@ fn edits_through_different_nodes_all_hold_and_an_older_object_undoes_none() {
 #[test]
 fn a_rate_is_the_same_through_one_node_or_all_and_a_dead_node_takes_none_of_it() {
     play(4, config(), async |stage| {
+        // What the nodes have fetched under an earlier quota must not count.
+        stage.edit(Machine(0), quota(None, Some(1_000_000))).await;
+        for via in stage.running() {
+            assert!(stage.is_within_its_rate(via).await);
+        }
         stage.edit(Machine(0), quota(None, Some(50))).await;
         let admitted_in_10_s = async |nodes: &[Machine], gap: Duration| {
             stage.sim.sleep(seconds(3)).await;
             let count = async |turn: u32| {
                 stage.sim.sleep(gap * turn).await;
-                let count = async |node: Node| {
-                    node.count_request(&Account { tenant: tenant(), database: name(0) }).await
-                };
-                stage.call(nodes[turn as usize % nodes.len()], count).await.is_ok()
+                stage.is_within_its_rate(nodes[turn as usize % nodes.len()]).await
             };
             let turns = 0..seconds(10).div_duration_f64(gap) as u32;
             join_all(turns.map(count)).await.into_iter().filter(|&is_admitted| is_admitted).count()

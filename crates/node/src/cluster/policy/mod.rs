@@ -21,7 +21,7 @@ use roost_engine::Engine;
 use roost_format::{Damage, PolicyRecord, Stored, keys};
 use roost_protocol::quarantine::{Crashes, Holds};
 use roost_protocol::rules::InForce;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::Cluster;
 use super::envelope::ask_on;
@@ -32,11 +32,14 @@ use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::{Tasks, unless, until};
 use crate::storage::store::{Store, Written};
-use crate::world::{Condition, Network, Object};
+use crate::world::{Condition, Instant, Network, Object};
 
 const READ_EVERY: Duration = Duration::from_secs(5);
 /// A peer that has not answered by then reads the news from the bucket.
 const ANSWER_LIMIT: Duration = Duration::from_secs(1);
+/// By then a node that is well has read the bucket again, or else asked a peer.
+const STALE_AFTER: Duration =
+    Duration::from_secs(READ_EVERY.as_secs() + 2 * ANSWER_LIMIT.as_secs());
 
 pub(crate) struct Policy {
     cluster: Arc<Cluster>,
@@ -44,6 +47,7 @@ pub(crate) struct Policy {
     known: Mutex<Known>,
     /// Told of each change of the rules.
     changed: watch::Sender<()>,
+    was_confirmed: Notify,
     pub permits: Permits,
 }
 
@@ -54,6 +58,10 @@ struct Known {
     in_force: Arc<InForce>,
     /// The state of the bucket's object, if that was last seen to hold exactly this.
     stored_as: Option<Condition>,
+    /// When the bucket or a peer was last asked for news, and answered.
+    confirmed: Instant,
+    /// Until when requests wait for the next such answer.
+    awaited_until: Option<Instant>,
 }
 
 impl Known {
@@ -64,8 +72,9 @@ impl Known {
 
 impl Policy {
     pub fn new(cluster: Arc<Cluster>, engine: Engine) -> Arc<Self> {
-        let (known, changed, permits) = Default::default();
-        Arc::new(Self { cluster, engine, known, changed, permits })
+        let known = Mutex::new(Known { confirmed: cluster.tasks.now(), ..Known::default() });
+        let (changed, was_confirmed, permits) = Default::default();
+        Arc::new(Self { cluster, engine, known, changed, was_confirmed, permits })
     }
 
     pub async fn follow(self: Arc<Self>) {
@@ -75,13 +84,42 @@ impl Policy {
                 let before: Vec<Arc<Peer>> = std::mem::replace(&mut open, roster.open_terms());
                 before.iter().any(|peer| peer.over.is_cancelled()).then_some(())
             };
-            let ended = tasks.within(READ_EVERY, until(&roster.changed, has_one_ended)).await;
+            let due = self.known.lock().confirmed + READ_EVERY;
+            let ended =
+                tasks.within(due - tasks.now(), until(&roster.changed, has_one_ended)).await;
+            let asked = tasks.now();
             let read = async {
                 if ended.is_some() || !self.is_stored().await {
                     self.reconcile(store).await;
                 }
             };
             unless(self.ask_peers_for_rules(), read).await;
+            self.confirm(asked);
+        }
+    }
+
+    /// Notes that this node has all the news from before `asked`.
+    fn confirm(&self, asked: Instant) {
+        let mut known = self.known.lock();
+        (known.confirmed, known.awaited_until) = (known.confirmed.max(asked), None);
+        drop(known);
+        self.was_confirmed.notify_waiters();
+    }
+
+    /// Returns at once, unless the node has been frozen or cut off. Then the requests that have piled
+    /// up for it would begin a moment before it heard of a revocation, so they wait for the news. They
+    /// do so only briefly, and only once, because a node that stays without news should still serve.
+    pub async fn until_fresh(&self) {
+        let tasks = &self.cluster.tasks;
+        let is_fresh = |known: &Known| tasks.now() - known.confirmed < STALE_AFTER;
+        let give_up = match &mut *self.known.lock() {
+            known if is_fresh(known) => return,
+            known => *known.awaited_until.get_or_insert(tasks.now() + ANSWER_LIMIT),
+        };
+        if tasks.now() < give_up {
+            let fresh = until(&self.was_confirmed, || is_fresh(&self.known.lock()).then_some(()));
+            // Boxed, or every request's task would have room for it.
+            Box::pin(tasks.within(give_up - tasks.now(), fresh)).await;
         }
     }
 

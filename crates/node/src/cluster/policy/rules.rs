@@ -89,9 +89,16 @@ impl Policy {
             let peers = self.peers();
             let Some(peer) = peers.get(turn % peers.len().max(1)) else { continue };
             let question = Message::RulesAfter(self.in_force().rules.revision);
-            let asked = ask(cluster, &peer.member, peer.route().relay.as_deref(), &question);
-            if let Some(Ok(Some(rules))) = cluster.tasks.within(ANSWER_LIMIT, asked).await {
-                self.learn_rules(rules);
+            let asked = cluster.tasks.now();
+            let answer = ask::<Option<Rules>>(
+                cluster,
+                &peer.member,
+                peer.route().relay.as_deref(),
+                &question,
+            );
+            if let Some(Ok(newer)) = cluster.tasks.within(ANSWER_LIMIT, answer).await {
+                self.learn_rules(newer.unwrap_or_default());
+                self.confirm(asked);
             }
         }
     }
