@@ -6,14 +6,14 @@ use bytes::Bytes;
 use roost_engine::Caller;
 use roost_format::{
     Crash, DatabaseName, DatabaseRecord, PackRef, PartId, PlacementRecord, RequestKey, Rules, Slot,
-    Tenant, TermId, TermRecord,
+    Stored, Tenant, TermId, TermRecord,
 };
 use roost_hrana::Endpoint;
 use roost_protocol::rebalance::Loads;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::cpu::Feedback;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::admin::{AdminOp, Answer};
 use crate::request::{Description, Failure};
@@ -76,8 +76,18 @@ pub(crate) enum Message {
 /// A record that has just been written, and its version in the bucket.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Released {
+    /// Its receiver writes it to the bucket, so it travels with its checksum.
+    #[serde(serialize_with = "as_stored", deserialize_with = "from_stored")]
     pub record: DatabaseRecord,
     pub version: Version,
+}
+
+fn as_stored<S: Serializer>(record: &DatabaseRecord, to: S) -> Result<S::Ok, S::Error> {
+    record.encode().serialize(to)
+}
+
+fn from_stored<'de, D: Deserializer<'de>>(from: D) -> Result<DatabaseRecord, D::Error> {
+    DatabaseRecord::decode(&Bytes::deserialize(from)?).map_err(serde::de::Error::custom)
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
