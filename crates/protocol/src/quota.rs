@@ -11,6 +11,13 @@ pub fn charge(size_bytes: u64) -> u64 {
     size_bytes.next_multiple_of(step)
 }
 
+/// What a tenant may be charged after a commit that only deletes. Deleting can take pages, as for the
+/// tombstones of a full-text index, so it has room for one step more. That must be a fixed bound,
+/// because SQL can be contrived whose DELETE writes any amount.
+pub fn limit_when_deleting(limit_bytes: u64) -> u64 {
+    limit_bytes.saturating_add(CHARGE_STEP_BYTES.max(limit_bytes / CHARGE_STEPS_PER_DOUBLING))
+}
+
 /// A token bucket, whose tokens are called permits here. It starts full.
 #[derive(Debug, Default)]
 pub struct RateLimiter {

@@ -47,7 +47,8 @@ impl Write {
         [before, self.0.connection.context().view.committed_page_count().unwrap_or(before)]
     }
 
-    /// Whether every statement that wrote was a DELETE whose triggers, if any, only delete too.
+    /// Whether every statement that wrote was a DELETE whose triggers, when it was first
+    /// compiled, only deleted too. That does not bound what it wrote.
     pub fn only_deletes(&self) -> bool {
         !self.0.connection.context().view.may_have_added
     }

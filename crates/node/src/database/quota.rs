@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use roost_engine::Write;
 use roost_format::{DatabaseName, Epoch, PAGE_BYTES, Tenant, TxId};
-use roost_protocol::quota::charge;
+use roost_protocol::quota::{charge, limit_when_deleting};
 use roost_protocol::rules::StorageQuota;
 
 use super::Service;
@@ -69,15 +69,12 @@ impl Change {
         tenant: &Tenant,
         deadline: Instant,
     ) -> Result<(), Failure> {
-        let quota = match quota_for(service, &database.name, tenant) {
-            Ok(Some(quota)) => quota,
-            Err(refusal) if !self.only_deletes => return Err(refusal),
-            _ => return Ok(()),
-        };
+        let Some(quota) = quota_for(service, &database.name, tenant)? else { return Ok(()) };
         let quota = StorageQuota {
             databases: quota.databases.filter(|_| self.from == 0),
-            // Deleting can take a page, as for the tombstones of a full-text index.
-            bytes: quota.bytes.filter(|_| !self.only_deletes),
+            bytes: quota
+                .bytes
+                .map(|it| if self.only_deletes { limit_when_deleting(it) } else { it }),
             ..quota
         };
         raise(service, quota, entry(database, self.to, database.engine.txid().next()), deadline)

@@ -100,14 +100,34 @@ async fn a_delete_that_makes_the_file_grow_is_not_refused() {
     let db = fleet.db(0, "acme.1");
     db.run(&["CREATE VIRTUAL TABLE words USING fts5(body)", fill]).await;
     db.run(&["VACUUM"]).await;
-    fleet.operate("tenant quota acme --storage 1KiB").await.ok();
-    let before = fleet.stored().await["bytes"].as_u64();
+    fleet.operate("tenant quota acme --storage 1GiB").await.ok();
+    let limit = fleet.stored().await["bytes"].as_u64().unwrap();
+    fleet.operate(&format!("tenant quota acme --storage {limit}")).await.ok();
 
-    let delete = "DELETE FROM words WHERE rowid % 2";
-    let mixed = ["BEGIN IMMEDIATE", "INSERT INTO words VALUES ('x')", delete, "COMMIT"];
-    assert_eq!(fleet.sql("acme.1", &mixed).await.refusal(), full());
-    db.run(&["BEGIN IMMEDIATE", delete, "COMMIT"]).await;
-    assert!(fleet.stored().await["bytes"].as_u64() > before);
+    let mut batches = 0..40;
+    let delete = |batch| format!("DELETE FROM words WHERE rowid % 40 = {batch}");
+    while fleet.stored().await["bytes"] == limit {
+        let delete = delete(batches.next().expect("tombstones take pages"));
+        let mixed =
+            ["BEGIN IMMEDIATE", &delete, "CREATE TABLE more AS SELECT zeroblob(130000)", "COMMIT"];
+        assert_eq!(fleet.sql("acme.1", &mixed).await.refusal(), full());
+        db.run(&["BEGIN IMMEDIATE", &delete, "COMMIT"]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_delete_that_is_contrived_to_write_cannot_fill_the_bucket() {
+    let fleet = Fleet::start(1).await;
+    fleet.operate("tenant quota acme --storage 1MiB").await.ok();
+    // Deleting a row writes a tombstone for each word that the view now gives for it.
+    let view = "CREATE VIEW source AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 30000)
+        SELECT 1 AS id, group_concat(hex(randomblob(50)), ' ') AS body FROM n";
+    let index = "CREATE VIRTUAL TABLE words USING fts5(body, content=source, content_rowid=id)";
+    let row =
+        "INSERT INTO words (rowid, body) VALUES (1, replace(hex(zeroblob(30000)), '00', 'a '))";
+    fleet.db(0, "acme.1").run(&[view, index, row]).await;
+    let deleted = fleet.sql("acme.1", &["DELETE FROM words WHERE rowid = 1"]).await;
+    assert_eq!(deleted.refusal(), full());
 }
 
 #[tokio::test]
