@@ -20,19 +20,12 @@ const SHORTEST: Duration = Duration::from_micros(500);
 
 thread_local! {
     static WOKE: Cell<Instant> = Cell::new(Instant::now());
-    /// A moving average of how long the thread works each time that it wakes.
-    static USUAL_WORK: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 pub(crate) fn rest_between_rounds(builder: &mut Builder, threads: usize) {
     let round = if threads == 1 { ROUND_ALONE } else { ROUND_OF_SEVERAL };
     builder.on_thread_unpark(|| WOKE.set(Instant::now())).on_thread_park(move || {
-        let work = WOKE.get().elapsed();
-        USUAL_WORK.set((USUAL_WORK.get() * 7 + work) / 8);
-        // Even a thread with a backlog runs dry now and then, when another has taken the next turns.
-        if USUAL_WORK.get() < round
-            && let Some(rest) = rest_after(work, round)
-        {
+        if let Some(rest) = rest_after(WOKE.get().elapsed(), round) {
             std::thread::sleep(rest);
         }
     });
