@@ -10,6 +10,7 @@ use futures::channel::oneshot;
 use parking_lot::{Mutex, MutexGuard};
 use pin_project_lite::pin_project;
 use roost_protocol::scheduler::cpu::CpuQueue;
+use roost_protocol::scheduler::tuning::cpu::SLICE;
 use roost_protocol::scheduler::{Account, End};
 
 use super::CpuMeter;
@@ -54,7 +55,15 @@ impl Cpu {
         used: &'a mut Duration,
         work: W,
     ) -> InTurns<'a, W> {
-        InTurns { work, cpu: self, account, used, first: Some(first), queued: None }
+        InTurns {
+            work,
+            cpu: self,
+            account,
+            used,
+            first: Some(first),
+            queued: None,
+            was_blocked: false,
+        }
     }
 
     fn queue_unless_free(
@@ -120,6 +129,8 @@ pin_project! {
         used: &'a mut Duration,
         first: Option<Turn>,
         queued: Option<oneshot::Receiver<Turn>>,
+        // Its last slice ended early, to wait for a page or the writer's turn.
+        was_blocked: bool,
     }
 }
 
@@ -128,7 +139,8 @@ impl<W: Future> Future for InTurns<'_, W> {
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<W::Output> {
         let this = self.project();
-        if this.first.is_none() && this.queued.is_none() {
+        let may_overdraw = || *this.was_blocked && this.cpu.queue.lock().allows_overdraft();
+        if this.first.is_none() && this.queued.is_none() && !may_overdraw() {
             *this.queued = this.cpu.queue_unless_free(this.account, End::Front);
         }
         let turn = match this.queued {
@@ -141,6 +153,7 @@ impl<W: Future> Future for InTurns<'_, W> {
         let polled = this.work.poll(context);
         let took = this.cpu.tasks.stopwatch().saturating_sub(began);
         **this.used += took;
+        *this.was_blocked = took < SLICE;
         this.cpu.end_turn(turn, this.account, took);
         polled
     }

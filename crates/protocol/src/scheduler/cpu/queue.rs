@@ -52,6 +52,13 @@ impl<W: Waiter> CpuQueue<W> {
         self.backlog.is_empty() && self.committed < self.budget
     }
 
+    /// If so, a request that has been waiting for something else may go on at once, and is charged
+    /// afterwards. Writers hand their turn to each other, and a busy database would get little
+    /// done if each had to queue while it held that.
+    pub fn allows_overdraft(&self) -> bool {
+        self.committed < 2 * self.budget
+    }
+
     /// Work that has begun goes to the front of its account's line: it holds memory, and perhaps
     /// the writer's turn.
     pub fn push(&mut self, account: &Account, end: End, expected: Duration, waiter: W) {
