@@ -68,8 +68,10 @@ impl Database {
     ) -> Result<Executed, ExecuteError> {
         let shared = &self.0;
         assert_eq!(request.name, shared.name, "the request was parsed for another database");
-        let _slot = shared.engine.request_quota.try_acquire().or(Err(ExecuteError::Busy))?;
-        let memory = request.holder.try_charge(Use::Requests, SQL_PIECE_BYTES)?;
+        // Stacks can run out before memory does. Charging each as its part of the whole ledger
+        // bounds their number, and shares them between tenants as memory is shared.
+        let part = request.holder.ledger_bytes() / shared.engine.limits.requests_per_node;
+        let memory = request.holder.try_charge(Use::Requests, part.max(SQL_PIECE_BYTES))?;
         match Ticket::admit(shared, request, key).await? {
             stream::Admitted::Repeat(answer) => Ok(answer.into()),
             stream::Admitted::Run(ticket, held) => {

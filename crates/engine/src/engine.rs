@@ -8,7 +8,6 @@ use roost_format::{DatabaseName, Epoch, TxId};
 use roost_hrana::{Endpoint, Pipeline, Sql, StreamRequest};
 use roost_protocol::quarantine::Holds;
 use roost_protocol::scheduler::memory::{Holder, Use};
-use tokio::sync::Semaphore;
 
 use crate::allowance::Allowances;
 use crate::blame::Hasher;
@@ -31,7 +30,6 @@ pub(crate) struct Common {
     /// `None` while nothing is in quarantine.
     pub holds: Mutex<Option<Arc<Holds>>>,
     pub limits: Limits,
-    pub request_quota: Semaphore,
     pub allowances: Arc<Allowances>,
 }
 
@@ -46,7 +44,6 @@ impl Engine {
             baton_key: BatonKey::new(baton_key),
             hasher: Hasher::new(&baton_key),
             holds: Mutex::default(),
-            request_quota: Semaphore::new(limits.requests_per_node),
             allowances: Allowances::new(),
             limits,
         }))

@@ -44,8 +44,8 @@ pub(super) struct Heap {
 impl Heap {
     pub fn new(memory: Charge, limit_bytes: usize) -> Self {
         Self {
-            spare_bytes: Cell::new(memory.bytes() / 2),
-            credit_bytes: Cell::new(limit_bytes.saturating_sub(memory.bytes() / 2)),
+            spare_bytes: Cell::new(SQL_PIECE_BYTES / 2),
+            credit_bytes: Cell::new(limit_bytes.saturating_sub(SQL_PIECE_BYTES / 2)),
             memory: RefCell::new(memory),
             refusal: Cell::new(None),
             reply_bytes: Cell::new(0),

@@ -1,9 +1,11 @@
 //! More requests for one database than are let in at once.
 
 use futures::future::{join, join_all};
+use roost_node::Request;
 use roost_sim::clients::Manner;
+use roost_sim::world::Machine;
 
-use crate::stage::{ROUND_TRIP, ROW, config, name, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, config, name, pipeline, play, seconds};
 
 #[test]
 fn a_crowd_that_a_failover_holds_up_is_delayed_and_not_refused() {
@@ -37,5 +39,24 @@ fn a_crowd_that_waits_for_a_transaction_holds_up_neither_its_end_nor_other_datab
         let transaction = stage.clients.transact(&busy, ROW, seconds(2), manner);
         let ((committed, took), ()) = join(stage.timed(transaction), others).await;
         assert!(committed.is_some() && took < seconds(2) + ROUND_TRIP * 3, "{took:?}");
+    });
+}
+
+#[test]
+fn a_tenant_whose_waiting_writers_want_every_stack_leaves_some_for_its_neighbour() {
+    let mut config = config();
+    config.limits.requests_per_node = 200;
+    play(1, config, async |stage| {
+        stage.write_all(9, Manner::DOGGED).await;
+        let begin = r#"{"requests": [{"type": "execute", "stmt": {"sql": "BEGIN IMMEDIATE"}}]}"#;
+        let wait_for_the_turn = |number: usize| {
+            let request = pipeline(1 + number % 8, begin);
+            stage.request(Machine(0), Request { tenant: "greedy".parse().unwrap(), ..request })
+        };
+        let neighbour = async {
+            stage.sim.sleep(seconds(1)).await;
+            stage.clients.write(&name(0), ROW, Manner::once_via(Machine(0))).await.unwrap();
+        };
+        join(join_all((0..400).map(wait_for_the_turn)), neighbour).await;
     });
 }

@@ -148,6 +148,10 @@ fn is_within_threshold(tenant_bytes: usize, database_bytes: usize, free_bytes: u
 }
 
 impl Holder {
+    pub fn ledger_bytes(&self) -> usize {
+        self.0.parent.ledger.capacity_bytes
+    }
+
     pub fn account(&self) -> &Account {
         &self.0.key
     }
