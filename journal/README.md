@@ -80,5 +80,6 @@ When you add a file, add its line here.
 - [real-machines](real-machines.md): The lab on 80 machines.
 - [audit](audit.md): An independent check of the promises.
 - [gray-audit](gray-audit.md): The same under faults that are partial or that last, and what it found.
+- [shares-audit](shares-audit.md): Greedy tenants beside a calm one while nodes fail, and the limits that had no shares.
 - [audit-of-fixes](audit-of-fixes.md): Layers in parts, mended losses and counted loops, tried on real processes.
 - [bugs](bugs.md): Each bug that a test found, and why earlier tests missed it.

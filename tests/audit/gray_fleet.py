@@ -68,8 +68,8 @@ class GrayNode(Node):
 
 
 class GrayFleet(Fleet):
-    def __init__(self, binaries, data, logs, is_direct=False, **settings):
-        super().__init__(binaries, data, logs, node=GrayNode, **settings)
+    def __init__(self, binaries, data, logs, is_direct=False, node=GrayNode, **settings):
+        super().__init__(binaries, data, logs, node=node, **settings)
         self.meddler, self.peer_faults, self.is_direct = Meddler(self.bucket_http.address), [], is_direct
         compiler = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", data / "slow-disk.so", "-ldl"]
         subprocess.run(compiler, input=SLOW_DISK.encode(), check=True)

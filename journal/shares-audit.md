@@ -1,0 +1,39 @@
+# An audit of shares
+
+The scheduler, the ledger of memory, quotas and placement by load were each tested by their authors. This audit was written apart from them, and asks two things
+of a real fleet that is overloaded while its nodes fail: whether every answer is still true, and whether one tenant can get another refused.
+
+## How it works
+
+`tests/audit/shares.py` starts three nodes of one thread each, with 768 MB unless a scene says otherwise. Three kinds of client use them.
+
+- A **calm tenant** has nine databases and sends about 100 requests a second: writes with and without keys, interactive transactions over HTTP and WebSocket, blobs of up
+  to 1 MB, and each second a creation and an export, import or fork. It must get no 429, and without a fault no 503, 504 or lost transaction.
+- A **greedy tenant** attacks, from processes of its own: with short queries, endless ones, batons, WebSockets, bursts of HTTP/2, large bodies, replies and values, open transactions,
+  creations, or requests that it never finishes.
+- The greedy tenant also has **recorded clients**, on databases that it attacks. They are the ones that get refused, sent back, cancelled and reclaimed. Their requests have a costly
+  step between two writes, and they hang up at random, so that a refusal that is untrue or a write that is applied twice would show.
+
+A scene is one load and one trouble: kills, freezes, cuts, drains, a stalled bucket, a route that fails in part, or two minutes of these at random. Others move hot databases and strike
+as they move, try to evade a quota, or misuse weak tokens. At the end every node is killed and wiped, and the record is held against all the checks of [the first audit](audit.md) and those in `shares_checks.py`.
+
+## What it found
+
+No run broke P1 to P5, applied a write twice or after refusing it, ended a node or sealed a healthy one. Every finding was of P6, and most had one shape:
+**a limit that was left outside the ledger and the fair queues, and so went to whoever came first.**
+
+| | scene | what happened |
+|---|---|---|
+| 1 | `quota-tricks` | A commit of `DELETE`s was exempt from the quota. A cached `DELETE` that gained a trigger, or one whose full-text index read a view, wrote any amount. |
+| 2 | `imports-quiet`, `exports-quiet` | Turns at transfers were shared by database. One tenant's 40 stalled uploads got all other imports refused. |
+| 3 | `hoarded-bodies-4` | Each of four tenants took four fifths of what the last had left, in bodies that never ended and could not be taken back. A calm database took no write for 21 s, and a node held 816 MiB. |
+| 4 | `memory-quiet` | A fork of 30 KB was charged 42 MiB, and so was refused beside any greedy tenant. |
+| 5 | `guest-*` | A second tenant of one database could take all its running requests, or leave its kept replies to be charged to the first. |
+| 6 | `http2-quiet`, `heads-quiet` | Connections, and streams with no body yet, were charged to nobody. Four connections took a node of 512 MB to 908 MiB. |
+| 7 | `waiters-quiet` | Writers that waited for their turn in 600 databases took all of a node's 8,192 stacks. Only nodes with plenty of memory showed it, since smaller ones refused the attacker first. |
+| 8 | `blobs-kills` | A database was refused by a weighted sum, but gave memory back by its tenant's plain one. So a calm one was refused for commits that a checkpoint would have freed. |
+
+## What it does not show
+
+Its nodes are small and its attackers are written in Python, so a flood of requests is the lab's to measure. It has no TLS, no more than three nodes, and no run of over three minutes.
+A fault is aimed at a move only to within a second. With 180 greedy tenants on a node of 768 MB the calm one was refused too, but it was then among the largest holders, so that scene was dropped.
