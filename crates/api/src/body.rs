@@ -1,29 +1,53 @@
 //! Reading request bodies, and charging them and replies to the node's memory.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::BodyExt;
-use hyper::body::Body;
+use futures::stream;
+use http::header::CONTENT_LENGTH;
+use http_body_util::{BodyExt, Either, StreamBody};
+use hyper::body::{Body, Frame};
 use roost_node::Failure;
 use roost_protocol::scheduler::memory::{Charge, Holder, Use};
-use roost_protocol::scheduler::tuning::memory::REQUEST_BYTES;
-use tokio::time::timeout;
+use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, REQUEST_BYTES};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
 
+use crate::handler::Reply;
 use crate::problem::Problem;
 
 pub const MAX_BODY_BYTES: usize = 32 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_DISCARDED_BYTES: usize = 4 * MAX_BODY_BYTES;
 
-/// A body is charged as it arrives, not as it is announced, so promising one reserves nothing.
+/// A connection's buffer grows to twice its largest read while a body comes.
+const READ_BUFFER_BYTES: usize = 128 << 10;
+/// A longer reply is handed to its connection in pieces of this size, so that the rest can be dropped.
+const PIECE_BYTES: usize = 64 << 10;
+
+/// Returns once the memory that a client is keeping the node waiting with is wanted back.
+pub async fn until_hoarding(holder: &Holder) {
+    sleep(LOOK_AT_CLIENTS_EVERY).await;
+    while !holder.is_hoarding() {
+        sleep(LOOK_AT_CLIENTS_EVERY).await;
+    }
+}
+
+/// A body is charged as it arrives, not as it is announced, so promising one reserves next to nothing.
 pub async fn read(holder: &Holder, body: &mut impl Chunks) -> Result<(Bytes, Charge), Problem> {
     if body.size_hint().lower() > MAX_BODY_BYTES as u64 {
         return Err(Problem::TooLarge);
     }
-    let mut charge = holder.charge(Use::Requests, 0);
-    let bytes = timeout(BODY_TIMEOUT, collect(body, &mut charge)).await;
-    Ok((bytes.map_err(|_| Problem::BodyTooSlow)??, charge))
+    let mut charge = holder.try_charge(Use::Requests, REQUEST_BYTES).map_err(Failure::from)?;
+    let bytes = tokio::select! {
+        biased;
+        bytes = collect(body, &mut charge) => bytes?,
+        () = sleep(BODY_TIMEOUT) => return Err(Problem::BodyTooSlow),
+        () = until_hoarding(holder) => return Err(Problem::Hoarding),
+    };
+    charge.resize(REQUEST_BYTES + bytes.len());
+    Ok((bytes, charge))
 }
 
 /// Charges a reply until its client has taken it, so clients that read slowly hold back later
@@ -35,11 +59,52 @@ pub fn hold(holder: &Holder, reply: Bytes) -> Result<Bytes, Failure> {
     }
     match holder.try_charge(Use::Requests, reply.len()) {
         Ok(charge) => Ok(charge.attach_to(reply)),
-        Err(refusal) => Err(Failure::OutcomeUnknown(format!(
-            "{refusal}, so its reply was dropped. The request may have committed: send it again \
-             with the same Idempotency-Key, or look."
-        ))),
+        Err(refusal) => Err(dropped(refusal)),
     }
+}
+
+fn dropped(why: impl Display) -> Failure {
+    Failure::OutcomeUnknown(format!(
+        "{why}, so its reply was dropped. The request may have committed: send it again with the \
+         same Idempotency-Key, or look."
+    ))
+}
+
+/// Makes a long reply one that breaks off if its tenant is hoarding. That ends only its own stream,
+/// on a connection that a proxy may share among many tenants.
+pub fn in_pieces(holder: Holder, reply: Reply) -> Reply {
+    let (mut head, body) = reply.into_parts();
+    let whole = match body {
+        Either::Left(whole) if whole.size_hint().lower() > PIECE_BYTES as u64 => whole,
+        short => return Reply::from_parts(head, short),
+    };
+    let whole = whole.into_inner().unwrap_or_default();
+    let (len, (sender, receiver)) = (whole.len(), mpsc::channel(1));
+    tokio::spawn(async move {
+        let send = async {
+            for piece in whole.chunks(PIECE_BYTES) {
+                let Ok(room) = sender.reserve().await else { return };
+                // A copy, or what the connection has buffered would keep all of it.
+                let charge = holder.charge(Use::Requests, piece.len());
+                room.send(charge.attach_to(Bytes::copy_from_slice(piece)));
+            }
+        };
+        tokio::select! {
+            () = send => {}
+            () = until_hoarding(&holder) => {}
+        }
+    });
+    let frames = stream::try_unfold((receiver, len), async |(mut receiver, left)| {
+        if left == 0 {
+            return Ok(None);
+        }
+        let piece: Bytes =
+            receiver.recv().await.ok_or_else(|| dropped("It was read too slowly"))?;
+        let left = left - piece.len();
+        Ok(Some((Frame::data(piece), (receiver, left))))
+    });
+    head.headers.insert(CONTENT_LENGTH, len.into());
+    Reply::from_parts(head, Either::Right(StreamBody::new(Box::pin(frames))))
 }
 
 pub trait Chunks: Body<Data = Bytes> + Unpin {}
@@ -53,19 +118,24 @@ async fn collect(body: &mut impl Chunks, charge: &mut Charge) -> Result<Bytes, P
         if bytes.len() + chunk.len() > MAX_BODY_BYTES {
             return Err(Problem::TooLarge);
         }
-        charge.try_resize(bytes.len() + chunk.len()).map_err(Failure::from)?;
         if bytes.is_empty() && body.is_end_stream() {
             // The usual case, a body in one piece, needs no copy.
+            charge.try_resize(REQUEST_BYTES + chunk.len()).map_err(Failure::from)?;
             return Ok(chunk);
         }
         bytes.extend_from_slice(&chunk);
+        let held = bytes.capacity().min(MAX_BODY_BYTES) + READ_BUFFER_BYTES.min(2 * bytes.len());
+        charge.try_resize(REQUEST_BYTES + held).map_err(Failure::from)?;
     }
     Ok(bytes.into())
 }
 
 /// Many clients read no reply until they have sent everything. Closing on them would show as a
 /// broken connection, which hides both our advice and the fact that nothing was executed.
-pub async fn discard(body: &mut impl Chunks) {
+///
+/// One that was refused for want of memory is not given long, since its connection holds some too.
+pub async fn discard(body: &mut impl Chunks, problem: &Problem) {
+    let limit = if problem.is_overload() { Duration::from_secs(2) } else { BODY_TIMEOUT };
     let discard_all = async {
         let mut discarded = 0;
         while discarded + body.size_hint().lower().min(u32::MAX.into()) as usize
@@ -75,7 +145,7 @@ pub async fn discard(body: &mut impl Chunks) {
             discarded += frame.data_ref().map_or(0, Bytes::len);
         }
     };
-    timeout(BODY_TIMEOUT, discard_all).await.ok();
+    timeout(limit, discard_all).await.ok();
 }
 
 #[cfg(test)]
@@ -83,16 +153,16 @@ mod tests {
     use std::convert::Infallible;
     use std::sync::Arc;
 
-    use futures::{Stream, stream};
-    use http_body_util::{Full, StreamBody};
-    use hyper::body::Frame;
+    use futures::{Stream, StreamExt};
+    use http_body_util::Full;
+    use roost_format::DatabaseName;
     use roost_node::Account;
     use roost_protocol::scheduler::memory::Ledger;
 
     use super::*;
 
     fn streamed(chunks: impl Stream<Item = Bytes> + Unpin) -> impl Chunks {
-        StreamBody::new(futures::StreamExt::map(chunks, |c| Ok::<_, Infallible>(Frame::data(c))))
+        StreamBody::new(chunks.map(|c| Ok::<_, Infallible>(Frame::data(c))))
     }
 
     fn holder(ledger: &Arc<Ledger>, number: usize) -> Holder {
@@ -132,11 +202,33 @@ mod tests {
         assert!(read(&greedy, &mut large.clone()).await.is_ok());
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn tenants_that_hoard_one_after_another_give_way_to_those_that_come_later() {
+        let (ledger, mut unread) = (Ledger::new(64 << 20), Vec::new());
+        let chunk = Bytes::from(vec![0; 100_000]);
+        for (tenant, database) in (0..6).flat_map(|t| (0..400).map(move |d| (t, d))) {
+            let [tenant, database] = [tenant, database].map(|n| format!("n{n}").parse().unwrap());
+            let holder = ledger.holder(&Account { tenant: DatabaseName::into(tenant), database });
+            if holder.account().tenant.as_str() >= "n3" {
+                let mut stalled = streamed(stream::iter([chunk.clone()]).chain(stream::pending()));
+                tokio::spawn(async move { read(&holder, &mut stalled).await.is_ok() });
+            } else if let Ok(held) = hold(&holder, vec![0; 300_000].into()) {
+                unread.push(in_pieces(holder, crate::handler::reply("text/plain", held)));
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert_eq!(holder(&ledger, 0).check(Use::Requests, 100_000), Ok(()));
+        let bodies = unread.into_iter().map(|reply| reply.into_body().collect());
+        let whole = futures::future::join_all(bodies).await;
+        assert!(whole.iter().any(Result::is_err));
+        assert!(whole.into_iter().flatten().all(|body| body.to_bytes().len() == 300_000));
+    }
+
     #[tokio::test]
     async fn an_endless_body_is_cut_off() {
         let mut endless = streamed(stream::repeat(Bytes::from(vec![0; 1 << 20])));
         assert!(matches!(read(&holder(&ledger(), 0), &mut endless).await, Err(Problem::TooLarge)));
-        discard(&mut endless).await;
+        discard(&mut endless, &Problem::TooLarge).await;
     }
 
     #[tokio::test(start_paused = true)]

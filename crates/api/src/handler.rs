@@ -10,6 +10,7 @@ use hyper::body::{Body, Frame, Incoming};
 use roost_format::DatabaseName;
 use roost_hrana::Endpoint;
 use roost_node::{Account, Caller, Failure, Node, Request};
+use roost_protocol::scheduler::tuning::memory::max_streams;
 use serde::Serialize;
 use serde_json::json;
 
@@ -33,7 +34,7 @@ static ROOST_ROUTE: HeaderName = HeaderName::from_static("roost-route");
 const JSON: &str = "application/json";
 const JSON_LINES: &str = "application/x-ndjson";
 
-/// Only a file is sent in pieces.
+/// Only a file or a long reply is sent in pieces.
 pub type Reply = Response<Either<Full<Bytes>, StreamBody<Frames>>>;
 type Frames = BoxStream<'static, Result<Frame<Bytes>, Failure>>;
 
@@ -46,7 +47,8 @@ pub struct Handler {
 
 impl Handler {
     pub fn new(node: Node, guard: Guard) -> Self {
-        Self { node, guard, streams: NodeStreams::default(), errors: Errors::default() }
+        let streams = NodeStreams::new(max_streams(node.memory().capacity_bytes()));
+        Self { node, guard, streams, errors: Errors::default() }
     }
 
     pub async fn handle(&self, request: http::Request<Incoming>, activity: &Activity) -> Reply {
@@ -57,7 +59,7 @@ impl Handler {
             Err(problem) => problem,
         };
         if !(body.is_end_stream() || asked_first || matches!(problem, Problem::BodyTooSlow)) {
-            body::discard(&mut body).await;
+            body::discard(&mut body, &problem).await;
         }
         self.errors.count(problem.into_reply())
     }
@@ -158,7 +160,7 @@ impl Handler {
         if wants_route && let Some(nodes) = self.node.way_to(&name) {
             reply.headers_mut().insert(&ROOST_ROUTE, route(nodes));
         }
-        Ok(reply)
+        Ok(body::in_pieces(holder, reply))
     }
 
     async fn describe(&self, account: Account) -> Result<Reply, Problem> {

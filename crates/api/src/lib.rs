@@ -9,6 +9,7 @@ mod console;
 mod cork;
 mod files;
 mod handler;
+mod heads;
 mod listing;
 mod problem;
 mod route;

@@ -49,6 +49,10 @@ pub enum Problem {
     BodyBroken,
     #[error("the body took too long to arrive, so nothing was executed; send the request again")]
     BodyTooSlow,
+    #[error(
+        "this node is short of memory, and the body was slow to arrive, so nothing was executed; send the request again"
+    )]
+    Hoarding,
     #[error("this node is starting, stopping or cut off; use another")]
     NotReady,
     #[error(transparent)]
@@ -77,12 +81,18 @@ impl Problem {
             Self::NotReady | Self::Node(Failure::Retry(_)) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "RETRY")
             }
-            Self::Node(Failure::Overloaded(_)) => (StatusCode::TOO_MANY_REQUESTS, "OVERLOADED"),
+            Self::Hoarding | Self::Node(Failure::Overloaded(_)) => {
+                (StatusCode::TOO_MANY_REQUESTS, "OVERLOADED")
+            }
             Self::Node(Failure::OutcomeUnknown(_)) => {
                 (StatusCode::GATEWAY_TIMEOUT, "OUTCOME_UNKNOWN")
             }
             Self::Node(Failure::Damaged(_)) => (StatusCode::INTERNAL_SERVER_ERROR, "DAMAGED"),
         }
+    }
+
+    pub fn is_overload(&self) -> bool {
+        self.status_and_code().0 == StatusCode::TOO_MANY_REQUESTS
     }
 
     /// As a socket reports it, with the same code.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use http::{Request, Version};
+use http::{Request, StatusCode, Version};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
@@ -23,6 +23,7 @@ use tokio_util::task::TaskTracker;
 use crate::access::Guard;
 use crate::cork::Corked;
 use crate::handler::Handler;
+use crate::heads::{self, Counted, Head};
 use crate::socket::Upgrade;
 use crate::streams::ConnectionStreams;
 use crate::tls::Tls;
@@ -167,16 +168,21 @@ async fn serve_http(
     closing: &CancellationToken,
 ) {
     let streams = ConnectionStreams::new(handler.streams.clone());
-    let socket = Corked::new(stream);
+    let head = Head::new(&heads::holder(handler.node.memory()));
+    let socket = Corked::new(Counted(stream, head.clone()));
     let service = service_fn(|request: Request<_>| {
         activity.note();
+        head.end();
         let stream = (request.version() == Version::HTTP_2).then(|| {
             socket.note_multiplexing();
             streams.open()
         });
-        let (handler, activity) = (handler.clone(), activity.clone());
+        let (handler, activity, head) = (handler.clone(), activity.clone(), head.clone());
         async move {
             let reply = handler.handle(request, &activity).await;
+            if stream.is_none() && reply.status() != StatusCode::SWITCHING_PROTOCOLS {
+                head.expect_another();
+            }
             Ok::<_, Infallible>(match stream {
                 Some(stream) => stream.until_sent(reply),
                 None => reply,

@@ -11,14 +11,20 @@ use tokio::sync::Notify;
 
 use crate::handler::Reply;
 
-/// Well over the number of requests that the node's memory has room for.
-const MAX_PER_NODE: usize = 200_000;
 /// A connection may have this many whatever the others have.
 const ASSURED_PER_CONNECTION: usize = 32;
 
 /// Each open stream holds a clone, so the count of references is theirs.
-#[derive(Clone, Default)]
-pub struct NodeStreams(Arc<()>);
+#[derive(Clone)]
+pub struct NodeStreams {
+    most: Arc<usize>,
+}
+
+impl NodeStreams {
+    pub fn new(most: usize) -> Self {
+        Self { most: Arc::new(most) }
+    }
+}
 
 pub struct ConnectionStreams {
     node: NodeStreams,
@@ -36,7 +42,7 @@ impl ConnectionStreams {
     }
 
     pub fn open(&self) -> OpenStream {
-        if Arc::strong_count(&self.node.0) > MAX_PER_NODE
+        if Arc::strong_count(&self.node.most) > *self.node.most
             && Arc::strong_count(&self.too_many) > ASSURED_PER_CONNECTION
         {
             self.too_many.notify_one();
@@ -64,7 +70,7 @@ impl OpenStream {
                 let unsent = Unsent(whole.into_inner().unwrap_or_default(), self);
                 Either::Left(Full::new(Bytes::from_owner(unsent)))
             }
-            // Exports have a bound of their own.
+            // Exports and long replies are charged for.
             file @ Either::Right(_) => file,
         })
     }
@@ -79,7 +85,8 @@ mod tests {
 
     #[test]
     fn unsent_replies_cut_the_connection_that_has_many_and_spare_one_that_has_few() {
-        let node = NodeStreams::default();
+        const MAX_PER_NODE: usize = 1000;
+        let node = NodeStreams::new(MAX_PER_NODE);
         let [greedy, modest] = [node.clone(), node].map(ConnectionStreams::new);
         let answer = |streams: &ConnectionStreams| {
             streams.open().until_sent(reply("text/plain", Bytes::from_static(b"no")))

@@ -21,6 +21,7 @@ use roost_host::{
 };
 use roost_node::world::World;
 use roost_node::{Config, Node};
+use roost_protocol::scheduler::tuning::memory::max_connections;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::time::timeout;
 
@@ -103,12 +104,12 @@ pub fn run(args: Args) -> Result<()> {
 
 async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
     let mut stop = StopSignals::catch()?;
-    let max_clients = raise_file_limit();
     let bind = |address| Port::bind(address).with_context(|| format!("cannot listen on {address}"));
     let (client_port, peer_port) = (bind(args.listen)?, bind(args.peer_listen)?);
     let (client_address, peer_address) = (client_port.address()?, peer_port.address()?);
     let config = args.config(peer_address)?;
     let name = config.name.clone();
+    let max_clients = raise_file_limit().min(max_connections(config.memory_bytes));
 
     purge::start(handles.clone(), config.memory_bytes)?;
     let network = Arc::new(TcpNetwork::new(args.peer_listen.ip(), &handles));

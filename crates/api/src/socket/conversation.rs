@@ -8,7 +8,7 @@ use roost_hrana::socket::{
     ClientMessage, CloseCode, Farewell, Frame, MAX_MESSAGE_BYTES, hello_answer,
 };
 use roost_protocol::scheduler::memory::{Charge, Use};
-use roost_protocol::scheduler::tuning::memory::SOCKET_BYTES;
+use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, SOCKET_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use tokio_util::sync::CancellationToken;
@@ -74,6 +74,8 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
     async fn converse(&mut self, draining: &CancellationToken) -> Result<Infallible, Ending> {
         let mut pings = interval_at(Instant::now() + PING_PERIOD, PING_PERIOD);
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut looks = interval_at(Instant::now() + LOOK_AT_CLIENTS_EVERY, LOOK_AT_CLIENTS_EVERY);
+        looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let going_away = || CloseCode::GoingAway.because("this node is stopping; use another");
         let (mut drain_began, mut grace) = (pin!(draining.cancelled()), pin!(sleep(DRAIN_GRACE)));
         let (mut is_draining, mut rule_changes) = (false, self.work.rule_changes());
@@ -90,9 +92,11 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
             if is_draining && self.work.session.is_quiet() && self.wire.is_between_messages() {
                 return Err(going_away().into());
             }
+            let holds_much = self.memory_bytes() > SOCKET_BYTES;
             tokio::select! {
                 moved = self.wire.transfer() => moved.or(Err(Ending::Broken))?,
                 () = self.work.end_call() => {}
+                _ = looks.tick(), if holds_much => self.check_hoarding()?,
                 _ = pings.tick() => self.tick()?,
                 Ok(()) = rule_changes.changed(), if self.work.token.is_some() => self.check_token()?,
                 () = &mut drain_began, if !is_draining => {
@@ -191,7 +195,15 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         self.work.caller().map(drop).map_err(|denied| CloseCode::Policy.because(denied))
     }
 
+    fn check_hoarding(&self) -> Result<(), Farewell> {
+        if self.charge.as_ref().is_some_and(|charge| charge.holder().is_hoarding()) {
+            return Err(CloseCode::TryLater.because("the node is short of memory"));
+        }
+        Ok(())
+    }
+
     fn tick(&mut self) -> Result<(), Farewell> {
+        self.check_hoarding()?;
         if self.work.token.is_none() {
             return Err(CloseCode::Policy.because("no hello came"));
         }

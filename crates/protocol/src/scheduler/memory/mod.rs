@@ -168,11 +168,11 @@ impl Holder {
     }
 
     /// For work that has to be done some time, however large it is. If it does not fit, it waits
-    /// until its use's reserve is nearly empty and is charged a quarter of that. The rest comes out
+    /// until its use's reserve is nearly empty and is charged a fifth of that. The rest comes out
     /// of the process's margin, so two such charges must not fit together, and do not.
     pub fn try_charge_oversized(&self, purpose: Use, bytes: usize) -> Result<Charge, OverShare> {
         self.try_charge(purpose, bytes).or_else(|refusal| {
-            let part = bytes.min(self.0.parent.ledger.reserve(purpose) / 4);
+            let part = bytes.min(self.0.parent.ledger.reserve(purpose) / 5);
             let fits = self.fits_in_reserve(purpose, part);
             fits.then(|| self.charge(purpose, part)).ok_or(refusal)
         })

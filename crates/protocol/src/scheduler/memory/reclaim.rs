@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::{Holder, Ledger, Use};
+use super::{Above, Holder, Ledger, Use};
 use crate::scheduler::tuning::memory::{CROWDED_WHEN_KEPT, FREE_AT_LEAST, RECLAIM_AT_OF_FREE};
 
 /// Memory that an open database could give back.
@@ -98,6 +98,14 @@ impl Holder {
     pub fn has_plenty(&self) -> bool {
         let outlook = self.0.parent.ledger.outlook();
         !outlook.is_crowded() && !outlook.is_too_much(self.tenant_bytes())
+    }
+
+    /// Whether a client that takes its time over a body or a reply should be cut short. Each that
+    /// is leaves more free, so only as many are as need be.
+    pub fn is_hoarding(&self) -> bool {
+        let Above { tenant, ledger } = &self.0.parent;
+        let free = ledger.free_for(Use::Requests, &ledger.node.read());
+        tenant.balance.read().of(Use::Requests) > free.saturating_mul(RECLAIM_AT_OF_FREE)
     }
 
     fn tenant_bytes(&self) -> usize {

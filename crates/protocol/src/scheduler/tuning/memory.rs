@@ -1,5 +1,7 @@
 //! Memory: see [`Ledger`](crate::scheduler::memory::Ledger).
 
+use std::time::Duration;
+
 use crate::scheduler::memory::Use;
 
 /// What a process that may hold `process_bytes` has for its ledger, beside its caches. The margin
@@ -16,6 +18,16 @@ pub fn purge_above_bytes(process_bytes: u64) -> u64 {
     process_bytes / 4 * 3
 }
 
+/// An idle connection is charged to nobody, and takes about 16 KiB of the margin.
+pub fn max_connections(process_bytes: u64) -> usize {
+    (process_bytes >> 16) as usize
+}
+
+/// The same for an HTTP/2 stream that has been refused. This is more than are ever admitted.
+pub fn max_streams(ledger_bytes: usize) -> usize {
+    ledger_bytes / (3 * REQUEST_BYTES)
+}
+
 /// The part of the ledger that no other use can take. Reads need the most, since a reply is
 /// built whole. More than a third is left to whichever use wants it.
 pub fn reserved_bytes(purpose: Use, ledger_bytes: usize) -> usize {
@@ -25,18 +37,21 @@ pub fn reserved_bytes(purpose: Use, ledger_bytes: usize) -> usize {
     }
 }
 
-/// A tenant may hold this many times what is free: alone, four fifths of all. More would leave
-/// too little for newcomers when several run away at once.
-pub const THRESHOLD_OF_FREE: usize = 4;
-/// What a database holds counts this many more times against that. Alone it gets under a third.
-pub const DATABASE_WEIGHT: usize = 8;
+/// A tenant may hold this many times what is free: alone, eight ninths of all.
+pub const THRESHOLD_OF_FREE: usize = 8;
+/// What a database holds counts this many more times against that. Alone it gets a quarter. So a few
+/// large holdings cannot push the threshold below a tenant that has very many small ones.
+pub const DATABASE_WEIGHT: usize = 24;
 /// A tenant gives memory back from here on, so that one which grows slowly is never refused.
-pub const RECLAIM_AT_OF_FREE: usize = 3;
+pub const RECLAIM_AT_OF_FREE: usize = 6;
 /// Anyone gives memory back while less than one part in this many is free. That is enough for
 /// the commits and wakes of the seconds which it takes.
 pub const FREE_AT_LEAST: usize = 16;
 /// But only if databases and writes have over one part in this many, which is past their reserves.
 pub const CROWDED_WHEN_KEPT: usize = 3;
+
+/// How often a client that keeps the node waiting is looked at, while it holds memory.
+pub const LOOK_AT_CLIENTS_EVERY: Duration = Duration::from_millis(250);
 
 /// What a request holds while it waits, besides its body.
 pub const REQUEST_BYTES: usize = 6 << 10;
