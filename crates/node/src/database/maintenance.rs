@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roost_protocol::maintenance::{self, Home, Job, Limits};
+use rustc_hash::FxHashSet;
 
 use super::Term;
 use super::checkpoint::{Then, checkpoint, room_for};
@@ -99,11 +100,12 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
     };
     let due = maintenance::plan(&standings, &limits, term.tasks.random()).into_iter();
     // When memory is short, an early renewal is worth its write.
-    let urgent = memory::reclaim(&term.service.memory, &databases, &standings).into_iter();
+    let urgent = memory::reclaim(&term.service.memory, &databases, &standings);
     // A handover seldom touches layers.
     let due =
         due.filter(|&(index, job)| matches!(job, Job::MoveTo(_)) || is_ready(&databases[index]));
-    let jobs = urgent.chain(due);
+    let mut has_a_job = FxHashSet::default();
+    let jobs = urgent.into_iter().chain(due).filter(|&(index, _)| has_a_job.insert(index));
     jobs.map(|(index, job)| (databases[index].clone(), job)).collect()
 }
 

@@ -210,7 +210,8 @@ impl Table {
             }
         };
         if !broken!(ResumeAfterASlowRelease) {
-            database.engine.close();
+            // A job that was planned before this must not begin after it.
+            database.close_unless(|_| false);
         }
         self.empty_seat(database, None, release, done).await;
     }

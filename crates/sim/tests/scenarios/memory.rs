@@ -6,6 +6,7 @@ use futures::future::{join, join_all};
 use roost_node::{Config, Failure, Request};
 use roost_protocol::scheduler::memory::Use;
 use roost_sim::Unanswered;
+use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::{Cut, Machine};
 use serde_json::{Value, json};
@@ -148,6 +149,24 @@ fn a_node_with_too_many_databases_puts_the_idlest_to_sleep_and_refuses_none() {
         let is_awake = |database| stage.audit.owner(&name(OTHERS + database)).is_some();
         assert!(!is_awake(0) && is_awake(399) && epoch() == first_epoch);
         assert_eq!(stage.count_rows(NODE, 0).await, "1");
+    });
+}
+
+#[test]
+fn a_database_that_is_due_a_checkpoint_and_wanted_asleep_does_not_cost_the_node_its_term() {
+    let config = Config { cache_bytes: 1 << 20, bucket_writes_per_s: 100.0, ..cramped() };
+    play(1, config, async |stage| {
+        let fill = "INSERT INTO t VALUES (randomblob(60000))";
+        let write = async |client: usize| {
+            for step in 0..40 {
+                let sql = if step < 20 { fill } else { "INSERT INTO t VALUES (1)" };
+                stage
+                    .unless_refused(NODE, begin("t", client * 20 + step % 20, &[CREATE, sql]))
+                    .await;
+            }
+        };
+        join_all((0..16).map(&write)).await;
+        assert_eq!(stage.times(Moment::SealBegun), 0);
     });
 }
 
