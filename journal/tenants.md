@@ -44,20 +44,21 @@ Six nodes on one busy machine, the `cloud` bucket, one run. 200 databases for ea
 | a creation (200) | 362 / 635 | 473 / 948 | 375 / 711 |
 | creations a second by 300 clients, afterwards | 684 | 529 | |
 
-A recount of 3,200 databases that were awake took 3 s. One of millions has not been run.
+A second run was within 13 ms of this at p50, and 116 at p99. A recount of 3,200 databases that were awake took 3 s, and then 4. One of millions has not been run.
 
 ## Counting the rate
 
 A share of the rate for each node would give a client that keeps to one node an eightieth of its quota. Nodes that admit first and settle later let 80 bursts through, and then refuse for
-80 s. So one node keeps the bucket, and the others fetch from it.
+80 s. So one node keeps the bucket, and the others fetch from it. With a quota of 200 and 600 offered for 10 s, 2,200 got through one node, and 2,220 through six.
 
 ## Wrong guesses
 
 - **"SQLite's authorizer says when a transaction only deletes, so those need no limit."** It says what was compiled, not what is written. A trigger made after a statement was
-  cached, and a full-text index over a view, each took a tenant from kilobytes to twice its quota with one `DELETE`, and could do so again. Deletes now get an eighth, and no more.
+  cached, and a full-text index over a view, each took a tenant from kilobytes to far past its quota with one `DELETE`, and could do so again. Deletes now get an eighth, and no more.
 - **"Permits are too few to matter."** After a rate was lowered from 100,000 to 200, six nodes let 6,000 requests through in 10 s, on what they had fetched before.
 - **"A thawed node reads the rules at once."** So it does, but the requests in its sockets are quicker: in one of three runs with faults under load, seven with a revoked token were served.
   They now wait for that read.
+- **"Only a fault leaves a charge too high."** A commit that grows a database just after a `VACUUM` overtook the refund, which was then ignored as out of date. It is now made again.
 
 ## Mechanisms and constants
 
@@ -68,7 +69,7 @@ Removed: none. The quarantine's object, gossip and poll became the policy's.
 | rules in the policy | `MAX_RULES`, `KEPT_AFTER_EXPIRY` | `revocation.rs` |
 | asking a peer while the bucket is silent | | `a_node_learns_the_rules_from_the_bucket_or_a_peer_whichever_it_can_reach` |
 | holding a thawed node's requests | `STALE_AFTER`, which is derived | `a_node_that_was_frozen_catches_up_with_the_rules_before_it_consults_them` |
-| the ledger | two in `tuning/quota.rs`; three that pace recounts | `no_fault_takes_a_tenant_past_its_quota_or_makes_a_refusal_untrue` |
+| the ledger | two in `tuning/quota.rs`; four that pace recounts | `no_fault_takes_a_tenant_past_its_quota_or_makes_a_refusal_untrue` |
 | room for deletes | | `a_delete_that_makes_the_file_grow_is_not_refused` |
 | permits | four in `tuning/quota.rs` | `a_rate_is_the_same_through_one_node_or_all_and_a_dead_node_takes_none_of_it` |
 | counts by account, and their ranking | five, which decide nothing | `the_heaviest_tenants_and_databases_are_shown_in_a_bounded_number_of_series` |

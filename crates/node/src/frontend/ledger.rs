@@ -49,9 +49,11 @@ const RAISE: &str = "
     ON CONFLICT DO UPDATE SET bytes = max(bytes, ?2), version = max(version, ?3)
     RETURNING 1";
 
+/// It returns a row unless the ledger has heard of a later state.
 const SET: &str = "
     INSERT INTO charges VALUES (?1, ?2, ?3)
-    ON CONFLICT DO UPDATE SET bytes = ?2, version = ?3 WHERE version <= ?3";
+    ON CONFLICT DO UPDATE SET bytes = ?2, version = ?3 WHERE version <= ?3
+    RETURNING 1";
 
 /// The totals, and one database's part in them.
 const READ: &str = "
@@ -61,6 +63,8 @@ const READ: &str = "
 const BOOKKEEPER: Caller = Caller { sender: Sender::Token(TokenId([0; 8])), ..Caller::ANY_WRITER };
 
 const MEASURED_AT_ONCE: usize = 32;
+/// A raise that overtakes a refund keeps the old, higher charge, so the refund is made again.
+const REFUND_ATTEMPTS: usize = 5;
 /// A deletion waits this long for its room to be given back, so that the next request can have it.
 const RECOUNT_AWAITED: Duration = Duration::from_secs(2);
 
@@ -82,7 +86,7 @@ impl Ledgers for Frontend {
             let raise = statement(RAISE, row(&entry).into_iter().chain(limits));
             let read = statement(READ, [text(entry.name.as_str())]);
             let results = run(&self, &quota, vec![raise, read]).await?;
-            if results[0]["rows"][0].is_array() {
+            if has_a_row(&results[0]) {
                 return Ok(());
             }
             let [databases, bytes, was] = integers(&results[1])?;
@@ -100,10 +104,16 @@ impl Ledgers for Frontend {
         let ((done, is_done), frontend, name) =
             (oneshot::channel::<()>(), self.clone(), name.clone());
         self.tasks.spawn(Runtime::Requests, async move {
-            if let Err(why) = frontend.recount(&quota, vec![name.clone()]).await {
-                tracing::warn!(%name, %why, "it may count for too much until `roost tenant recount`");
+            let mut done = Some(done);
+            for _ in 0..REFUND_ATTEMPTS {
+                let is_set = frontend.recount(&quota, vec![name.clone()]).await == Ok(true);
+                drop(done.take());
+                if is_set {
+                    return;
+                }
+                frontend.tasks.sleep(RECOUNT_AWAITED).await;
             }
-            drop(done);
+            tracing::warn!(%name, "it may count for too much until `roost tenant recount`");
         });
         Box::pin(async move { _ = self.tasks.within(RECOUNT_AWAITED, is_done).await })
     }
@@ -116,12 +126,13 @@ impl Frontend {
         Ok(Stored { databases, bytes })
     }
 
-    /// Sets each database's charge to what it holds. One that is asleep stays so.
+    /// Sets each database's charge to what it holds. One that is asleep stays so. False if a raise
+    /// for a later state kept one from being set.
     pub async fn recount(
         self: &Arc<Self>,
         quota: &StorageQuota,
         names: Vec<DatabaseName>,
-    ) -> Result<(), Failure> {
+    ) -> Result<bool, Failure> {
         let set = |name: DatabaseName| async move {
             let found = self.measure(&Account::own(&name)).await?;
             let txid = if found.owner.is_some() { found.txid } else { Entry::LAST };
@@ -129,7 +140,7 @@ impl Frontend {
             Ok::<_, Failure>(statement(SET, row(&entry)))
         };
         let statements = stream::iter(names).map(set).buffered(MEASURED_AT_ONCE).try_collect();
-        run(self, quota, statements.await?).await.map(drop)
+        Ok(run(self, quota, statements.await?).await?.iter().all(has_a_row))
     }
 }
 
@@ -198,6 +209,10 @@ fn text(value: &str) -> Value {
 
 fn integer(value: u64) -> Value {
     json!({ "type": "integer", "value": value.min(i64::MAX as u64).to_string() })
+}
+
+fn has_a_row(result: &Value) -> bool {
+    result["rows"][0].is_array()
 }
 
 /// The row that [`READ`] gives.

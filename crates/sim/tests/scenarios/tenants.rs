@@ -12,7 +12,7 @@ use roost_sim::Unanswered;
 use roost_sim::world::{BucketFault, Cut, Machine, Verb};
 use serde_json::{Value, json};
 
-use crate::stage::{Stage, config, name, pipeline, play, seconds, sleepy};
+use crate::stage::{ROUND_TRIP, Stage, config, name, pipeline, play, seconds, sleepy};
 
 const NAMES: usize = 12;
 const LIMIT: Stored = Stored { databases: 8, bytes: 1536 << 10 };
@@ -167,6 +167,27 @@ fn no_fault_takes_a_tenant_past_its_quota_or_makes_a_refusal_untrue() {
         stage.sim.sleep(seconds(10)).await;
         let recount = async |node: Node| node.recount(&tenant(), None).await;
         assert!(matches!(stage.call(Machine(1), recount).await, Ok(None)));
+        let (counted, truth) = stage.counted_and_true().await;
+        assert_eq!(counted, truth);
+    });
+}
+
+#[test]
+fn a_refund_that_a_raise_overtakes_is_made_again() {
+    play(3, config(), async |stage| {
+        stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
+        stage
+            .sql(0, &[CREATE, "INSERT INTO rows VALUES (1, zeroblob(1000000))"])
+            .await
+            .ok()
+            .unwrap();
+        let grow = async {
+            stage.sim.sleep(ROUND_TRIP / 2).await;
+            stage.sql(0, &["INSERT INTO rows VALUES (2, zeroblob(100000))"]).await
+        };
+        let (shrunk, grown) = join(stage.sql(0, &["DELETE FROM rows", "VACUUM"]), grow).await;
+        assert!(shrunk.is_ok() && grown.is_ok());
+        stage.sim.sleep(seconds(5)).await;
         let (counted, truth) = stage.counted_and_true().await;
         assert_eq!(counted, truth);
     });
