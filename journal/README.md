@@ -21,6 +21,7 @@ When you add a file, add its line here.
 - [garbled-reads](garbled-reads.md): One node's bad read is no verdict on the bucket: a peer confirms damage, and a seal's losses can be taken back.
 - [scans](scans.md): Reading ahead, for scans of more than the caches hold.
 - [bad-disk](bad-disk.md): Going on without a cache disk that hangs, and past a log that blocks.
+- [transfers](transfers.md): A transfer pays for what it holds, and waits only for its own tenant.
 - [whole-databases](whole-databases.md): Delete, export, import and fork are each atomic.
 
 ## Failover

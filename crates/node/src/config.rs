@@ -18,7 +18,7 @@ pub struct Config {
     /// Memory for what is cached. The commits that wait for a checkpoint are held in proportion.
     pub cache_bytes: u64,
     pub disk_bytes: u64,
-    /// An import or a fork is written in layers of this size. A scan reads ahead only within one.
+    /// An import or a fork is written in layers of this size, memory allowing. A scan reads ahead only within one.
     pub slice_bytes: usize,
     /// A larger layer is stored as several objects, and no database's record is as large.
     pub part_bytes: u32,
@@ -77,7 +77,7 @@ impl Config {
         self.cache_bytes / 8
     }
 
-    /// The part of an imported file that is kept in memory.
+    /// The most of an imported file that is kept in memory.
     pub(crate) fn spool_bytes(&self) -> usize {
         (self.cache_bytes / 128).min(4 << 20) as usize
     }

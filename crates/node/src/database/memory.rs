@@ -11,6 +11,7 @@ use roost_protocol::scheduler::memory::{Charge, Holder, Ledger, OverShare, Recla
 use roost_protocol::scheduler::tuning::memory::DATABASE_BYTES;
 
 use super::open::OpenDatabase;
+use super::split_charge::SplitCharge;
 use crate::runtime::tasks::Tasks;
 use crate::storage::image::Image;
 use crate::storage::layer::has_live_idempotency_records;
@@ -22,17 +23,20 @@ const INDEX_GROWTH: usize = 3;
 /// About what the checkpoint or the replay that is in the way takes.
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 
-/// It is paid by whoever wrote last, or else by whoever woke it.
 pub(super) struct Charges {
+    /// It is paid by whoever wrote last, or else by whoever woke the database.
     image: Charge,
-    /// Its uncheckpointed commits, as pages and as the log's records, and its idempotency records.
-    writes: Charge,
+    /// The uncheckpointed commits, as pages and as the log's records.
+    commits: SplitCharge,
+    /// Apart from those, since they go at another time, and may be mostly another tenant's.
+    idempotency_records: SplitCharge,
 }
 
 impl Charges {
     pub fn new(holder: &Holder, image: &Image) -> Self {
         let image = holder.charge(Use::Databases, image_bytes(&image.record));
-        Self { image, writes: holder.charge(Use::Writes, 0) }
+        let [commits, idempotency_records] = [Use::Writes; 2].map(SplitCharge::new);
+        Self { image, commits, idempotency_records }
     }
 
     /// What a database that wakes from this record will hold. It is asked for before the claim is sent.
@@ -59,25 +63,28 @@ impl Charges {
         }
     }
 
+    /// Whoever has the largest of the charges.
     pub fn holder(&self) -> &Holder {
-        self.writes.holder()
+        let writes = self.commits.parts().iter().chain(self.idempotency_records.parts());
+        writes.max_by_key(|part| part.bytes()).unwrap_or(&self.image).holder()
     }
 
     pub fn bytes(&self) -> usize {
-        self.image.bytes() + self.writes.bytes()
+        self.image.bytes() + self.commits.bytes() + self.idempotency_records.bytes()
     }
 
-    pub fn move_to(&mut self, holder: &Holder) {
+    /// Says who pays for what is added from now on.
+    pub fn set_writer(&mut self, holder: &Holder) {
         self.image.move_to(holder);
-        self.writes.move_to(holder);
     }
 
     pub fn set_image(&mut self, image: &Image) {
         self.image.resize(image_bytes(&image.record));
     }
 
-    pub fn set_writes(&mut self, bytes: usize) {
-        self.writes.resize(bytes);
+    pub fn set_writes(&mut self, commit_bytes: usize, idempotency_bytes: usize) {
+        self.commits.resize(commit_bytes, self.image.holder());
+        self.idempotency_records.resize(idempotency_bytes, self.image.holder());
     }
 
     /// A checkpoint holds its changes and the layers that it will probably merge, first as pages
@@ -91,7 +98,8 @@ impl Charges {
     }
 }
 
-fn image_bytes(record: &DatabaseRecord) -> usize {
+/// What a record takes in memory, with its layers' indexes.
+pub(crate) fn image_bytes(record: &DatabaseRecord) -> usize {
     let pages = record.pages.iter().map(|(_, page)| page.stored_bytes() + BYTES_PER_INLINE_PAGE);
     let index = |layer: &LayerRef| layer.index_bytes as usize * INDEX_GROWTH;
     DATABASE_BYTES + pages.chain(record.layers.iter().map(index)).sum::<usize>()

@@ -18,6 +18,7 @@ mod rebalance;
 mod replace;
 mod serve;
 mod spill;
+mod split_charge;
 mod table;
 mod term;
 
@@ -29,6 +30,7 @@ use roost_format::TermId;
 use roost_protocol::scheduler::cpu::Feedback;
 use roost_protocol::scheduler::memory::Ledger;
 
+pub(crate) use self::memory::image_bytes;
 use self::quota::Ledgers;
 use crate::cluster::Cluster;
 use crate::cluster::messages::{Call, Outcome};

@@ -10,7 +10,7 @@ use roost_breaks::broken;
 use roost_engine::{Caller, Cut, Database, ExecuteError, SourceError};
 use roost_format::{
     Age, Commit, DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, IdempotencyRecord, LayerId,
-    LogRecord, MAX_INLINE_BYTES, RequestKey, TxId,
+    LogRecord, MAX_INLINE_BYTES, RequestKey, Tenant, TxId,
 };
 use roost_protocol::idempotency::IdempotencyIndex;
 use roost_protocol::maintenance::move_backoff;
@@ -20,7 +20,7 @@ use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
 use roost_protocol::scheduler::tuning::memory::MAX_RECOVERY_BYTES;
 use rustc_hash::FxHashSet;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 
 use super::Term;
 use super::memory::Charges;
@@ -28,6 +28,7 @@ use super::pins::Pins;
 use super::quota::Change;
 use crate::cluster::messages::Sql;
 use crate::request::Failure;
+use crate::runtime::scheduler::{Permit, Semaphores};
 use crate::runtime::tasks::{Tasks, until};
 use crate::storage::image::Image;
 use crate::storage::layer::Layer;
@@ -51,11 +52,13 @@ pub(super) struct OpenDatabase {
     state: Mutex<State>,
     key_freed: Notify,
     maintenance_ended: Notify,
-    running: Semaphore,
-    running_read_only: Semaphore,
+    running: Semaphores<Runner>,
     woke: Instant,
     age_at_wake: Age,
 }
+
+/// A tenant, and whether its caller may only read.
+pub(super) type Runner = (Tenant, bool);
 
 struct State {
     base: Base,
@@ -88,7 +91,7 @@ impl State {
             return Err(Failure::overloaded("This database has too many recent commits"));
         }
         let expected = holder.try_charge(Use::Writes, bytes)?;
-        self.charges.move_to(holder);
+        self.charges.set_writer(holder);
         Ok(expected)
     }
 
@@ -98,7 +101,7 @@ impl State {
     }
 
     fn charge_writes(&mut self) {
-        self.charges.set_writes(self.commit_bytes() + self.idempotency_records.memory_bytes());
+        self.charges.set_writes(self.commit_bytes(), self.idempotency_records.memory_bytes());
     }
 }
 
@@ -211,8 +214,7 @@ impl OpenDatabase {
             }),
             key_freed: Notify::new(),
             maintenance_ended: Notify::new(),
-            running: Semaphore::new(RUNNING_PER_DATABASE),
-            running_read_only: Semaphore::new(RUNNING_PER_DATABASE),
+            running: Semaphores::new(RUNNING_PER_DATABASE),
             woke: now,
             age_at_wake: age,
         };
@@ -220,10 +222,10 @@ impl OpenDatabase {
         database
     }
 
-    /// Bounds the requests that have begun, or are in line for their first turn. Callers that may
-    /// only read are counted apart, since they must not be able to stop the database's writers.
-    pub fn running(&self, caller: Caller) -> &Semaphore {
-        if caller.read_only { &self.running_read_only } else { &self.running }
+    /// Bounds the requests that have begun, or are in line for their first turn. Each tenant's are
+    /// counted apart, and so are those of its callers that may only read, so that none can stop another.
+    pub async fn begin_running(&self, tenant: &Tenant, caller: Caller) -> Permit<Runner> {
+        self.running.acquire((tenant.clone(), caller.read_only)).await
     }
 
     pub fn image(&self) -> Arc<Image> {
@@ -251,7 +253,7 @@ impl OpenDatabase {
         state.charge_writes();
     }
 
-    /// Who pays for it, all that they are charged, and the part that a checkpoint would give back.
+    /// Who pays most for it, all that is charged, and the part that a checkpoint would give back.
     pub fn holdings(&self) -> (Holder, usize, usize) {
         let state = self.state.lock();
         (state.charges.holder().clone(), state.charges.bytes(), state.commit_bytes())

@@ -15,15 +15,14 @@ use roost_protocol::scheduler::tuning::cpu::{
     LONGEST_WAIT, PARSED_ON_REQUEST_THREAD_BYTES, PARSED_WITHOUT_A_TURN_BYTES,
 };
 use roost_protocol::scheduler::{Account, End};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::open::{OpenDatabase, Recalled, Ungated};
+use super::open::{OpenDatabase, Recalled, Runner, Ungated};
 use super::table::{Absent, IfUnused};
 use super::{Service, Term, admin};
 use crate::cluster::messages::{Addressee, Call, Outcome, Sql, Work};
 use crate::request::{Description, Failure};
 use crate::runtime::purpose::Purpose;
-use crate::runtime::scheduler::Turn;
+use crate::runtime::scheduler::{Permit, Turn};
 use crate::runtime::tasks::unless;
 use crate::storage::record::read_record;
 use crate::world::{Condition, HangUp, Instant};
@@ -98,7 +97,7 @@ async fn run(
         let recalled = unless(&mut hang_up, in_use.recall(term, sql, &request)).await;
         let ungated = match recalled.ok_or_else(hung_up)? {
             Ok(Recalled::First(first)) => {
-                let running = in_use.running(sql.caller);
+                let running = in_use.begin_running(&account.tenant, sql.caller);
                 let wait = first_turn(term, running, &account, &request, call.deadline, feedback);
                 let Some((_running, turn)) =
                     unless(&mut hang_up, wait).await.ok_or_else(hung_up)?
@@ -172,23 +171,20 @@ async fn parse(
 }
 
 /// Waits until the request may begin. `None` if that takes too long.
-async fn first_turn<'a>(
+async fn first_turn(
     term: &Term,
-    running: &'a Semaphore,
+    running: impl Future<Output = Permit<Runner>>,
     account: &Account,
     request: &Request,
     deadline: Instant,
     feedback: &mut Feedback,
-) -> Option<(Option<SemaphorePermit<'a>>, Turn)> {
+) -> Option<(Option<Permit<Runner>>, Turn)> {
     let cpu = &term.service.scheduler.cpu;
     // All the database's other requests may be waiting for this transaction to end.
     if request.in_transaction() {
         return Some((None, cpu.turn(account, End::Front).await));
     }
-    let wait = async {
-        let running = running.acquire().await.expect("it is never closed");
-        (Some(running), cpu.turn(account, End::Back).await)
-    };
+    let wait = async { (Some(running.await), cpu.turn(account, End::Back).await) };
     let began = term.tasks.now();
     // It goes back in good time, while it can still be said not to have run.
     let may_begin = term.tasks.within(LONGEST_WAIT.min((deadline - began) / 2), wait).await;

@@ -11,7 +11,7 @@ use roost_format::RequestKey;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 
-use self::files::Transfers;
+use self::files::Turns;
 use crate::cluster::Cluster;
 use crate::cluster::messages::{Outcome, Sql, Work};
 use crate::cluster::policy::Policy;
@@ -31,7 +31,7 @@ pub(crate) struct Frontend {
     service: Arc<Service>,
     policy: Arc<Policy>,
     disk: Arc<dyn Disk>,
-    transfers: Transfers,
+    transfers: Turns,
     /// The requests that are inside.
     clients: Admission,
 }
@@ -46,7 +46,7 @@ impl Frontend {
             service: service.clone(),
             policy: service.policy.clone(),
             disk,
-            transfers: Transfers::default(),
+            transfers: Turns::default(),
             clients: Admission::default(),
         });
         service.set_ledgers(Arc::downgrade(&frontend) as _);

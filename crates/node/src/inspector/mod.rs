@@ -32,7 +32,7 @@ use crate::runtime::metrics::Metrics;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::cache;
-use crate::storage::pages::{StoredPages, unpack_all};
+use crate::storage::pages::{READ_AHEAD_BYTES, StoredPages, unpack_all};
 use crate::storage::record::{read_record, replay};
 use crate::storage::store::Store;
 use crate::wal::recovery::RecoveryLogs;
@@ -136,7 +136,10 @@ impl Inspector {
         let unpack = move |pages: Vec<PackedPage>| unpack_all(&pages).map_err(Damaged::at(&key));
         let account = Account::own(&state.record.name);
         let pages = Arc::new(StoredPages::open(&state.record, self.store.clone(), &account).await?);
-        Ok(pages.stretches().and_then(move |pages| std::future::ready(unpack(pages))).boxed())
+        Ok(pages
+            .stretches(READ_AHEAD_BYTES)
+            .and_then(move |pages| std::future::ready(unpack(pages)))
+            .boxed())
     }
 
     /// Whether `damaged` is only a layer that the database has dropped since it was in `state`.

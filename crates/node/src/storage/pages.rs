@@ -16,12 +16,9 @@ use super::store::Store;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 
-/// A stretch takes at most one read of each layer, of no more than this many pages.
-const STRETCH_PAGES: u32 = 512;
 const STRETCHES_AT_ONCE: usize = 4;
-/// The most that [`StoredPages::stretches`] holds, with the stretch that its reader has.
-pub(crate) const READ_AHEAD_BYTES: usize =
-    (STRETCHES_AT_ONCE + 1) * STRETCH_PAGES as usize * PAGE_BYTES;
+/// With this much, [`StoredPages::stretches`] reads up to 2 MB of a layer at a time.
+pub(crate) const READ_AHEAD_BYTES: usize = 10 << 20;
 const INDEXES_AT_ONCE: usize = 16;
 
 /// These pages as they lie in a SQLite file.
@@ -79,19 +76,26 @@ impl StoredPages {
         self.page_count
     }
 
-    /// Every page in order, a stretch at a time, each held against its checksum.
+    /// Every page in order, a stretch at a time, each held against its checksum. A stretch takes
+    /// at most one read of each layer. Those in flight and the reader's fit in `buffer_bytes`.
     pub fn stretches(
         self: Arc<Self>,
+        buffer_bytes: usize,
     ) -> impl Stream<Item = Result<Vec<PackedPage>, Damaged>> + Send + use<> {
-        let firsts = (1..=self.page_count).step_by(STRETCH_PAGES as usize);
+        let length = (buffer_bytes / PAGE_BYTES / (STRETCHES_AT_ONCE + 1)).max(1);
+        let firsts = (1..=self.page_count).step_by(length);
         stream::iter(firsts)
-            .map(move |first| self.clone().stretch(first))
+            .map(move |first| self.clone().stretch(first, length))
             .buffered(STRETCHES_AT_ONCE)
     }
 
-    async fn stretch(self: Arc<Self>, first: u32) -> Result<Vec<PackedPage>, Damaged> {
+    async fn stretch(
+        self: Arc<Self>,
+        first: u32,
+        length: usize,
+    ) -> Result<Vec<PackedPage>, Damaged> {
         let (name, why) = (&self.account.database, Purpose::Background(&self.account));
-        let numbers = (first..=self.page_count).take(STRETCH_PAGES as usize).map(PageNo);
+        let numbers = (first..=self.page_count).take(length).map(PageNo);
         let mut pages: Vec<_> = numbers.map(|n| (n, self.inline.get(&n).cloned())).collect();
         for (layer, index) in &self.layers {
             let missing = pages.iter_mut().filter(|(_, page)| page.is_none());

@@ -5,3 +5,4 @@ pub mod cpu;
 pub mod memory;
 pub mod placement;
 pub mod quota;
+pub mod transfers;

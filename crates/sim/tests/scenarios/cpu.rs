@@ -226,6 +226,17 @@ fn a_readers_runaway_queries_do_not_stop_their_databases_writers() {
 }
 
 #[test]
+fn a_guests_runaway_queries_do_not_stop_another_tenant_of_their_database() {
+    play(1, fixed(), async |stage| {
+        let database = prepare(&stage, 1).await[0];
+        let endless = count_to(ENDLESS, Some("guest"), database);
+        let runaways = join_all((0..200).map(|_| stage.request(OWNER, endless.clone())));
+        let wait = beside(runaways, neighbours_wait(&stage, database)).await;
+        assert!(wait < ROUND_TRIP * 2, "{wait:?}");
+    });
+}
+
+#[test]
 fn copies_of_a_waiting_write_join_it_and_take_no_turns_from_their_database() {
     play(2, fixed(), async |stage| {
         let database = prepare(&stage, 1).await[0];

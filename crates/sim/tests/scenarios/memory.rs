@@ -91,6 +91,28 @@ fn tenants_that_run_away_are_refused_and_a_calm_one_never_is() {
 }
 
 #[test]
+fn a_guests_kept_replies_are_not_charged_to_the_next_tenant_that_writes() {
+    play(1, cramped(), async |stage| {
+        let keyed = |key: usize| Request {
+            idempotency_key: Some(key.to_string()),
+            ..begin("guest", 0, &[CREATE, LARGE_REPLY])
+        };
+        for key in 0..8 {
+            stage.unless_refused(NODE, keyed(key)).await.unwrap();
+            let write = begin("calm", 0, &["INSERT INTO t VALUES (2)"]);
+            stage.unless_refused(NODE, write).await.unwrap();
+            stage.sim.sleep(seconds(2)).await;
+        }
+        let holdings = stage.node(NODE).unwrap().memory().holdings();
+        let held = |tenant: &str| {
+            let tenant = tenant.parse().unwrap();
+            holdings.iter().find(|(account, _)| account.tenant == tenant).map_or(0, |it| it.1)
+        };
+        assert!(held("guest") > 2 * MIB && held("calm") < MIB / 2, "{holdings:?}");
+    });
+}
+
+#[test]
 fn a_database_whose_writes_are_refused_for_its_replies_can_still_be_read() {
     play(1, cramped(), async |stage| {
         let mut written = 0;

@@ -1,14 +1,18 @@
-//! Exports and imports that are too large, or too slow, to be over before something else happens.
+//! Exports and imports that are too large, or too slow, to be over before something else happens,
+//! and what transfers leave for their neighbours.
 
-use futures::future::join;
+use bytes::Bytes;
+use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use roost_format::keys;
-use roost_node::{Account, Config, Export, Failure, Node};
+use roost_node::{Account, Caller, Config, Export, Failure, Node};
+use roost_protocol::scheduler::memory::Use;
+use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
 use roost_sim::world::Machine;
 
-use crate::stage::{Stage, config, name, play, seconds};
+use crate::stage::{ROW, Stage, config, name, play, seconds};
 
 /// The database holds five, twice each.
 const BLOBS: usize = 5;
@@ -41,10 +45,23 @@ async fn import(stage: &Stage, via: Machine, file: &[u8]) -> bool {
     let file = stream::iter([Ok::<_, Failure>(file.to_vec().into())]);
     stage
         .call(via, async |node: Node| {
-            node.import(&Account::own(&name(1)), roost_node::Caller::ANY_WRITER, None, file).await
+            node.import(&Account::own(&name(1)), Caller::ANY_WRITER, None, file).await
         })
         .await
         .is_ok()
+}
+
+/// Exports the first database, imports the file as the second, and forks that. Returns the fork's file.
+async fn copy_around(stage: &Stage, via: Machine) -> Vec<u8> {
+    let file = finish(begin_export(stage, via, 0).await).await.unwrap();
+    assert!(import(stage, via, &file).await);
+    let [from, to] = [1, 2].map(|database| Account::own(&name(database)));
+    stage.call(via, async move |node: Node| node.fork(&from, &to, None).await).await.unwrap();
+    finish(begin_export(stage, via, 2).await).await.unwrap()
+}
+
+fn greedy(database: usize) -> Account {
+    Account { tenant: "greedy".parse().unwrap(), database: name(database) }
 }
 
 fn unnamed_layers(stage: &Stage, database: usize) -> usize {
@@ -109,5 +126,50 @@ fn an_import_outlives_its_owner_and_leaves_nothing_when_its_own_node_dies() {
         stage.sim.sleep(seconds(420)).await;
         assert_eq!(unnamed_layers(&stage, 1), 0);
         assert_eq!(stage.audit.record(&name(1)).unwrap().layers, imported.layers);
+    });
+}
+
+#[test]
+fn a_tenants_stalled_uploads_get_only_its_own_transfers_refused() {
+    play(1, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let stall = async |database| {
+            let start = stream::iter([Ok::<_, Failure>(Bytes::from("SQLite format 3\0"))]);
+            let file = start.chain(stream::pending());
+            let upload = stage.call(Machine(0), async move |node: Node| {
+                node.import(&greedy(database), Caller::ANY_WRITER, None, file).await
+            });
+            stage.sim.within(seconds(30), upload).await
+        };
+        let calm = async {
+            stage.sim.sleep(seconds(1)).await;
+            stage.timed(copy_around(&stage, Machine(0))).await.1
+        };
+        let (uploads, took) = join(join_all((100..200).map(&stall)), calm).await;
+        assert!(took < seconds(5), "{took:?}");
+        let is_refused = |it| matches!(it, Err(Unanswered::Failed(Failure::Overloaded(_))));
+        let ended = Vec::from_iter(uploads.into_iter().flatten());
+        assert!(ended.len() > 50 && ended.into_iter().all(is_refused));
+    });
+}
+
+#[test]
+fn a_small_database_can_be_moved_on_a_node_whose_memory_another_tenant_has_filled() {
+    play(1, Config { memory_bytes: 512 << 20, cache_bytes: 64 << 20, ..config() }, async |stage| {
+        stage.write(0, ROW).await;
+        let ledger = stage.node(Machine(0)).unwrap().memory().clone();
+        let take = |database| ledger.holder(&greedy(database)).try_charge(Use::Requests, 1 << 20);
+        let _hoard = Vec::from_iter((100..).map_while(|database| take(database).ok()));
+        copy_around(&stage, Machine(0)).await;
+    });
+}
+
+#[test]
+fn a_database_that_is_large_for_its_nodes_memory_is_moved_through_smaller_buffers() {
+    play(1, Config { memory_bytes: 176 << 20, cache_bytes: 8 << 20, ..config() }, async |stage| {
+        write_blobs(&stage, 1_000_000).await;
+        let file = finish(begin_export(&stage, Machine(0), 0).await).await.unwrap();
+        assert!(copy_around(&stage, Machine(0)).await == file);
+        assert!(stage.audit.record(&name(2)).unwrap().layers.len() > 1);
     });
 }

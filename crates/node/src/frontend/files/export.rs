@@ -11,10 +11,13 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_format::{Damage, DatabaseName, DatabaseRecord, PAGE_BYTES, PackedPage, TxId, keys};
 use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::memory::{Charge, Holder, Use};
 use tokio::sync::mpsc;
 
-use super::{ask, refused, stay, take_turn};
+use super::limits::size_buffer;
+use super::{ask, refused, stay};
 use crate::cluster::admin::{AdminOp, Answer, Pin};
+use crate::database::image_bytes;
 use crate::frontend::Frontend;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
@@ -26,6 +29,8 @@ use crate::world::Runtime;
 const STALLED: Duration = Duration::from_secs(60);
 /// Unpacking this many pages takes well under a millisecond.
 const PAGES_PER_CHUNK: usize = 64;
+/// Besides the chunk that is being sent.
+const CHUNKS_QUEUED: usize = 2;
 
 pub struct Export {
     /// The last transaction that the file holds.
@@ -41,43 +46,57 @@ pub(super) struct Snapshot {
     account: Account,
     pub record: DatabaseRecord,
     pub pages: Arc<StoredPages>,
+    read_ahead_bytes: usize,
+    _memory: Charge,
 }
 
 impl Frontend {
     pub async fn export(self: &Arc<Self>, account: &Account) -> Result<Export, Failure> {
-        let frontend = self;
-        let turn = take_turn(frontend, &frontend.transfers.exports, &account.database).await?;
-        let memory = frontend.charge(account, READ_AHEAD_BYTES)?;
-        let snapshot = Snapshot::take(frontend, account).await?;
+        let turn = self.transfers.take(&self.tasks, account).await?;
+        let holder = self.service.memory.holder(account);
+        let snapshot = Snapshot::take(self, account, &holder).await?;
         let txid = snapshot.record.txid;
         let len_bytes = u64::from(snapshot.pages.page_count()) * PAGE_BYTES as u64;
-        let (sender, receiver) = mpsc::channel(4);
-        frontend.tasks.spawn(Runtime::Background, async move {
+        // One more chunk waits for a place in the queue, and another is on its way to the client.
+        let chunks_bytes = (CHUNKS_QUEUED + 2) * PAGES_PER_CHUNK * PAGE_BYTES;
+        let memory = holder.try_charge(Use::Requests, chunks_bytes.min(len_bytes as usize))?;
+        let (sender, receiver) = mpsc::channel(CHUNKS_QUEUED);
+        self.tasks.spawn(Runtime::Background, async move {
             let sent = snapshot.while_staying(snapshot.send_to(&sender));
             if let Some(Err(failure)) = unless(sender.closed(), Box::pin(sent)).await {
                 let _ = sender.try_send(Err(failure));
             }
-            drop((turn, memory));
+            drop(turn);
         });
-        let chunks = stream::try_unfold((receiver, len_bytes), async |(mut receiver, left)| {
+        // The queue can outlast the task that fills it, so its charge goes with the reader.
+        let start = (receiver, len_bytes, memory);
+        let chunks = stream::try_unfold(start, async |(mut receiver, left, memory)| {
             if left == 0 {
                 return Ok(None);
             }
             let chunk: Bytes = receiver.recv().await.ok_or_else(stalled)??;
             let left = left - chunk.len() as u64;
-            Ok(Some((chunk, (receiver, left))))
+            Ok(Some((chunk, (receiver, left, memory))))
         });
         Ok(Export { txid, len_bytes, chunks: chunks.boxed() })
     }
 }
 
 impl Snapshot {
-    pub async fn take(frontend: &Arc<Frontend>, account: &Account) -> Result<Self, Failure> {
+    /// `holder` pays for the memory that reading it takes.
+    pub async fn take(
+        frontend: &Arc<Frontend>,
+        account: &Account,
+        holder: &Holder,
+    ) -> Result<Self, Failure> {
         let name = &account.database;
         let record = match ask(frontend, account, AdminOp::Snapshot).await? {
             Answer::Snapshot(record) => record,
             other => return Err(refused(name, &other)),
         };
+        let file_bytes = record.page_count as usize * PAGE_BYTES;
+        let held = |read_ahead: usize| image_bytes(&record) + read_ahead.min(file_bytes);
+        let (read_ahead_bytes, memory) = size_buffer(holder, READ_AHEAD_BYTES, held)?;
         let open = StoredPages::open(&record, frontend.store.clone(), account);
         let opened = frontend.tasks.within(frontend.config.patience, open);
         match opened.await.ok_or_else(stalled)? {
@@ -86,6 +105,8 @@ impl Snapshot {
                 account: account.clone(),
                 record,
                 pages: Arc::new(pages),
+                read_ahead_bytes,
+                _memory: memory,
             }),
             Err(damaged) => Err(explain(frontend.clone(), name.clone(), damaged).await),
         }
@@ -102,7 +123,7 @@ impl Snapshot {
 
     pub fn stretches(&self) -> BoxStream<'static, Result<Vec<PackedPage>, Failure>> {
         let (frontend, name) = (self.frontend.clone(), self.record.name.clone());
-        let start = (self.pages.clone().stretches().boxed(), frontend, name);
+        let start = (self.pages.clone().stretches(self.read_ahead_bytes).boxed(), frontend, name);
         let next =
             async |(mut stretches, frontend, name): (BoxStream<'static, _>, Arc<Frontend>, _)| {
                 match frontend.tasks.within(STALLED, stretches.next()).await.ok_or_else(stalled)? {

@@ -11,13 +11,12 @@ use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
 
 use super::export::Snapshot;
+use super::in_background;
 use super::spool::Spool;
 use super::stage::{Stretches, replace};
-use super::{in_background, take_turn};
 use crate::cluster::admin::{AdminKind, Replacement};
 use crate::frontend::Frontend;
 use crate::request::Failure;
-use crate::storage::pages::READ_AHEAD_BYTES;
 
 /// Packing this many pages takes about a millisecond.
 const PAGES_PER_TURN: u32 = 64;
@@ -37,9 +36,9 @@ impl Frontend {
         mut file: impl Stream<Item = Result<Bytes, E>> + Unpin,
     ) -> Result<(), E> {
         let (frontend, account, name) = (self.clone(), account.clone(), account.database.clone());
-        let turn = take_turn(&frontend, &frontend.transfers.imports, &name).await?;
-        let mut memory = self.charge(&account, 2 * self.config.spool_bytes())?;
-        let (mut spool, mut hash) = (Spool::new(&frontend), blake3::Hasher::new());
+        let turn = self.transfers.take(&self.tasks, &account).await?;
+        let holder = self.service.memory.holder(&account);
+        let (mut spool, mut hash) = (Spool::new(&frontend, &holder)?, blake3::Hasher::new());
         while let Some(chunk) = file.try_next().await? {
             if spool.len_bytes() + chunk.len() as u64 > self.max_file_bytes() {
                 return Err(failure(&frontend, ImportError::TooLarge).into());
@@ -54,19 +53,17 @@ impl Frontend {
             Fingerprint(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")));
         let evidence = caller.evidence(name.clone(), Activity::Import(print));
         let work = async move {
-            // Having come this far it is not refused. Few can be ahead of it, each for a limited time.
-            let _turns = (turn, frontend.transfers.copies.take(&name).await);
+            let _turn = turn;
             frontend.policy.holds().check(&evidence)?;
             let (spare, offload) =
-                (Spool::new(&frontend), frontend.service.scheduler.offload.of(&account));
+                (Spool::new(&frontend, &holder)?, frontend.service.scheduler.offload.of(&account));
             let checked = frontend
                 .service
                 .engine
-                .import(memory.holder(), spool, spare, Some(evidence), &offload)
+                .import(&holder, spool, spare, Some(evidence), &offload)
                 .await;
             let Imported { spool, page_count } =
                 checked.map_err(|error| failure(&frontend, error))?;
-            memory.try_resize(memory.bytes() + frontend.staging_bytes())?;
             let spool = Arc::new(Mutex::new(spool));
             let read = || std::future::ready(Ok(pack(&frontend, &spool, page_count)));
             replace(&frontend, &account, replacement, read).await?;
@@ -84,26 +81,29 @@ impl Frontend {
         key: Option<&str>,
     ) -> Result<(), Failure> {
         let (frontend, from, to) = (self.clone(), from.clone(), to.clone());
-        let turn = take_turn(&frontend, &frontend.transfers.copies, &from.database).await?;
-        let memory = self.charge(&to, READ_AHEAD_BYTES + self.staging_bytes())?;
+        let turn = self.transfers.take(&self.tasks, &from).await?;
         let replacement = Replacement::new(
             frontend.request_key(key),
             AdminKind::Fork,
             from.database.as_str().as_bytes(),
         );
         let work = async move {
-            let _held = (turn, memory);
-            replace(&frontend, &to, replacement, || copy(&frontend, &from)).await
+            let _turn = turn;
+            replace(&frontend, &to, replacement, || copy(&frontend, &from, &to)).await
         };
         in_background(self, work).await
     }
 }
 
 /// The pages are copied as they are packed, and no layer is shared, so each database's are its own to delete.
-async fn copy(frontend: &Arc<Frontend>, from: &Account) -> Result<Stretches, Failure> {
+async fn copy(
+    frontend: &Arc<Frontend>,
+    from: &Account,
+    to: &Account,
+) -> Result<Stretches, Failure> {
     // The copy would crash a node too.
     frontend.policy.holds().check_database(&from.database)?;
-    let snapshot = Snapshot::take(frontend, from).await?;
+    let snapshot = Snapshot::take(frontend, from, &frontend.service.memory.holder(to)).await?;
     let (page_count, pages) = (snapshot.pages.page_count(), snapshot.stretches());
     let staying = async move { snapshot.while_staying(std::future::pending()).await };
     Ok(Stretches { page_count, pages, meanwhile: Box::pin(staying) })

@@ -5,20 +5,18 @@
 
 mod export;
 mod import;
+mod limits;
 mod spool;
 mod stage;
-mod turns;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::channel::oneshot;
 use roost_format::DatabaseName;
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Charge, Use};
 
 pub use self::export::Export;
-use self::turns::{Turn, Turns};
+pub(super) use self::limits::Turns;
 use super::{Frontend, router};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Pin, Replacement};
 use crate::cluster::messages::{Outcome, Work};
@@ -27,45 +25,7 @@ use crate::request::Failure;
 use crate::runtime::tasks::unless;
 use crate::world::Runtime;
 
-/// Each keeps several reads of the bucket going.
-const EXPORTS_AT_ONCE: usize = 32;
-/// Each holds its file on the disk.
-const IMPORTS_AT_ONCE: usize = 32;
-/// Forks, and imports whose files have arrived, so that no slow client holds one. Each keeps a
-/// thread busy.
-const COPIES_AT_ONCE: usize = 4;
-/// So that one token's slow clients take neither every turn nor the whole disk.
-const EXPORTS_PER_DATABASE: usize = EXPORTS_AT_ONCE / 2;
-const IMPORTS_PER_DATABASE: usize = COPIES_AT_ONCE / 2;
-/// How long a transfer waits for its turn.
-const TURN_WAIT: Duration = Duration::from_secs(10);
-
-pub(crate) struct Transfers {
-    exports: Turns,
-    imports: Turns,
-    copies: Turns,
-}
-
-impl Default for Transfers {
-    fn default() -> Self {
-        Self {
-            exports: Turns::new(EXPORTS_AT_ONCE, EXPORTS_PER_DATABASE),
-            imports: Turns::new(IMPORTS_AT_ONCE, IMPORTS_PER_DATABASE),
-            copies: Turns::new(COPIES_AT_ONCE, COPIES_AT_ONCE),
-        }
-    }
-}
-
 impl Frontend {
-    fn charge(&self, account: &Account, bytes: usize) -> Result<Charge, Failure> {
-        Ok(self.service.memory.holder(account).try_charge(Use::Requests, bytes)?)
-    }
-
-    /// A slice of a database's new contents, as pages and as the layer that is made of them.
-    fn staging_bytes(&self) -> usize {
-        2 * self.config.slice_bytes
-    }
-
     pub async fn delete(
         self: &Arc<Self>,
         account: &Account,
@@ -77,15 +37,6 @@ impl Frontend {
         self.policy.release_database(&account.database).await;
         Ok(())
     }
-}
-
-async fn take_turn(
-    frontend: &Frontend,
-    turns: &Turns,
-    name: &DatabaseName,
-) -> Result<Turn, Failure> {
-    let turn = frontend.tasks.within(TURN_WAIT, turns.take(name)).await;
-    turn.ok_or_else(|| Failure::overloaded("The node is moving as many files as it can"))
 }
 
 async fn ask(

@@ -10,9 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use roost_breaks::broken;
+use roost_protocol::scheduler::memory::{Charge, Holder, Use};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::limits::can_spare;
 use crate::frontend::Frontend;
+use crate::request::Failure;
 use crate::runtime::tasks::Tasks;
 use crate::world::{BoxFuture, Disk};
 
@@ -21,7 +24,7 @@ const BLOCK_BYTES: usize = 64 << 10;
 const DISK_LIMIT: Duration = Duration::from_secs(5);
 
 pub(super) struct Spool {
-    /// A small file never needs the disk.
+    /// A small file needs the disk only when memory is short.
     file: Option<Arc<dyn Disk>>,
     disk: Arc<dyn Disk>,
     tasks: Tasks,
@@ -30,7 +33,9 @@ pub(super) struct Spool {
     hashes: Vec<Option<u64>>,
     /// The most recently used is last.
     in_memory: Vec<Block>,
-    most_in_memory: usize,
+    /// For as many blocks as that may have. It begins with one, and grows with the file.
+    memory: Charge,
+    most_memory_bytes: usize,
     has_failed: bool,
 }
 
@@ -41,17 +46,18 @@ struct Block {
 }
 
 impl Spool {
-    pub fn new(frontend: &Frontend) -> Self {
-        Self {
+    pub fn new(frontend: &Frontend, holder: &Holder) -> Result<Self, Failure> {
+        Ok(Self {
             file: None,
             disk: frontend.disk.clone(),
             tasks: frontend.tasks.clone(),
             len_bytes: 0,
             hashes: Vec::new(),
             in_memory: Vec::new(),
-            most_in_memory: (frontend.config.spool_bytes() / BLOCK_BYTES).max(2),
+            memory: holder.try_charge(Use::Requests, BLOCK_BYTES)?,
+            most_memory_bytes: frontend.config.spool_bytes(),
             has_failed: false,
-        }
+        })
     }
 
     /// The bytes from `offset` to the end of its block.
@@ -79,7 +85,11 @@ impl Spool {
     }
 
     async fn make_room(&mut self) -> io::Result<()> {
-        if self.in_memory.len() < self.most_in_memory {
+        let wanted = (self.in_memory.len() + 1) * BLOCK_BYTES;
+        if wanted <= self.memory.bytes()
+            || wanted <= self.most_memory_bytes && can_spare(self.memory.holder(), wanted)
+        {
+            self.memory.resize(wanted);
             return Ok(());
         }
         let Block { number, bytes, is_changed: true } = self.in_memory.remove(0) else {

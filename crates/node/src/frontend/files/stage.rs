@@ -13,6 +13,7 @@ use roost_format::{
 };
 use roost_protocol::scheduler::Account;
 
+use super::limits::size_buffer;
 use super::{ask, conclude, stay};
 use crate::cluster::admin::{AdminOp, Answer, Contents, Pin, Replacement};
 use crate::frontend::Frontend;
@@ -106,8 +107,14 @@ impl<'a> Stage<'a> {
         page_count: u32,
         mut stretches: BoxStream<'static, Result<Vec<PackedPage>, Failure>>,
     ) -> Result<Contents, Halt> {
-        let least_bytes = page_count as usize * PAGE_BYTES / MAX_SLICES;
-        let slice_bytes = self.frontend.config.slice_bytes.max(least_bytes);
+        let file_bytes = page_count as usize * PAGE_BYTES;
+        let slice_of = |buffer_bytes: usize| buffer_bytes.max(file_bytes / MAX_SLICES);
+        // A slice is held as pages, and as the layer that is made of them.
+        let held = |buffer_bytes| 2 * slice_of(buffer_bytes).min(file_bytes);
+        let holder = self.frontend.service.memory.holder(self.account);
+        let (buffer_bytes, _memory) =
+            size_buffer(&holder, self.frontend.config.slice_bytes, held).map_err(Failure::from)?;
+        let slice_bytes = slice_of(buffer_bytes);
         let mut record = DatabaseRecord::unused(self.account.database.clone());
         let (mut numbers, mut slice, mut bytes) = ((1..).map(PageNo), Vec::new(), 0);
         while let Some(stretch) = stretches.try_next().await? {

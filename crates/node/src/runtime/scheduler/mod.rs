@@ -11,6 +11,7 @@ mod handoff;
 mod load;
 mod meter;
 mod offload;
+mod semaphores;
 mod throttle;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub(crate) use self::cpu::Turn;
 pub(crate) use self::load::{CpuLoad, watch_load};
 pub(crate) use self::meter::{CpuMeter, CpuUsage};
 use self::offload::OffloadThreads;
+pub(crate) use self::semaphores::{Permit, Semaphores};
 pub(crate) use self::throttle::{Place, Throttle};
 use super::tasks::Tasks;
 

@@ -17,7 +17,7 @@ pub const BUDGET_PER_THREAD: Duration = Duration::from_millis(2);
 pub const PARSED_WITHOUT_A_TURN_BYTES: usize = 16 << 10;
 /// Parsing cannot pause, and a larger body could take more than a few milliseconds.
 pub const PARSED_ON_REQUEST_THREAD_BYTES: usize = 512 << 10;
-/// The requests of one database that may have begun. Each has a stack and a connection, even if
+/// The requests that one tenant may have begun on one database. Each has a stack and a connection, even if
 /// it only waits for the writer's turn.
 pub const RUNNING_PER_DATABASE: usize = 64;
 

@@ -1,0 +1,61 @@
+//! What a transfer may take of its node: a turn, and buffers that suit its size and its tenant's room.
+
+use roost_format::Tenant;
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
+use roost_protocol::scheduler::tuning::transfers::{
+    BUFFER_HALVINGS, TRANSFERS_PER_DATABASE, TRANSFERS_PER_TENANT, TURN_WAIT,
+};
+
+use crate::request::Failure;
+use crate::runtime::scheduler::{Permit, Semaphores};
+use crate::runtime::tasks::Tasks;
+
+pub(crate) struct Turns {
+    databases: Semaphores<Account>,
+    tenants: Semaphores<Tenant>,
+}
+
+/// Given back when dropped.
+pub(super) type Turn = (Permit<Account>, Permit<Tenant>);
+
+impl Default for Turns {
+    fn default() -> Self {
+        Self {
+            databases: Semaphores::new(TRANSFERS_PER_DATABASE),
+            tenants: Semaphores::new(TRANSFERS_PER_TENANT),
+        }
+    }
+}
+
+impl Turns {
+    /// The database's comes first, so that those who wait for it are not in their tenant's line.
+    pub(super) async fn take(&self, tasks: &Tasks, account: &Account) -> Result<Turn, Failure> {
+        let both = async {
+            let database = self.databases.acquire(account.clone()).await;
+            (database, self.tenants.acquire(account.tenant.clone()).await)
+        };
+        tasks.within(TURN_WAIT, both).await.ok_or_else(|| {
+            Failure::overloaded("This database or its tenant is moving as many files as it may")
+        })
+    }
+}
+
+/// Whether `holder` can afford `bytes` that only save time. As much again must be left, or its
+/// transfers would get its SQL refused.
+pub(super) fn can_spare(holder: &Holder, bytes: usize) -> bool {
+    holder.check(Use::Requests, 2 * bytes).is_ok()
+}
+
+/// Chooses the size of a buffer, up to `best_bytes`, and charges for it. `held` says how much the
+/// transfer will really hold with a buffer of some size, which for a small file is far less.
+pub(super) fn size_buffer(
+    holder: &Holder,
+    best_bytes: usize,
+    held: impl Fn(usize) -> usize,
+) -> Result<(usize, Charge), OverShare> {
+    let mut sizes = (0..BUFFER_HALVINGS).map(|halvings| best_bytes >> halvings);
+    let size = sizes.find(|&size| can_spare(holder, held(size)));
+    let size = size.unwrap_or(best_bytes >> BUFFER_HALVINGS);
+    Ok((size, holder.try_charge(Use::Requests, held(size))?))
+}

@@ -1,0 +1,17 @@
+//! Exports, imports and forks, at the node that took them.
+//!
+//! Their memory is in the ledger, and their requests are in the bucket's queues. Turns bound what
+//! neither counts: files on the disk, and work on the background threads. The node has no limit of
+//! its own, because a client decides how long its transfer lasts, and could fill any such limit.
+
+use std::time::Duration;
+
+/// Enough to keep the link to the bucket busy with small files.
+pub const TRANSFERS_PER_TENANT: usize = 16;
+/// So that one agent's slow transfers leave turns for the rest of its tenant.
+pub const TRANSFERS_PER_DATABASE: usize = TRANSFERS_PER_TENANT / 4;
+/// One more waits this long for a turn, which leaves it time to be answered within a usual timeout.
+pub const TURN_WAIT: Duration = Duration::from_secs(10);
+/// When memory is short a buffer is halved, this many times at most. An import's slices stay as
+/// small as they were written, and each costs every wake a read.
+pub const BUFFER_HALVINGS: u32 = 3;
