@@ -334,7 +334,8 @@ impl<T> Log<T> {
         // On a narrow link copies slow everything, which would call for more copies. The window closes
         // then, so slowness means fewer.
         let in_window = self.link.window_bytes.saturating_sub(recent.map(|f| f.copy_bytes).sum());
-        let copy_room = in_window.min(self.link.tail_bytes.saturating_sub(self.tail_copy_bytes));
+        let copy_room =
+            in_window.min(self.link.tail_copy_bytes.saturating_sub(self.tail_copy_bytes));
         let (mut chosen, mut bytes, mut copy_bytes) = (Vec::new(), 0, 0);
         for (index, pending) in self.pending.iter().enumerate() {
             let size = pending.record.stored_bytes();

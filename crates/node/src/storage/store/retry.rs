@@ -158,6 +158,9 @@ impl Store {
             let (window, enough) =
                 if before == 0 { (limit, 1) } else { (limit.max(PROGRESS_WINDOW), PROGRESS_BYTES) };
             let done = self.tasks.within(window, &mut work).await;
+            if done.is_none() && (1..progress.bytes()).contains(&before) {
+                self.in_flight.link.lock().handle_crawling();
+            }
             if done.is_some() || progress.bytes() - before < enough {
                 return done;
             }

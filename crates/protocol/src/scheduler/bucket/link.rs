@@ -40,6 +40,8 @@ pub struct LinkState {
     pub window_bytes: usize,
     /// What a seal could move in good time over a link like this one.
     pub tail_bytes: usize,
+    /// The hedged copies that the tail may hold besides. On a full link they gain nothing.
+    pub tail_copy_bytes: usize,
 }
 
 impl Default for LinkState {
@@ -114,17 +116,23 @@ impl<T> Link<T> {
         }
     }
 
+    /// A reply began to arrive a while ago, and is long overdue. Stalls mostly come before the first
+    /// byte, so the link is full, which its transfers might take many seconds to show by ending.
+    pub fn handle_crawling(&mut self) {
+        self.window_bytes = (self.window_bytes / 2.0).max(LEAST_WINDOW_BYTES);
+    }
+
     pub fn state(&self) -> LinkState {
         let measured =
             (self.bytes_per_s.unwrap_or(TOLERABLE_BYTES_PER_S) * TAIL_TRANSFER_S) as usize;
-        LinkState {
-            round_trip: Duration::from_secs_f64(self.round_trip_s),
-            window_bytes: self.window_bytes as usize,
-            tail_bytes: match self.is_congested() {
-                true => LEAST_TAIL_BYTES,
-                false => measured.clamp(LEAST_TAIL_BYTES, MOST_TAIL_BYTES),
-            },
-        }
+        let window_bytes = self.window_bytes as usize;
+        let (tail_bytes, tail_copy_bytes) = match measured.clamp(LEAST_TAIL_BYTES, MOST_TAIL_BYTES)
+        {
+            _ if self.is_congested() => (LEAST_TAIL_BYTES, window_bytes),
+            movable => (movable, movable),
+        };
+        let round_trip = Duration::from_secs_f64(self.round_trip_s);
+        LinkState { round_trip, window_bytes, tail_bytes, tail_copy_bytes }
     }
 
     /// Whether the window has nearly closed. It does within a second or two of the link's filling up,
