@@ -18,7 +18,9 @@ use roost_format::{DatabaseName, LogRecord, Tenant, TxId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::scheduler::bucket::LinkState;
-use crate::scheduler::tuning::bucket::{LEAST_TAIL_BYTES, TAIL_ROOM_PARTS};
+use crate::scheduler::tuning::bucket::{
+    LEAST_TAIL_BYTES, MOST_TAIL_BYTES, SMALL_COMMITS_TAIL, TAIL_ROOM_PARTS,
+};
 
 /// A larger commit would slow every segment that it rode in.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
@@ -32,7 +34,7 @@ pub struct Intake<T> {
     tail_bytes: usize,
     /// What a seal could move in good time.
     movable_bytes: usize,
-    /// Never less than either of those.
+    /// For the smallest commits. It is never less than what the tail holds.
     limit_bytes: usize,
     /// In order of arrival.
     waiting: VecDeque<Waiting<T>>,
@@ -56,7 +58,7 @@ impl<T> Default for Intake<T> {
             bytes_by_tenant: FxHashMap::default(),
             tail_bytes: 0,
             movable_bytes: LinkState::default().tail_bytes,
-            limit_bytes: LinkState::default().tail_bytes,
+            limit_bytes: LinkState::default().tail_bytes * SMALL_COMMITS_TAIL,
             waiting: VecDeque::new(),
             held_up: FxHashSet::default(),
             is_full: false,
@@ -103,8 +105,9 @@ impl<T> Intake<T> {
 
     /// A tail that is too long for the link by now keeps some of its room, for small commits.
     fn shrink_limit(&mut self) {
+        let for_the_link = (self.movable_bytes * SMALL_COMMITS_TAIL).min(MOST_TAIL_BYTES);
         let with_some_room = self.tail_bytes + MAX_INLINE_BYTES * TAIL_ROOM_PARTS;
-        self.limit_bytes = self.limit_bytes.min(with_some_room).max(self.movable_bytes);
+        self.limit_bytes = self.limit_bytes.min(with_some_room).max(for_the_link);
     }
 
     fn release(&mut self) -> Vec<(LogRecord, T)> {
@@ -119,7 +122,9 @@ impl<T> Intake<T> {
             let (bytes, room) = (record.stored_bytes(), self.limit_bytes - self.tail_bytes);
             let held = self.bytes_by_tenant.entry(tenant.clone()).or_default();
             // A part of the room, which shrinks as the tenant comes to hold more than is left.
-            if bytes * TAIL_ROOM_PARTS * (room + *held) <= room * room {
+            let has_room = bytes * TAIL_ROOM_PARTS * (room + *held) <= room * room;
+            // The largest stop at half of what is movable, and smaller ones later in proportion.
+            if has_room && 2 * bytes * self.tail_bytes <= MAX_INLINE_BYTES * self.movable_bytes {
                 *held += bytes;
                 self.tail_bytes += bytes;
                 self.tail.push_back((commit.tenant, bytes));
@@ -178,7 +183,7 @@ mod tests {
         assert!(intake.is_filling_up() && entered * 200_000 <= 64 << 20);
         assert!(!enters(&mut intake, "t", record("a", 2, 100)));
         assert!(enters(&mut intake, "t", record("b", 1, 30_000)));
-        intake.set_link(link(20 << 20));
+        intake.set_link(link(8 << 20));
         assert_eq!(txids(intake.handle_packed(entered / 2)), [0; 0]);
         intake.set_link(link(64 << 20));
         assert_eq!(txids(intake.handle_packed(0)), [1, 2]);
@@ -187,6 +192,7 @@ mod tests {
     #[test]
     fn a_tenant_that_fills_the_tail_leaves_room_for_the_larger_commits_of_others() {
         let mut intake = Intake::default();
+        intake.set_link(link(64 << 20));
         fill(&mut intake, 10_000);
         assert!(enters(&mut intake, "calm", record("b", 1, 100_000)));
     }
@@ -194,9 +200,10 @@ mod tests {
     #[test]
     fn small_commits_still_enter_a_tail_that_has_become_too_long_for_its_link() {
         let mut intake = Intake::default();
+        intake.set_link(link(64 << 20));
         fill(&mut intake, 200_000);
         intake.set_link(link(LEAST_TAIL_BYTES));
         assert!(!enters(&mut intake, "t", record("b", 1, 100_000)));
-        assert!(enters(&mut intake, "t", record("c", 1, 10_000)));
+        assert!(enters(&mut intake, "t", record("c", 1, 5_000)));
     }
 }

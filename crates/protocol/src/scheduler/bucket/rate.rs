@@ -146,14 +146,17 @@ impl<T: Waiter> Rate<T> {
     }
 
     /// The time between the log's segments. The log has a reserve that no tenant can take from it,
-    /// and beyond that what others leave. It gives up its reserve only to a failover: it then waits
+    /// and beyond that what others leave. It gives up its reserve only to a failover that has met the
+    /// bucket's limit. It then waits
     /// as long between segments as a dead node's databases wait in the queue.
     pub fn segment_gap(&mut self, now: Instant) -> Duration {
         self.advance(now);
         let left = self.share() * STEADY_USE - self.others_per_s;
         let per_s =
             left.max(self.share() * LOG_RESERVE).clamp(SLOWEST_LOG_PER_S, FASTEST_LOG_PER_S);
-        let failover_s = self.queue(Priority::Failover).waiters.len() as f64 / self.per_s();
+        let claims = self.queue(Priority::Failover).waiters.len() as f64;
+        let failover_s =
+            if self.has_decreased_within(THROTTLED_FOR) { claims / self.per_s() } else { 0.0 };
         Duration::from_secs_f64(failover_s.min(FAILOVER_GAP_S).max(1.0 / per_s))
     }
 
@@ -184,7 +187,12 @@ impl<T: Waiter> Rate<T> {
         let leaves_some = priority > Priority::Client && self.clients_waiting() == 0;
         let level = if leaves_some { self.per_s() * BURST_S / 2.0 } else { 0.0 };
         let refilled_in = Duration::from_secs_f64((level - self.tokens).max(0.0) / self.per_s());
-        refilled_in.min(self.queue(priority).last_turn + STARVATION - self.updated)
+        let starved_after = match priority {
+            Priority::Failover | Priority::Client => CLIENTS_WAIT_TOKENS / self.per_s(),
+            _ => STARVATION_S,
+        };
+        let starved_after = Duration::from_secs_f64(starved_after.min(STARVATION_S));
+        refilled_in.min(self.queue(priority).last_turn + starved_after - self.updated)
     }
 
     fn take(&mut self, priority: Priority, cost: u64) {
@@ -210,17 +218,16 @@ impl<T: Waiter> Rate<T> {
         self.updated = self.updated.max(now);
         self.add_tokens(self.per_s() * elapsed_s);
         self.others_per_s *= (-elapsed_s / LOG_YIELDS_OVER_S).exp();
-        if !self.has_decreased_within(DECREASE_EVERY) {
-            let may_borrow = self.clients_waiting() > 0;
-            let aim = if may_borrow { MOST_SCALE.min(self.nodes as f64) } else { 1.0 };
-            let is_near_the_limit = self.has_decreased_within(THROTTLED_FOR);
-            let step = elapsed_s
-                * if is_near_the_limit {
-                    INCREASE_PER_S * self.scale.min(1.0)
-                } else {
-                    SLOW_START_PER_S
-                };
-            self.scale += (aim - self.scale).clamp(-step, step);
+        let wait_s = self.clients_waiting() as f64 / self.per_s();
+        let aim = if wait_s > 0.0 { MOST_SCALE.min(self.nodes as f64) } else { 1.0 };
+        if self.scale >= 1.0 && !self.has_decreased_within(THROTTLED_FOR) {
+            self.scale = aim;
+        } else if !self.has_decreased_within(DECREASE_EVERY) {
+            // All nodes meet the same 503s, so their rates go as their increases. One whose clients wait
+            // longer hurries, and a fleet's queues run out together.
+            let hurry = (1.0 + wait_s / HURRIED_AT_S).min(MOST_SCALE);
+            let step = INCREASE_PER_S * self.scale.min(1.0).sqrt() * hurry * elapsed_s;
+            self.scale = aim.min(self.scale + step);
         }
     }
 }

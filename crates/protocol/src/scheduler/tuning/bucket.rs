@@ -18,7 +18,9 @@ pub const fn weight(priority: Priority) -> Option<f64> {
     }
 }
 /// However much is taken by what never waits, each queue gets a turn this often.
-pub const STARVATION: Duration = Duration::from_secs(1);
+pub const STARVATION_S: f64 = 1.0;
+/// Clients get one in this many tokens, so that a burst of spending on credit holds up no wake for long.
+pub const CLIENTS_WAIT_TOKENS: f64 = 8.0;
 /// Tokens are saved up, and debts remembered, for as long as the bucket is taken to.
 pub const BURST_S: f64 = 1.0;
 /// The bucket counts each key of a delete, so a batch is this much of a share, which others wait behind.
@@ -29,11 +31,11 @@ pub const LEAST_DELETE_BATCH: usize = 4;
 pub const DECREASE: f64 = 0.85;
 /// The 503s of requests that were in flight together are one piece of news.
 pub const DECREASE_EVERY: Duration = Duration::from_millis(300);
-/// In shares, or in parts of the rate if that is less. A failover lasts seconds, so what its 503s took
-/// must come back in one or two.
-pub const INCREASE_PER_S: f64 = 0.4;
-/// The increase while the bucket has refused nothing lately, and its limit may be far off.
-pub const SLOW_START_PER_S: f64 = 2.0;
+/// In shares. A failover lasts seconds, so what its 503s took must come back in one or two. Far below a
+/// share it is less, by the square root, or a low limit would be met with little but 503s.
+pub const INCREASE_PER_S: f64 = 0.2;
+/// The increase is doubled when clients wait this long.
+pub const HURRIED_AT_S: f64 = 3.0;
 pub const LEAST_SCALE: f64 = 0.02;
 /// Work is uneven across nodes, so one whose clients wait may borrow while the bucket does not mind.
 pub const MOST_SCALE: f64 = 3.0;
@@ -102,6 +104,9 @@ pub const ROUND_TRIP_BOUNDS_S: (f64, f64) = (0.05, 2.5);
 /// The tail may hold what one transfer moves in this long, and as much again in hedged copies. A
 /// seal reads both and writes the first again, perhaps beside other seals.
 pub const TAIL_TRANSFER_S: f64 = 2.0;
+/// Small commits may fill this many times as much. They come too slowly to fill a link, and would
+/// otherwise wait for a pack whenever a failover does.
+pub const SMALL_COMMITS_TAIL: usize = 4;
 /// A commit may take at most one part in this many of the room that is left.
 pub const TAIL_ROOM_PARTS: usize = 4;
 /// An empty tail must have room for the largest commit, and for as long as a pack takes, for others.

@@ -104,6 +104,8 @@ fn a_tenants_flood_leaves_the_log_its_reserve_and_everyone_else_their_turns() {
 fn the_log_gives_way_to_a_failover_for_as_long_as_its_claims_wait() {
     let mut rate = rate_among(24);
     enqueue(&mut rate, Priority::Failover, 'c', 100);
+    assert_eq!(rate.segment_gap(at(0)), Duration::from_millis(20), "the bucket does not mind yet");
+    rate.handle_throttled(at(0));
     assert_eq!(rate.segment_gap(at(0)), Duration::from_millis(250));
     let_go(&mut rate, 1000);
     assert_eq!(rate.segment_gap(at(1000)), Duration::from_millis(20));
@@ -142,5 +144,5 @@ fn throttling_shrinks_the_share_and_quiet_restores_it() {
     let mut rate = rate_among(35);
     (0..30).for_each(|n| rate.handle_throttled(at(n * 100)));
     assert!(rate.share() < 50.0 && rate.is_throttled(at(3000)));
-    assert!(!rate.is_throttled(at(6000)) && rate.share() == 100.0);
+    assert!(!rate.is_throttled(at(12_000)) && rate.share() == 100.0);
 }
