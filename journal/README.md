@@ -48,6 +48,7 @@ When you add a file, add its line here.
 ## Load and cost
 
 - [overload](overload.md): An overloaded node makes work wait before it refuses it.
+- [bucket-queues](bucket-queues.md): One fair queue each for the bucket's writes, reads and bytes.
 - [cpu-per-request](cpu-per-request.md): Three rounds of cutting a request's CPU.
 - [ceilings](ceilings.md): The most that one database, one node and one fleet carry.
 - [host](host.md): Threads, peer connections and the bucket client.

@@ -135,8 +135,10 @@ impl<T: Waiter> Rate<T> {
     pub fn handle_throttled(&mut self, now: Instant) {
         self.advance(now);
         if !self.has_decreased_within(DECREASE_EVERY) {
+            // The first 503 ends what was borrowed on the chance that there was room.
+            let most = if self.has_decreased_within(THROTTLED_FOR) { MOST_SCALE } else { 1.0 };
+            self.scale = (self.scale * DECREASE).clamp(LEAST_SCALE, most);
             self.decreased = Some(self.updated);
-            self.scale = (self.scale * DECREASE).clamp(LEAST_SCALE, 1.0);
         }
     }
 
@@ -225,7 +227,7 @@ impl<T: Waiter> Rate<T> {
         } else if !self.has_decreased_within(DECREASE_EVERY) {
             // All nodes meet the same 503s, so their rates go as their increases. One whose clients wait
             // longer hurries, and a fleet's queues run out together.
-            let hurry = (1.0 + wait_s / HURRIED_AT_S).min(MOST_SCALE);
+            let hurry = (wait_s / HURRIED_AT_S).clamp(1.0, MOST_SCALE);
             let step = INCREASE_PER_S * self.scale.min(1.0).sqrt() * hurry * elapsed_s;
             self.scale = aim.min(self.scale + step);
         }

@@ -27,15 +27,15 @@ pub const BURST_S: f64 = 1.0;
 pub const DELETE_BATCH_S: f64 = 0.1;
 /// On the shortest budget deletes get one turn a second, and must still outrun what is written.
 pub const LEAST_DELETE_BATCH: usize = 4;
-/// What a 503 leaves of the rate. It also ends any borrowing.
+/// What a 503 leaves of the rate.
 pub const DECREASE: f64 = 0.85;
 /// The 503s of requests that were in flight together are one piece of news.
 pub const DECREASE_EVERY: Duration = Duration::from_millis(300);
 /// In shares. A failover lasts seconds, so what its 503s took must come back in one or two. Far below a
 /// share it is less, by the square root, or a low limit would be met with little but 503s.
 pub const INCREASE_PER_S: f64 = 0.2;
-/// The increase is doubled when clients wait this long.
-pub const HURRIED_AT_S: f64 = 3.0;
+/// When clients wait longer than this, the increase grows in proportion.
+pub const HURRIED_AT_S: f64 = 2.0;
 pub const LEAST_SCALE: f64 = 0.02;
 /// Work is uneven across nodes, so one whose clients wait may borrow while the bucket does not mind.
 pub const MOST_SCALE: f64 = 3.0;
