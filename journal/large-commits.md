@@ -115,6 +115,7 @@ The first row has a cost. At 10 MB/s with all three killed, the wait went from 1
 
 **With all three killed at 5 MB/s, P5 is still broken,** in 19 runs of 22. Nothing is lost. Most of those runs now have one sealer for each term, so what is left is the bytes that a seal moves:
 it reads the whole tail, and writes its commits again as a pack. The cure is a seal that moves less, such as one that reads each segment's index and leaves the commits where they are. We have not built it.
+A tail that follows the link has [since been enough](bucket-queues.md).
 
 ## Left open
 
