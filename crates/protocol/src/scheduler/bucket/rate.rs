@@ -20,6 +20,10 @@ pub struct Rate<T> {
     tokens: f64,
     /// When a 503 last decreased the rate.
     decreased: Option<Instant>,
+    /// Until then the rate is taken to be near the bucket's limit, and grows only slowly.
+    cautious_until: Instant,
+    /// The gap that a failover asks of the log. It fades, since peers may still have claims waiting.
+    failover_gap_s: f64,
     /// A moving average of all spending but the log's.
     others_per_s: f64,
     queues: [Queue<T>; Priority::ALL.len()],
@@ -50,6 +54,8 @@ impl<T: Waiter> Rate<T> {
             scale: 1.0,
             tokens: 0.0,
             decreased: None,
+            cautious_until: now + CAUTIOUS_AFTER_START,
+            failover_gap_s: 0.0,
             others_per_s: 0.0,
             queues: Priority::ALL.map(queue),
             updated: now,
@@ -136,9 +142,10 @@ impl<T: Waiter> Rate<T> {
         self.advance(now);
         if !self.has_decreased_within(DECREASE_EVERY) {
             // The first 503 ends what was borrowed on the chance that there was room.
-            let most = if self.has_decreased_within(THROTTLED_FOR) { MOST_SCALE } else { 1.0 };
+            let most = if now < self.cautious_until { MOST_SCALE } else { 1.0 };
             self.scale = (self.scale * DECREASE).clamp(LEAST_SCALE, most);
             self.decreased = Some(self.updated);
+            self.cautious_until = self.cautious_until.max(now + THROTTLED_FOR);
         }
     }
 
@@ -156,10 +163,11 @@ impl<T: Waiter> Rate<T> {
         let left = self.share() * STEADY_USE - self.others_per_s;
         let per_s =
             left.max(self.share() * LOG_RESERVE).clamp(SLOWEST_LOG_PER_S, FASTEST_LOG_PER_S);
-        let claims = self.queue(Priority::Failover).waiters.len() as f64;
-        let failover_s =
-            if self.has_decreased_within(THROTTLED_FOR) { claims / self.per_s() } else { 0.0 };
-        Duration::from_secs_f64(failover_s.min(FAILOVER_GAP_S).max(1.0 / per_s))
+        if self.has_decreased_within(THROTTLED_FOR) {
+            let wait_s = self.queue(Priority::Failover).waiters.len() as f64 / self.per_s();
+            self.failover_gap_s = wait_s.clamp(self.failover_gap_s, FAILOVER_GAP_S);
+        }
+        Duration::from_secs_f64(self.failover_gap_s.max(1.0 / per_s))
     }
 
     /// The requests in the queue that clients are waiting for.
@@ -220,9 +228,12 @@ impl<T: Waiter> Rate<T> {
         self.updated = self.updated.max(now);
         self.add_tokens(self.per_s() * elapsed_s);
         self.others_per_s *= (-elapsed_s / LOG_YIELDS_OVER_S).exp();
+        self.failover_gap_s = (self.failover_gap_s
+            - elapsed_s * FAILOVER_GAP_S / THROTTLED_FOR.as_secs_f64())
+        .max(0.0);
         let wait_s = self.clients_waiting() as f64 / self.per_s();
         let aim = if wait_s > 0.0 { MOST_SCALE.min(self.nodes as f64) } else { 1.0 };
-        if self.scale >= 1.0 && !self.has_decreased_within(THROTTLED_FOR) {
+        if self.scale >= 1.0 && now >= self.cautious_until {
             self.scale = aim;
         } else if !self.has_decreased_within(DECREASE_EVERY) {
             // All nodes meet the same 503s, so their rates go as their increases. One whose clients wait

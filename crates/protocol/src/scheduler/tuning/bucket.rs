@@ -41,6 +41,9 @@ pub const LEAST_SCALE: f64 = 0.02;
 pub const MOST_SCALE: f64 = 3.0;
 /// Several cycles of increase and decrease.
 pub const THROTTLED_FOR: Duration = Duration::from_secs(2);
+/// A process that has just started may be one of a whole fleet, whose first burst would have the
+/// sealers' reads refused.
+pub const CAUTIOUS_AFTER_START: Duration = Duration::from_secs(5);
 /// A wake that is still queued when its latest request has had this part of its time is dropped, while
 /// that can still be said not to have run.
 pub const LONGEST_WAIT_OF_PATIENCE: f64 = 0.75;

@@ -29,7 +29,8 @@ fn let_go(rate: &mut Rate<char>, ms: u64) -> String {
 fn drain(queues: Vec<usize>, per_s: f64) -> (f64, f64) {
     const ROUND_TRIP_MS: u64 = 120;
     let (nodes, claims) = (queues.len(), queues.iter().sum::<usize>());
-    let mut rates: Vec<_> = queues.iter().map(|_| rate_among(nodes)).collect();
+    let long_running = |_| Rate { cautious_until: at(0), ..rate_among(nodes) };
+    let mut rates: Vec<_> = queues.iter().map(long_running).collect();
     rates.iter_mut().zip(queues).for_each(|(rate, n)| enqueue(rate, Priority::Failover, 'c', n));
     let (mut tokens, mut refusals, mut sent, mut made) = (per_s, VecDeque::new(), 0, 0);
     let mut ms = 0;
@@ -108,7 +109,8 @@ fn the_log_gives_way_to_a_failover_for_as_long_as_its_claims_wait() {
     rate.handle_throttled(at(0));
     assert_eq!(rate.segment_gap(at(0)), Duration::from_millis(250));
     let_go(&mut rate, 1000);
-    assert_eq!(rate.segment_gap(at(1000)), Duration::from_millis(20));
+    assert_eq!(rate.segment_gap(at(1000)), Duration::from_millis(125));
+    assert_eq!(rate.segment_gap(at(2000)), Duration::from_millis(20));
 }
 
 #[test]
