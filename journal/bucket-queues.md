@@ -10,14 +10,34 @@ And the limits on the log's tail were too high for a narrow link, so three nodes
 
 | question | chosen | not chosen |
 |---|---|---|
-| What does a node do about 503s? | One rate for all its requests, by AIMD. The bucket's own second of burst fills the dips, so a fleet uses all of the limit. | A separate pace for claims, with a step for each refusal, as before. It had twelve constants, and did no better in a restart. |
+| What does a node do about 503s? | One rate for all its requests, by AIMD. The bucket's own second of burst fills the dips, so a fleet uses all of the limit. | A separate pace for claims, with a step for each refusal, as before. It had twelve constants, and could not be shared with other priorities. |
 | What shows that a link is full? | Requests that are late by their own size, as in TCP Vegas. | The delivery rate, as in BBR. It cannot tell a stream's own limit from a shared one, and what hurts the log is the speed of each transfer. |
 | How do priorities share the window? | Each has a window's worth. | One sum. A transfer cannot be called back, so a seal would wait for a tenant's blobs, and everything for a prefix that hangs. |
 | How is a seal on a narrow link made shorter? | The tail follows the window. | A seal that does not rewrite. Successors, the sweep and `verify` would all have to read segments, and the owner's link would stay as full. |
 
 ## Results
 
-RESULTS
+Real processes, each run on a virtual machine of 8 cores. Each figure is one run. The workloads are slices: fewer nodes, as much less of the bucket's limits, and shorter.
+"After" also has the work on CPU, memory and placement that landed meanwhile, and is the last build that ran that workload, which was not always the last of all.
+
+| | before | after |
+|---|---|---|
+| `neighbours` with only its creations: the calm tenant's commit p50 / p99, ms | 140 / 394 | 116 / 298 |
+| with only its blobs: commit p99, wake p99, refusals | 3,571, 3,685, 1,531 | 342, 758, none |
+| with both, and a disk cache of 2 GB | | 348 and 351, 1,042 and 999, none |
+| one node asked for 600 creations a second | 253 | 600 |
+| `restart`, 6 nodes: longest wait, s | 9.1, 10.2 | 8.5 to 11.3 |
+| `zone`, 2 of 6: longest wait, s | 2.3, 2.5 | 2.1 |
+| `storm`, 6 nodes: longest wait, s; **bystanders' p99**, ms | 8.0, 8.8; 648, 662 | 7.8; **773** |
+| `peak-kill`, 10 nodes: **longest wait**, s; bystanders' p99, ms | 2.0; 247 | **2.3**; 237 |
+| `brownout`, 16 nodes: longest wait, s; **requests throttled** | 17.5; 7% | 17.5; **11%** |
+| `steady`, 2 nodes: commit p99, wake p99, ms | 320, 779 | 298, 776 |
+| `wake`: wake p50 / p99, ms | 373 / 687 | 372 / 719 |
+| `deploy`, three drains and a join: longest wait, s | 1.5 | 1.6 |
+
+The blobs' run from before also filled its machine's disk, so its figures may be too high. The flood pays for the gain: it makes 95 creations a second, where it made 144.
+
+`bulk-8-of-200-kb-at-5-mb-s-kill-fleet` took 17 to 41 s by P5's clock. On a busy machine, eight runs since crawling downloads close the window took 8.5 to 12.5 s.
 
 ## What went wrong on the way
 
@@ -28,12 +48,14 @@ RESULTS
 - **A tail of 4 MB for all commits** cured the narrow link and broke `storm`: bystanders waited for a pack in the failover, and their p99 was 2.7 s. Small commits may again fill four times as much.
 - **A sealer with a few large reads saw no congestion** until they ended, so it did not say that it was busy, and two others joined in: 18 s. A download that crawls now halves the window.
 - **We thought that plain AIMD would do for a restart.** The fleet used the whole limit, but one node's queue outlasted the others', and one database of 15,000 broke P5. The increase now grows with the wait, as the old pace's aim did.
+  Then 16 broke it in one run of three, and two more of the old rules came back: a process starts cautiously, and the log speeds up only gradually after its own claims are done.
 
 ## Mechanisms
 
-COUNTS
+Fourteen limiters became three, and five signals of distress three (throttled, congested, a busy sealer). The files that hold all this had 100 constants and have 87, of which 47 are the scheduler's and in one file.
+**They are not shorter:** 2,350 lines without tests, where there were 2,090. Fairness, priorities and dropping cost more lines than the old limiters had.
 
-**Gone:** the claims' own pace; the two-mutex lines; restoring the share after a failover; keeping to the share while several terms are sealed, or after a start; the log's second, short ceiling; `is_slow`, `is_swamped` and `has_long_line`;
+**Gone:** the claims' own pace; the two-mutex lines; restoring the share after a failover; keeping to the share while several terms are sealed; the log's second, short ceiling; `is_slow`, `is_swamped` and `has_long_line`;
 the semaphores for claims, pack reads, seals, retried reads, hedges, overflow uploads, overflow reads and checkpoints, with their weights for a slow bucket; the pause between checkpoints; the log's three limits on copies in flight;
 counting slow transfers in a row; a seal's haste; the limit on moves when slow; and a second way to confirm a lost write.
 
@@ -42,7 +64,7 @@ counting slow transfers in a row; a seal's haste; the limit on moves when slow; 
 | A seal's read is not hedged once its reply has begun. | `a_seal_whose_reads_crowd_a_narrow_link_does_not_hedge_them` |
 | A sealer says that it is busy. | `bulk-8-of-200-kb-at-5-mb-s-kill-fleet`, above |
 | Every queue gets a turn a second. | `every_queue_moves_although_what_never_waits_uses_up_the_share` |
-| The log slows for a failover's claims. | `restart`, by arithmetic: it has half a second to spare, and the log would take a third of the writes. |
+| The log slows for a failover's claims; a longer queue hurries; a process starts cautiously. | `restart`, above. The last came back together with another change, so it is not shown to be needed alone. |
 | A seal's small writes go twice; copies wait longer while clients are queued; prefetch is slow after a failover. | **Not tried without.** They were measured [on 80 nodes and in restarts](failover.md), and a slice cannot show them. |
 | Parts, pack objects and a merge's reads go a few at a time. | They bound memory, and not the link. |
 
