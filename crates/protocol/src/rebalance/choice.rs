@@ -17,7 +17,8 @@ use super::{Offer, Outlook};
 use crate::placement::SHARDS;
 use crate::scheduler::tuning::placement::{ABOVE_PEERS, BUSY, FULL, MARGIN};
 
-/// A node's load, in cores, by what could be moved. Databases that are leaving already are left out.
+/// A node's load, in cores, by what could be moved. Databases that are leaving already are left out,
+/// and so are *guests*, which are here only until their own node has restarted.
 pub(super) struct Stock {
     threads: u32,
     /// Work for the node's own clients, which stays whatever moves.
@@ -37,13 +38,21 @@ struct Heavy {
 }
 
 impl Stock {
-    pub fn take(window: &Window<'_>, Outlook { placement, us, .. }: Outlook<'_>) -> Self {
+    pub fn take(
+        window: &Window<'_>,
+        Outlook { placement, us, .. }: Outlook<'_>,
+        guests: &[&Unit],
+    ) -> Self {
+        let is_guest = |name: &DatabaseName| {
+            let units = [Some(Unit::Database(name.clone())), placement.shard(name)];
+            units.iter().flatten().any(|unit| guests.contains(&unit))
+        };
         let Load { cores: mut fixed, threads } = window.load();
         // Several tenants may use one database. It counts as the largest one's.
         let mut databases: BTreeMap<&DatabaseName, (f64, (f64, &Tenant))> = BTreeMap::new();
         for (account, cores) in window.cores_by_account().filter(|(_, cores)| *cores > 0.0) {
             fixed -= cores;
-            if placement.home(&account.database) == Some(us) {
+            if placement.home(&account.database) == Some(us) && !is_guest(&account.database) {
                 let user = (cores, &account.tenant);
                 let (all, largest) = databases.entry(&account.database).or_insert((0.0, user));
                 *all += cores;

@@ -72,8 +72,10 @@ pub struct Balancer {
 
 #[derive(Debug)]
 struct Watched {
-    /// The assignment's revision, and whether its node is in the fleet.
-    state: (u64, bool),
+    revision: u64,
+    /// Whether its node is in the fleet.
+    has_node: bool,
+    /// When either of those last changed.
     changed: Instant,
     /// The last time at which it was not known to be needless.
     needed: Instant,
@@ -129,9 +131,12 @@ impl Balancer {
         // The record may have changed during the survey.
         self.watch_assignments(now, outlook);
         let current = || offers.iter().filter(|offer| offer.revision == outlook.record.revision);
+        let awaited =
+            self.assignments.iter().filter(|(_, it)| !it.has_node && now - it.changed < STAY);
+        let guests: Vec<_> = awaited.map(|(unit, _)| unit).collect();
         let windows = self.windows().filter(|_| self.is_settled(now))?;
         let mut pools =
-            windows.map(|it| (Stock::take(&it, outlook), Room::new(current(), it.pool)));
+            windows.map(|it| (Stock::take(&it, outlook, &guests), Room::new(current(), it.pool)));
 
         let may_move =
             |unit: &Unit| self.assignments.get(unit).is_none_or(|it| now - it.changed >= STAY);
@@ -194,12 +199,14 @@ impl Balancer {
         self.revision = outlook.record.revision;
         for Assignment { unit, node, revision } in &outlook.record.assignments {
             let node = outlook.placement.index_of(node);
-            let state = (*revision, node.is_some());
-            let unchanged = before.remove(unit).filter(|watched| watched.state == state);
+            let (revision, has_node) = (*revision, node.is_some());
+            let unchanged =
+                before.remove(unit).filter(|it| (it.revision, it.has_node) == (revision, has_node));
             if unchanged.is_none() && node == Some(outlook.us) {
                 self.handle_upheaval(now);
             }
-            let watched = unchanged.unwrap_or(Watched { state, changed: now, needed: now });
+            let watched =
+                unchanged.unwrap_or(Watched { revision, has_node, changed: now, needed: now });
             self.assignments.insert(unit.clone(), watched);
         }
     }

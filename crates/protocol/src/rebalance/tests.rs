@@ -234,6 +234,9 @@ fn homes_outlast_a_restart_of_either_node() {
         let node = fleet.nodes.iter().position(|node| node == name).unwrap();
         fleet.nodes.remove(node);
         fleet.balancers.remove(name);
+        // Whichever has come back to the first node, its own is no longer the heaviest there.
+        let assigned = hot.iter().zip(&homes).filter(|(_, home)| *home != "n0");
+        fleet.demands.extend(assigned.map(|(it, _)| (Account::own(it), 0.32)));
         fleet.run(20);
         fleet.nodes.insert(node, name.clone());
         fleet.run(60);
