@@ -155,7 +155,7 @@ impl<T: Waiter> Rate<T> {
     }
 
     /// The time between the log's segments. The log has a reserve that no tenant can take from it,
-    /// and beyond that what others leave. It gives up its reserve only to a failover that has met the
+    /// and beyond that what others leave. It gives up its reserve only to a failover that is near the
     /// bucket's limit. It then waits
     /// as long between segments as a dead node's databases wait in the queue.
     pub fn segment_gap(&mut self, now: Instant) -> Duration {
@@ -163,7 +163,7 @@ impl<T: Waiter> Rate<T> {
         let left = self.share() * STEADY_USE - self.others_per_s;
         let per_s =
             left.max(self.share() * LOG_RESERVE).clamp(SLOWEST_LOG_PER_S, FASTEST_LOG_PER_S);
-        if self.has_decreased_within(THROTTLED_FOR) {
+        if now < self.cautious_until {
             let wait_s = self.queue(Priority::Failover).waiters.len() as f64 / self.per_s();
             self.failover_gap_s = wait_s.clamp(self.failover_gap_s, FAILOVER_GAP_S);
         }

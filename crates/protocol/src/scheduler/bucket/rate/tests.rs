@@ -103,7 +103,7 @@ fn a_tenants_flood_leaves_the_log_its_reserve_and_everyone_else_their_turns() {
 
 #[test]
 fn the_log_gives_way_to_a_failover_for_as_long_as_its_claims_wait() {
-    let mut rate = rate_among(24);
+    let mut rate = Rate { cautious_until: at(0), ..rate_among(24) };
     enqueue(&mut rate, Priority::Failover, 'c', 100);
     assert_eq!(rate.segment_gap(at(0)), Duration::from_millis(20), "the bucket does not mind yet");
     rate.handle_throttled(at(0));
