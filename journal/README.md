@@ -47,6 +47,7 @@ When you add a file, add its line here.
 
 ## Load and cost
 
+- [cpu-queue](cpu-queue.md): Every slice of SQL takes its turn in one fair queue, and a backlog waits where it entered the fleet.
 - [overload](overload.md): An overloaded node makes work wait before it refuses it.
 - [bucket-queues](bucket-queues.md): One fair queue each for the bucket's writes, reads and bytes.
 - [cpu-per-request](cpu-per-request.md): Three rounds of cutting a request's CPU.

@@ -1,6 +1,6 @@
 # More work than a node can do
 
-The first design refused work, and [the second](#waiting-in-place-of-refusing) lets it wait. The first is whole in `74bfdb1`.
+The first design refused work, and [the second](#waiting-in-place-of-refusing) lets it wait. The first is whole in `74bfdb1`. [One queue for CPU](cpu-queue.md) has since replaced both.
 
 ## The problem
 
