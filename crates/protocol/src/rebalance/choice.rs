@@ -152,11 +152,9 @@ pub(super) fn relieve(
     let (tenants, mut moves) = (stock.heavy_by_tenant(), Vec::new());
 
     let mut source = stock.felt_by(f64::INFINITY);
-    // One that is here only while its own node restarts must not push out the one whose home this is.
-    let movable = stock.heavy.iter().filter(|heavy| may_move(&heavy.unit));
-    for Heavy { unit, cores, tenant } in movable.skip(1) {
+    for Heavy { unit, cores, tenant } in stock.heavy.iter().skip(1) {
         let is_crowded = stock.felt_by(tenants[tenant]).utilization() >= BUSY.max(well_above_peers);
-        if is_crowded {
+        if is_crowded && may_move(unit) {
             moves.extend(room.place(*cores, &mut source).map(|node| (unit.clone(), node)));
         }
     }
