@@ -21,6 +21,10 @@ The flat charge was also too low for a file of over 2 GB, whose slices are large
 **One charge for each writer.** `SplitCharge` puts growth down to the tenant that caused it, and refunds all in proportion. An owner on each idempotency record would be exact, but would have to be stored to survive a sleep.
 Commits and replies are split apart, or each checkpoint of the calm tenant's commits would pass it a part of the guest's replies.
 
+**Commits are such a buffer too.** The audit later saw a database that wrote 200 KB a second refused for its own uncheckpointed commits. Memory is taken back by tenant, and a database meets its threshold sooner.
+It is now checkpointed once they could not double. That alone did not stop the refusals in the audit, perhaps because a large checkpoint waits for memory while small ones keep its reserve in use.
+They stopped when the ledger no longer weighed the databases of a small tenant. The early checkpoint stays for tenants that are larger than that.
+
 ## Mechanisms
 
 | | | a scenario that fails on the old code |
@@ -30,6 +34,7 @@ Commits and replies are split apart, or each checkpoint of the calm tenant's com
 | added | charges by size | `a_small_database_can_be_moved_on_a_node_whose_memory_another_tenant_has_filled` |
 | added | `BUFFER_HALVINGS` | `a_database_that_is_large_for_its_nodes_memory_is_moved_through_smaller_buffers` |
 | added | `SplitCharge` | `a_guests_kept_replies_are_not_charged_to_the_next_tenant_that_writes` |
+| added | a checkpoint when commits could not double | `a_steady_writer_is_checkpointed_before_its_own_commits_can_get_it_refused` |
 | changed | running requests are counted for each tenant | `a_guests_runaway_queries_do_not_stop_another_tenant_of_their_database` |
 
 No run has shown that the turns which remain are needed, or that 16 and 4 are the best sizes. They stay because nothing else bounds a tenant's files on the disk.

@@ -73,6 +73,12 @@ impl Charges {
         self.image.bytes() + self.commits.bytes() + self.idempotency_records.bytes()
     }
 
+    /// Whether some writer would be refused before its uncheckpointed commits had doubled.
+    pub fn is_near_refusal(&self) -> bool {
+        let could_double = |part: &Charge| part.holder().check(Use::Writes, part.bytes()).is_ok();
+        !self.commits.parts().iter().all(could_double)
+    }
+
     /// Says who pays for what is added from now on.
     pub fn set_writer(&mut self, holder: &Holder) {
         self.image.move_to(holder);
@@ -119,8 +125,9 @@ pub(super) fn reclaim(
     databases: &[Arc<OpenDatabase>],
     standings: &[Standing],
 ) -> Vec<(usize, Job)> {
+    let mut jobs = early_checkpoints(databases, standings);
     if !ledger.is_short() {
-        return Vec::new();
+        return jobs;
     }
     let (mut ways, mut offers) = (Vec::new(), Vec::new());
     for (index, (database, standing)) in databases.iter().zip(standings).enumerate() {
@@ -131,7 +138,6 @@ pub(super) fn reclaim(
             offers.push(offer);
         }
     }
-    let mut jobs = Vec::new();
     for chosen in ledger.reclaim(&offers) {
         match ways[chosen] {
             (index, Way::End(stream)) => databases[index].engine.reclaim_stream(stream),
@@ -139,6 +145,16 @@ pub(super) fn reclaim(
         }
     }
     jobs
+}
+
+/// One database meets the threshold long before its tenant is asked to give anything back. Its
+/// commits wait only to save writes, so they are checkpointed before they can get it refused.
+fn early_checkpoints(databases: &[Arc<OpenDatabase>], standings: &[Standing]) -> Vec<(usize, Job)> {
+    let is_due = |&index: &usize| {
+        let Standing { is_in_maintenance, since_swap, .. } = standings[index];
+        !is_in_maintenance && since_swap >= MIN_SWAP_GAP && databases[index].is_near_refusal()
+    };
+    (0..databases.len()).filter(is_due).map(|index| (index, Job::Checkpoint)).collect()
 }
 
 /// Either costs a write, but a sleep may cost a wake too. So a database stays open if its commits

@@ -259,6 +259,10 @@ impl OpenDatabase {
         (state.charges.holder().clone(), state.charges.bytes(), state.commit_bytes())
     }
 
+    pub fn is_near_refusal(&self) -> bool {
+        self.state.lock().charges.is_near_refusal()
+    }
+
     /// To be kept until the checkpoint has ended.
     pub fn memory_to_checkpoint(&self) -> Result<Charge, OverShare> {
         let state = self.state.lock();

@@ -91,6 +91,18 @@ fn tenants_that_run_away_are_refused_and_a_calm_one_never_is() {
 }
 
 #[test]
+fn a_steady_writer_is_checkpointed_before_its_own_commits_can_get_it_refused() {
+    // By their size alone, its commits would wait until they were 8 MiB.
+    play(1, Config { memory_bytes: 480 << 20, ..config() }, async |stage| {
+        let blob = "REPLACE INTO t(rowid, x) VALUES (1, randomblob(100000))";
+        for _ in 0..100 {
+            assert!(stage.unless_refused(NODE, begin("t", 0, &[CREATE, blob])).await.is_some());
+            stage.sim.sleep(ROUND_TRIP).await;
+        }
+    });
+}
+
+#[test]
 fn a_guests_kept_replies_are_not_charged_to_the_next_tenant_that_writes() {
     play(1, cramped(), async |stage| {
         let keyed = |key: usize| Request {
