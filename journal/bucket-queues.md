@@ -26,7 +26,7 @@ Real processes, each run on a virtual machine of 8 cores. Each figure is one run
 | with only its blobs: commit p99, wake p99, refusals | 3,571, 3,685, 1,531 | 342, 758, none |
 | with both, and a disk cache of 2 GB | | 348 and 351, 1,042 and 999, none |
 | one node asked for 600 creations a second | 253 | 600 |
-| `restart`, 6 nodes: longest wait, s | 9.1, 10.2 | 8.5 to 11.3 |
+| `restart`, 6 nodes: longest wait, s | 9.0, 9.0, 9.1, 10.2 | 8.6, 9.3, 9.8, 9.9 |
 | `zone`, 2 of 6: longest wait, s | 2.3, 2.5 | 2.1 |
 | `storm`, 6 nodes: longest wait, s; **bystanders' p99**, ms | 8.0, 8.8; 648, 662 | 7.8; **773** |
 | `peak-kill`, 10 nodes: **longest wait**, s; bystanders' p99, ms | 2.0; 247 | **2.3**; 237 |
@@ -49,6 +49,7 @@ The blobs' run from before also filled its machine's disk, so its figures may be
 - **A sealer with a few large reads saw no congestion** until they ended, so it did not say that it was busy, and two others joined in: 18 s. A download that crawls now halves the window.
 - **We thought that plain AIMD would do for a restart.** The fleet used the whole limit, but one node's queue outlasted the others', and one database of 15,000 broke P5. The increase now grows with the wait, as the old pace's aim did.
   Then 16 broke it in one run of three, and two more of the old rules came back: a process starts cautiously, and the log speeds up only gradually after its own claims are done.
+  That broke P5 in four runs of four. By then the log gave way only after a 503, which a cautious start puts off, and it took 600 writes meanwhile. It now gives way from the start. The margin is still under a second.
 
 ## Mechanisms
 
