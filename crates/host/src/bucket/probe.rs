@@ -106,7 +106,7 @@ where
             Ok(Ok(answer)) => return Ok(answer),
             Ok(Err(error)) => error,
             Err(_) => {
-                limit += FIRST_TIMEOUT;
+                limit *= 2;
                 BucketError::Failed("no answer in time".into())
             }
         };
@@ -127,6 +127,15 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_route_is_not_taken_for_a_bucket_that_fails() {
+        let request = || async {
+            sleep(Duration::from_secs(15)).await;
+            Ok(())
+        };
+        assert!(persist(request).await.is_ok());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_pause_of_the_process_does_not_use_up_the_patience() {
