@@ -43,7 +43,7 @@ Each has a scenario in `crates/sim/tests/scenarios/overlaps.rs`, apart from the 
 | The seal of an unwell node waited 1 to 1.7 s for a read lease. | The node shuts its gate first, as in a drain. The seal's reason says so, for every sealer. |
 | A stuck sealer stood first in the line of its own rescuers, which cost 2 s. | It stands last. |
 | A read of unknown size was allowed the time of 2 MB, so it passed where writes failed. | It is allowed time for the bytes that it finds. |
-| A node that was frozen for a minute while it started then exited, blaming the bucket. | The start-up probe does not count a pause. |
+| A node that was frozen for a minute while it started then exited, blaming the bucket. | The start-up probe does not count a pause, and doubles its timeout, so a slow route passes too. |
 
 **Removed:** the sealer's flag that the holder has renounced its lease, and the single remembered peer. **Added:** three constants in `protocol::health`, two small ones in its driver, and one field in the answer to a ping.
 
@@ -53,4 +53,26 @@ Each has a scenario in `crates/sim/tests/scenarios/overlaps.rs`, apart from the 
 - **Asking three peers in every round, by majority.** It is no safer, costs three times the requests, and is slower when a third of the fleet is sick.
 - **Rescuing a sealer as soon as its own evidence reaches 3.** In a scenario written for it the slowest seal took 6.2 s against 6.7, so it went again.
 
-RESULTS
+## Results
+
+Each run is five minutes with 100 faults, alone on a machine of 4 cores, or of 8 for six of the last 32. The seeds include the three that first failed, and others that we added as they failed.
+
+| | runs | with a violation | with a node that exited |
+|---|---|---|---|
+| before | 19 | 4 | 1 |
+| before the changes to joining in turn, to read trials and to the probe | 12 | 2 | 1 |
+| before the change to read trials | 12 | 0 | 0 |
+| with all but the probe's doubling, on the new scheduler | 22 | 2 | 1 |
+| with all | 10 | 0 | 0 |
+
+`grey`, at 0.3 of its size, has a longest wait of 6.0 s and no takeover of a healthy node. The 53 scenes of the [gray audit](gray-audit.md) that slow, narrow, throttle or pause nodes pass.
+
+## What is left
+
+- **The two violations on the new scheduler are no slow failovers.** Each is the wake of a database that nobody had asked for since a fault 19 s earlier, whose seal was long over. It fell into a stall of
+  the whole bucket, which was also throttled, and waited 2.0 and 2.5 s apart from the stall. The lab takes a database to be down until it has acknowledged a write, so one attempt that times out just then breaks its rule.
+  We left the rule as it is, because the same strictness exposed the faulty joins. Expect it in about one run of fifteen.
+- **Interactive transactions have the least slack.** The worst waited 18 s from the latest fault. A client that holds the writer's turn and sends its next step to a dead node keeps all others waiting for its 3 s timeout,
+  and a waiter that times out loses its place. One database whose owner no fault had hit waited 24 s in that way, which P5 does not cover. Keeping a repeat's place in the line would shorten the tail.
+  A late copy of a `BEGIN` whose transaction has ended probably also holds the turn now and then, until it is evicted after 5 s.
+- **A machine with no CPU to spare breaks P5.** With a load average of 148 on 32 cores, seals still ended in time, but two runs had waits of 35 s.
