@@ -24,9 +24,9 @@ Real processes, each run on a virtual machine of 8 cores. Each figure is one run
 |---|---|---|
 | `neighbours` with only its creations: the calm tenant's commit p50 / p99, ms | 140 / 394 | 116 / 298 |
 | with only its blobs: commit p99, wake p99, refusals | 3,571, 3,685, 1,531 | 342, 758, none |
-| with both, and a disk cache of 2 GB | | 348 and 351, 1,042 and 999, none |
+| with both, and a disk cache of 2 GB | | 341 and 347, 1,102 and 949, none |
 | one node asked for 600 creations a second | 253 | 600 |
-| `restart`, 6 nodes: longest wait, s | 9.0, 9.0, 9.1, 10.2 | 8.6, 9.3, 9.8, 9.9 |
+| `restart`, 6 nodes: longest wait, s | 9.0, 9.0, 9.1, 10.2 | 8.6, 9.3, 9.8, 9.9, 11.1, **11.5 with 3 violations** |
 | `zone`, 2 of 6: longest wait, s | 2.3, 2.5 | 2.1 |
 | `storm`, 6 nodes: longest wait, s; **bystanders' p99**, ms | 8.0, 8.8; 648, 662 | 7.8; **773** |
 | `peak-kill`, 10 nodes: **longest wait**, s; bystanders' p99, ms | 2.0; 247 | **2.3**; 237 |
@@ -71,6 +71,7 @@ counting slow transfers in a row; a seal's haste; the limit on moves when slow; 
 
 ## Left open
 
+- **`restart` has less margin than it had.** One run of six on the last build had 3 violations, of 15,000 databases; four runs from before had none. It has not been run at full size.
 - A flood of *small* commits rides in the same segments as everyone's. The tail is shared by tenant, but a segment's bytes are not.
 - The disk cache is not shared by tenant. One tenant's layers push out another's pages, whose misses are most of the calm tenant's p99.
 - A failover's first reads, of records, are queued as any client's, because nothing shows yet that their owner is dead.
