@@ -334,8 +334,12 @@ impl<T> Log<T> {
         // On a narrow link copies slow everything, which would call for more copies. The window closes
         // then, so slowness means fewer.
         let in_window = self.link.window_bytes.saturating_sub(recent.map(|f| f.copy_bytes).sum());
-        let copy_room =
-            in_window.min(self.link.tail_copy_bytes.saturating_sub(self.tail_copy_bytes));
+        let in_tail = self.link.tail_copy_bytes.saturating_sub(self.tail_copy_bytes);
+        let copy_room = in_window.min(in_tail);
+        // A busy log would use up the tail's room, and then have no copies at all until the next pack.
+        // So with half of it left only every second segment carries any, with a third every third.
+        let every = self.link.tail_copy_bytes.checked_div(in_tail).unwrap_or(1) as u64;
+        let has_riders = self.next_slot.0.is_multiple_of(every);
         let (mut chosen, mut bytes, mut copy_bytes) = (Vec::new(), 0, 0);
         for (index, pending) in self.pending.iter().enumerate() {
             let size = pending.record.stored_bytes();
@@ -343,7 +347,8 @@ impl<T> Log<T> {
                 continue;
             }
             if pending.live_sends > 0 {
-                let rides = pending.sends < MAX_CARRIES && copy_bytes + size <= CARRIED_BYTES;
+                let rides =
+                    has_riders && pending.sends < MAX_CARRIES && copy_bytes + size <= CARRIED_BYTES;
                 if copy_bytes >= copy_room || !(rides || now >= pending.resend_at) {
                     continue;
                 }

@@ -94,6 +94,25 @@ fn a_narrow_link_gets_fewer_copies() {
     copies_stay_within(1 << 20, log);
 }
 
+#[test]
+fn a_busy_log_thins_its_copies_out_so_that_some_are_left_until_the_next_pack() {
+    let mut log = proven_log();
+    log.set_link(LinkState { tail_copy_bytes: 150_000, ..LinkState::default() });
+    let mut with_copies = Vec::new();
+    for slot in 1..=60 {
+        append(&mut log, "a", slot, 1_000);
+        let (_, records) = send(&mut log, slot * 50);
+        with_copies.extend(records.contains(' ').then_some(slot));
+        if slot > 4 {
+            land(&mut log, slot - 4, slot * 50);
+        }
+    }
+    assert!(
+        with_copies.starts_with(&[2, 3, 4]) && with_copies.last() > Some(&54),
+        "{with_copies:?}"
+    );
+}
+
 fn copies_stay_within(limit: usize, mut log: Log<String>) {
     let (mut appended, mut sent) = (0, 0);
     for ms in (0..2_500).step_by(10) {
