@@ -1,22 +1,31 @@
-//! Giving freed memory back to the system, which counts it against the process until then.
+//! Giving freed memory back to the system, which counts it against the process until then, and
+//! telling the ledger what is left.
 
+use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
 use roost_engine::Recycler;
 use roost_host::Handles;
 use roost_node::world::Host;
+use roost_protocol::scheduler::memory::Ledger;
 use roost_protocol::scheduler::tuning::memory::purge_above_bytes;
 
 /// A few threads can touch about 100 MiB of fresh pages in this time.
 const PERIOD: Duration = Duration::from_millis(50);
 
 /// It has a thread of its own, which no load on the node's runtimes can hold up.
-pub fn start(host: Handles, process_bytes: u64) -> io::Result<()> {
+pub fn start(host: Handles, ledger: Arc<Ledger>, process_bytes: u64) -> io::Result<()> {
     let watch = move || {
         loop {
             thread::sleep(PERIOD);
-            Recycler::purge(host.usage().resident_bytes > purge_above_bytes(process_bytes));
+            let mut resident_bytes = host.usage().resident_bytes;
+            let is_tight = resident_bytes > purge_above_bytes(process_bytes);
+            Recycler::purge(is_tight);
+            if is_tight {
+                resident_bytes = host.usage().resident_bytes;
+            }
+            ledger.handle_resident(resident_bytes, process_bytes);
         }
     };
     thread::Builder::new().name("purge".to_owned()).spawn(watch).map(drop)

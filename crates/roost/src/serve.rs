@@ -111,7 +111,7 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
     let name = config.name.clone();
     let max_clients = raise_file_limit().min(max_connections(config.memory_bytes));
 
-    purge::start(handles.clone(), config.memory_bytes)?;
+    let (host, memory_bytes) = (handles.clone(), config.memory_bytes);
     let network = Arc::new(TcpNetwork::new(args.peer_listen.ip(), &handles));
     let disk = ScratchFile::open(&args.data)
         .await
@@ -139,6 +139,7 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
         () = stop.next() => return Ok(()),
     };
     let node = node.context("cannot join the fleet")?;
+    purge::start(host, node.memory().clone(), memory_bytes)?;
     crash::prepare(&node, &args.place, &network, &args.data).await?;
     let answer = {
         let node = node.clone();

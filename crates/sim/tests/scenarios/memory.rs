@@ -188,18 +188,18 @@ fn a_node_with_too_many_databases_puts_the_idlest_to_sleep_and_refuses_none() {
 
 #[test]
 fn a_database_that_is_due_a_checkpoint_and_wanted_asleep_does_not_cost_the_node_its_term() {
-    let config = Config { cache_bytes: 1 << 20, bucket_writes_per_s: 100.0, ..cramped() };
+    let config = Config { cache_bytes: 64 << 10, bucket_writes_per_s: 40.0, ..cramped() };
     play(1, config, async |stage| {
-        let fill = "INSERT INTO t VALUES (randomblob(60000))";
+        let fill = "INSERT INTO t VALUES (randomblob(100000))";
         let write = async |client: usize| {
-            for step in 0..40 {
-                let sql = if step < 20 { fill } else { "INSERT INTO t VALUES (1)" };
-                stage
-                    .unless_refused(NODE, begin("t", client * 20 + step % 20, &[CREATE, sql]))
-                    .await;
+            for step in 0..60 {
+                let sql = if step < 15 { fill } else { "INSERT INTO t VALUES (1)" };
+                let request = begin("t", client * 15 + step % 15, &[CREATE, sql]);
+                // It may well be refused, or have to wait too long.
+                drop(stage.request(NODE, request).await);
             }
         };
-        join_all((0..16).map(&write)).await;
+        join_all((0..12).map(&write)).await;
         assert_eq!(stage.times(Moment::SealBegun), 0);
     });
 }

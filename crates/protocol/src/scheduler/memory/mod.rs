@@ -18,6 +18,7 @@ mod tests;
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use roost_format::Tenant;
@@ -25,7 +26,9 @@ use roost_format::Tenant;
 use self::books::{Balance, Directory, Entry, Totals};
 pub use self::reclaim::Reclaimable;
 use super::Account;
-use super::tuning::memory::{DATABASE_WEIGHT, THRESHOLD_OF_FREE, reserved_bytes};
+use super::tuning::memory::{
+    DATABASE_WEIGHT, THRESHOLD_OF_FREE, reserved_bytes, withheld_of_ledger,
+};
 
 /// What memory is held for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +81,8 @@ impl std::error::Error for OverShare {}
 
 pub struct Ledger {
     capacity_bytes: usize,
+    /// The part of that which is not given out, because the process has outgrown its margin.
+    withheld_bytes: AtomicUsize,
     node: Balance,
     tenants: Arc<Directory<Tenant, ()>>,
     databases: Arc<Directory<Account, Above>>,
@@ -102,14 +107,20 @@ pub struct Charge {
 
 impl Ledger {
     pub fn new(capacity_bytes: usize) -> Arc<Self> {
-        let (node, tenants, databases) = Default::default();
-        Arc::new(Self { capacity_bytes, node, tenants, databases })
+        let (withheld_bytes, node, tenants, databases) = Default::default();
+        Arc::new(Self { capacity_bytes, withheld_bytes, node, tenants, databases })
     }
 
     pub fn holder(self: &Arc<Self>, account: &Account) -> Holder {
         let above =
             || Above { tenant: self.tenants.entry(&account.tenant, || ()), ledger: self.clone() };
         Holder(self.databases.entry(account, above))
+    }
+
+    /// Charges are estimates, and no estimate sees the allocator's fragments. This corrects them.
+    pub fn handle_resident(&self, resident_bytes: u64, process_bytes: u64) {
+        let bytes = self.capacity_bytes as f64 * withheld_of_ledger(resident_bytes, process_bytes);
+        self.withheld_bytes.store(bytes as usize, Relaxed);
     }
 
     pub fn capacity_bytes(&self) -> usize {
@@ -137,7 +148,8 @@ impl Ledger {
             true => node.of(other),
             false => node.of(other).max(self.reserve(other)),
         };
-        self.capacity_bytes.saturating_sub(Use::ALL.into_iter().map(taken).sum())
+        let taken: usize = Use::ALL.into_iter().map(taken).sum();
+        self.capacity_bytes.saturating_sub(taken + self.withheld_bytes.load(Relaxed))
     }
 }
 

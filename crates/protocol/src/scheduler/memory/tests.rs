@@ -105,3 +105,15 @@ fn of_too_many_small_databases_the_idlest_go_before_any_is_refused() {
     let offers = Vec::from_iter((0..).zip(&charges).map(|(idle, charge)| offer(charge, idle)));
     assert_eq!(ledger.reclaim(&offers), [charges.len() - 1]);
 }
+
+#[test]
+fn a_process_that_nears_its_limit_gives_out_only_the_reserves() {
+    let ledger = Ledger::new(CAPACITY);
+    let holders = Vec::from_iter((0..1000).map(|n| holder(&ledger, n, n)));
+    let granted = |resident| {
+        ledger.handle_resident(resident, 800);
+        fill(&holders, Use::Databases, 64 << 10).iter().map(Charge::bytes).sum::<usize>()
+    };
+    let [roomy, edge, tight, full] = [0, 700, 750, 800].map(granted);
+    assert!(roomy == edge && edge > tight && tight > full && full <= CAPACITY / 8);
+}

@@ -18,6 +18,11 @@ pub fn purge_above_bytes(process_bytes: u64) -> u64 {
     process_bytes / 4 * 3
 }
 
+/// Over the last eighth of the process's memory the ledger shrinks, by up to what is not reserved.
+pub fn withheld_of_ledger(resident_bytes: u64, process_bytes: u64) -> f64 {
+    (resident_bytes as f64 / process_bytes as f64 * 8.0 - 7.0).clamp(0.0, 1.0) * 3.0 / 8.0
+}
+
 /// An idle connection is charged to nobody, and takes about 16 KiB of the margin.
 pub fn max_connections(process_bytes: u64) -> usize {
     (process_bytes >> 16) as usize
