@@ -27,7 +27,7 @@ use self::books::{Balance, Directory, Entry, Totals};
 pub use self::reclaim::Reclaimable;
 use super::Account;
 use super::tuning::memory::{
-    DATABASE_WEIGHT, THRESHOLD_OF_FREE, reserved_bytes, withheld_of_ledger,
+    DATABASE_WEIGHT, SMALL_TENANT, THRESHOLD_OF_FREE, reserved_bytes, withheld_of_ledger,
 };
 
 /// What memory is held for.
@@ -201,13 +201,17 @@ impl Holder {
         self.try_charge_oversized(purpose, bytes)
     }
 
-    /// Threads that ask at the same moment may each be given the same room, which the threshold
-    /// leaves twice over.
+    /// Threads that ask at the same moment may each be given the same room, which is a small part
+    /// of the margin.
     pub fn check(&self, purpose: Use, bytes: usize) -> Result<(), OverShare> {
         let [node, tenant, database] = self.balances().map(Balance::read);
         let left = self.0.parent.ledger.free_for(purpose, &node).saturating_sub(bytes);
         let (tenant_bytes, database_bytes) = (tenant.sum(), database.sum());
-        let fits = is_within_threshold(tenant_bytes + bytes, database_bytes + bytes, left)
+        let is_small = tenant_bytes + bytes <= self.0.parent.ledger.capacity_bytes / SMALL_TENANT;
+        // What has been granted may double before anyone is asked again, as a commit is logged.
+        let (weighed_bytes, left) =
+            if is_small { (0, left.saturating_sub(bytes)) } else { (database_bytes + bytes, left) };
+        let fits = is_within_threshold(tenant_bytes + bytes, weighed_bytes, left)
             || self.fits_in_reserve(purpose, bytes);
         fits.then_some(()).ok_or(OverShare { wanted_bytes: bytes, database_bytes, tenant_bytes })
     }

@@ -117,3 +117,11 @@ fn a_process_that_nears_its_limit_gives_out_only_the_reserves() {
     let [roomy, edge, tight, full] = [0, 700, 750, 800].map(granted);
     assert!(roomy == edge && edge > tight && tight > full && full <= CAPACITY / 8);
 }
+
+#[test]
+fn a_small_tenant_with_one_database_is_not_refused_before_large_ones_with_many() {
+    let ledger = Ledger::new(CAPACITY);
+    let holders = Vec::from_iter((0..4000).map(|n| holder(&ledger, n % 4, n)));
+    let _held = fill(&holders, Use::Writes, 16 << 10);
+    assert_eq!(holder(&ledger, "calm", 0).check(Use::Writes, 12 * MIB), Ok(()));
+}

@@ -47,6 +47,9 @@ pub const THRESHOLD_OF_FREE: usize = 8;
 /// What a database holds counts this many more times against that. Alone it gets a quarter. So a few
 /// large holdings cannot push the threshold below a tenant that has very many small ones.
 pub const DATABASE_WEIGHT: usize = 24;
+/// Except in a tenant that holds under one part in this many, which would otherwise be refused before
+/// larger ones that spread themselves thinly.
+pub const SMALL_TENANT: usize = 16;
 /// A tenant gives memory back from here on, so that one which grows slowly is never refused.
 pub const RECLAIM_AT_OF_FREE: usize = 6;
 /// Anyone gives memory back while less than one part in this many is free. That is enough for
