@@ -51,6 +51,7 @@ When you add a file, add its line here.
 - [cpu-queue](cpu-queue.md): Every slice of SQL takes its turn in one fair queue, and a backlog waits where it entered the fleet.
 - [overload](overload.md): An overloaded node makes work wait before it refuses it.
 - [placement-by-load](placement-by-load.md): Busy nodes assign homes in one record, and hand databases over warm.
+- [memory](memory.md): One ledger of memory by tenant, what it replaced, and the margin that it needs.
 - [bucket-queues](bucket-queues.md): One fair queue each for the bucket's writes, reads and bytes.
 - [cpu-per-request](cpu-per-request.md): Three rounds of cutting a request's CPU.
 - [ceilings](ceilings.md): The most that one database, one node and one fleet carry.

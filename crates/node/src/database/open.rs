@@ -428,7 +428,9 @@ impl OpenDatabase {
         }
         // A reply is kept for repeats, and is in the commit both before and after that is compressed.
         let bytes = write.page_bytes() + 3 * executed.reply.len();
-        let expected = state.admit_commit(request.holder(), bytes)?;
+        let mut expected = state.admit_commit(request.holder(), bytes)?;
+        // The log's copy of the pages, before another can be given the room that was left for it.
+        expected.resize(bytes + write.page_bytes());
         let age = self.age(now);
         let mut written_bytes = 0;
         let published = write.publish(|txid, changes| {

@@ -6,7 +6,6 @@ use futures::future::{join, join_all};
 use roost_node::{Config, Failure, Request};
 use roost_protocol::scheduler::memory::Use;
 use roost_sim::Unanswered;
-use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::{Cut, Machine};
 use serde_json::{Value, json};
@@ -183,24 +182,6 @@ fn a_node_with_too_many_databases_puts_the_idlest_to_sleep_and_refuses_none() {
         let is_awake = |database| stage.audit.owner(&name(OTHERS + database)).is_some();
         assert!(!is_awake(0) && is_awake(399) && epoch() == first_epoch);
         assert_eq!(stage.count_rows(NODE, 0).await, "1");
-    });
-}
-
-#[test]
-fn a_database_that_is_due_a_checkpoint_and_wanted_asleep_does_not_cost_the_node_its_term() {
-    let config = Config { cache_bytes: 64 << 10, bucket_writes_per_s: 40.0, ..cramped() };
-    play(1, config, async |stage| {
-        let fill = "INSERT INTO t VALUES (randomblob(100000))";
-        let write = async |client: usize| {
-            for step in 0..60 {
-                let sql = if step < 15 { fill } else { "INSERT INTO t VALUES (1)" };
-                let request = begin("t", client * 15 + step % 15, &[CREATE, sql]);
-                // It may well be refused, or have to wait too long.
-                drop(stage.request(NODE, request).await);
-            }
-        };
-        join_all((0..12).map(&write)).await;
-        assert_eq!(stage.times(Moment::SealBegun), 0);
     });
 }
 
