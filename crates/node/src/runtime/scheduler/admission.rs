@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use roost_protocol::scheduler::memory::{Charge, Holder, Use};
+use roost_protocol::scheduler::memory::{Charge, Holder};
 use roost_protocol::scheduler::tuning::memory::REQUEST_BYTES;
 use tokio::sync::Notify;
 
@@ -25,7 +25,7 @@ pub(crate) struct Ticket<'a> {
 impl Admission {
     /// Refuses only for want of memory.
     pub fn admit(&self, holder: &Holder, body_bytes: usize) -> Result<Ticket<'_>, Failure> {
-        let memory = holder.try_charge(Use::Requests, REQUEST_BYTES + body_bytes)?;
+        let memory = holder.try_charge_arrival(REQUEST_BYTES + body_bytes)?;
         self.inside.fetch_add(1, Ordering::SeqCst);
         Ok(Ticket { admission: self, memory })
     }

@@ -179,6 +179,17 @@ impl Holder {
         self.check(purpose, bytes).map(|()| self.charge(purpose, bytes))
     }
 
+    /// For a request that has just come. A backlog that went all the way to the threshold would leave
+    /// no room to run any of it, so a tenant's requests are let in only while they hold less than is free.
+    pub fn try_charge_arrival(&self, bytes: usize) -> Result<Charge, OverShare> {
+        let [node, tenant, database] = self.balances().map(Balance::read);
+        if tenant.of(Use::Requests) > self.0.parent.ledger.free_for(Use::Requests, &node) {
+            let (tenant_bytes, database_bytes) = (tenant.sum(), database.sum());
+            return Err(OverShare { wanted_bytes: bytes, database_bytes, tenant_bytes });
+        }
+        self.try_charge(Use::Requests, bytes)
+    }
+
     /// For work that has to be done some time, however large it is. If it does not fit, it waits
     /// until its use's reserve is nearly empty and is charged a fifth of that. The rest comes out
     /// of the process's margin, so two such charges must not fit together, and do not.

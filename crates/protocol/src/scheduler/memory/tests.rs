@@ -125,3 +125,14 @@ fn a_small_tenant_with_one_database_is_not_refused_before_large_ones_with_many()
     let _held = fill(&holders, Use::Writes, 16 << 10);
     assert_eq!(holder(&ledger, "calm", 0).check(Use::Writes, 12 * MIB), Ok(()));
 }
+
+#[test]
+fn a_backlog_of_requests_leaves_room_to_run_them_and_to_commit() {
+    let ledger = Ledger::new(CAPACITY);
+    let holders = Vec::from_iter((0..1000).map(|n| holder(&ledger, "t", n)));
+    let arrive = |holder: &Holder| holder.try_charge_arrival(12 << 10).ok();
+    let _waiting = Vec::from_iter(holders.iter().cycle().map_while(arrive));
+    for purpose in [Use::Requests, Use::Databases, Use::Writes] {
+        assert_eq!(holders[0].check(purpose, 32 * MIB), Ok(()));
+    }
+}
