@@ -33,7 +33,26 @@ let a node that was frozen with its clock apply the write twice. Now its client 
 
 ## The margin
 
-MEASURED
+`tests/audit/greed.py`, on nodes of 1,024 MiB with 16 greedy tenants, 12 s a scene, on a busy machine. Such a node has 576 MiB in its ledger, 128 of caches and 320 of margin.
+
+| scene | peak, MiB | most charged | most resident beyond charges and caches |
+|---|---|---|---|
+| names of columns | 798 | 351 | 426 |
+| everything at once | 783 | 460 | 429 |
+| unread replies | 723 | 361 | 396 |
+| many databases | 660 | 393 | 318 |
+| blobs; transactions; keyed replies | 535; 545; 468 | 352; 422; 376 | 150; 289; 237 |
+| cursors on WebSockets | 290 | 359 | 32 |
+
+The last column includes what has been freed and not yet purged, which is allowed up to three quarters of the limit. So the process holds up to about twice what is charged. A margin of a quarter
+is enough only because the ledger is never full: the reserves of other uses, and the threshold, leave a fifth of it or more. The worst peak of any run was 858 MiB, before there was a purge.
+Ninety seconds after the scenes of blobs and of many databases, the node held 65 and 82 MiB.
+
+On 8 cores of its own, `neighbours` peaked at 2,334 to 2,352 of 3,072 MiB in five runs. A quarter of `dense` took 1,998 MB, against 1,951 before.
+
+**Too many databases is only half solved.** With 15,000 databases in 1 GiB, of which 10,000 fit, a node carried all of 2,500 requests a second by waking 900 databases a second, in 974 MiB.
+But `tests/ceilings/residents.toml` (60,000 databases, 10,000 requests a second) still collapses: in 4 GiB once it needs over 2,000 wakes a second, and once on a busy machine with no limit too.
+The generator is then far behind as well, and we have not found which gives way first.
 
 ## Mechanisms
 
@@ -46,6 +65,7 @@ MEASURED
 ## Left
 
 - Idempotency records are all read when their database wakes. Large replies should stay in their layers until a repeat asks for one.
+- With 32 tenants that hoard cursors, the calm one was refused once in 2,100 requests. A reply is held twice for a moment as a socket takes it in.
 - A merge that is too large for the ledger runs alone, on the margin.
 - A dead node's commits are read, compressed, before their replay is charged.
 - What has been refused or cut short is not always the fault of the tenant with most: when thousands of small holders fill a node, a middling one is the largest.

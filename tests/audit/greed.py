@@ -113,7 +113,7 @@ async def sorts(client):
 @scene(64)
 async def tiny_objects(client):
     """A body that is many times as large once it is parsed."""
-    await client.repeat(json.dumps({"requests": [{"type": "close"}] * 400_000}, separators=",:").encode())
+    await client.repeat(b'{"requests":[' + b'{"type":"close"},' * 400_000 + b'{"type":"close"}]}')
 
 
 @scene(300)

@@ -78,14 +78,16 @@ async fn a_search_that_crashes_sqlite_vec_cannot_reach_it() {
 }
 
 #[tokio::test]
-async fn large_replies_that_nobody_reads_are_dropped_and_hold_up_no_neighbour() {
-    let fleet = Fleet::start(1).await;
+async fn large_replies_that_nobody_reads_are_refused_and_hold_up_no_neighbour() {
+    let fleet = Fleet::start_with_flags(1, &["--memory-mb=1536"]).await;
     let attack = fleet.db(0, "hostile").call(&["SELECT zeroblob(11000000), zeroblob(11000000)"]);
     let mut unread = Vec::new();
     for _ in 0..20 {
         unread.push(attack.begin().await);
     }
-    assert_eq!(unread.last().unwrap().status(), 504);
+    let held = unread.iter().filter(|reply| reply.status() == 200).count();
+    assert!((1..=5).contains(&held), "{held}");
+    assert!(unread[held..].iter().all(|reply| reply.status() == 429));
     assert_eq!(fleet.db(0, "neighbour").call(&["SELECT 1"]).send().await.status, 200);
 }
 

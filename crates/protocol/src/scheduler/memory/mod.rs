@@ -180,10 +180,13 @@ impl Holder {
     }
 
     /// For a request that has just come. A backlog that went all the way to the threshold would leave
-    /// no room to run any of it, so a tenant's requests are let in only while they hold less than is free.
+    /// no room to run any of it, so a tenant's requests are let in only while they hold less than is
+    /// free, or little.
     pub fn try_charge_arrival(&self, bytes: usize) -> Result<Charge, OverShare> {
         let [node, tenant, database] = self.balances().map(Balance::read);
-        if tenant.of(Use::Requests) > self.0.parent.ledger.free_for(Use::Requests, &node) {
+        let ledger = &self.0.parent.ledger;
+        let most = ledger.free_for(Use::Requests, &node).max(ledger.capacity_bytes / SMALL_TENANT);
+        if tenant.of(Use::Requests) > most {
             let (tenant_bytes, database_bytes) = (tenant.sum(), database.sum());
             return Err(OverShare { wanted_bytes: bytes, database_bytes, tenant_bytes });
         }
