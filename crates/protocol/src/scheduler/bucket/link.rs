@@ -110,10 +110,17 @@ impl<T> Link<T> {
             let push = ROUND_TRIP_QUANTILE - f64::from(took_s <= self.round_trip_s);
             self.round_trip_s =
                 (self.round_trip_s * (1.0 + ROUND_TRIP_STEP * push)).clamp(least_s, most_s);
-        } else if bytes >= MOST_IN_FLIGHT && is_answered {
+        } else if is_answered && self.shows_speed(bytes) {
             let sample = bytes as f64 / (took_s - self.round_trip_s).max(least_s / 2.0);
             self.bytes_per_s = Some((self.bytes_per_s.unwrap_or(sample) * sample).sqrt());
         }
+    }
+
+    /// Whether the time of a transfer says anything of the link's speed. If its bytes should take much
+    /// less than a round trip, it shows only how round trips vary. A busy log sends fifty such a second.
+    fn shows_speed(&self, bytes: u64) -> bool {
+        let in_half_a_round_trip = self.bytes_per_s.unwrap_or(0.0) * self.round_trip_s / 2.0;
+        bytes >= MOST_IN_FLIGHT.max(in_half_a_round_trip as u64)
     }
 
     /// A reply began to arrive a while ago, and is long overdue. Stalls mostly come before the first
