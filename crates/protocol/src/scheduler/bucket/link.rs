@@ -130,13 +130,14 @@ impl<T> Link<T> {
     }
 
     pub fn state(&self) -> LinkState {
-        let measured =
-            (self.bytes_per_s.unwrap_or(TOLERABLE_BYTES_PER_S) * TAIL_TRANSFER_S) as usize;
+        let moved_in = |s| (self.bytes_per_s.unwrap_or(TOLERABLE_BYTES_PER_S) * s) as usize;
         let window_bytes = self.window_bytes as usize;
-        let (tail_bytes, tail_copy_bytes) = match measured.clamp(LEAST_TAIL_BYTES, MOST_TAIL_BYTES)
-        {
-            _ if self.is_congested() => (LEAST_TAIL_BYTES, window_bytes),
-            movable => (movable, movable),
+        let (tail_bytes, tail_copy_bytes) = if self.is_congested() {
+            (LEAST_TAIL_BYTES, window_bytes)
+        } else {
+            let tail_bytes = moved_in(TAIL_TRANSFER_S).clamp(LEAST_TAIL_BYTES, MOST_TAIL_BYTES);
+            // A seal moves a commit twice and a copy once, so these take it as long.
+            (tail_bytes, moved_in(2.0 * TAIL_TRANSFER_S))
         };
         let round_trip = Duration::from_secs_f64(self.round_trip_s);
         LinkState { round_trip, window_bytes, tail_bytes, tail_copy_bytes }

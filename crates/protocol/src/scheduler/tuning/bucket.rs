@@ -104,7 +104,7 @@ pub const ROUND_TRIP_BOUNDS_S: (f64, f64) = (0.05, 2.5);
 
 // The log's tail, which a seal must move.
 
-/// The tail may hold what one transfer moves in this long, and as much again in hedged copies. A
+/// The tail may hold what one transfer moves in this long, and twice as much in hedged copies. A
 /// seal reads both and writes the first again, perhaps beside other seals.
 pub const TAIL_TRANSFER_S: f64 = 2.0;
 /// Small commits may fill this many times as much. They come too slowly to fill a link, and would
