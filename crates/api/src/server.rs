@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use http::{Request, StatusCode, Version};
+use http::header::CONNECTION;
+use http::{HeaderValue, Request, StatusCode, Version};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
@@ -23,7 +24,7 @@ use tokio_util::task::TaskTracker;
 use crate::access::Guard;
 use crate::cork::Corked;
 use crate::handler::Handler;
-use crate::heads::{self, Counted, Head};
+use crate::read_buffer::{self, Counted, ReadBuffer};
 use crate::socket::Upgrade;
 use crate::streams::ConnectionStreams;
 use crate::tls::Tls;
@@ -168,20 +169,23 @@ async fn serve_http(
     closing: &CancellationToken,
 ) {
     let streams = ConnectionStreams::new(handler.streams.clone());
-    let head = Head::new(&heads::holder(handler.node.memory()));
-    let socket = Corked::new(Counted(stream, head.clone()));
+    let buffer = ReadBuffer::new(&read_buffer::holder(handler.node.memory()));
+    let socket = Corked::new(Counted(stream, buffer.clone()));
     let service = service_fn(|request: Request<_>| {
         activity.note();
-        head.end();
+        buffer.end_head();
         let stream = (request.version() == Version::HTTP_2).then(|| {
+            buffer.end();
             socket.note_multiplexing();
             streams.open()
         });
-        let (handler, activity, head) = (handler.clone(), activity.clone(), head.clone());
+        let (handler, activity, buffer) = (handler.clone(), activity.clone(), buffer.clone());
         async move {
-            let reply = handler.handle(request, &activity).await;
-            if stream.is_none() && reply.status() != StatusCode::SWITCHING_PROTOCOLS {
-                head.expect_another();
+            let mut reply = handler.handle(request, &activity).await;
+            if reply.status() == StatusCode::SWITCHING_PROTOCOLS {
+                buffer.end();
+            } else if stream.is_none() && !buffer.end_request() {
+                reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
             Ok::<_, Infallible>(match stream {
                 Some(stream) => stream.until_sent(reply),
