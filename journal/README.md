@@ -48,6 +48,7 @@ When you add a file, add its line here.
 
 ## Load and cost
 
+- [scheduler](scheduler.md): One principle in place of many limiters: what that removed, what it cost, and the regression that it hid.
 - [cpu-queue](cpu-queue.md): Every slice of SQL takes its turn in one fair queue, and a backlog waits where it entered the fleet.
 - [overload](overload.md): An overloaded node makes work wait before it refuses it.
 - [placement-by-load](placement-by-load.md): Busy nodes assign homes in one record, and hand databases over warm.
@@ -59,6 +60,7 @@ When you add a file, add its line here.
 
 ## Security and operations
 
+- [tenants](tenants.md): Revoking tokens and enforcing quotas across a fleet that has no coordinator.
 - [security](security.md): Tokens, and encryption between nodes.
 - [hostile-audit](hostile-audit.md): An independent check of containment, with a hostile tenant beside checked bystanders.
 - [security-audit](security-audit.md): What an attacker with one token could do, and the fixes.
