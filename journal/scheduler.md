@@ -46,7 +46,7 @@ These are three alternating runs of 35 + 25 s each, on `f72d96b`:
 | `peak`, commit p99, ms | collapsed, 275, 280 | 774, 337, 312 |
 | `peak`, wake p99, ms | collapsed, 742, 741 | 3,330, 2,946, 3,093 |
 
-(The first run of each was short of CPU. The old build never recovered from its warm-up, and left 177,669 requests unanswered.)
+(The machine was short of CPU during the first run of the old build, which never recovered from its warm-up, and left 177,669 requests unanswered.)
 
 To speed a seal on a narrow link, the tail's allowance for hedged copies had been halved, and capped at 64 MB. A busy node used that up before each pack, and its commits then waited on single writes.
 `dense` at a quarter of its size shows it, on 8 cores:
