@@ -17,7 +17,9 @@ from fleet import die_with_parent
 from greed import CREATE, rows
 from sockets import HANDSHAKE, Socket
 
-DATA, HEADERS, SETTINGS, WINDOW_UPDATE = 0, 1, 4, 8
+# With empty settings.
+PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
+DATA, HEADERS, WINDOW_UPDATE = 0, 1, 8
 END_STREAM, END_HEADERS = 1, 4
 # Too short to be moved to a thread of low priority.
 SHORT_QUERY = f"SELECT count(*) FROM ({rows(20_000, 'i')})"
@@ -142,7 +144,7 @@ class Greedy:
         await self.stall_after(b"POST / HTTP/1.1\r\npadding: " + b"x" * 60_000)
 
     def http2(self, count, body=None, padding=0):
-        """A connection's first bytes, with so many requests."""
+        """The frames of so many requests."""
         fields = {":method": "POST", ":scheme": "http", ":authority": "audit", ":path": f"/db/{self.db}/v3/pipeline"}
         fields |= {"authorization": f"Bearer {self.token}", "padding": "x" * padding}
         length = lambda n: bytes([n]) if n < 127 else bytes([127, (n - 127) % 128 + 128, (n - 127) // 128])
@@ -151,15 +153,15 @@ class Greedy:
         first = b"".join(b"\x40" + text(name) + text(value) for name, value in fields.items())
         again = bytes(0x80 | 61 + len(fields) - n for n in range(len(fields)))
         frame = lambda kind, flags, id, data: len(data).to_bytes(3) + struct.pack("!BBI", kind, flags, id) + data
-        frames = [frame(SETTINGS, 0, 0, b""), frame(WINDOW_UPDATE, 0, 0, (1 << 30).to_bytes(4))]
+        frames = [frame(WINDOW_UPDATE, 0, 0, (1 << 30).to_bytes(4))]
         for id in range(1, 2 * count, 2):
             frames.append(frame(HEADERS, END_HEADERS, id, first if id == 1 else again))
             frames += [frame(DATA, END_STREAM, id, body)] if body else []
-        return b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + b"".join(frames)
+        return b"".join(frames)
 
     async def stalled_streams(self):
         """HTTP/2 requests whose bodies never begin."""
-        await self.stall_after(self.http2(45_000, padding=3000))
+        await self.stall_after(PREFACE + self.http2(45_000, padding=3000))
 
     async def bursts(self):
         """Thousands of small requests at once, on a connection that it closes after two seconds."""
@@ -169,10 +171,14 @@ class Greedy:
                 async with asyncio.timeout(2):
                     reader, writer = await asyncio.open_connection(*random.choice(self.nodes).address)
                     with contextlib.closing(writer):
+                        writer.write(PREFACE)
+                        # By then the node has opened its window.
+                        await reader.read(1 << 10)
+                        await asyncio.sleep(0.1)
                         writer.write(burst)
                         self.endings["sent"] += 5000
-                        while await reader.read(1 << 20):
-                            pass
+                        while replies := await reader.read(1 << 20):
+                            self.endings["200"] += replies.count(b'"results"')
             await asyncio.sleep(0.1)
 
     async def stalled_frames(self):
