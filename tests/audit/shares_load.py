@@ -143,6 +143,16 @@ class Greedy:
         await asyncio.sleep(random.uniform(0, 10))
         await self.stall_after(b"POST / HTTP/1.1\r\npadding: " + b"x" * 60_000)
 
+    async def used_connections(self):
+        """Each has carried one long body, which made its buffer grow, and then lies idle."""
+        body = pipeline("SELECT 1") + b" " * 200_000
+        await asyncio.sleep(random.uniform(0, 20))
+        await self.stall("POST", "v3/pipeline", len(body), body)
+
+    async def stalled_behind_long_heads(self):
+        await asyncio.sleep(random.uniform(0, 20))
+        await self.stall("POST", "v3/pipeline?" + "x" * 60_000, 100)
+
     def http2(self, count, body=None, padding=0):
         """The frames of so many requests."""
         fields = {":method": "POST", ":scheme": "http", ":authority": "audit", ":path": f"/db/{self.db}/v3/pipeline"}

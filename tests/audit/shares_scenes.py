@@ -69,6 +69,8 @@ LOADS = {
               ("open_transactions", 40, 40, ["greedy"], 50), ("long_replies", 30, 30)],
     "frames": [("stalled_frames", 300, 300, ["greedy"], 6)],
     "bursts": [("bursts", 48, 24, ["greedy"], 6)],
+    "used-connections": [("used_connections", 6000, 100, ["greedy"], 6)],
+    "long-heads": [("stalled_behind_long_heads", 6000, 100, ["greedy"], 6)],
     "heads": [("stalled_heads", 6000, 1)],
     "http2": [("stalled_streams", 4, 1, ["greedy"], 6)],
     "imports": [("stalled_imports", 40, 40, ["greedy"], 6)],
