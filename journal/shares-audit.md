@@ -19,7 +19,7 @@ as they move, try to evade a quota, or misuse weak tokens. At the end every node
 
 ## What it found
 
-No run broke P1 to P5, applied a write twice or after refusing it, ended a node or sealed a healthy one. Every finding was of P6, and most had one shape:
+No run broke P1 to P5, applied a write twice or after refusing it, ended a node or sealed a healthy one. Most findings were of P6, and had one shape:
 **a limit that was left outside the ledger and the fair queues, and so went to whoever came first.**
 
 | | scene | what happened |
@@ -32,6 +32,11 @@ No run broke P1 to P5, applied a write twice or after refusing it, ended a node 
 | 6 | `http2-quiet`, `heads-quiet` | Connections, and streams with no body yet, were charged to nobody. Four connections took a node of 512 MB to 908 MiB. |
 | 7 | `waiters-quiet` | Writers that waited for their turn in 600 databases took all of a node's 8,192 stacks. Only nodes with plenty of memory showed it, since smaller ones refused the attacker first. |
 | 8 | `blobs-kills` | A database was refused by a weighted sum, but gave memory back by its tenant's plain one. So a calm one was refused for commits that a checkpoint would have freed. |
+| 9 | `used-connections-quiet`, `long-heads-quiet` | A connection's read buffer stayed large, and uncharged, after its request. 6,000 idle ones took a node of 512 MB to 904 MiB. |
+| 10 | `bursts-quiet`, `bursts-kills` | A node must read a request to learn whose it is. Under 40,000 small ones a second for each thread, calm commits took 0.7 s at p50 in place of 0.11. With a node killed they took 1 to 3 s, and in one run four were refused. |
+| 11 | `largest-requests` | One request holds several times its value. After the fix of 3, an idle node of 1 GB refused a value of 15 MiB each time that it was sent. |
+
+The scenes of 1 to 9 passed once their fixes were in, though at 512 MB one run still refused two calm requests as in 8. **10 and 11 are open.** The scenes of 6 and 9 need `--memory-mb 512` to tell.
 
 ## What it does not show
 
