@@ -36,7 +36,8 @@ No run broke P1 to P5, applied a write twice or after refusing it, ended a node 
 | 10 | `bursts-quiet`, `bursts-kills` | A node must read a request to learn whose it is. Under 40,000 small ones a second for each thread, calm commits took 0.7 s at p50 in place of 0.11. With a node killed they took 1 to 3 s, and in one run four were refused. |
 | 11 | `largest-requests` | One request holds several times its value. After the fix of 3, an idle node of 1 GB refused a value of 15 MiB each time that it was sent. |
 
-The scenes of 1 to 9 passed once their fixes were in, though at 512 MB one run still refused two calm requests as in 8. **10 and 11 are open.** The scenes of 6 and 9 need `--memory-mb 512` to tell.
+The scenes of 1 to 9 passed once their fixes were in, but 8 is not wholly gone: three later runs (`frames-quiet` and `long-replies-freezes` at 512 MB, `mixed-at-random` at 768) each refused one or two of a calm tenant's requests for memory.
+**10 is open,** and 11 is a [known gap](../docs/guarantees.md#known-gaps). The scenes of 6 and 9 need `--memory-mb 512` to tell.
 
 ## What it does not show
 
