@@ -19,7 +19,7 @@ as they move, try to evade a quota, or misuse weak tokens. At the end every node
 
 ## What it found
 
-No run broke P1 to P5, applied a write twice or after refusing it, ended a node or sealed a healthy one. Most findings were of P6, and had one shape:
+No run broke P1 to P5, applied a write twice or after refusing it, or ended a node. One sealed a healthy node (12). Most findings were of P6, and had one shape:
 **a limit that was left outside the ledger and the fair queues, and so went to whoever came first.**
 
 | | scene | what happened |
@@ -33,11 +33,12 @@ No run broke P1 to P5, applied a write twice or after refusing it, ended a node 
 | 7 | `waiters-quiet` | Writers that waited for their turn in 600 databases took all of a node's 8,192 stacks. Only nodes with plenty of memory showed it, since smaller ones refused the attacker first. |
 | 8 | `blobs-kills` | A database was refused by a weighted sum, but gave memory back by its tenant's plain one. So a calm one was refused for commits that a checkpoint would have freed. |
 | 9 | `used-connections-quiet`, `long-heads-quiet` | A connection's read buffer stayed large, and uncharged, after its request. 6,000 idle ones took a node of 512 MB to 904 MiB. |
-| 10 | `bursts-quiet`, `bursts-kills` | A node must read a request to learn whose it is. Under 40,000 small ones a second for each thread, calm commits took 0.7 s at p50 in place of 0.11. With a node killed they took 1 to 3 s, and in one run four were refused. |
+| 10 | `bursts-quiet`, `bursts-kills` | A node must read a request to learn whose it is. Under 40,000 small ones a second for each thread, calm commits took 0.7 s at p50 in place of 0.11. With a node killed they took 1 to 3 s, and in two runs of three a few were refused. |
 | 11 | `largest-requests` | One request holds several times its value. After the fix of 3, an idle node of 1 GB refused a value of 15 MiB each time that it was sent. |
+| 12 | `bursts-kills` | In one run of three, a node that no fault had struck was sealed as cut off, while it was flooded as in 10. |
 
 The scenes of 1 to 9 passed once their fixes were in, but 8 is not wholly gone: three later runs (`frames-quiet` and `long-replies-freezes` at 512 MB, `mixed-at-random` at 768) each refused one or two of a calm tenant's requests for memory.
-**10 is open,** and 11 is a [known gap](../docs/guarantees.md#known-gaps). The scenes of 6 and 9 need `--memory-mb 512` to tell.
+**10 and 12 are open,** and 11 is a [known gap](../docs/guarantees.md#known-gaps). The scenes of 6 and 9 need `--memory-mb 512` to tell.
 
 ## What it does not show
 
