@@ -51,6 +51,34 @@ The blobs' run from before also filled its machine's disk, so its figures may be
   Then 16 broke it in one run of three, and two more of the old rules came back: a process starts cautiously, and the log speeds up only gradually after its own claims are done.
   That broke P5 in four runs of four. By then the log gave way only after a 503, which a cautious start puts off, and it took 600 writes meanwhile. It now gives way from the start. The margin is still under a second.
 
+## Where the limit on writes binds
+
+Two regressions showed later. Runs are on virtual machines of 8 cores. "Old" is the fourteen limiters, and "first" is the design above.
+
+**The log did not give way to a surge of wakes.** `peak` at an eighth, with an eighth of the bucket's limits, has the full fleet's share of 44 writes a second. Its warm-up asks for 320 wakes a second of 437 writes.
+The log kept 160 to 250, because it followed an average over 30 s and had two fifths in any case. Wakes waited 11 s, and their queue outlasted the warm-up. We had suspected markers and checkpoints, which played no part.
+Now the log falls to its reserve as soon as a client waits, and counts as one tenant among those that wait, down to a fifth. So one tenant's flood still leaves it two fifths.
+
+**Saved tokens had the seals refused.** In `restart` each new process saved a second of reads and spent it on records just as the seals read their logs. In three runs of four, 550 to 870 requests were refused in that second, and claims began late.
+A cautious node now saves a quarter of a second, and no such run had a refusal in that second.
+
+| | old | first | now |
+|---|---|---|---|
+| that `peak`, 35 + 25 s: wake p99, ms | 716 | 3,936, 3,674 | 753 |
+| commit p99, ms; requests throttled | 267; none | 268, 273; 0.9%, 0.5% | 259; none |
+| **worst second's wake p99 in its warm-up**, s | 1.1 | 11.1, 11.5 | **2.1** |
+| `restart`, 6 nodes: longest wait, s | 8.8, 9.1, 9.3 | 9.7, 9.8, 10.3, 11.3 | 8.3, 8.5, 9.0, 9.2, 9.2, 9.5 |
+| longest wait of the commits due 17 to 18 s after the kill, s (3 would break P5) | 2.1 to 2.5 | 2.4 to 2.8 | 2.1 to 2.4 |
+| `neighbours` with only its creations: calm commit p99, wake p99, ms | | 305, 839; 315, 801 | 325, 876 |
+| `storm`, 6 nodes: longest wait, s; bystanders' p99, ms | | 7.4; 826 | 7.8; 766 |
+
+None of these runs broke a promise. Tried and dropped:
+
+- **A reserve of a quarter for everyone** cured `peak` (720 ms), but a flood then slowed the calm tenant's commits: p50 131 ms against 119, and p99 413.
+- **Twice the increase.** Fifteen restarts took 8.3 to 9.9 s and one 12.7, with no more margin and half as many refusals again.
+- **Seals that pay for their tokens** gained nothing (8.8 and 9.6 s).
+- **A slower log in a failover**, at 0.4 s, gained about 0.3 s of margin (two runs), but every commit meanwhile pays for it.
+
 ## Mechanisms
 
 Fourteen limiters became three, and five signals of distress three (throttled, congested, a busy sealer). The files that hold all this had 100 constants and have 87, of which 47 are the scheduler's and in one file.
@@ -71,7 +99,8 @@ counting slow transfers in a row; a seal's haste; the limit on moves when slow; 
 
 ## Left open
 
-- **`restart` has less margin than it had.** One run of six on the last build had 3 violations, of 15,000 databases; four runs from before had none. It has not been run at full size.
+- **`restart`'s margin is under a second,** as it was with the old limiters. It has not been run at full size.
+- A surge of wakes that are all one tenant's counts as a flood, and the log keeps two fifths. A flood with no named tenant counts as a crowd, and it keeps one.
 - A flood of *small* commits rides in the same segments as everyone's. The tail is shared by tenant, but a segment's bytes are not.
 - The disk cache is not shared by tenant. One tenant's layers push out another's pages, whose misses are most of the calm tenant's p99.
 - A failover's first reads, of records, are queued as any client's, because nothing shows yet that their owner is dead.

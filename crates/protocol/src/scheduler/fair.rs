@@ -63,6 +63,10 @@ impl<T> FairQueue<T> {
         databases.and_then(|it| it.get(&account.database)).is_some_and(|flow| flow.place.is_some())
     }
 
+    pub fn tenants_waiting(&self) -> usize {
+        self.tenants.waiting.len()
+    }
+
     pub fn has_tenant_waiting(&self, tenant: &Tenant) -> bool {
         self.tenants.flows.get(tenant).is_some_and(|flow| flow.place.is_some())
     }

@@ -154,15 +154,18 @@ impl<T: Waiter> Rate<T> {
         self.has_decreased_within(THROTTLED_FOR)
     }
 
-    /// The time between the log's segments. The log has a reserve that no tenant can take from it,
-    /// and beyond that what others leave. It gives up its reserve only to a failover that is near the
-    /// bucket's limit. It then waits
-    /// as long between segments as a dead node's databases wait in the queue.
+    /// The time between the log's segments. The log has a reserve that no tenant can take from it, and
+    /// while no client waits, what others leave. When many tenants wait, it counts as one of them.
+    ///
+    /// It gives up still more only to a failover that is near the bucket's limit. It then waits as long
+    /// between segments as a dead node's databases wait in the queue.
     pub fn segment_gap(&mut self, now: Instant) -> Duration {
         self.advance(now);
-        let left = self.share() * STEADY_USE - self.others_per_s;
-        let per_s =
-            left.max(self.share() * LOG_RESERVE).clamp(SLOWEST_LOG_PER_S, FASTEST_LOG_PER_S);
+        let part = match self.queue(Priority::Client).waiters.tenants_waiting() {
+            0 => (STEADY_USE - self.others_per_s / self.share()).max(LOG_RESERVE),
+            tenants => (1.0 / tenants as f64).clamp(LOG_RESERVE_IN_A_CROWD, LOG_RESERVE),
+        };
+        let per_s = (self.share() * part).clamp(SLOWEST_LOG_PER_S, FASTEST_LOG_PER_S);
         if now < self.cautious_until {
             let wait_s = self.queue(Priority::Failover).waiters.len() as f64 / self.per_s();
             self.failover_gap_s = wait_s.clamp(self.failover_gap_s, FAILOVER_GAP_S);
@@ -195,7 +198,7 @@ impl<T: Waiter> Rate<T> {
     /// Once clients wait anyway, all queues take turns.
     fn time_to_turn(&self, priority: Priority) -> Duration {
         let leaves_some = priority > Priority::Client && self.clients_waiting() == 0;
-        let level = if leaves_some { self.per_s() * BURST_S / 2.0 } else { 0.0 };
+        let level = if leaves_some { self.most_tokens() / 2.0 } else { 0.0 };
         let refilled_in = Duration::from_secs_f64((level - self.tokens).max(0.0) / self.per_s());
         let starved_after = match priority {
             Priority::Failover | Priority::Client => CLIENTS_WAIT_TOKENS / self.per_s(),
@@ -215,8 +218,11 @@ impl<T: Waiter> Rate<T> {
     }
 
     fn add_tokens(&mut self, tokens: f64) {
-        let burst = self.per_s() * BURST_S;
-        self.tokens = (self.tokens + tokens).clamp(-burst, burst);
+        self.tokens = (self.tokens + tokens).clamp(-self.per_s() * BURST_S, self.most_tokens());
+    }
+
+    fn most_tokens(&self) -> f64 {
+        self.per_s() * if self.updated < self.cautious_until { CAUTIOUS_BURST_S } else { BURST_S }
     }
 
     fn has_decreased_within(&self, time: Duration) -> bool {

@@ -23,6 +23,8 @@ pub const STARVATION_S: f64 = 1.0;
 pub const CLIENTS_WAIT_TOKENS: f64 = 8.0;
 /// Tokens are saved up, and debts remembered, for as long as the bucket is taken to.
 pub const BURST_S: f64 = 1.0;
+/// Near the bucket's limit a node saves up less, which leaves the bucket's own burst to seals.
+pub const CAUTIOUS_BURST_S: f64 = 0.25;
 /// The bucket counts each key of a delete, so a batch is this much of a share, which others wait behind.
 pub const DELETE_BATCH_S: f64 = 0.1;
 /// On the shortest budget deletes get one turn a second, and must still outrun what is written.
@@ -50,9 +52,12 @@ pub const LONGEST_WAIT_OF_PATIENCE: f64 = 0.75;
 
 // The log's pace.
 
-/// The part of a share that is the log's, whatever tenants do. A fleet at its peak has about this
+/// The part of a share that is the log's, whatever one tenant does. A fleet at its peak has about this
 /// much left, and more would raise its bill.
 pub const LOG_RESERVE: f64 = 0.4;
+/// What it keeps however many tenants wait. In a large fleet their commits then lose 30 ms, and a surge
+/// of wakes, which would wait for seconds, gets a third more.
+pub const LOG_RESERVE_IN_A_CROWD: f64 = 0.2;
 /// The log also takes what others leave of this part. The rest is kept for failovers.
 pub const STEADY_USE: f64 = 0.75;
 /// What others take is averaged over this long, so that their bursts do not show in commits.

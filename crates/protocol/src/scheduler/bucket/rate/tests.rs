@@ -102,20 +102,38 @@ fn a_tenants_flood_leaves_the_log_its_reserve_and_everyone_else_their_turns() {
 }
 
 #[test]
+fn the_log_gives_way_to_a_crowd_of_tenants_further_than_to_one() {
+    let mut rate = rate_among(80);
+    let part = |rate: &mut Rate<char>| 1.0 / rate.segment_gap(at(0)).as_secs_f64() / rate.share();
+    assert!((part(&mut rate) - STEADY_USE).abs() < 0.01);
+    enqueue(&mut rate, Priority::Client, 'f', 1000);
+    assert!((part(&mut rate) - LOG_RESERVE).abs() < 0.01);
+    ('a'..='t').for_each(|tenant| enqueue(&mut rate, Priority::Client, tenant, 1));
+    assert!((part(&mut rate) - LOG_RESERVE_IN_A_CROWD).abs() < 0.01);
+}
+
+#[test]
+fn a_fleet_that_has_just_started_leaves_most_of_the_buckets_burst_to_its_seals() {
+    let mut rate = rate_among(24);
+    enqueue(&mut rate, Priority::Client, 'c', 1000);
+    assert!((let_go(&mut rate, 2000).len() as f64) < rate.share() / 2.0);
+}
+
+#[test]
 fn the_log_gives_way_to_a_failover_for_as_long_as_its_claims_wait() {
     let mut rate = Rate { cautious_until: at(0), ..rate_among(24) };
     enqueue(&mut rate, Priority::Failover, 'c', 100);
     assert_eq!(rate.segment_gap(at(0)), Duration::from_millis(20), "the bucket does not mind yet");
     rate.handle_throttled(at(0));
     assert_eq!(rate.segment_gap(at(0)), Duration::from_millis(250));
-    let_go(&mut rate, 1000);
+    (0..1000).for_each(|ms| _ = let_go(&mut rate, ms));
     assert_eq!(rate.segment_gap(at(1000)), Duration::from_millis(125));
     assert_eq!(rate.segment_gap(at(2000)), Duration::from_millis(20));
 }
 
 #[test]
 fn a_backlog_of_upkeep_keeps_no_client_waiting() {
-    let mut rate = rate_among(80);
+    let mut rate = Rate { cautious_until: at(0), ..rate_among(80) };
     enqueue(&mut rate, Priority::Checkpoint, 'u', 1000);
     (0..5000).for_each(|ms| _ = let_go(&mut rate, ms));
     assert!((0..20).all(|_| rate.try_take(Priority::Client, 1, at(5000))));
