@@ -67,10 +67,11 @@ A cautious node now saves a quarter of a second, and no such run had a refusal i
 | that `peak`, 35 + 25 s: wake p99, ms | 716 | 3,936, 3,674 | 753 |
 | commit p99, ms; requests throttled | 267; none | 268, 273; 0.9%, 0.5% | 259; none |
 | **worst second's wake p99 in its warm-up**, s | 1.1 | 11.1, 11.5 | **2.1** |
-| `restart`, 6 nodes: longest wait, s | 8.8, 9.1, 9.3 | 9.7, 9.8, 10.3, 11.3 | 8.3, 8.5, 9.0, 9.2, 9.2, 9.5 |
-| longest wait of the commits due 17 to 18 s after the kill, s (3 would break P5) | 2.1 to 2.5 | 2.4 to 2.8 | 2.1 to 2.4 |
+| `restart`, 6 nodes: longest wait, s | 8.8, 9.1, 9.3 | 9.7, 9.8, 10.3, 11.3 | 8.3, 8.5, 8.6, 8.7, 9.0, 9.0, 9.2, 9.2, 9.5 |
+| longest wait of the commits due 17 to 18 s after the kill, s (3 would break P5) | 2.1 to 2.5 | 2.4 to 2.8 | 1.9 to 2.7 |
 | `neighbours` with only its creations: calm commit p99, wake p99, ms | | 305, 839; 315, 801 | 325, 876 |
 | `storm`, 6 nodes: longest wait, s; bystanders' p99, ms | | 7.4; 826 | 7.8; 766 |
+| `brownout`, 16 nodes: longest wait, s; requests throttled | | 17.8; 9% | 17.6; 9% |
 
 None of these runs broke a promise. Tried and dropped:
 
