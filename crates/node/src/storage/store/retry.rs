@@ -113,6 +113,9 @@ impl Store {
                 rate.take_on_credit(why.priority(), cost.requests);
                 copies.push(send(permit, cost));
             } else if copies.len() < most_copies && !cost.is_queued(&progress) {
+                // Its time does not double. The first copy waits out a link that is narrow, and this one
+                // finds out soon that a route has healed, for all who queue behind the first as well.
+                let cost = Cost { timeouts: 0, ..cost };
                 copies.extend(self.permit_for_a_copy(why, cost).map(|permit| send(permit, cost)));
             }
         }
