@@ -63,6 +63,12 @@ allowance is now in proportion to it, but the last row was not run without it. T
 
 The lesson is to run `dense` and a `peak` whose bucket is at its limit after *every* change to the bucket's queues. `--scale` leaves the bucket's limits as they are, so a small `peak` has budget to spare and showed nothing.
 
+## A second one, in the gray audit
+
+All 214 scenes were then run, and six broke P5. In each, large uploads hang for half a minute, and databases were still down 20 to 22 s after that had ended. An upload's time limit doubles whenever it runs out,
+and its hedged copy's did too. The congestion window had closed to one large transfer, so everything queued behind two dead requests. Now only the first copy's limit doubles.
+With two seeds each, the six scenes took 1 to 15 s, and once 19.2 s. That is little slack: an upload that reported its progress would need no such guess.
+
 ## What is left
 
 - **Overload by small requests.** See [the CPU's account](cpu-queue.md#what-is-left). The cost is in reading the attempts, before any queue.
