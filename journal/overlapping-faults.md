@@ -76,3 +76,17 @@ Each run is five minutes with 100 faults, alone on a machine of 4 cores, or of 8
   and a waiter that times out loses its place. One database whose owner no fault had hit waited 24 s in that way, which P5 does not cover. Keeping a repeat's place in the line would shorten the tail.
   A late copy of a `BEGIN` whose transaction has ended probably also holds the turn now and then, until it is evicted after 5 s.
 - **A machine with no CPU to spare breaks P5.** With a load average of 148 on 32 cores, seals still ended in time, but two runs had waits of 35 s.
+
+## A ruling on the check
+
+An independent reader judged that the first wake which falls into a stall is no breach of P5: the failover was over, and nothing was refused. The lab takes "nobody asked" for "still down".
+The check has not been changed. An equally strict one would excuse an attempt only if all of these hold, with a doctored history for each:
+
+1. It timed out, was not refused, and overlapped a stall of the whole bucket.
+2. The struck term had been seen sealed before the request was due.
+3. No request to that database had waited or failed since the fault.
+4. Neither its home nor the node that answered was under a fault meanwhile.
+5. It was answered within 3 s of being due, leaving out stalled time but not throttled time.
+
+The same reader ran 800 more random faults on `ee5cc7c`, with new seeds and no violation, and found it safe that a seal of an unwell node waits for no read lease.
+No deliberate break or model covers that yet: it rests on the node's shutting its output gate before it says that it has given up.

@@ -1,4 +1,5 @@
-//! Why a term was sealed. It is kept in the term's record for people, and decides nothing.
+//! Why a term was sealed, by whom and when. It is for operators, with one exception: a reason that
+//! only the holder can give tells a later sealer that there is no read lease to wait out.
 
 use std::fmt;
 
