@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// Why stored bytes cannot be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -91,8 +91,8 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_refused_as_such() {
-        let mut bytes = b"note\x02".to_vec();
+        let mut bytes = b"note\x03".to_vec();
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        assert_eq!(Note::decode(&bytes), Err(Damage::Newer(2)));
+        assert_eq!(Note::decode(&bytes), Err(Damage::Newer(3)));
     }
 }
