@@ -220,7 +220,12 @@ impl Holder {
     pub fn check(&self, purpose: Use, bytes: usize) -> Result<(), OverShare> {
         let [node, tenant, database] = self.balances().map(Balance::read);
         let left = self.0.parent.ledger.free_for(purpose, &node).saturating_sub(bytes);
-        let (tenant_bytes, database_bytes) = (tenant.sum(), database.sum());
+        // The node chooses when to checkpoint, and it frees memory. So it gets no request refused.
+        let held = |totals: Totals| match purpose {
+            Use::Checkpoints => totals.sum(),
+            _ => totals.sum() - totals.of(Use::Checkpoints),
+        };
+        let (tenant_bytes, database_bytes) = (held(tenant), held(database));
         let is_small = tenant_bytes + bytes <= self.0.parent.ledger.capacity_bytes / SMALL_TENANT;
         // What has been granted may double before anyone is asked again, as a commit is logged.
         let (weighed_bytes, left) =

@@ -53,6 +53,15 @@ fn whatever_writes_hold_there_is_room_to_wake_to_read_and_to_checkpoint() {
 }
 
 #[test]
+fn the_largest_checkpoint_does_not_get_its_databases_writer_refused() {
+    let ledger = Ledger::new(CAPACITY);
+    let writer = holder(&ledger, "t", "calm");
+    let _commits = writer.charge(Use::Writes, 50 * MIB);
+    let _checkpoint = fill(std::slice::from_ref(&writer), Use::Checkpoints, MIB);
+    assert_eq!(writer.check(Use::Writes, 50 * MIB), Ok(()));
+}
+
+#[test]
 fn charges_never_add_up_to_more_than_the_capacity_and_leave_no_trace() {
     let ledger = Ledger::new(CAPACITY);
     let holders = Vec::from_iter((0..300).map(|n| holder(&ledger, n % 100, n)));
