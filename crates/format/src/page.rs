@@ -87,6 +87,11 @@ impl PackedPage {
         Ok(Page::new(&page))
     }
 
+    /// A copy, which does not keep alive the larger buffer that this was read into.
+    pub fn detached(&self) -> Self {
+        Self(Bytes::copy_from_slice(&self.0))
+    }
+
     pub fn stored_bytes(&self) -> usize {
         self.0.len()
     }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use roost_breaks::broken;
 use roost_format::{
-    Age, Damage, DatabaseRecord, IdempotencyBlock, LayerId, NewLayer, PackedPage, PageNo, Stored,
-    keys,
+    Age, Damage, DatabaseRecord, IdempotencyBlock, LayerId, MAX_INLINE_BYTES, NewLayer, PackedPage,
+    PageNo, Stored, keys,
 };
-use roost_protocol::merge;
+use roost_protocol::merge::{LayerSize, MAX_MERGE_BYTES, MAX_RELEASE_MERGE_BYTES, Merge};
 use roost_protocol::ownership::LostSwap;
+use roost_protocol::scheduler::memory::Charge;
 
 use super::gc::GcIntent;
 use super::open::{Base, MaintenanceLock, OpenDatabase};
@@ -22,7 +23,7 @@ use crate::storage::image::Image;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::storage::record::{is_new_to, pack_pages};
 use crate::storage::store::Written;
-use crate::world::{Condition, Version};
+use crate::world::{Condition, Instant, Version};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Then {
@@ -42,6 +43,20 @@ pub(super) async fn room_for(term: &Term, database: &OpenDatabase) -> Option<imp
     Some((turn, database.memory_to_checkpoint().ok()?))
 }
 
+/// Whether a checkpoint made now would probably merge more than a release may. Such a database is
+/// checkpointed while it is still open, and released afterwards.
+pub(super) fn has_large_merge_due(database: &OpenDatabase, now: Instant) -> bool {
+    let (base, changed_bytes) = (database.base(), database.standing(now).uncheckpointed_bytes);
+    let record = &base.image.record;
+    let blocks = database.idempotency_blocks(base.first_inline_block..u32::MAX);
+    let new_bytes = changed_bytes + stored_bytes(&record.pages, &blocks);
+    if changed_bytes == 0 || new_bytes <= MAX_INLINE_BYTES as u64 {
+        return false;
+    }
+    let sizes = mergeable(&take_stock(&base, record), record.age);
+    Merge::plan(new_bytes, &sizes, MAX_MERGE_BYTES).bytes > MAX_RELEASE_MERGE_BYTES
+}
+
 /// The bucket contradicts what this term knows, and the term resigns.
 pub(super) struct Contradicted;
 
@@ -54,9 +69,12 @@ pub(super) async fn checkpoint(
     let service = &term.service;
     // Requests queue behind a release, so it cannot be left to take its time.
     // Its turn was for a write or two, and a merge may need hundreds of reads.
-    let (why, why_read) = match then {
-        Then::Release | Then::HandOver => (Purpose::InTurn, Purpose::Client(&database.account)),
-        Then::Keep => (Purpose::Upkeep, Purpose::Background(&database.account)),
+    let account = &database.account;
+    let (why, why_read, merge_budget) = match then {
+        Then::Release | Then::HandOver => {
+            (Purpose::InTurn, Purpose::Client(account), MAX_RELEASE_MERGE_BYTES)
+        }
+        Then::Keep => (Purpose::Upkeep, Purpose::Background(account), MAX_MERGE_BYTES),
     };
     let (mut cut, end_block, uncheckpointed_bytes, mut base) = database.cut();
     let old = base.image.clone();
@@ -102,13 +120,16 @@ pub(super) async fn checkpoint(
     if let Some((mut pages, gc_intent)) = spilled.zip(gc_intent.as_ref()) {
         let mut idempotency_records = std::mem::take(&mut record.idempotency_records);
         let mut first_block = std::mem::replace(&mut base.first_inline_block, end_block);
-        let absorbed = merge_count(&layers, &pages, &idempotency_records, record.age);
+        let (new_bytes, sizes) =
+            (stored_bytes(&pages, &idempotency_records), mergeable(&layers, record.age));
+        let (merge, _memory) = affordable_merge(database, new_bytes, &sizes, merge_budget);
         // A damaged layer is left as it is. The pages that can be saved still must be.
-        match live_pages(&layers[..absorbed], why_read).await {
+        match live_pages(&layers, &merge, why_read).await {
             Ok(older) => {
                 pages.extend(older);
-                first_block =
-                    layers.drain(..absorbed).next_back().map_or(first_block, |s| s.first_block);
+                first_block = layers[..merge.newest].last().map_or(first_block, |s| s.first_block);
+                let mut ranks = 0..;
+                layers.retain(|_| !ranks.next().is_some_and(|rank| merge.absorbs(rank)));
                 idempotency_records = database.idempotency_blocks(first_block..end_block);
             }
             Err(damaged) => {
@@ -250,36 +271,49 @@ fn take_stock(base: &Base, record: &DatabaseRecord) -> Vec<Stock> {
     base.image.layers.iter().zip(&base.first_blocks).map(stock).collect()
 }
 
-fn merge_count(
-    layers: &[Stock],
-    pages: &[(PageNo, PackedPage)],
-    idempotency_records: &[IdempotencyBlock],
-    age: Age,
-) -> usize {
-    let layers = &layers[..layers.partition_point(|stock| !stock.layer.reference.is_slice)];
-    let new_bytes = pages.iter().map(|(_, page)| page.stored_bytes()).sum::<usize>()
-        + idempotency_records.iter().map(IdempotencyBlock::stored_bytes).sum::<usize>();
-    let live_bytes: Vec<u64> = layers.iter().map(|stock| stock.live_bytes(age)).collect();
-    let stored_bytes: u64 = layers
-        .iter()
-        .map(|stock| stock.layer.index.place(0..stock.layer.index.page_count()).end)
-        .sum();
-    let is_mostly_garbage = stored_bytes > 2 * live_bytes.iter().sum::<u64>();
-    if is_mostly_garbage {
-        layers.len()
-    } else {
-        merge::LAYERS.absorbed(new_bytes as u64, &live_bytes)
+fn stored_bytes(pages: &[(PageNo, PackedPage)], idempotency_records: &[IdempotencyBlock]) -> u64 {
+    let pages = pages.iter().map(|(_, page)| page.stored_bytes());
+    pages.chain(idempotency_records.iter().map(IdempotencyBlock::stored_bytes)).sum::<usize>()
+        as u64
+}
+
+/// The sizes of the layers above an import's slices.
+fn mergeable(layers: &[Stock], age: Age) -> Vec<LayerSize> {
+    let size = |stock: &Stock| LayerSize {
+        stored_bytes: stock.layer.stored_bytes(),
+        live_bytes: stock.live_bytes(age),
+        has_idempotency_records: has_live_idempotency_records(&stock.layer.reference, age),
+    };
+    layers.iter().take_while(|stock| !stock.layer.reference.is_slice).map(size).collect()
+}
+
+/// A merge can always be left for later, so it never waits for memory. It shrinks until there is room.
+fn affordable_merge(
+    database: &OpenDatabase,
+    new_bytes: u64,
+    layers: &[LayerSize],
+    mut budget: u64,
+) -> (Merge, Option<Charge>) {
+    loop {
+        let merge = Merge::plan(new_bytes, layers, budget);
+        match database.memory_to_merge(merge.bytes) {
+            Err(_) if merge.bytes > 0 => budget = merge.bytes / 2,
+            memory => return (merge, memory.ok()),
+        }
     }
 }
 
 async fn live_pages(
     layers: &[Stock],
+    merge: &Merge,
     why: Purpose<'_>,
 ) -> Result<Vec<(PageNo, PackedPage)>, Damaged> {
     let mut pages = Vec::new();
-    for Stock { layer, live, .. } in layers {
-        let numbers = live.iter().map(|&position| layer.index.page_at(position));
-        pages.extend(numbers.zip(layer.pages(live, why).await?));
+    for (rank, Stock { layer, live, .. }) in layers.iter().enumerate() {
+        if merge.absorbs(rank) {
+            let numbers = live.iter().map(|&position| layer.index.page_at(position));
+            pages.extend(numbers.zip(layer.pages(live, why).await?));
+        }
     }
     Ok(pages)
 }

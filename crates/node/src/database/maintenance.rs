@@ -9,7 +9,7 @@ use roost_protocol::maintenance::{self, Home, Job, Limits};
 use rustc_hash::FxHashSet;
 
 use super::Term;
-use super::checkpoint::{Then, checkpoint, room_for};
+use super::checkpoint::{Then, checkpoint, has_large_merge_due, room_for};
 use super::gc::GcIntent;
 use super::handover::hand_over;
 use super::memory;
@@ -46,11 +46,11 @@ async fn begin(term: &Arc<Term>, database: Arc<OpenDatabase>, job: Job) {
     let owner = term.clone();
     term.tasks.spawn(Runtime::Background, async move {
         match job {
-            Job::Checkpoint => _ = checkpoint(&owner, &lock, Then::Keep).await,
-            Job::Sleep => {
+            Job::Sleep if !has_large_merge_due(&lock, owner.tasks.now()) => {
                 let release = async { checkpoint(&owner, &lock, Then::Release).await.is_ok() };
                 owner.databases.vacate(&lock, release).await;
             }
+            Job::Checkpoint | Job::Sleep => _ = checkpoint(&owner, &lock, Then::Keep).await,
             Job::MoveTo(home) => hand_over(&owner, &lock, home).await,
         }
         drop(room);

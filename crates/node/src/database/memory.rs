@@ -6,7 +6,6 @@ use std::time::Duration;
 use roost_engine::StreamId;
 use roost_format::{DatabaseRecord, LayerRef, LogRecord, MAX_INLINE_BYTES};
 use roost_protocol::maintenance::{Job, MIN_SWAP_GAP, Standing};
-use roost_protocol::merge;
 use roost_protocol::scheduler::memory::{Charge, Holder, Ledger, OverShare, Reclaimable, Use};
 use roost_protocol::scheduler::tuning::memory::DATABASE_BYTES;
 
@@ -93,14 +92,15 @@ impl Charges {
         self.idempotency_records.resize(idempotency_bytes, self.image.holder());
     }
 
-    /// A checkpoint holds its changes and the layers that it will probably merge, first as pages
-    /// and then as the new layer too.
+    /// A checkpoint holds its changes first as pages, and then as the new layer too.
     pub fn to_checkpoint(&self, image: &Image, changed_bytes: u64) -> Result<Charge, OverShare> {
-        let mergeable = image.layers.iter().take_while(|layer| !layer.reference.is_slice);
-        let sizes = Vec::from_iter(mergeable.map(|layer| layer.stored_bytes()));
-        let merged: u64 = sizes[..merge::LAYERS.absorbed(changed_bytes, &sizes)].iter().sum();
-        let bytes = image.record.inline_bytes() + (changed_bytes + merged) as usize;
+        let bytes = image.record.inline_bytes() + changed_bytes as usize;
         self.holder().try_charge_oversized(Use::Checkpoints, 2 * bytes)
+    }
+
+    /// The same for what it takes from older layers.
+    pub fn to_merge(&self, bytes: u64) -> Result<Charge, OverShare> {
+        self.holder().try_charge(Use::Checkpoints, 2 * bytes as usize)
     }
 }
 

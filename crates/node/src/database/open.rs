@@ -232,6 +232,10 @@ impl OpenDatabase {
         self.state.lock().base.image.clone()
     }
 
+    pub fn base(&self) -> Base {
+        self.state.lock().base.clone()
+    }
+
     pub fn age(&self, now: Instant) -> Age {
         Age(self.age_at_wake.0.saturating_add(now - self.woke))
     }
@@ -267,6 +271,10 @@ impl OpenDatabase {
     pub fn memory_to_checkpoint(&self) -> Result<Charge, OverShare> {
         let state = self.state.lock();
         state.charges.to_checkpoint(&state.base.image, state.standing.uncheckpointed_bytes)
+    }
+
+    pub fn memory_to_merge(&self, bytes: u64) -> Result<Charge, OverShare> {
+        self.state.lock().charges.to_merge(bytes)
     }
 
     pub fn exists(&self) -> bool {

@@ -194,8 +194,9 @@ impl Layer {
         why: Purpose<'_>,
     ) -> Result<Vec<PackedPage>, Damaged> {
         let chunk = positions[0] / CHUNK_PAGES;
-        let pick = |span: Span| -> Result<Vec<_>, _> {
-            positions.iter().map(|&position| self.page_in(&span, position)).collect()
+        let pick = |span: Span| -> Result<Vec<_>, Damaged> {
+            // The rest of the chunk may be garbage, for which a merge is not charged.
+            positions.iter().map(|&at| Ok(self.page_in(&span, at)?.detached())).collect()
         };
         if let Some(intact) = self.chunk_from_disk(chunk, |span| pick(span).ok()).await {
             return Ok(intact);

@@ -17,6 +17,7 @@ mod handover;
 mod health;
 mod large;
 mod memory;
+mod merges;
 mod newer;
 mod overlaps;
 mod partitions;

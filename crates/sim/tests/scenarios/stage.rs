@@ -13,6 +13,7 @@ use roost_sim::check::Moment;
 use roost_sim::clients::{Clients, Effect, Manner};
 use roost_sim::world::{Climate, Machine};
 use roost_sim::{Fleet, Logs, Sim};
+use serde_json::{Value, json};
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(100);
 pub const ROW: Effect = Effect::Row { bytes: 100 };
@@ -113,6 +114,18 @@ impl Stage {
             self.sim.sleep(ROUND_TRIP).await;
         }
         longest
+    }
+
+    /// Runs SQL of the story's own in one request, through the first node. Every statement must succeed.
+    pub async fn run(&self, database: usize, statements: &[&str]) {
+        let execute = |sql| json!({"type": "execute", "stmt": {"sql": sql}});
+        let body = json!({"requests": Vec::from_iter(statements.iter().map(execute))});
+        let reply = self.request(self.running()[0], pipeline(database, body.to_string())).await;
+        let reply: Value = serde_json::from_slice(&reply.unwrap()).unwrap();
+        assert!(
+            reply["results"].as_array().unwrap().iter().all(|it| it["type"] == "ok"),
+            "{reply}"
+        );
     }
 
     pub async fn read_back(&self, databases: usize) {
