@@ -8,11 +8,10 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 /// A miss fetches this many pages: few enough for thousands of misses at once on a narrow bucket.
 pub const CHUNK_PAGES: usize = 64;
-/// Reading this many pages that are not in memory makes a scan, in whatever order.
-const SCAN_PAGES: usize = 128;
 const TRAIL_CHUNKS: usize = 16;
 /// How far a scan looks back, and at most reads ahead.
 const REACH_CHUNKS: usize = 48;
@@ -23,10 +22,37 @@ const CLOSE_BY_CHANCE_IN_A_SCAN: usize = 1;
 /// Also the sparsest scan that is helped from its start: one chunk in four.
 const AHEAD_FOR_EACH_BEHIND: usize = 4;
 
+/// A scan that has wanted no page for this long is computing, or waiting for something else.
+const IDLE_TURN: Duration = Duration::from_millis(500);
+/// Enough for most scans to finish.
+const LONG_TURN: Duration = Duration::from_secs(3);
+
+/// A scan that has one of the node's turns at reading ahead.
+#[derive(Clone, Copy, Debug)]
+pub struct TurnHolder<T> {
+    pub tenant: T,
+    pub held: Duration,
+    /// Since it last waited for a page.
+    pub idle: Duration,
+}
+
+/// Which of the `holders` must give its turn to a scan of `tenant`, when there is no other.
+///
+/// One that has stopped reading does. Failing that the tenant with the most turns gives up its oldest,
+/// if that makes the shares more even, or if it has had it for long and `tenant` has none.
+pub fn preempted<T: PartialEq>(holders: &[TurnHolder<T>], tenant: T) -> Option<usize> {
+    let turns_of = |tenant: &T| holders.iter().filter(|it| it.tenant == *tenant).count();
+    holders.iter().position(|it| it.idle >= IDLE_TURN).or_else(|| {
+        let ranked = holders.iter().enumerate();
+        let (index, largest) = ranked.max_by_key(|(_, it)| (turns_of(&it.tenant), it.held))?;
+        let (theirs, ours) = (turns_of(&largest.tenant), turns_of(&tenant));
+        (theirs > ours + 1 || ours == 0 && largest.held >= LONG_TURN).then_some(index)
+    })
+}
+
 /// The reads of one request, of pages that were not in memory.
 #[derive(Debug, Default)]
 pub struct Scan {
-    pages: usize,
     last: Option<Spot>,
     /// A spot in each of the latest chunks.
     trail: VecDeque<Spot>,
@@ -49,8 +75,6 @@ impl Spot {
 /// How to go about one read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Advice {
-    /// The request must not go on without a turn among the node's scans.
-    pub needs_turn: bool,
     pub from_disk: Extent,
     /// The layer's chunks that are worth sending for now. They may go past its end.
     pub ahead: Option<Range<usize>>,
@@ -64,12 +88,10 @@ pub enum Extent {
 
 impl Scan {
     pub fn handle_read(&mut self, spot: Spot) -> Advice {
-        self.pages += 1;
         let follows = self.last.replace(spot).is_some_and(|last| {
             last.layer == spot.layer && last.position.abs_diff(spot.position) <= CHUNK_PAGES
         });
         Advice {
-            needs_turn: self.pages >= SCAN_PAGES,
             from_disk: if follows { Extent::Chunk } else { Extent::Page },
             ahead: self.ahead_of(spot),
         }
@@ -130,11 +152,21 @@ mod tests {
     }
 
     #[test]
-    fn scattered_reads_fetch_nothing_more_but_take_turns_in_the_end() {
+    fn scattered_reads_fetch_nothing_more() {
         assert_eq!(misses_and_fetches((0..200).map(|n| n * 7919 % 1000)), (200, 200));
-        let mut scan = Scan::default();
-        let first_in_turn = (0..200).position(|n| scan.handle_read(spot(n * 100)).needs_turn);
-        assert_eq!(first_in_turn, Some(SCAN_PAGES - 1));
+    }
+
+    #[test]
+    fn a_turn_is_taken_from_an_idle_scan_or_else_from_the_tenant_with_the_most() {
+        let busy = |tenant| TurnHolder { tenant, held: Duration::ZERO, idle: Duration::ZERO };
+        let idle = TurnHolder { idle: IDLE_TURN, ..busy('a') };
+        let old = TurnHolder { held: LONG_TURN, ..busy('a') };
+        assert_eq!(preempted(&[busy('a'), idle], 'a'), Some(1));
+        assert_eq!(preempted(&[busy('a'), old], 'a'), None);
+        assert_eq!(preempted(&[busy('b'), old, busy('a')], 'c'), Some(1));
+        assert_eq!(preempted(&[busy('b'), old, busy('a')], 'b'), None);
+        assert_eq!(preempted(&[busy('a'), busy('b')], 'c'), None);
+        assert_eq!(preempted(&[old, busy('b')], 'c'), Some(0));
     }
 
     #[test]

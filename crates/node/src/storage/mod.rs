@@ -5,6 +5,7 @@ pub(crate) mod image;
 pub(crate) mod layer;
 pub(crate) mod pages;
 pub(crate) mod prefetch;
+mod read_ahead;
 mod reader;
 pub(crate) mod record;
 pub(crate) mod store;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 use self::cache::Caches;
 use self::prefetch::Prefetcher;
+use self::read_ahead::ScanTurns;
 use self::store::Store;
 use self::warm::WarmLayers;
 use crate::config::Config;
@@ -29,6 +31,7 @@ pub(crate) struct Storage {
     pub caches: Caches,
     pub prefetcher: Prefetcher,
     pub warm_layers: WarmLayers,
+    scan_turns: ScanTurns,
 }
 
 impl Storage {
@@ -48,6 +51,7 @@ impl Storage {
             caches: Caches::new(config, disk, &tasks),
             prefetcher: Prefetcher::default(),
             warm_layers: WarmLayers::default(),
+            scan_turns: ScanTurns::default(),
             tasks,
             metrics,
         })

@@ -1,5 +1,6 @@
 //! Requests that read all of a database which is several times larger than the node's caches.
 
+use futures::future::{join, join_all};
 use roost_node::Config;
 use roost_sim::clients::{Effect, Manner};
 
@@ -51,5 +52,30 @@ fn a_successor_checks_more_than_its_caches_hold_in_few_round_trips() {
         stage.crash(stage.owner(0));
         let took = round_trips(&stage, stage.read_back(1)).await;
         assert!(took <= 80, "{took}, with the failover");
+    });
+}
+
+#[test]
+fn scans_that_wait_for_the_writers_turn_hold_up_neither_the_writer_nor_a_neighbour() {
+    const ROWS: &str = "CREATE TABLE t AS WITH RECURSIVE c(i) AS (VALUES (1) UNION ALL \
+                        SELECT i + 1 FROM c LIMIT ?) SELECT randomblob(4000) FROM c";
+    play(1, cramped(0), async |stage| {
+        stage.run(0, &[&ROWS.replace('?', "12000")]).await;
+        stage.run(1, &[&ROWS.replace('?', "3000")]).await;
+        join(stage.until_asleep(0), stage.until_asleep(1)).await;
+
+        let transaction = async |k: usize| {
+            let rows =
+                |first: usize| format!("FROM t WHERE rowid BETWEEN {first} AND {}", first + 300);
+            let [read, write] = [k * 1000, k * 1000 + 500].map(rows);
+            let [read, write] = [format!("SELECT count(*) {read}"), format!("DELETE {write}")];
+            stage.run(0, &["BEGIN", &read, &write, "COMMIT"]).await;
+        };
+        let neighbour = async {
+            stage.sim.sleep(seconds(2)).await;
+            round_trips(&stage, stage.run(1, &["SELECT count(*) FROM t"])).await
+        };
+        let (_, took) = join(join_all((0..12).map(&transaction)), neighbour).await;
+        assert!(took <= 20, "{took}");
     });
 }

@@ -14,7 +14,6 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use roost_format::{PAGE_BYTES, PackId, Page, PageNo};
 use rustc_hash::{FxBuildHasher, FxHashSet};
-use tokio::sync::Semaphore;
 
 pub(crate) use self::disk::{DiskCache, DiskPlace};
 use crate::config::Config;
@@ -26,7 +25,6 @@ use crate::world::Disk;
 const SHARDS: usize = 4;
 /// A sweep visits every entry, which takes about a millisecond.
 const SWEEP_PERIOD: Duration = Duration::from_secs(10);
-const SCANS_AT_ONCE: usize = 8;
 /// Every shard must have room for a layer's chunk. Otherwise, without a disk, a scan would fetch a
 /// whole chunk for each page, and run out of time however often it was tried.
 const MIN_BLOCK_CACHE_BYTES: u64 = SHARDS as u64 * (1280 << 10);
@@ -68,9 +66,6 @@ pub(crate) struct Caches {
     /// Stretches of packs and layers as they came from the bucket.
     blocks: Memory<BlockKey, Bytes, ByLength>,
     pub disk: DiskCache,
-    /// Scans of what is not in memory take turns. Side by side they would evict each other's
-    /// pages, and none would finish in time. The turns also bound the memory for reading ahead.
-    pub scans: Arc<Semaphore>,
     sources: AtomicU64,
     /// Those that nobody can ask for again, and whose entries have yet to be swept out.
     retired: Mutex<FxHashSet<SourceId>>,
@@ -96,7 +91,6 @@ impl Caches {
             pages: new(pages as usize, pages, quick_cache::UnitWeighter),
             blocks: new((block_bytes >> 17) as usize, block_bytes, ByLength),
             disk: DiskCache::new(disk, config.disk_bytes, tasks),
-            scans: Arc::new(Semaphore::new(SCANS_AT_ONCE)),
             sources: AtomicU64::new(0),
             retired: Mutex::default(),
         }
