@@ -1,6 +1,7 @@
 //! One database's database, for the length of one epoch.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_format::{DatabaseName, Epoch, TxId};
@@ -34,6 +35,8 @@ pub(crate) struct State {
     pub history: History,
     pub streams: Streams,
     pub pool: Pool,
+    /// How long the holders of the writer's turn have waited for pages, in all.
+    pub page_waits: Duration,
     pub closed: bool,
 }
 
@@ -44,8 +47,13 @@ impl Database {
         epoch: Epoch,
         history: History,
     ) -> Self {
-        let state =
-            State { history, streams: Streams::default(), pool: Pool::default(), closed: false };
+        let state = State {
+            history,
+            streams: Streams::default(),
+            pool: Pool::default(),
+            page_waits: Duration::ZERO,
+            closed: false,
+        };
         let turn = Arc::new(Semaphore::new(1));
         let allowance = engine.allowances.of(&name, &engine.limits);
         Self(Arc::new(Shared { engine, name, epoch, allowance, turn, state: Mutex::new(state) }))

@@ -31,6 +31,10 @@ pub struct Limits {
     /// After that, for it to fail by itself and free its memory. Then it is abandoned with its connection.
     pub time_to_stop: Duration,
     pub turn_wait: Duration,
+    /// The most that is added to that for the time in which holders of the turn wait for pages.
+    pub longer_turn_wait: Duration,
+    /// One request's waits for pages while it has the writer's turn, if another writer wants that.
+    pub blocking_page_waits: Duration,
     pub transaction_time: Duration,
     /// Between the requests of a transaction.
     pub transaction_idle: Duration,
@@ -85,6 +89,8 @@ impl Default for Limits {
             statement_time: Duration::from_secs(10),
             time_to_stop: Duration::from_secs(1),
             turn_wait: Duration::from_secs(10),
+            longer_turn_wait: Duration::from_secs(8),
+            blocking_page_waits: Duration::from_secs(15),
             transaction_time: Duration::from_secs(300),
             transaction_idle: Duration::from_secs(30),
             blocking_transaction_idle: Duration::from_secs(5),

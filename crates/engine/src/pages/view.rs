@@ -1,6 +1,7 @@
 //! The file that one connection sees.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use roost_format::{Changes, PAGE_BYTES, Page, PageNo, TxId};
@@ -10,7 +11,10 @@ use super::history::{Footprint, History, Version};
 use super::overlay::Overlay;
 use super::turn::Turn;
 use crate::database::Shared;
-use crate::{ExecuteError, PageReader, vfs};
+use crate::{BadRequest, ExecuteError, PageReader, vfs};
+
+/// A longer wait for one page is the bucket's fault, and not the request's.
+const LONGEST_COUNTED_WAIT: Duration = Duration::from_secs(1);
 
 /// Why SQLite may not do what it asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +43,8 @@ pub struct View {
     reader: Option<Box<dyn PageReader>>,
     /// Taken with SQLite's reserved lock, and kept until the request's commits are published.
     turn: Option<Turn>,
+    /// How long this request has waited for pages while it had the turn.
+    page_waits: Duration,
     in_write_transaction: bool,
     /// The open transaction was begun as one that only reads.
     pub read_only: bool,
@@ -62,6 +68,7 @@ impl View {
             snapshot: None,
             reader: None,
             turn: None,
+            page_waits: Duration::ZERO,
             in_write_transaction: false,
             read_only: false,
             caller_is_read_only: false,
@@ -115,6 +122,7 @@ impl View {
     /// An open transaction keeps its snapshot, but nothing that another request could use.
     pub fn end_request(&mut self) {
         self.reader = None;
+        self.page_waits = Duration::ZERO;
         self.pages_charged = self.uncommitted_bytes() / PAGE_BYTES;
     }
 
@@ -146,11 +154,32 @@ impl View {
             copy(&page[..]);
         } else {
             let mut reader = self.reader.take().unwrap_or_else(|| snapshot.base.clone().reader());
+            let began = self.shared.engine.env.now();
             let fetched = self.wait_unless_ready(reader.fetch(number))?;
             self.reader = Some(reader);
-            copy(&fetched.map_err(|error| self.fail(error.into()))?[..]);
+            let page = fetched.map_err(|error| self.fail(error.into()))?;
+            self.count_page_wait(self.shared.engine.env.now().saturating_sub(began))?;
+            copy(&page[..]);
         }
         Ok(())
+    }
+
+    /// A request that pays a round trip for each of thousands of pages would run out of time however
+    /// often it was sent, and keep every other writer out meanwhile. So it fails for good.
+    fn count_page_wait(&mut self, waited: Duration) -> Result<(), Refusal> {
+        let Some(turn) = &self.turn else { return Ok(()) };
+        let waited = waited.min(LONGEST_COUNTED_WAIT);
+        self.page_waits += waited;
+        self.shared.state.lock().page_waits += waited;
+        let limit = self.shared.engine.limits.blocking_page_waits;
+        if self.page_waits < limit || !turn.is_wanted(&self.shared) {
+            return Ok(());
+        }
+        let message = format!(
+            "the request kept other writers waiting for {limit:?} while it fetched pages from the \
+             bucket; split it into smaller ones"
+        );
+        Err(self.fail(BadRequest { code: "TOO_MANY_COLD_PAGES", message }.into()))
     }
 
     pub fn may_write(&self) -> bool {

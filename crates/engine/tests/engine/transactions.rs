@@ -255,6 +255,26 @@ async fn a_writer_that_waits_for_a_page_holds_up_no_reader() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_writer_that_keeps_another_waiting_for_too_many_cold_pages_fails_for_good() {
+    let db = TestDatabase::with_table().await;
+    db.client().all_ok(&["CREATE TABLE cold AS SELECT zeroblob(1200000) AS x"]).await;
+    let (db, scan) = (db.fail_over(), ["UPDATE cold SET x = length(hex(x))"]);
+    db.base().set(Access::Slow);
+
+    let (slow, mut other) = (db.client(), db.client());
+    let write_behind = async {
+        sleep(Duration::from_secs(1)).await;
+        other.all_ok(&["INSERT INTO t VALUES (2)"]).await;
+    };
+    let (ended, ()) = futures::join!(slow.attempt(&scan, 100), write_behind);
+    assert!(
+        matches!(ended, Err(ExecuteError::BadRequest(bad)) if bad.code == "TOO_MANY_COLD_PAGES")
+    );
+    // With nobody behind it, it may take as long as its caller allows.
+    db.client().all_ok(&scan).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_only_transaction_refuses_writes_until_it_ends() {
     let db = TestDatabase::with_table().await;
     let (mut reader, mut writer) = (db.client(), db.client());
