@@ -8,7 +8,6 @@ use roost_format::{DatabaseRecord, Stored, keys};
 use roost_protocol::maintenance::MIN_SWAP_GAP;
 use roost_protocol::scheduler::Account;
 
-use super::Term;
 use super::checkpoint::{Then, checkpoint};
 use super::gc::GcIntent;
 use super::open::{MaintenanceLock, OpenDatabase};
@@ -16,11 +15,11 @@ use super::quota::ask_to_replace;
 use super::replace::{recall, replace};
 use super::serve::{admit, pass_gate};
 use super::table::{Absent, IfUnused};
+use super::{Term, marker};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Pin, Replacement};
 use crate::cluster::messages::Call;
 use crate::request::Failure;
 use crate::runtime::purpose::Purpose;
-use crate::storage::record::read_record;
 use crate::world::{Condition, Runtime};
 
 pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Result<Answer, Absent> {
@@ -32,7 +31,10 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
     // A claim would count as the name's first use.
     if term.databases.open_database(&call.name).is_none() && is_unused(term, &account).await? {
         match what {
-            AdminOp::Snapshot => return Ok(Answer::Missing),
+            AdminOp::Snapshot => {
+                marker::confirm_unused(&term.service, &account).await?;
+                return Ok(Answer::Missing);
+            }
             _ => reserve(term, &account).await,
         }
     }
@@ -89,8 +91,7 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
 }
 
 async fn is_unused(term: &Term, account: &Account) -> Result<bool, Failure> {
-    Ok(read_record(&term.service.store, Purpose::Client(account), &account.database).await?.1
-        == Condition::Absent)
+    Ok(marker::find_record(term, account, false).await?.1 == Condition::Absent)
 }
 
 /// Gives a name a record that stands for no database. If someone else is first, theirs will do.

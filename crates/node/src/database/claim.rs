@@ -24,14 +24,14 @@ use super::memory::Charges;
 use super::open::OpenDatabase;
 use super::spill::Spill;
 use super::table::Absent;
-use super::{Service, Term, marker};
+use super::{Service, Term, marker, quota};
 use crate::cluster::messages::Released;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
 use crate::runtime::tasks::{unless, until};
 use crate::storage::layer::Layer;
-use crate::storage::record::{read_record, read_record_or_mark, replay};
+use crate::storage::record::{read_record, replay};
 use crate::storage::store::{Store, Written};
 use crate::wal::recovery::Unreadable;
 use crate::world::{Condition, Version};
@@ -67,9 +67,7 @@ pub(super) async fn wake(
         let (mut record, when) = if let Some(released) = released.take() {
             (released.record, Condition::Matches(released.version))
         } else {
-            let is_marked = marker::look_for_mark(term, account, looks_new);
-            let read =
-                read_record_or_mark(&service.store, Purpose::Client(account), name, is_marked);
+            let read = marker::find_record(term, account, looks_new);
             let read = unless(is_over_its_share(), unless(home_moves(), read)).await;
             read.ok_or_else(over_its_share)?.ok_or(Absent::HomeMoved)??
         };
@@ -83,12 +81,14 @@ pub(super) async fn wake(
         if !may_claim && previous != Some(term.id) {
             return Err(Absent::Unclaimed);
         }
-        if when == Condition::Absent && !term.databases.may_create(name) {
-            return Err(Absent::Unused);
-        }
-        if when == Condition::Absent {
+        let is_new = when == Condition::Absent;
+        if is_new {
+            let Some(creator) = term.databases.creator(name) else {
+                marker::confirm_unused(service, account).await?;
+                return Err(Absent::Unused);
+            };
             // A quota counts a database from its first page, so under one it exists only from then.
-            record.is_void_if_empty = service.policy.in_force().storage_quota_over(name).is_some();
+            record.is_void_if_empty = quota::has_a_say(service, name, &creator);
         }
         let holder = service.memory.holder(account);
         let mut memory = Some(Charges::to_wake(&holder, &record).map_err(Failure::from)?);
@@ -140,9 +140,10 @@ pub(super) async fn wake(
                 if is_failover {
                     service.storage.prefetcher.make_way(service.tasks.now());
                 }
-                marker::mark_soon(term, account, &record);
                 let age = record.age;
                 let database = OpenDatabase::new(term, account.clone(), record, version, layers);
+                term.wal.epochs.lock().note(name, database.epoch, &database.gate);
+                marker::mark_soon(term, &database, is_new);
                 if misses::is_busy(commits, age.0.saturating_sub(age_at_checkpoint.0)) {
                     database.image().prefetch(Urgency::Now);
                 }
@@ -266,6 +267,7 @@ async fn take(term: &Term, record: &mut DatabaseRecord, when: Condition) -> Opti
     let own_earlier = (record.owner == Some(term.id)).then_some(record.serial);
     (record.owner, record.serial) = (Some(term.id), term.wal.serials.lock().issue());
     record.wakes += 1;
+    record.epoch = record.epoch.max(term.wal.epochs.lock().last(&record.name));
     let written = swap(&term.service, Purpose::InTurn, record, when).await;
     let mut serials = term.wal.serials.lock();
     match written {

@@ -30,6 +30,7 @@ use roost_format::TermId;
 use roost_protocol::scheduler::cpu::Feedback;
 use roost_protocol::scheduler::memory::Ledger;
 
+use self::marker::FleetSighting;
 pub(crate) use self::memory::image_bytes;
 use self::quota::Ledgers;
 use crate::cluster::Cluster;
@@ -62,6 +63,7 @@ pub(crate) struct Service {
     pub cpu_meter: Arc<CpuMeter>,
     pub memory: Arc<Ledger>,
     pub recovery_logs: RecoveryLogs,
+    fleet_sighting: FleetSighting,
     ledgers: OnceLock<Weak<dyn Ledgers>>,
     term: Mutex<Option<Arc<Term>>>,
 }
@@ -83,6 +85,7 @@ impl Service {
             cpu_meter,
             memory: Ledger::new(cluster.config.ledger_bytes()),
             recovery_logs: RecoveryLogs::default(),
+            fleet_sighting: FleetSighting::default(),
             ledgers: OnceLock::new(),
             term: Mutex::default(),
             storage,

@@ -21,6 +21,7 @@ use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
 use roost_protocol::scheduler::tuning::memory::MAX_RECOVERY_BYTES;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 
 use super::Term;
 use super::memory::Charges;
@@ -48,6 +49,8 @@ pub(super) struct OpenDatabase {
     pub epoch: Epoch,
     pub engine: Database,
     pub gate: Arc<Gate>,
+    /// Cancelled once its creation marker is known to be in the bucket.
+    pub marked: CancellationToken,
     /// Held around each publish and each cut, so that a cut has the idempotency records of exactly its commits.
     state: Mutex<State>,
     key_freed: Notify,
@@ -197,6 +200,7 @@ impl OpenDatabase {
             account,
             epoch,
             gate: Arc::new(Gate::new(txid)),
+            marked: CancellationToken::new(),
             state: Mutex::new(State {
                 base: Base { image, version, first_blocks, first_inline_block },
                 dropped: Vec::new(),

@@ -107,6 +107,11 @@ pub(super) async fn ask_to_replace(
     raise(service, quota, entry(database, charge_for(page_count), Entry::LAST), deadline).await
 }
 
+/// Whether some quota may refuse what `tenant` writes to this database.
+pub(super) fn has_a_say(service: &Service, name: &DatabaseName, tenant: &Tenant) -> bool {
+    !matches!(quota_for(service, name, tenant), Ok(None))
+}
+
 /// A tenant that has a quota may store nothing where none counts it.
 fn quota_for(
     service: &Service,

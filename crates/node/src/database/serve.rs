@@ -18,13 +18,11 @@ use roost_protocol::scheduler::{Account, End};
 
 use super::open::{OpenDatabase, Recalled, Runner, Ungated};
 use super::table::{Absent, IfUnused};
-use super::{Service, Term, admin};
+use super::{Service, Term, admin, marker};
 use crate::cluster::messages::{Addressee, Call, Outcome, Sql, Work};
 use crate::request::{Description, Failure};
-use crate::runtime::purpose::Purpose;
 use crate::runtime::scheduler::{Permit, Turn};
 use crate::runtime::tasks::unless;
-use crate::storage::record::read_record;
 use crate::world::{Condition, HangUp, Instant};
 
 /// How long a call waits for a read lease before it goes back to its router, which sends it again if its
@@ -222,6 +220,10 @@ pub(super) async fn pass_gate(
         && !broken!(AcknowledgeBeforeThePut)
     {
         database.gate.pass(txid).await;
+        // Without the marker, the loss of the record would make these commits look as if they had never been.
+        if txid > TxId(0) && !database.marked.is_cancelled() {
+            Box::pin(database.marked.cancelled()).await;
+        }
     }
     term.wal.log.until_leased(read_lease).await;
 }
@@ -234,8 +236,10 @@ async fn describe(
     let name = &account.database;
     let size_bytes = |page_count| u64::from(page_count) * PAGE_BYTES as u64;
     if term.databases.open_database(name).is_none() {
-        let (record, when) =
-            read_record(&term.service.store, Purpose::Client(account), name).await?;
+        let (record, when) = marker::find_record(term, account, false).await?;
+        if when == Condition::Absent {
+            marker::confirm_unused(&term.service, account).await?;
+        }
         if let DatabaseRecord { owner: None, epoch, txid, page_count, .. } = record {
             let exists = when != Condition::Absent && record.exists_with(page_count);
             let size_bytes = size_bytes(page_count);

@@ -9,7 +9,7 @@ use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use roost_breaks::broken;
-use roost_format::{DatabaseName, TermId};
+use roost_format::{DatabaseName, Tenant, TermId};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Use;
 use roost_protocol::scheduler::tuning::memory::DATABASE_BYTES;
@@ -34,16 +34,16 @@ pub(crate) struct Table(Mutex<Seats>);
 #[derive(Default)]
 struct Seats {
     seats: FxHashMap<DatabaseName, Seat>,
-    /// Databases at home here that were last seen with another term.
+    /// Databases that were last seen with another term, or were handed to one.
     elsewhere: FxHashMap<DatabaseName, TermId>,
     wakes: FxHashMap<DatabaseName, Demand>,
 }
 
 /// What the callers of a wake want of it.
 struct Demand {
-    /// Not while only readers wait. A writer that joins a wake makes it its own, since it might never
-    /// get to begin the next before they did.
-    may_create: bool,
+    /// The tenant of the first who may create the database. A writer that joins a wake of readers makes
+    /// it its own, since it might never get to begin the next before they did.
+    creator: Option<Tenant>,
     last_asked: Instant,
 }
 
@@ -134,11 +134,12 @@ impl Table {
                     Some(Seat::Changing(change)) => (change.clone(), false),
                     None => (table.begin_wake(term, account, addressee, if_unused)?, true),
                 };
-                let (may_create, last_asked) = (if_unused != IfUnused::Refuse, term.tasks.now());
+                let creator = (if_unused != IfUnused::Refuse).then(|| account.tenant.clone());
+                let last_asked = term.tasks.now();
                 if is_ours {
-                    table.wakes.insert(name.clone(), Demand { may_create, last_asked });
+                    table.wakes.insert(name.clone(), Demand { creator, last_asked });
                 } else if let Some(demand) = table.wakes.get_mut(name) {
-                    *demand = Demand { may_create: may_create || demand.may_create, last_asked };
+                    *demand = Demand { creator: demand.creator.take().or(creator), last_asked };
                 }
                 is_news |= is_ours;
                 change
@@ -159,8 +160,8 @@ impl Table {
     }
 
     /// For a wake that has found no record.
-    pub(super) fn may_create(&self, name: &DatabaseName) -> bool {
-        self.0.lock().wakes.get(name).is_none_or(|demand| demand.may_create)
+    pub(super) fn creator(&self, name: &DatabaseName) -> Option<Tenant> {
+        self.0.lock().wakes.get(name)?.creator.clone()
     }
 
     /// When a request last joined the database's wake.
@@ -245,7 +246,10 @@ impl Table {
             // The term is ending. Until it has, nothing may claim over commits that only its log holds.
             return std::future::pending().await;
         }
-        self.0.lock().seats.remove(&database.name);
+        let mut table = self.0.lock();
+        table.seats.remove(&database.name);
+        next.inspect(|&next| table.note_elsewhere(&database.name, next));
+        drop(table);
         let _ = done.send(next.map_or(Ok(()), |next| Err(Absent::PerhapsAt(next))));
     }
 
@@ -271,10 +275,7 @@ impl Table {
         table.seats.remove(&name);
         table.wakes.remove(&name);
         if let Err(Absent::OwnedBy(owner)) = woken {
-            if table.elsewhere.len() >= MAX_HINTS {
-                table.elsewhere.clear();
-            }
-            table.elsewhere.insert(name.clone(), owner);
+            table.note_elsewhere(&name, owner);
         }
         table.seats.insert(name, Seat::Held(Arc::new(Held(Arc::new(woken?)))));
         Ok(())
@@ -296,6 +297,13 @@ fn former_home(term: &Term, name: &DatabaseName) -> Option<TermId> {
 }
 
 impl Seats {
+    fn note_elsewhere(&mut self, name: &DatabaseName, owner: TermId) {
+        if self.elsewhere.len() >= MAX_HINTS {
+            self.elsewhere.clear();
+        }
+        self.elsewhere.insert(name.clone(), owner);
+    }
+
     fn begin_wake(
         &mut self,
         term: &Arc<Term>,
@@ -315,6 +323,8 @@ impl Seats {
         }
         match addressee {
             Addressee::Guessed => return Err(Absent::Unclaimed),
+            // Any wake of ours would have taken the hint away, so the record does not name us.
+            Addressee::Owner if self.elsewhere.contains_key(name) => return Err(Absent::Unclaimed),
             Addressee::Home { not: None } if let Some(former) = former_home(term, name) => {
                 return Err(Absent::PerhapsAt(former));
             }

@@ -134,7 +134,8 @@ impl Frontend {
         names: Vec<DatabaseName>,
     ) -> Result<bool, Failure> {
         let set = |name: DatabaseName| async move {
-            let found = self.measure(&Account::own(&name)).await?;
+            let account = Account { tenant: quota.tenant.clone(), database: name.clone() };
+            let found = self.measure(&account).await?;
             let txid = if found.owner.is_some() { found.txid } else { Entry::LAST };
             let entry = Entry { name, bytes: charge(found.size_bytes), epoch: found.epoch, txid };
             Ok::<_, Failure>(statement(SET, row(&entry)))

@@ -32,6 +32,8 @@ struct Pack {
     objects: Vec<PackRef>,
     records: Vec<(LogRecord, Arc<Gate>)>,
     rewrite_at: Option<Instant>,
+    /// Of all the records that it was written with, for [`LoggedEpochs`](super::epochs::LoggedEpochs).
+    _gates: Vec<Arc<Gate>>,
 }
 
 impl Pack {
@@ -59,6 +61,8 @@ pub(super) async fn compact(wal: Arc<Wal>) {
         }
 
         let (mut records, watermark) = wal.log.take_unpacked();
+        let published = wal.lease.published().0.watermark;
+        wal.epochs.lock().expire(published, wal.cluster.config.ring.end(watermark));
         if broken!(WatermarkPassesUnpackedRecords) {
             records.pop();
         }
@@ -84,7 +88,11 @@ pub(super) async fn compact(wal: Arc<Wal>) {
             else {
                 return wal.give_up("a pack's key was taken");
             };
-            packs.insert(0, Pack { objects, records, rewrite_at: None });
+            let mut gates: Vec<_> = records.iter().map(|(_, gate)| gate.clone()).collect();
+            gates.sort_unstable_by_key(Arc::as_ptr);
+            gates.dedup_by_key(|gate| Arc::as_ptr(gate));
+            gates.shrink_to_fit();
+            packs.insert(0, Pack { objects, records, rewrite_at: None, _gates: gates });
         }
 
         let references: Vec<_> = packs.iter().flat_map(|pack| &pack.objects).copied().collect();

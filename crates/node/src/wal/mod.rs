@@ -3,6 +3,7 @@
 
 mod cells;
 mod compactor;
+mod epochs;
 mod garbage;
 mod gate;
 mod lease;
@@ -23,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::cells::is_free;
 pub(crate) use self::compactor::pack_for_another;
+use self::epochs::LoggedEpochs;
 use self::garbage::Series;
 pub(crate) use self::gate::Gate;
 use self::lease::Lease;
@@ -42,6 +44,7 @@ pub(crate) struct Wal {
     pub lease: Lease,
     pub log: Shipper,
     pub serials: Mutex<Serials>,
+    pub epochs: Mutex<LoggedEpochs>,
     /// Cancelled when the term must be given up.
     pub contradicted: CancellationToken,
     cluster: Arc<Cluster>,
@@ -58,6 +61,7 @@ impl Wal {
             lease: Lease::new(record, version.clone()),
             log: Shipper::new(record, tasks.clone(), cluster.config.lease),
             serials: Mutex::default(),
+            epochs: Mutex::default(),
             contradicted: CancellationToken::new(),
             cluster: cluster.clone(),
             packs: Mutex::default(),

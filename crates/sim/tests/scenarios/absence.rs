@@ -1,15 +1,18 @@
 //! A log is deleted only on positive evidence, and a record that a log no longer continues is refused.
 
-use futures::future::join_all;
+use std::pin::pin;
+
+use futures::future::{join_all, select};
 use roost_format::keys;
-use roost_node::Config;
+use roost_node::{Account, Caller, Config, Failure, Node, Request};
+use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault::{CutsObjects, DeniesKeys, ShortListings};
 use roost_sim::world::{BucketFault, Cut, InForce, Machine};
 
 use crate::damage::{expect_damage, replace_the_node};
-use crate::stage::{ROW, Stage, config, name, play, seconds, sleepy};
+use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 
 const DATABASES: usize = 4;
 /// A record and its creation marker together make a database look unused. Short listings come apart,
@@ -182,5 +185,80 @@ fn a_sweeper_that_another_overtakes_reports_no_damage() {
         drop(stalled);
         stage.sim.sleep(seconds(30)).await;
         assert_eq!(damage_reports(&stage, slow), 0);
+    });
+}
+
+fn remove_all(stage: &Stage, prefixes: &[&str]) {
+    for key in prefixes.iter().flat_map(|prefix| stage.bucket.keys(prefix)) {
+        stage.bucket.tamper(&key, |_| None);
+    }
+}
+
+#[test]
+fn a_name_that_was_given_up_never_gets_its_old_commits_back() {
+    // Its commits are still in segments, or in a pack that the other database keeps alive.
+    for pause in [0, 20] {
+        play(1, drowsy(), move |stage| async move {
+            let insert = async |life| {
+                let insert = format!("INSERT INTO t VALUES ('{life}')");
+                stage.sql(1, &["CREATE TABLE IF NOT EXISTS t (life)", &insert]).await.unwrap();
+            };
+            let start_again = async {
+                for _ in 0..40 {
+                    insert("old").await;
+                }
+                stage.until_asleep(1).await;
+                stage.sim.sleep(seconds(pause)).await;
+                remove_all(&stage, &[&keys::database(&name(1)), &keys::creation_marker(&name(1))]);
+                insert("new").await;
+            };
+            let neighbour = stage.keep_writing(1, seconds(200), Manner::DOGGED);
+            select(pin!(start_again), pin!(neighbour)).await;
+            stage.crash(Machine(0));
+            stage.start(Machine(0));
+            stage.until(|| stage.has_settled()).await;
+            let found = stage.sql(1, &["SELECT group_concat(life) FROM t"]).await.ok().unwrap();
+            assert_eq!(found["response"]["result"]["rows"][0][0]["value"], "new");
+        });
+    }
+}
+
+#[test]
+fn no_name_is_unused_while_the_fleets_record_has_expired() {
+    play(1, sleepy(), async |stage| {
+        stage.write(0, ROW).await;
+        stage.until_asleep(0).await;
+        remove_all(&stage, &[keys::FLEET, keys::DATABASES, keys::CREATION_MARKERS]);
+        expect_damage(&stage, "object fleet").await;
+        let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
+        let described = stage.call(Machine(0), describe).await;
+        assert!(matches!(described, Err(Unanswered::Failed(Failure::Damaged(_)))));
+        assert!(damage_reports(&stage, Machine(0)) > 0);
+    });
+}
+
+#[test]
+fn a_database_that_the_bucket_denies_but_lists_is_not_called_missing() {
+    play(1, sleepy(), async |stage| {
+        stage.write(0, ROW).await;
+        stage.until_asleep(0).await;
+        let _lying = tell(&stage, LIES[0]);
+        for (database, is_unused) in [(0, false), (1, true)] {
+            let ask = async move |node: Node| {
+                let account = Account::own(&name(database));
+                let caller = Caller { read_only: true, ..Caller::ANY_WRITER };
+                let read = Request { caller, ..pipeline(database, r#"{"requests":[]}"#) };
+                let described = node.describe(&account).await;
+                Ok([
+                    described.and_then(|it| it.ok_or(Failure::no_database(&name(database)))).err(),
+                    node.export(&account).await.err(),
+                    node.request(read).await.err(),
+                ])
+            };
+            for failure in stage.call(Machine(0), ask).await.ok().unwrap() {
+                let is_called_missing = failure.unwrap() == Failure::no_database(&name(database));
+                assert_eq!(is_called_missing, is_unused);
+            }
+        }
     });
 }

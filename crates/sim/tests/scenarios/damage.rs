@@ -88,7 +88,10 @@ fn a_birth_mark_that_its_creator_never_wrote_is_written_by_the_successor_or_the_
                 stage.audit.next(Moment::Claimed).await;
                 stage.bucket.inject(Some(creator), BucketFault::StallUnder("births/"))
             };
-            let (_held, ()) = join(hold_the_mark, stage.write(0, ROW)).await;
+            let (database, once) = (name(0), Manner::once_via(creator));
+            let write = stage.sim.within(seconds(1), stage.clients.write(&database, ROW, once));
+            let (_held, acknowledged) = join(hold_the_mark, write).await;
+            assert!(acknowledged.is_none(), "a commit was acknowledged before the marker landed");
             replace_the_node(&stage, || assert!(stage.bucket.keys("births/").is_empty())).await;
             if has_successor {
                 stage.write(0, ROW).await;
@@ -299,6 +302,7 @@ fn an_older_term_record_whose_pack_has_been_merged_away_stops_only_its_databases
 fn a_node_does_not_start_without_its_fleets_secret() {
     for harm in [FLIP_MIDDLE, REMOVE] {
         play(1, config(), move |stage| async move {
+            stage.write(0, ROW).await;
             stage.bucket.tamper(keys::FLEET, harm);
             let refusal = stage.refusal_to_start().await.unwrap().to_string();
             assert!(refusal.contains("object fleet"), "{refusal}");

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use roost_format::{Quota, Tenant, keys};
-use roost_node::{Account, Edit, Failure, Node, Stored};
+use roost_format::{DatabaseName, Quota, Tenant, keys};
+use roost_node::{Account, Config, Edit, Failure, Node, Request, Stored};
 use roost_protocol::quota::charge;
 use roost_sim::Unanswered;
 use roost_sim::world::{BucketFault, Cut, Machine, Verb};
@@ -32,7 +32,7 @@ fn quota(storage: Option<Stored>, requests_per_s: Option<u32>) -> Edit {
 }
 
 impl Stage {
-    async fn edit(&self, via: Machine, edit: Edit) {
+    pub async fn edit(&self, via: Machine, edit: Edit) {
         assert!(self.call(via, async move |node: Node| node.edit_rules(&edit).await).await.is_ok());
     }
 
@@ -46,7 +46,7 @@ impl Stage {
     }
 
     /// One attempt, through any node. Returns the last statement's result.
-    async fn sql(&self, database: usize, statements: &[&str]) -> Result<Value, Unanswered> {
+    pub async fn sql(&self, database: usize, statements: &[&str]) -> Result<Value, Unanswered> {
         let execute = |sql| json!({ "type": "execute", "stmt": { "sql": sql } });
         let body = json!({ "requests": Value::from_iter(statements.iter().map(execute)) });
         let via = self.sim.dice().pick(&self.machines());
@@ -314,5 +314,45 @@ fn a_rate_is_the_same_through_one_node_or_all_and_a_dead_node_takes_none_of_it()
             drop(frozen);
             stage.until(|| stage.has_settled()).await;
         }
+    });
+}
+
+#[test]
+fn a_tenant_with_a_quota_creates_no_database_outside_it() {
+    play(1, config(), async |stage| {
+        stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
+        for sql in [CREATE, "SELECT 1"] {
+            let body = json!({ "requests": [{ "type": "execute", "stmt": { "sql": sql } }] });
+            let outside = format!("outside-{}", sql.len()).parse().unwrap();
+            let account = Account::own(&outside);
+            let request =
+                Request { name: outside, tenant: tenant(), ..pipeline(0, body.to_string()) };
+            assert_eq!(stage.request(Machine(0), request).await.is_err(), sql == CREATE);
+            let describe = async move |node: Node| node.describe(&account).await;
+            assert!(matches!(stage.call(Machine(0), describe).await, Ok(None)));
+        }
+    });
+}
+
+#[test]
+fn a_tenants_deletions_are_recounted_within_its_own_share_of_the_bucket() {
+    let narrow = Config { bucket_writes_per_s: 44.0, bucket_reads_per_s: 69.0, ..config() };
+    play(1, narrow, async |stage| {
+        stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
+        let delete = async |database| {
+            let account = Account { tenant: tenant(), database: name(database) };
+            _ = stage
+                .call(Machine(0), async move |node: Node| node.delete(&account, None).await)
+                .await;
+        };
+        let calm = async |number: usize| {
+            stage.sim.sleep(seconds(3) * number as u32).await;
+            let database: DatabaseName = format!("calm{number}").parse().unwrap();
+            let empty = pipeline(0, r#"{"requests":[]}"#);
+            let request = Request { tenant: database.clone().into(), name: database, ..empty };
+            let (ended, took) = stage.timed(stage.request(Machine(0), request)).await;
+            assert!(ended.is_ok() && took < seconds(5), "{took:?}");
+        };
+        join(join_all((0..1500).map(&delete)), join_all((0..14).map(&calm))).await;
     });
 }

@@ -185,6 +185,12 @@ impl Store {
         self.persist(why, prefix, cost, |_| self.bucket.list(why.runtime(), prefix, after)).await
     }
 
+    /// A second opinion on an object that a read did not find. Stores list by directory.
+    pub async fn is_listed(&self, why: Purpose<'_>, key: &str) -> bool {
+        let directory = key.rfind('/').map_or("", |slash| &key[..=slash]);
+        self.list(why, directory, None).await.iter().any(|listed| listed == key)
+    }
+
     /// At most [`PAGE_KEYS`]; fewer only at the end.
     pub async fn list_page(
         &self,

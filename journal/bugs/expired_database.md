@@ -1,0 +1,16 @@
+# expired_database: databases that an expiry rule had removed were served as new
+
+**Status:** fixed. **Kind:** lost data.
+
+**How it showed.** All objects that had not been written lately were deleted under a running node. A sleeping database then answered as an empty one,
+and nothing was logged.
+
+**Cause.** Two reads that found nothing were taken as proof that a name had never been used, although `fleet` had gone too.
+
+**Fix.** `marker::find_record` looks for `fleet` beside the marker. While it is missing, a name with no record gets `DAMAGED`, which is logged. A rule
+that covers `entities/` and `births/` and spares `fleet` leaves a node no evidence, and only `verify` can tell.
+
+**Test.** `no_name_is_unused_while_the_fleets_record_has_expired`. `a_node_does_not_start_without_its_fleets_secret` now creates its database before
+it removes `fleet`, and still writes to it afterwards.
+
+**Cost.** At most one more read a second on each node, and only while unused names are asked for. No database can be created while `fleet` is missing.
