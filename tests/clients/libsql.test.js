@@ -79,6 +79,20 @@ testBoth("scripts, migrations and read transactions work", async (scheme) => {
   await assert.rejects(db.batch([insert("b")], "read"), { code: /^SQLITE_READONLY/ });
 });
 
+testBoth("a table is rebuilt with foreign keys off, or not at all", async (scheme) => {
+  const [db] = await database(scheme);
+  await db.batch([insert("a"), "CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE)", "INSERT INTO tags VALUES (1)"]);
+  const rebuild = ["CREATE TABLE new (id INTEGER PRIMARY KEY, body)", "INSERT INTO new SELECT * FROM notes", "DROP TABLE notes", "ALTER TABLE new RENAME TO notes"];
+  const oneByOne = async () => {
+    for (const sql of ["PRAGMA foreign_keys = OFF", ...rebuild]) await db.execute(sql);
+  };
+  // On a socket it depends on timing whether the pragma is refused, or the statement after it.
+  for (let round = 0; round < 20; round++) await assert.rejects(oneByOne(), { code: "PRAGMA_WITHOUT_EFFECT" });
+  await db.migrate(rebuild);
+  await db.executeMultiple(["PRAGMA foreign_keys = OFF", ...rebuild].join(";"));
+  assert.equal((await db.execute("SELECT * FROM tags")).rows.length, 1);
+});
+
 testBoth("the pragmas that libraries set by habit are accepted", async (scheme) => {
   const [db] = await database(scheme);
   for (const pragma of ["journal_mode=WAL", "synchronous=NORMAL", "busy_timeout=5000", "read_uncommitted=1"]) {

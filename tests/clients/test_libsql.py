@@ -90,6 +90,15 @@ def test_a_write_that_fails_at_its_commit_returns_no_row(fleet, name):
         db.execute("INSERT INTO tags VALUES (7) RETURNING note").fetchone()
 
 
+def test_foreign_keys_are_turned_off_for_a_script_and_not_in_vain(clients):
+    db = clients[0]
+    db.cursor().executescript("CREATE TABLE tags (note REFERENCES notes)")
+    with pytest.raises(ValueError, match="PRAGMA_WITHOUT_EFFECT"):
+        db.execute("PRAGMA foreign_keys = OFF")
+    db.cursor().executescript("PRAGMA foreign_keys = OFF; INSERT INTO tags VALUES (7)")
+    assert db.execute("SELECT note FROM tags").fetchall() == [(7,)]
+
+
 def test_the_pragmas_that_libraries_ask_about_are_answered(clients):
     assert clients[0].execute("PRAGMA journal_mode").fetchone() == ("wal",)
     assert clients[0].execute("PRAGMA read_uncommitted").fetchone() == (0,)

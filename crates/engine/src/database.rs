@@ -112,6 +112,11 @@ impl Database {
         self.0.state.lock().streams.has_open_transactions()
     }
 
+    /// The same for a stream's TEMP objects.
+    pub fn has_temp_objects(&self) -> bool {
+        self.0.state.lock().streams.has_temp_objects()
+    }
+
     /// Ends the streams and connections that have been idle too long. Call it about once a second.
     pub fn expire_streams(&self) {
         let Common { env, limits, .. } = &*self.0.engine;

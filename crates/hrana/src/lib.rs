@@ -9,7 +9,7 @@ mod value;
 
 use serde::{Deserialize, Serialize};
 
-pub use reply::{BatchReply, Column, Description, Effect, Error, Reply, Rows, TooLarge};
+pub use reply::{BatchReply, Column, Description, Effect, Error, Notice, Reply, Rows, TooLarge};
 pub use request::{
     Batch, Condition, NamedArg, Pipeline, Sql, Statement, Step, StreamRequest, skim_baton,
 };

@@ -1,5 +1,7 @@
 //! A reply's JSON, written straight into one buffer while its statements run.
 
+use serde::{Deserialize, Serialize};
+
 use crate::text::write_text;
 use crate::value::{write_integer, write_json};
 use crate::{Endpoint, ValueRef};
@@ -19,6 +21,14 @@ impl Error {
         Self { code, message: message.into() }
     }
 
+    /// For a `PRAGMA foreign_keys = OFF` whose stream closed with no statement after it.
+    pub fn foreign_keys_stay_on() -> Self {
+        let message = "foreign keys are still on: PRAGMA foreign_keys = OFF lasts only as long as \
+            its stream, and the client closed that before any other statement; send the pragma \
+            in one script or batch with the statements that need it";
+        Self::new("PRAGMA_WITHOUT_EFFECT", message)
+    }
+
     fn write(&self, out: &mut Vec<u8>) {
         out.extend(br#"{"message":"#);
         write_json(out, &self.message[..self.message.floor_char_boundary(MAX_MESSAGE_BYTES)]);
@@ -26,6 +36,17 @@ impl Error {
         write_json(out, self.code);
         out.push(b'}');
     }
+}
+
+/// Not part of Hrana. It is for a socket, which cuts its client's requests into pipelines wherever
+/// it happens to, and so must carry on what the end of one pipeline would have done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Notice {
+    /// A statement failed in such a way that none which was sent behind it may run.
+    Halted,
+    /// The last statement turned them off, which is in vain if the stream is closed next.
+    ForeignKeysOff,
 }
 
 /// The reply has outgrown its limit.
@@ -65,6 +86,7 @@ pub struct Description<'a> {
 /// A whole HTTP body. Each method answers the pipeline's next request; a cursor has just a batch.
 pub struct Reply {
     out: Vec<u8>,
+    notice: Option<Notice>,
     is_cursor: bool,
     max_bytes: usize,
 }
@@ -76,7 +98,7 @@ impl Reply {
         if !is_cursor {
             out.extend(br#"{"results":["#);
         }
-        Self { out, is_cursor, max_bytes }
+        Self { out, notice: None, is_cursor, max_bytes }
     }
 
     /// So far. Errors are added even to a reply that is over its limit.
@@ -155,11 +177,19 @@ impl Reply {
         });
     }
 
+    pub fn add_notice(&mut self, notice: Notice) {
+        self.notice = Some(notice);
+    }
+
     /// `baton` is `None` if the stream is closed.
     pub fn finish(self, baton: Option<&str>) -> Vec<u8> {
         let write_baton = |out: &mut Vec<u8>| {
             out.extend(br#""baton":"#);
             write_json(out, &baton);
+            if let (Some(notice), Some(_)) = (self.notice, baton) {
+                out.extend(br#","notice":"#);
+                write_json(out, &notice);
+            }
             out.extend(br#","base_url":null}"#);
         };
         if self.is_cursor {

@@ -5,7 +5,9 @@ mod hostile;
 pub mod loops;
 mod script;
 mod stock;
+mod stream_script;
 
 pub use hostile::Hostile;
 pub use script::Script;
 pub use stock::{AutoVacuum, Stock, outcome};
+pub use stream_script::StreamScript;

@@ -51,6 +51,15 @@ impl Stock {
         }
     }
 
+    /// As when a stream's connection has gone. No transaction is open.
+    pub fn lose_temp_objects(&mut self) {
+        let drops =
+            "SELECT format('DROP %s IF EXISTS temp.%s', type, name) FROM sqlite_temp_schema";
+        self.connection
+            .execute_batch(&self.run(drops).expect("SQLite works"))
+            .expect("SQLite works");
+    }
+
     /// Runs a statement that has had this [`outcome`] elsewhere. The error says how the two differ.
     pub fn follow(&mut self, sql: &str, outcome: &str) -> Result<(), String> {
         let expected = match sql {

@@ -88,6 +88,11 @@ impl History {
         self.schema_cookie.is_none_or(|present| present == cookie)
     }
 
+    /// `None` if the schema has not changed in this epoch.
+    pub fn schema_cookie(&self) -> Option<SchemaCookie> {
+        self.schema_cookie
+    }
+
     /// Makes the next version. A page's first change after a cut is recorded whole.
     pub fn commit(&mut self, overlay: Option<Overlay>) -> Changes {
         let txid = self.head.txid.next();

@@ -9,6 +9,7 @@ static ZERO_PAGE: LazyLock<Page> = LazyLock::new(|| Page::new(&[0; PAGE_BYTES]))
 
 /// It holds every page by which the file has grown, so a page that was cut off and has come back
 /// never shows what lay beneath.
+#[derive(Clone)]
 pub struct Overlay {
     pub page_count: u32,
     pub pages: BTreeMap<PageNo, Page>,

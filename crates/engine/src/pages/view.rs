@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use roost_format::{Changes, PAGE_BYTES, Page, PageNo, TxId};
 
-use super::header::ChangeCounter;
+use super::header::{ChangeCounter, SchemaCookie};
 use super::history::{Footprint, History, Version};
 use super::overlay::Overlay;
 use super::turn::Turn;
@@ -251,6 +251,18 @@ impl View {
 
     pub fn committed_page_count(&self) -> Option<u32> {
         self.committed.as_ref().map(|overlay| overlay.page_count)
+    }
+
+    /// Of the request's commits, if any has written the header.
+    pub fn committed_schema(&self) -> Option<SchemaCookie> {
+        let header = self.committed.as_ref()?.pages.get(&PageNo(1))?;
+        Some(SchemaCookie::of(&header[..]))
+    }
+
+    /// What another connection would see if the request's commits were published.
+    pub fn preview(&self) -> Self {
+        assert!(self.has_turn(), "nobody else may commit beneath them");
+        Self { committed: self.committed.clone(), ..Self::new(self.shared.clone(), self.seen) }
     }
 
     pub fn has_commits(&self) -> bool {

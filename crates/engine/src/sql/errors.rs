@@ -8,10 +8,10 @@ use crate::vfs::{Connection, SqliteError, codes};
 
 pub const PARSE_ERROR: &str = "SQL_PARSE_ERROR";
 
-/// Whether SQLite may answer this error by rolling back a whole transaction that nobody asked it to.
-pub fn may_end_transaction(error: &SqliteError) -> bool {
-    // `OR ROLLBACK` and `RAISE(ROLLBACK)` are the client's own wish.
-    error.code() != codes::SQLITE_CONSTRAINT
+/// Whether a constraint of the client's has failed, as it has for `OR ROLLBACK` and `RAISE(ROLLBACK)`.
+pub fn is_constraint(error: &SqliteError) -> bool {
+    error.code() == codes::SQLITE_CONSTRAINT
+        && error.extended_code != codes::SQLITE_CONSTRAINT_COMMITHOOK
 }
 
 /// Whether the error may have struck anywhere in SQLite or a virtual table, as a lack of memory does.
@@ -24,12 +24,7 @@ pub fn may_leave_a_trace(error: &SqliteError) -> bool {
 
 /// Also taints the connection, if the failure may have left a trace on it.
 pub fn explain(connection: &Connection, failure: Failure) -> Error {
-    let may_leave_a_trace = match &failure {
-        Failure::Sqlite(error) => may_leave_a_trace(error),
-        Failure::TooLarge(_) => true,
-        Failure::Invalid(_) => false,
-    };
-    if may_leave_a_trace || connection.context().sandbox.latest_kind() == Kind::Schema {
+    if failure.may_leave_a_trace() || connection.context().sandbox.latest_kind() == Kind::Schema {
         connection.context().sandbox.taint();
     }
     match failure {

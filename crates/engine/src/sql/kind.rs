@@ -8,8 +8,12 @@ pub enum Kind {
     #[default]
     Unknown,
     Pragma,
-    /// A query, a savepoint, or anything under EXPLAIN.
+    /// A query, or anything under EXPLAIN.
     Other,
+    /// SAVEPOINT, RELEASE or ROLLBACK TO.
+    Savepoint {
+        opens: bool,
+    },
     Delete,
     /// INSERT or UPDATE.
     Change,
@@ -26,6 +30,11 @@ pub enum Kind {
 impl Kind {
     pub fn ends_transaction(self) -> bool {
         matches!(self, Self::Commit | Self::Rollback)
+    }
+
+    /// In autocommit.
+    pub fn begins_transaction(self) -> bool {
+        matches!(self, Self::Begin { .. } | Self::Savepoint { opens: true })
     }
 
     pub fn controls_transaction(self) -> bool {

@@ -8,17 +8,20 @@ mod sandbox;
 mod schema;
 mod settings;
 mod statement;
+mod transaction;
 
 pub use connect::connect;
-pub use errors::{PARSE_ERROR, explain, may_end_transaction, out_of_memory, out_of_time};
+pub use errors::{PARSE_ERROR, explain, is_constraint, out_of_memory, out_of_time};
 pub use kind::Kind;
 pub use pace::Pace;
 pub use sandbox::{Action, Leaves, Verdict};
+pub use schema::{check_schema_opens, refresh_schema};
 pub use settings::{ChangeCounts, Flags, Settings};
 pub use statement::{
     Failure, NO_STATEMENT, bind, check_text, compile, compile_afresh, compile_first, run, run_own,
     with_own,
 };
+pub use transaction::Transaction;
 
 use roost_protocol::scheduler::memory::Charge;
 use roost_protocol::scheduler::tuning::memory::CONNECTION_BYTES;
@@ -35,6 +38,9 @@ pub struct Context {
     pub tally: settings::Tally,
     /// What the database had when the connection was opened.
     pub schema: SchemaCookie,
+    /// What the database had when [`refresh_schema`] last had SQLite look, if it has.
+    refreshed_schema: Option<SchemaCookie>,
+    pub transaction: Transaction,
     /// It has had a `sqlite-vec` table open, which a statement may open again as it starts.
     pub has_vectors: bool,
     /// SQLite's memory for it: schemas, compiled statements, savepoints, TEMP tables and all.
@@ -56,6 +62,8 @@ impl Context {
             sandbox: sandbox::Sandbox::default(),
             tally: settings::Tally::default(),
             schema: SchemaCookie::default(),
+            refreshed_schema: None,
+            transaction: Transaction::None,
             has_vectors: false,
             weight_bytes: 0,
             kept_memory: None,

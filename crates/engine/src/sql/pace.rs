@@ -65,6 +65,10 @@ impl Pace {
         view.failure().is_none() && !self.is_overdue(view)
     }
 
+    pub fn statement_spent(&self) -> Duration {
+        self.statement_spent
+    }
+
     pub fn is_overdue(&self, view: &View) -> bool {
         self.statement_spent >= view.shared().engine.limits.statement_time
     }

@@ -92,6 +92,7 @@ pub(super) struct Asked {
     /// Some pragmas do their work while they are compiled.
     pub pragma: bool,
     pub stand_in: Option<StandIn>,
+    pub sets_foreign_keys: bool,
 }
 
 #[derive(Default)]
@@ -108,6 +109,11 @@ pub struct Sandbox {
     pub(super) denial: Option<String>,
     /// A pragma may have changed the stream's settings.
     pub(super) flags_touched: bool,
+    /// A statement that can add to the schema has been compiled since the stream last began a request
+    /// outside a transaction. Such a statement is never cached.
+    pub may_have_added_to_schema: bool,
+    /// Or to the planner's statistics, which SQLite reads whenever it parses the schema.
+    pub may_have_added_statistics: bool,
     used_temp: bool,
     tainted: bool,
 }
@@ -127,9 +133,24 @@ impl Sandbox {
         self.tainted = true;
     }
 
+    /// So that no later stream runs the statement from the cache, unseen.
+    pub fn note_statistics(&mut self) {
+        self.may_have_added_statistics = true;
+        self.taint();
+    }
+
+    pub fn forget_asked(&mut self) {
+        self.asked = Asked::default();
+    }
+
     /// Of the statement that was compiled last, as far as SQLite got with it.
     pub fn latest_kind(&self) -> Kind {
         self.asked.kind
+    }
+
+    /// The same.
+    pub fn latest_sets_foreign_keys(&self) -> bool {
+        self.asked.sets_foreign_keys
     }
 
     pub fn judge(&mut self, action: Action<'_>) -> Verdict {
@@ -141,10 +162,10 @@ impl Sandbox {
             Action::Attach { .. } | Action::Call { .. } => Kind::Other,
             Action::Other(kind, _) => kind,
         };
+        self.asked.kind = self.asked.kind.max(kind);
         if self.only_endings && !kind.ends_transaction() {
             return Verdict::Deny;
         }
-        self.asked.kind = self.asked.kind.max(kind);
         match action {
             // VACUUM attaches a nameless scratch database when it runs.
             Action::Attach { file: Some("") } if !self.compiling => self.allow_and_taint(),
@@ -195,6 +216,7 @@ impl Sandbox {
             _ if HABIT_PRAGMAS.contains(&name) => Verdict::Ignore,
             _ if settings::is_flag(name) => {
                 self.flags_touched = true;
+                self.asked.sets_foreign_keys |= name == "foreign_keys";
                 self.allow_and_taint()
             }
             ("page_size", Some("4096")) => Verdict::Ignore,

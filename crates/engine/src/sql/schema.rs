@@ -1,17 +1,24 @@
-//! Which of its database's schemas a connection has parsed.
+//! Which of its database's schemas a connection has parsed, and whether the next could parse it.
 
 use roost_format::PageNo;
 use roost_hrana::ValueRef;
 
+use super::Context;
+use super::errors::may_leave_a_trace;
 use super::statement::with_own;
 use crate::pages::{SchemaCookie, View};
-use crate::vfs::{Connection, SqliteError, codes};
+use crate::vfs::{self, Connection, SqliteError, codes};
+use crate::{BadRequest, ExecuteError};
 
 const HEADER_BYTES: usize = 100;
 
 /// The first row is there so that even an empty schema has one, at which the header can be read from
 /// the same snapshot.
 const ROWS: &str = "SELECT NULL UNION ALL SELECT sql FROM main.sqlite_schema";
+
+/// An unknown name makes the compiler compare its schema with the database's, and parse that again if
+/// they differ. It ends the read that this takes, so a transaction has still not chosen its snapshot.
+const UNKNOWN_NAME: &str = "SELECT no_such_column FROM main.sqlite_schema";
 
 /// Makes SQLite parse the schema, and returns the cookie of that very one.
 pub(super) fn load(connection: &Connection) -> Result<SchemaCookie, SqliteError> {
@@ -25,6 +32,58 @@ pub(super) fn load(connection: &Connection) -> Result<SchemaCookie, SqliteError>
         }
         Ok(SchemaCookie::of(&header))
     })
+}
+
+/// For a connection that a stream has kept while others may have changed the schema. SQLite notices
+/// that when a statement runs, but would describe or reject one by the old schema.
+pub fn refresh_schema(connection: &Connection) -> Result<(), SqliteError> {
+    let context = connection.context();
+    let present = context.view.shared().state.lock().history.schema_cookie();
+    let known = context.refreshed_schema.unwrap_or(context.schema);
+    // A transaction that has read keeps its snapshot's.
+    if context.view.footprint().is_some() || present.is_none_or(|present| present == known) {
+        return Ok(());
+    }
+    drop(context);
+    match with_own(connection, UNKNOWN_NAME, |_| Ok(())) {
+        Err(error) if may_leave_a_trace(&error) => return Err(error),
+        _ => connection.context().refreshed_schema = present,
+    }
+    Ok(())
+}
+
+/// Refuses commits after which no connection could be opened, and so no SQL could even undo them.
+///
+/// If they may have added to what is parsed then, a new connection parses it. That has half the time
+/// that a later one will have, since the next owner may be slower. Whatever only drops always passes.
+pub fn check_schema_opens(connection: &Connection) -> Result<(), ExecuteError> {
+    let context = connection.context();
+    let is_changed = context.view.committed_schema().is_some_and(|it| it != context.schema);
+    let may_be_slower = context.sandbox.may_have_added_to_schema && is_changed
+        || context.sandbox.may_have_added_statistics && context.view.has_commits();
+    if !may_be_slower {
+        return Ok(());
+    }
+    let (view, engine) = (context.view.preview(), context.view.shared().engine.clone());
+    drop(context);
+    let limit = engine.limits.statement_time / 2;
+    let trial = Connection::open(Context::new(view), &engine.limits).or(Err(ExecuteError::Busy))?;
+    let loaded = load(&trial);
+    // What it took is not the stream's connection's.
+    vfs::take_growth();
+    let mut trial = trial.context();
+    trial.tick();
+    if let Some(refusal) = vfs::refusal() {
+        return Err(refusal.into());
+    }
+    let is_slow = trial.pace.statement_spent() > limit;
+    let message = match (trial.view.failure(), loaded) {
+        _ if is_slow => format!("a schema may take {limit:?} to parse; drop some of it"),
+        (Some(failure), _) => return Err(failure.clone()),
+        (None, Err(error)) => format!("the schema could not be parsed again: {}", error.message),
+        (None, Ok(_)) => return Ok(()),
+    };
+    Err(BadRequest { code: "SCHEMA_TOO_LARGE", message }.into())
 }
 
 /// A database with no pages has a header of zeros.

@@ -6,7 +6,7 @@ use roost_hrana::{Effect, Error, NamedArg, Rows, TooLarge, Value, ValueRef};
 
 use super::errors::may_leave_a_trace;
 use super::kind::begins_read_only;
-use super::sandbox::{Asked, StandIn};
+use super::sandbox::StandIn;
 use super::{Kind, PARSE_ERROR, settings};
 use crate::BadRequest;
 use crate::vfs::{self, Connection, SqliteError, Statement, codes};
@@ -20,6 +20,16 @@ pub enum Failure {
     TooLarge(TooLarge),
     /// The statement never began.
     Invalid(Error),
+}
+
+impl Failure {
+    pub fn may_leave_a_trace(&self) -> bool {
+        match self {
+            Self::Sqlite(error) => may_leave_a_trace(error),
+            Self::TooLarge(_) => true,
+            Self::Invalid(_) => false,
+        }
+    }
 }
 
 impl From<SqliteError> for Failure {
@@ -83,7 +93,7 @@ pub fn compile_first<'c, 's>(
     connection: &'c Connection,
     sql: &'s str,
 ) -> Result<(Statement<'c>, &'s str), Failure> {
-    connection.context().sandbox.asked = Asked::default();
+    connection.context().sandbox.forget_asked();
     connection.context().sandbox.compiling = true;
     let compiled = connection.compile(sql);
     connection.context().sandbox.compiling = false;

@@ -20,6 +20,8 @@ pub struct Baton {
     /// How many requests the stream has had.
     pub sequence: u64,
     pub hold: Hold,
+    /// As far as its client knows. If it holds no connection they are lost, and that is yet to be told.
+    pub has_temp_objects: bool,
     pub settings: Settings,
     pub stored_sql: BTreeMap<i32, String>,
 }

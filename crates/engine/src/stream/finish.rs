@@ -128,10 +128,10 @@ pub fn run(
         let is_fresh = held.is_none();
         let status = match request.baton.hold {
             Hold::Connection { in_transaction: true, .. } if is_fresh => Status::LostTransaction,
-            Hold::Connection { in_transaction: false, .. } if is_fresh => Status::LostTemp,
             Hold::LostTransaction => Status::LostTransaction,
             Hold::Connection { .. } | Hold::Nothing => Status::Open,
         };
+        let lost_temp = is_fresh && request.baton.has_temp_objects;
         let connection = match held.take() {
             Some(connection) => {
                 connection.context().begin_request();
@@ -139,6 +139,7 @@ pub fn run(
             }
             None => sql::connect(&ticket.shared, &request.baton.settings, may_share)?,
         };
+        connection.context().sandbox.may_have_added_to_schema &= !connection.is_autocommit();
         connection.context().trail.begin_request(&suspect, may_share);
         holds.iter().try_for_each(|holds| connection.context().trail.check(&suspect, holds))?;
         connection.context().view.caller_is_read_only = request.caller.read_only;
@@ -148,7 +149,7 @@ pub fn run(
 
         let mut baton = request.baton.clone();
         let mut reply = Reply::new(request.endpoint, ticket.shared.engine.limits.reply_bytes);
-        let mut runner = Runner::new(&connection, status, is_fresh, &overran);
+        let mut runner = Runner::new(&connection, status, lost_temp, is_fresh, &overran);
         if let (Hold::Connection { stream, .. }, true) = (request.baton.hold, is_fresh) {
             runner.was_reclaimed = ticket.shared.state.lock().streams.was_reclaimed(stream);
         }
@@ -198,7 +199,7 @@ fn finish(
 
     baton.sequence = baton.sequence.wrapping_add(1);
     baton.settings = settings;
-    let destination = destination(&ticket, &connection, trace.status, baton.sequence, &reply)?;
+    let destination = destination(&ticket, &connection, trace, baton.sequence, &reply)?;
     let shared = &ticket.shared;
     baton.hold = match destination {
         Destination::Stream { id, .. } => {
@@ -208,6 +209,7 @@ fn finish(
         _ if trace.status == Status::LostTransaction => Hold::LostTransaction,
         _ => Hold::Nothing,
     };
+    baton.has_temp_objects = trace.lost_temp || connection.context().sandbox.used_temp();
     let baton = (trace.status != Status::Closed)
         .then(|| shared.engine.baton_key.sign(&shared.name, caller, &baton));
     // Replies are kept for repeats, so none should carry spare capacity.
@@ -239,16 +241,17 @@ fn check_schema_size(ticket: &Ticket, connection: &Connection) -> Result<(), Bad
 fn destination(
     ticket: &Ticket,
     connection: &Connection,
-    status: Status,
+    trace: Trace,
     sequence: u64,
     reply: &Reply,
 ) -> Result<Destination, ExecuteError> {
     connection.empty_cache();
     connection.context().weigh();
     check_schema_size(ticket, connection)?;
+    sql::check_schema_opens(connection)?;
     let kept_before = connection.context().kept_memory.take();
     let used_temp = connection.context().sandbox.used_temp();
-    if status == Status::Open && (used_temp || !connection.is_autocommit()) {
+    if trace.status == Status::Open && (used_temp || !connection.is_autocommit()) {
         // A request's memory is bounded, but a stream could keep more with each. It keeps its reply too.
         let kept_bytes = connection.context().memory_bytes() + reply.bytes();
         let mut kept = kept_before.unwrap_or_else(|| ticket.holder.charge(Use::Writes, 0));
@@ -256,7 +259,8 @@ fn destination(
         vfs::return_memory();
         kept.try_resize(kept_bytes)?;
         connection.context().kept_memory = Some(kept);
-        ticket.reserve_stream(sequence, connection.context().view.caller_is_read_only)
+        let id = ticket.reserve_stream(connection.context().view.caller_is_read_only)?;
+        Ok(Destination::Stream { id, sequence, ended_transaction: trace.ended_transaction })
     } else if connection.context().sandbox.is_tainted()
         || !connection.context().trail.is_shareable()
         || connection.has_cached_pages()

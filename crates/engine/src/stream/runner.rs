@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use roost_hrana::{
-    Batch, Description, Effect, Error, NamedArg, Reply, Rows, Sql, Statement, StreamRequest, Value,
+    Batch, Description, Effect, Error, NamedArg, Notice, Reply, Rows, Sql, Statement,
+    StreamRequest, Value,
 };
 
-use crate::sql::{self, Failure, Kind};
+use crate::sql::{self, Failure, Kind, Transaction};
 use crate::vfs::{self, Connection, codes};
 use crate::{BadRequest, ExecuteError};
 
@@ -18,8 +19,6 @@ pub enum Status {
     Open,
     /// Every statement fails until the client ends the transaction that it believes is open.
     LostTransaction,
-    /// Every statement of this one request fails.
-    LostTemp,
     Closed,
 }
 
@@ -35,6 +34,9 @@ pub struct Place {
 #[derive(Clone, Copy, Debug)]
 pub struct Trace {
     pub status: Status,
+    /// The stream's TEMP objects are gone, and no statement has yet failed for that.
+    pub lost_temp: bool,
+    pub ended_transaction: bool,
     /// Something in the reply may depend on the database.
     pub touched_data: bool,
     /// A statement tried to write, and its transaction has ended.
@@ -55,12 +57,20 @@ pub struct Runner<'a> {
     pub was_reclaimed: bool,
     trace: Trace,
     wrote_in_transaction: bool,
+    /// What every further statement of the pipeline fails with. The client sent them before it could
+    /// know that they would not run where it meant them to: in a transaction, or on its TEMP tables.
+    halted: Option<Error>,
+    /// The latest statement turned foreign keys off.
+    turned_keys_off: bool,
+    /// No statement comes between the present one, or the present script, and the stream's close.
+    is_last: bool,
 }
 
 impl<'a> Runner<'a> {
     pub fn new(
         connection: &'a Connection,
         status: Status,
+        lost_temp: bool,
         is_fresh: bool,
         overran: &'a [Place],
     ) -> Self {
@@ -68,13 +78,24 @@ impl<'a> Runner<'a> {
         let touched_data = status == Status::LostTransaction;
         let trace = Trace {
             status,
+            lost_temp,
+            ended_transaction: false,
             touched_data,
             tried_to_write: false,
             overtaken: false,
             place: Place::default(),
         };
-        let (was_reclaimed, wrote_in_transaction) = (false, false);
-        Self { connection, is_fresh, overran, was_reclaimed, trace, wrote_in_transaction }
+        Self {
+            connection,
+            is_fresh,
+            overran,
+            was_reclaimed: false,
+            trace,
+            wrote_in_transaction: false,
+            halted: None,
+            turned_keys_off: false,
+            is_last: false,
+        }
     }
 
     pub fn run(
@@ -83,11 +104,13 @@ impl<'a> Runner<'a> {
         stored: &mut BTreeMap<i32, String>,
         reply: &mut Reply,
     ) -> Trace {
+        let last = last_before_close(requests);
         for (index, request) in requests.iter().enumerate() {
             if !self.may_go_on(reply.bytes()) {
                 break;
             }
             self.trace.place = Place { request: index, step: 0 };
+            self.is_last = last == Some(index);
             match request {
                 StreamRequest::Batch(batch) => self.batch(batch, stored, reply),
                 _ if self.trace.status == Status::Closed => reply.plain("", Err(stream_closed())),
@@ -117,6 +140,11 @@ impl<'a> Runner<'a> {
                 }
             }
         }
+        if self.halted.is_some() {
+            reply.add_notice(Notice::Halted);
+        } else if self.turned_keys_off {
+            reply.add_notice(Notice::ForeignKeysOff);
+        }
         self.trace
     }
 
@@ -138,6 +166,7 @@ impl<'a> Runner<'a> {
     }
 
     fn batch(&mut self, batch: &Batch, stored: &BTreeMap<i32, String>, reply: &mut Reply) {
+        let is_last = self.is_last;
         reply.batch(|reply| {
             let mut succeeded = Vec::with_capacity(batch.steps.len());
             for step in &batch.steps {
@@ -145,6 +174,7 @@ impl<'a> Runner<'a> {
                     break;
                 }
                 self.trace.place.step = succeeded.len();
+                self.is_last = is_last && succeeded.len() + 1 == batch.steps.len();
                 let wanted = (step.condition.as_ref())
                     .is_none_or(|condition| condition.holds(&succeeded, self.is_autocommit()));
                 succeeded.push(if wanted {
@@ -167,7 +197,9 @@ impl<'a> Runner<'a> {
         let sql = text(sql, stored)?;
         let connection = self.connection;
         vfs::note_activity(connection.context().trail.statement(sql));
-        self.statement(|| sql::compile(connection, sql), args, named_args, Some((rows, *want_rows)))
+        let out = Some((rows, *want_rows));
+        let effect = self.statement(|| sql::compile(connection, sql), args, named_args, out)?;
+        self.check_keys_stay_off().map(|()| effect)
     }
 
     fn sequence(&mut self, script: &str) -> Result<(), Error> {
@@ -191,6 +223,15 @@ impl<'a> Runner<'a> {
             };
             self.trace.place.step += 1;
         }
+        self.check_keys_stay_off()
+    }
+
+    /// Some clients give each statement outside a transaction a stream of its own. Told that foreign
+    /// keys were off, a migration would go on to drop a table, and so delete all its children's rows.
+    fn check_keys_stay_off(&mut self) -> Result<(), Error> {
+        if self.is_last && std::mem::take(&mut self.turned_keys_off) {
+            return Err(Error::foreign_keys_stay_on());
+        }
         Ok(())
     }
 
@@ -198,9 +239,18 @@ impl<'a> Runner<'a> {
     fn describe(&mut self, sql: &str, reply: &mut Reply) -> Result<(), Error> {
         self.begin_statement()?;
         self.trace.touched_data = true;
-        vfs::note_activity(self.connection.context().trail.statement(sql));
-        let compiled = sql::compile_afresh(self.connection, sql);
-        let statement = compiled.map_err(|failure| sql::explain(self.connection, failure))?;
+        let connection = self.connection;
+        vfs::note_activity(connection.context().trail.statement(sql));
+        let is_halting = self.is_halting();
+        let (compiled, kind) = self.compile(|| sql::compile_afresh(connection, sql), is_halting);
+        if is_halting {
+            return Err(self.halt(kind));
+        }
+        let statement = compiled.map_err(|failure| sql::explain(connection, failure))?;
+        // Anything else might be described by a permanent table that a TEMP one had hidden.
+        if self.trace.lost_temp && !kind.ends_transaction() {
+            return Err(self.transaction_lost());
+        }
         let parameters = 0..statement.parameter_count();
         reply.describe(&Description {
             parameters: parameters.map(|index| statement.parameter_name(index)).collect(),
@@ -243,50 +293,175 @@ impl<'a> Runner<'a> {
         out: Option<(&mut Rows<'_>, bool)>,
     ) -> Result<Effect, Error> {
         self.begin_statement()?;
+        let (connection, status) = (self.connection, self.trace.status);
+        let (was_autocommit, is_halting) = (self.is_autocommit(), self.is_halting());
         // Neither a full reply nor a lost transaction may keep a client from ending its transaction.
         let room = out.as_ref().map_or(Ok(()), |(rows, _)| rows.check_size());
-        self.connection.context().sandbox.only_endings =
-            room.is_err() || self.trace.status != Status::Open;
-        let compiled = compile();
-        self.connection.context().sandbox.only_endings = false;
-        let asked = self.connection.context().sandbox.latest_kind();
-        let kind = compiled.as_ref().map_or(asked, vfs::Statement::kind);
-        if !kind.ends_transaction() {
-            room?;
+        let only_endings = room.is_err() || status != Status::Open || is_halting;
+        let (compiled, kind) = self.compile(compile, only_endings);
+        // The blank end of a script is no statement, and tells nobody anything.
+        if let (Status::Open, Err(Failure::Invalid(error))) = (status, &compiled)
+            && error.code == sql::NO_STATEMENT
+        {
+            return Err(error.clone());
         }
-        self.check_status(kind, compiled.is_ok())?;
-        let was_in_transaction = !self.connection.is_autocommit();
-        if !was_in_transaction {
-            self.connection.context().view.read_only = kind == Kind::Begin { read_only: true };
+        if is_halting {
+            return Err(self.halt(kind));
+        }
+        let outcome = match room {
+            Err(too_large) if !kind.ends_transaction() => Err(too_large.into()),
+            _ => (self.check_status(status, kind, compiled.is_ok()))
+                .and_then(|()| self.run_compiled(compiled, kind, args, named_args, out)),
+        };
+        // Otherwise the transaction's statements would each commit by themselves.
+        if let (Err(error), true) = (&outcome, was_autocommit && kind.begins_transaction()) {
+            let message = format!("not executed, since its BEGIN failed: {}", error.message);
+            self.halted = Some(Error::new(error.code, message));
+        }
+        self.turned_keys_off = outcome.is_ok()
+            && was_autocommit
+            && kind == Kind::Pragma
+            && connection.context().sandbox.latest_sets_foreign_keys()
+            && !connection.enforces_foreign_keys();
+        outcome
+    }
+
+    /// Compiling reads the database, and so can lose a transaction too.
+    fn compile(
+        &mut self,
+        compile: impl FnOnce() -> Result<vfs::Statement<'a>, Failure>,
+        only_endings: bool,
+    ) -> (Result<vfs::Statement<'a>, Failure>, Kind) {
+        let connection = self.connection;
+        self.watch_transaction();
+        connection.context().sandbox.forget_asked();
+        let refreshed = if self.is_fresh { Ok(()) } else { sql::refresh_schema(connection) };
+        connection.context().sandbox.only_endings = only_endings;
+        let compiled = refreshed.map_err(Failure::from).and_then(|()| compile());
+        connection.context().sandbox.only_endings = false;
+        let asked = connection.context().sandbox.latest_kind();
+        let kind = compiled.as_ref().map_or(asked, vfs::Statement::kind);
+        if !std::mem::take(&mut connection.context().transaction).is_rolled_back() {
+            return (compiled, kind);
+        }
+        let failure = compiled.err();
+        self.lose_transaction();
+        (Err(failure.unwrap_or_else(|| Failure::Invalid(self.transaction_lost()))), kind)
+    }
+
+    fn run_compiled(
+        &mut self,
+        compiled: Result<vfs::Statement<'a>, Failure>,
+        kind: Kind,
+        args: &[Value],
+        named_args: &[NamedArg],
+        out: Option<(&mut Rows<'_>, bool)>,
+    ) -> Result<Effect, Error> {
+        let connection = self.connection;
+        if connection.is_autocommit() {
+            connection.context().view.read_only = kind == Kind::Begin { read_only: true };
         }
         let controls = kind.controls_transaction();
-        self.connection.context().trail.handle_compiled(controls);
+        connection.context().trail.handle_compiled(controls);
         let mut writes = kind.may_write();
         let outcome = compiled.and_then(|mut statement| {
-            writes = !controls && !statement.is_readonly() && !statement.is_explain();
+            let is_readonly = statement.is_readonly();
+            writes = !controls && !is_readonly && !statement.is_explain();
             sql::bind(&mut statement, args, named_args)?;
             if self.trace.status == Status::LostTransaction {
                 // Gives the client's ROLLBACK something to end.
                 self.own("BEGIN");
                 self.trace.status = Status::Open;
             }
-            sql::run(self.connection, statement, out)
+            self.watch_transaction();
+            let changes_before = connection.change_counts().total;
+            let outcome = sql::run(connection, statement, out);
+            let wrote_as_a_read = is_readonly && connection.change_counts().total != changes_before;
+            self.follow_transaction(kind, outcome, wrote_as_a_read)
         });
 
         self.trace.touched_data |= !controls || outcome.is_err();
         let outcome = outcome.map_err(|failure| {
             // A statement that fails the same way on any database has not tried to write.
             writes &= !matches!(failure, Failure::Invalid(_));
-            self.note(&failure, was_in_transaction && !controls);
-            let error = sql::explain(self.connection, failure);
+            self.note_contention(&failure);
+            let error = sql::explain(connection, failure);
             writes &= error.code != sql::PARSE_ERROR;
             error
         });
-        self.wrote_in_transaction |= writes && self.connection.context().view.may_write();
-        if self.connection.is_autocommit() {
+        self.wrote_in_transaction |= writes && connection.context().view.may_write();
+        if connection.is_autocommit() {
+            self.trace.ended_transaction = true;
             self.trace.tried_to_write |= std::mem::take(&mut self.wrote_in_transaction);
         }
         outcome
+    }
+
+    fn watch_transaction(&self) {
+        let is_open = !self.connection.is_autocommit();
+        self.connection.context().transaction =
+            if is_open { Transaction::Open } else { Transaction::None };
+    }
+
+    /// After a statement, the connection is in a transaction only if the client began it, and all that
+    /// the client did there is in it. Otherwise the client has ended it, or is told that it is lost.
+    fn follow_transaction(
+        &mut self,
+        kind: Kind,
+        outcome: Result<Effect, Failure>,
+        wrote_as_a_read: bool,
+    ) -> Result<Effect, Failure> {
+        let is_autocommit = self.connection.is_autocommit();
+        let transaction = std::mem::take(&mut self.connection.context().transaction);
+        let is_as_asked = match (transaction, &outcome) {
+            (Transaction::None, _) => is_autocommit || outcome.is_ok() && kind.begins_transaction(),
+            (Transaction::Open, Ok(_)) if is_autocommit => {
+                matches!(kind, Kind::Commit | Kind::Savepoint { opens: false })
+            }
+            (Transaction::Open, Ok(_)) => true,
+            (Transaction::Open, Err(failure)) => {
+                // SQLite undoes nothing for a read that is stopped. Yet FTS4's `optimize()` writes,
+                // and a savepoint may have been rolled back in part.
+                let changes = wrote_as_a_read || matches!(kind, Kind::Savepoint { .. });
+                let is_torn = changes && failure.may_leave_a_trace();
+                !is_autocommit && !is_torn && kind != Kind::Rollback
+            }
+            (Transaction::RolledBack, Err(Failure::Sqlite(error))) => {
+                is_autocommit && sql::is_constraint(error) && !kind.ends_transaction()
+            }
+            (Transaction::RolledBack | Transaction::RolledBackWithin, _) => {
+                is_autocommit && outcome.is_ok() && kind == Kind::Rollback
+            }
+        };
+        if is_as_asked {
+            return outcome;
+        }
+        if transaction == Transaction::None {
+            self.roll_back();
+            let message = "the statement left a transaction of its own open, and was undone";
+            return outcome.and(Err(Failure::Invalid(Error::new("SQLITE_ABORT", message))));
+        }
+        self.lose_transaction();
+        match outcome {
+            Err(Failure::Sqlite(error)) if error.code() == codes::SQLITE_CONSTRAINT => {}
+            Err(failure) => return Err(failure),
+            Ok(_) => {}
+        }
+        Err(Failure::Invalid(self.transaction_lost()))
+    }
+
+    /// Otherwise the transaction's remaining statements would commit without the earlier ones.
+    fn lose_transaction(&mut self) {
+        self.roll_back();
+        self.trace.status = Status::LostTransaction;
+    }
+
+    /// Ends what SQLite has left of a transaction, after a failure that may have struck anywhere.
+    fn roll_back(&mut self) {
+        self.connection.context().sandbox.taint();
+        if !self.connection.is_autocommit() {
+            self.own("ROLLBACK");
+        }
     }
 
     /// Also fails if the run has been given up; nobody will read that error.
@@ -302,14 +477,11 @@ impl<'a> Runner<'a> {
 
     /// Has the effects of a write that was stopped for its time.
     fn interrupt(&mut self) -> Error {
-        // They went with the abandoned connection. A client that was not told would next reach
-        // the permanent tables of the same names.
-        if self.trace.status == Status::LostTemp {
-            return temp_lost();
+        if self.is_halting() {
+            return self.halt(Kind::Unknown);
         }
         if !self.connection.is_autocommit() {
-            self.own("ROLLBACK");
-            self.trace.status = Status::LostTransaction;
+            self.lose_transaction();
         }
         let view = &self.connection.context().view;
         self.trace.touched_data = true;
@@ -317,45 +489,54 @@ impl<'a> Runner<'a> {
         Error::new("SQLITE_INTERRUPT", sql::out_of_time(&view.shared().engine.limits))
     }
 
-    fn check_status(&mut self, kind: Kind, has_compiled: bool) -> Result<(), Error> {
-        match (self.trace.status, kind) {
-            (Status::Open, _) => Ok(()),
+    /// A lost transaction is told of first, and ended.
+    fn is_halting(&self) -> bool {
+        self.trace.status == Status::Open && (self.trace.lost_temp || self.halted.is_some())
+    }
+
+    /// A client that missed the loss of its TEMP objects would next reach the permanent tables of the
+    /// same names. Many ignore the failure of a ROLLBACK, so that does not count as telling them.
+    fn halt(&mut self, kind: Kind) -> Error {
+        self.trace.lost_temp &= kind == Kind::Rollback;
+        self.halted.get_or_insert_with(temp_lost).clone()
+    }
+
+    /// `status` is the stream's before the statement was compiled.
+    fn check_status(
+        &mut self,
+        status: Status,
+        kind: Kind,
+        has_compiled: bool,
+    ) -> Result<(), Error> {
+        match (status, kind) {
+            (Status::Open, _) | (Status::LostTransaction, Kind::Rollback) => Ok(()),
             (Status::Closed, _) => Err(stream_closed()),
-            (Status::LostTemp, _) => Err(temp_lost()),
-            (Status::LostTransaction, Kind::Rollback) => Ok(()),
             (Status::LostTransaction, _) => {
                 if kind == Kind::Commit && has_compiled {
                     self.trace.status = Status::Open;
                 }
-                let cause = match self.was_reclaimed {
-                    true => "was ended because the node is short of memory",
-                    false => "was lost to a failover, a timeout or an error",
-                };
-                let message = format!(
-                    "the transaction {cause}, and did not commit; roll back and start it again"
-                );
-                Err(Error::new("TRANSACTION_LOST", message))
+                Err(self.transaction_lost())
             }
         }
     }
 
-    /// Draws the consequences of a failed statement for the rest of the pipeline.
-    fn note(&mut self, failure: &Failure, inside_transaction: bool) {
-        let may_end_transaction = match failure {
-            Failure::Sqlite(error) => {
-                match error.extended_code {
-                    codes::SQLITE_BUSY_SNAPSHOT if self.is_fresh => self.trace.overtaken = true,
-                    codes::SQLITE_BUSY if self.is_fresh => self.fail(ExecuteError::Busy),
-                    _ => {}
-                }
-                sql::may_end_transaction(error)
-            }
-            Failure::TooLarge(_) => true,
-            Failure::Invalid(_) => false,
+    fn transaction_lost(&self) -> Error {
+        let cause = match self.was_reclaimed {
+            true => "was ended because the node is short of memory",
+            false => "was lost to a failover, a timeout or an error",
         };
-        // Otherwise the transaction's remaining statements would each commit by themselves.
-        if inside_transaction && may_end_transaction && self.connection.is_autocommit() {
-            self.trace.status = Status::LostTransaction;
+        let message =
+            format!("the transaction {cause}, and did not commit; roll back and start it again");
+        Error::new("TRANSACTION_LOST", message)
+    }
+
+    /// A run that nobody has seen is redone, or sent again, if another writer was in its way.
+    fn note_contention(&mut self, failure: &Failure) {
+        let (Failure::Sqlite(error), true) = (failure, self.is_fresh) else { return };
+        match error.extended_code {
+            codes::SQLITE_BUSY_SNAPSHOT => self.trace.overtaken = true,
+            codes::SQLITE_BUSY => self.fail(ExecuteError::Busy),
+            _ => {}
         }
     }
 
@@ -382,6 +563,13 @@ pub fn check_reply_size(connection: &Connection, bytes: usize) -> Result<(), Exe
     let error = ExecuteError::from(BadRequest { code: "RESPONSE_TOO_LARGE", message });
     view.fail(error.clone());
     Err(error)
+}
+
+/// The last request with statements, if the pipeline closes its stream.
+fn last_before_close(requests: &[StreamRequest]) -> Option<usize> {
+    use StreamRequest::{Batch, Close, Execute, Sequence};
+    let close = requests.iter().position(|request| matches!(request, Close))?;
+    requests[..close].iter().rposition(|it| matches!(it, Execute(_) | Batch(_) | Sequence(_)))
 }
 
 fn text<'a>(sql: &'a Sql, stored: &'a BTreeMap<i32, String>) -> Result<&'a str, Error> {

@@ -1,10 +1,11 @@
 //! A database's requests in flight, and its streams that hold a connection.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_format::{PAGE_BYTES, TxId};
+use roost_format::{PAGE_BYTES, Tenant, TxId};
 use roost_protocol::scheduler::memory::{Charge, Holder, Reclaimable, Use};
 use tokio::sync::oneshot;
 
@@ -44,6 +45,7 @@ pub struct Held {
     /// That of the only baton which continues the stream.
     pub sequence: u64,
     pub transaction_began: Option<Duration>,
+    pub has_temp_objects: bool,
     /// `None` while a request has it.
     pub connection: Option<Connection>,
     pub latest: Latest,
@@ -52,6 +54,10 @@ pub struct Held {
 }
 
 impl Held {
+    fn tenant(&self) -> &Tenant {
+        &self.snapshot.holder().account().tenant
+    }
+
     fn idle_for(&self, now: Duration) -> Option<Duration> {
         self.connection.is_some().then(|| now.saturating_sub(self.latest.ended))
     }
@@ -119,8 +125,32 @@ impl Streams {
         }
     }
 
-    pub fn held_count(&self) -> usize {
-        self.held.len()
+    /// For one more stream of `tenant`'s. When the table is full, the tenant that holds the most is
+    /// refused, or loses its idlest stream. That is returned, to be closed outside the database's lock.
+    pub fn make_room(
+        &mut self,
+        tenant: &Tenant,
+        read_only: bool,
+        limits: &Limits,
+    ) -> Result<Option<Held>, ExecuteError> {
+        let mut counts = BTreeMap::<&Tenant, usize>::new();
+        self.held.values().for_each(|held| *counts.entry(held.tenant()).or_default() += 1);
+        let (own, room) =
+            (counts.get(tenant).copied().unwrap_or(0), limits.held_streams_per_database);
+        // Readers leave half the room, or they could keep their tenant's writers from opening a transaction.
+        if read_only && own >= room.div_ceil(2) {
+            return Err(ExecuteError::Busy);
+        }
+        if self.held.len() < room {
+            return Ok(None);
+        }
+        let idle = self.held.iter().filter(|(_, held)| held.connection.is_some());
+        let ranked =
+            idle.map(|(&id, held)| (counts[held.tenant()], Reverse(held.latest.ended), id));
+        match ranked.max() {
+            Some((count, _, id)) if count > own + 1 => Ok(self.held.remove(&id)),
+            _ => Err(ExecuteError::Busy),
+        }
     }
 
     pub fn hold(&mut self, id: StreamId, held: Held) {
@@ -131,15 +161,15 @@ impl Streams {
         self.held.remove(&id)
     }
 
-    /// Keeps the last answer of a stream that no longer holds a connection.
+    /// Keeps the last answer of a stream that no longer holds a connection, if there is room.
     pub fn remember(&mut self, id: StreamId, latest: Latest, holder: &Holder) {
         if latest.answer.reply.len() > MAX_REMEMBERED_REPLY_BYTES {
             return;
         }
+        let Ok(memory) = holder.try_charge(Use::Writes, latest.answer.reply.len()) else { return };
         if self.ended.len() == MAX_ENDED {
             self.ended.pop_front();
         }
-        let memory = holder.charge(Use::Writes, latest.answer.reply.len());
         self.ended.push_back((id, latest, memory));
     }
 
@@ -167,6 +197,10 @@ impl Streams {
 
     pub fn has_open_transactions(&self) -> bool {
         self.held.values().any(|held| held.transaction_began.is_some())
+    }
+
+    pub fn has_temp_objects(&self) -> bool {
+        self.held.values().any(|held| held.has_temp_objects)
     }
 
     /// Returns what expired, to be closed outside the database's lock.

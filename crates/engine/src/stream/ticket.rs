@@ -28,7 +28,12 @@ pub struct Ticket {
 
 /// Where a connection goes after a request.
 pub enum Destination {
-    Stream { id: StreamId, sequence: u64 },
+    /// Until the baton with `sequence` comes back. After `ended_transaction`, one that is open is new.
+    Stream {
+        id: StreamId,
+        sequence: u64,
+        ended_transaction: bool,
+    },
     Pool,
     Nowhere,
 }
@@ -72,23 +77,16 @@ impl Ticket {
         }
     }
 
-    /// Makes room for the stream to keep its connection until the baton with `sequence` comes back.
-    pub fn reserve_stream(
-        &self,
-        sequence: u64,
-        read_only: bool,
-    ) -> Result<Destination, ExecuteError> {
+    /// Makes room for the stream to keep its connection.
+    pub fn reserve_stream(&self, read_only: bool) -> Result<StreamId, ExecuteError> {
         if let Some(id) = self.resumed {
-            return Ok(Destination::Stream { id, sequence });
+            return Ok(id);
         }
-        let engine = &self.shared.engine;
-        let held = self.shared.state.lock().streams.held_count();
-        // Readers leave half the room, or they could keep writers from opening a transaction.
-        let room = engine.limits.held_streams_per_database.div_ceil(if read_only { 2 } else { 1 });
-        if held >= room {
-            return Err(ExecuteError::Busy);
-        }
-        Ok(Destination::Stream { id: StreamId(engine.env.random()), sequence })
+        let (engine, tenant) = (&self.shared.engine, &self.holder.account().tenant);
+        let ended =
+            self.shared.state.lock().streams.make_room(tenant, read_only, &engine.limits)?;
+        drop(ended);
+        Ok(StreamId(engine.env.random()))
     }
 
     /// Answers the request's repeats and puts its connection away. Returns the connection if it is
@@ -107,15 +105,25 @@ impl Ticket {
         let latest = Latest { request: self.request, answer, ended: now };
         let before = self.resumed.and_then(|id| state.streams.remove(id));
 
-        if let Destination::Stream { id, sequence } = destination {
+        if let Destination::Stream { id, sequence, ended_transaction } = destination {
             let (opened_by, began) = match before {
-                Some(before) => (before.opened_by, before.transaction_began),
+                Some(before) => {
+                    (before.opened_by, before.transaction_began.filter(|_| !ended_transaction))
+                }
                 None => (self.request, None),
             };
             let transaction_began = (!connection.is_autocommit()).then(|| began.unwrap_or(now));
+            let has_temp_objects = connection.context().sandbox.used_temp();
             let (connection, snapshot) = (Some(connection), self.holder.charge(Use::Writes, 0));
-            let held =
-                Held { opened_by, sequence, transaction_began, connection, latest, snapshot };
+            let held = Held {
+                opened_by,
+                sequence,
+                transaction_began,
+                has_temp_objects,
+                connection,
+                latest,
+                snapshot,
+            };
             state.streams.hold(id, held);
             return None;
         }

@@ -1,9 +1,9 @@
-//! What SQLite calls back, other than its file: the authorizer, the busy and progress handlers, and
-//! our SQL functions.
+//! What SQLite calls back, other than its file: the authorizer, the busy and progress handlers, the
+//! commit and rollback hooks, and our SQL functions.
 
 use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int, c_void};
-use std::{mem, ptr};
+use std::{iter, mem, ptr};
 
 use roost_sqlite::SQLITE_PROGRESS_ABANDON;
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
@@ -11,6 +11,18 @@ use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 use crate::sql::{Action, Context, Kind, Leaves, Pace, Verdict};
 
 pub const VECTOR_MODULE: &CStr = c"vec0";
+/// For a callback that is given the connection, and needs its context too.
+const CONTEXT_KEY: &CStr = c"context";
+
+/// What the authorizer is asked for a statement that can make a schema slower to parse.
+const ADDITIONS: [c_int; 6] = [
+    ffi::SQLITE_ALTER_TABLE,
+    ffi::SQLITE_CREATE_INDEX,
+    ffi::SQLITE_CREATE_TABLE,
+    ffi::SQLITE_CREATE_TRIGGER,
+    ffi::SQLITE_CREATE_VIEW,
+    ffi::SQLITE_CREATE_VTABLE,
+];
 
 type Function = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
 
@@ -44,13 +56,16 @@ pub unsafe fn install(db: *mut ffi::sqlite3, context: *const RefCell<Context>) -
         ffi::sqlite3_set_authorizer(db, Some(authorize), data);
         ffi::sqlite3_busy_handler(db, Some(retry_write), data);
         ffi::sqlite3_progress_handler(db, Pace::STEPS_PER_TICK, Some(progress), data);
+        ffi::sqlite3_commit_hook(db, Some(refuse_commit), data);
+        ffi::sqlite3_rollback_hook(db, Some(note_rollback), db.cast());
+        let attached = ffi::sqlite3_set_clientdata(db, CONTEXT_KEY.as_ptr(), data, None);
         let results = FUNCTIONS.map(|(name, arity, function)| {
             let (name, function) = (name.as_ptr(), Some(function));
             ffi::sqlite3_create_function_v2(
                 db, name, arity, flags, data, function, None, None, None,
             )
         });
-        results.into_iter().fold(ffi::SQLITE_OK, c_int::max)
+        results.into_iter().fold(attached, c_int::max)
     }
 }
 
@@ -107,7 +122,10 @@ unsafe extern "C" fn authorize(
             Action::Pragma { schema, name: first.as_deref().unwrap_or(""), value }
         }
         ffi::SQLITE_FUNCTION => Action::Call { function: second.as_deref().unwrap_or("") },
-        ffi::SQLITE_SELECT | ffi::SQLITE_SAVEPOINT => plain(Kind::Other),
+        ffi::SQLITE_SELECT => plain(Kind::Other),
+        ffi::SQLITE_SAVEPOINT => {
+            plain(Kind::Savepoint { opens: first.as_deref() == Some("BEGIN") })
+        }
         // Creating anything inserts a row into its schema's catalogue.
         ffi::SQLITE_INSERT if schema.as_deref() == Some("temp") => {
             Action::Other(Kind::Change, Leaves::TempObject)
@@ -128,11 +146,39 @@ unsafe extern "C" fn authorize(
         }),
         _ => Action::Other(Kind::Schema, Leaves::Anything),
     };
+    let adds_statistics = code == ffi::SQLITE_ANALYZE
+        || matches!(code, ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE)
+            && first.as_deref().is_some_and(|table| table.starts_with("sqlite_stat"));
+    let judge = |Context { sandbox, .. }: &mut Context| {
+        sandbox.may_have_added_to_schema |= ADDITIONS.contains(&code);
+        if adds_statistics {
+            sandbox.note_statistics();
+        }
+        sandbox.judge(action)
+    };
     // SAFETY: SQLite passes back the data that it was given.
-    match unsafe { with_context(data, |context| context.sandbox.judge(action)) } {
+    match unsafe { with_context(data, judge) } {
         Verdict::Allow => ffi::SQLITE_OK,
         Verdict::Ignore => ffi::SQLITE_IGNORE,
         Verdict::Deny => ffi::SQLITE_DENY,
+    }
+}
+
+unsafe extern "C" fn refuse_commit(data: *mut c_void) -> c_int {
+    // SAFETY: SQLite passes back the data that it was given.
+    c_int::from(unsafe { with_context(data, |context| context.transaction.is_rolled_back()) })
+}
+
+unsafe extern "C" fn note_rollback(db: *mut c_void) {
+    let db = db.cast::<ffi::sqlite3>();
+    // SAFETY: the hook's data is its connection, whose statements are live, and which has its context.
+    unsafe {
+        let next = |after| Some(ffi::sqlite3_next_stmt(db, after)).filter(|next| !next.is_null());
+        let statements = iter::successors(next(ptr::null_mut()), |&statement| next(statement));
+        let running = statements.filter(|&statement| ffi::sqlite3_stmt_busy(statement) != 0);
+        let is_nested = running.count() > 1;
+        let data = ffi::sqlite3_get_clientdata(db, CONTEXT_KEY.as_ptr());
+        with_context(data, |context| context.transaction.note_rollback(is_nested));
     }
 }
 

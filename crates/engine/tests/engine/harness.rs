@@ -144,6 +144,12 @@ impl TestDatabase {
         ledger
     }
 
+    /// From now on its requests are this tenant's.
+    pub fn serve(&self, tenant: &str) {
+        let account = Account { tenant: tenant.parse().unwrap(), database: self.name.clone() };
+        *self.holder.lock().unwrap() = Ledger::new(1 << 40).holder(&account);
+    }
+
     pub fn new() -> Arc<Self> {
         Self::with_limits(Limits::default())
     }

@@ -189,6 +189,27 @@ async fn held_streams_are_bounded_but_a_holder_can_always_finish() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_tenant_that_holds_the_most_streams_makes_room_for_another() {
+    let db = database_with(Limits { held_streams_per_database: 4, ..Limits::default() }).await;
+    db.serve("guest");
+    let mut guests = [(); 4].map(|()| db.client());
+    for guest in &mut guests {
+        guest.all_ok(&["CREATE TEMP TABLE scratch(x)"]).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    db.serve("owner");
+    db.reader().all_ok(&["BEGIN"]).await;
+    db.client().all_ok(&["BEGIN"]).await;
+    for tenant in ["owner", "guest"] {
+        db.serve(tenant);
+        assert_eq!(db.client().attempt(&["BEGIN"], 100).await.unwrap_err(), ExecuteError::Busy);
+    }
+    for (guest, expected) in guests.iter_mut().zip(["STREAM_EXPIRED", "STREAM_EXPIRED", "", ""]) {
+        assert_eq!(guest.sql("SELECT * FROM scratch").await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn stored_sql_is_bounded() {
     let mut client =
         TestDatabase::with_limits(Limits { stored_sql_bytes: 1000, ..Limits::default() }).client();

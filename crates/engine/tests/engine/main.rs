@@ -4,14 +4,17 @@
 
 mod batons;
 mod differential;
+mod differential_streams;
 mod harness;
 mod hostile;
 mod import;
 mod limits;
+mod losses;
 mod memory;
 mod pages;
 mod protocol;
 mod runaway;
 mod sandbox;
 mod sharing;
+mod socket;
 mod transactions;

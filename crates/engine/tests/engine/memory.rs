@@ -104,3 +104,17 @@ async fn a_reader_pays_for_the_pages_that_it_keeps_and_is_told_if_it_is_ended_fo
     db.opened.close();
     assert_eq!(held_bytes(&ledger), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_last_replies_of_ended_streams_are_kept_only_within_the_share() {
+    let db = TestDatabase::with_table().await;
+    let mut readers = [(); 32].map(|()| db.reader());
+    for reader in &mut readers {
+        reader.all_ok(&["BEGIN"]).await;
+    }
+    let ledger = db.limit_memory(12 * MIB);
+    for reader in &mut readers {
+        reader.all_ok(&["SELECT zeroblob(380000)", "COMMIT"]).await;
+    }
+    assert!(held_bytes(&ledger) < 6 * MIB, "{}", held_bytes(&ledger));
+}

@@ -31,6 +31,9 @@ pub struct Session {
     stored: BTreeMap<i32, String>,
     stored_bytes: usize,
     answers: Answers,
+    /// A stream turned foreign keys off, was answered, and was then closed. It is too late to refuse
+    /// the pragma, so the next stream that is opened is refused in its place.
+    has_unused_pragma: bool,
 }
 
 /// A stream, and what its client has asked of it so far, which the stream may not have reached yet.
@@ -66,6 +69,7 @@ impl Session {
                 Some(entry) => {
                     (entry.is_closing, entry.cursor) = (true, None);
                     self.push(stream, id, Job::Close);
+                    self.note_unused_pragma(stream);
                 }
                 None => self.answers.plain(id, "close_stream"),
             },
@@ -122,6 +126,12 @@ impl Session {
     ) {
         self.change(stream, |stream, answers| stream.handle_outcome(outcome, holds, answers));
         self.stirred.insert(stream);
+        self.note_unused_pragma(stream);
+    }
+
+    fn note_unused_pragma(&mut self, stream: StreamId) {
+        let closing = self.streams.get_mut(&stream).filter(|entry| entry.is_closing);
+        self.has_unused_pragma |= closing.is_some_and(|entry| entry.stream.take_unused_pragma());
     }
 
     /// Forgets the cursors that have not been used since the last call.
@@ -171,7 +181,10 @@ impl Session {
             return Err(CloseCode::Protocol.because("that stream is open already"));
         }
         if self.streams.len() < MAX_STREAMS {
-            self.streams.insert(stream, Entry::default());
+            let entry = self.streams.entry(stream).or_default();
+            if std::mem::take(&mut self.has_unused_pragma) {
+                entry.stream.expect_keys_off();
+            }
             self.answers.plain(id, "open_stream");
         } else {
             let message = format!("a socket may have {MAX_STREAMS} streams; close some");

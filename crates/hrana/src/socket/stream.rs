@@ -8,8 +8,8 @@ use serde_json::value::RawValue;
 
 use super::answers::Answers;
 use super::{Call, Refusal, RequestId, StreamId};
-use crate::Endpoint;
 use crate::value::write_json;
+use crate::{Endpoint, Error, Notice};
 
 /// Requests that are waiting go together, and so wait for the bucket once. They also share one
 /// pipeline's limits on time and size, so not too many may.
@@ -54,9 +54,13 @@ pub struct Stream {
     baton: Option<String>,
     /// The owner keeps a connection for it, with a transaction or TEMP objects.
     holds: bool,
-    /// It runs no more SQL. Were it to go on after a call that failed, the statements that the
-    /// client had sent behind a BEGIN would each commit by themselves.
+    /// It runs no more SQL. Were it to go on after a call that failed or was halted, the statements
+    /// that the client had sent behind a BEGIN would each commit by themselves.
     is_broken: bool,
+    /// Its latest statement turned foreign keys off.
+    turned_keys_off: bool,
+    /// Its client believes them off, so its first request is refused, and that breaks it.
+    expects_keys_off: bool,
     waiting: VecDeque<(RequestId, Job)>,
     waiting_bytes: usize,
     running: Option<Running>,
@@ -85,6 +89,7 @@ pub enum Progress {
 #[derive(Deserialize)]
 struct Reply<'a> {
     baton: Option<String>,
+    notice: Option<Notice>,
     #[serde(borrow, default)]
     results: Vec<Outcome<'a>>,
 }
@@ -98,6 +103,19 @@ struct Outcome<'a> {
 }
 
 impl Stream {
+    /// For the stream that follows one whose pragma was in vain.
+    pub fn expect_keys_off(&mut self) {
+        self.expects_keys_off = true;
+    }
+
+    /// Whether closing it leaves its client in the belief that foreign keys are off. It says so once.
+    pub fn take_unused_pragma(&mut self) -> bool {
+        let is_run = |(_, job): &(_, Job)| matches!(job, Job::Run(_) | Job::OpenCursor(_));
+        self.running.is_none()
+            && std::mem::take(&mut self.turned_keys_off)
+            && !self.waiting.iter().any(is_run)
+    }
+
     pub fn push(&mut self, request: RequestId, job: Job) {
         self.waiting_bytes += job.bytes();
         self.waiting.push_back((request, job));
@@ -127,6 +145,12 @@ impl Stream {
             match job {
                 Job::Run(_) | Job::OpenCursor(_) if self.is_broken => {
                     answers.refuse(request, &broken());
+                }
+                Job::Run(_) | Job::OpenCursor(_) if self.expects_keys_off => {
+                    let Error { code, message } = Error::foreign_keys_stay_on();
+                    answers
+                        .refuse(request, &Refusal::new(code, format!("not executed; {message}")));
+                    self.is_broken = true;
                 }
                 Job::Run(json) => return self.pipeline(id, request, json),
                 Job::OpenCursor(batch) => {
@@ -158,14 +182,16 @@ impl Stream {
         answers: &mut Answers,
     ) {
         let running = self.running.take().expect("a call was made");
-        let baton = outcome.and_then(|reply| {
+        self.turned_keys_off = false;
+        let outcome = outcome.and_then(|reply| {
             let senseless = || Refusal::new("OUTCOME_UNKNOWN", "the owner's reply makes no sense");
             self.answer(&running, reply, answers).ok_or_else(senseless)
         });
-        match baton {
-            Ok(baton) => {
+        match outcome {
+            Ok((baton, notice)) => {
                 self.holds = baton.as_deref().is_some_and(holds);
-                self.is_broken |= baton.is_none();
+                self.is_broken |= baton.is_none() || notice == Some(Notice::Halted);
+                self.turned_keys_off = notice == Some(Notice::ForeignKeysOff);
                 self.baton = baton;
             }
             Err(refusal) => {
@@ -232,21 +258,21 @@ impl Stream {
         Progress::Call(Call { stream, endpoint, body: body.into(), is_release })
     }
 
-    /// Returns the reply's baton; or nothing, with nothing answered, if it is not a reply.
+    /// Returns the reply's baton and notice; or nothing, with nothing answered, if it is not a reply.
     fn answer(
         &mut self,
         running: &Running,
         reply: Bytes,
         answers: &mut Answers,
-    ) -> Option<Option<String>> {
+    ) -> Option<(Option<String>, Option<Notice>)> {
         if running.endpoint == Endpoint::Cursor {
             let head_bytes = reply.iter().position(|&byte| byte == b'\n')? + 1;
-            let Reply { baton, .. } = serde_json::from_slice(&reply[..head_bytes]).ok()?;
+            let Reply { baton, notice, .. } = serde_json::from_slice(&reply[..head_bytes]).ok()?;
             self.cursor = Some(Cursor { lines: reply, fetched_bytes: head_bytes, was_used: true });
             answers.plain(running.requests[0], "open_cursor");
-            return Some(baton);
+            return Some((baton, notice));
         }
-        let Reply { baton, results } = serde_json::from_slice(&reply).ok()?;
+        let Reply { baton, notice, results } = serde_json::from_slice(&reply).ok()?;
         let results = results.get(..running.requests.len())?.iter();
         let results = results.map(|result| result.response.map(Ok).or(result.error.map(Err)));
         for (&request, result) in running.requests.iter().zip(results.collect::<Option<Vec<_>>>()?)
@@ -256,7 +282,7 @@ impl Stream {
                 Err(error) => answers.error(request, error.get().as_bytes()),
             }
         }
-        Some(baton)
+        Some((baton, notice))
     }
 
     fn fetch(&mut self, request: RequestId, max_count: u32, answers: &mut Answers) {
@@ -280,8 +306,8 @@ impl Stream {
 }
 
 fn broken() -> Refusal {
-    let message = "an earlier request on this stream went unanswered, which ended the stream and \
-        any open transaction; this one was not executed, so send it on a new stream";
+    let message = "an earlier request on this stream went unanswered or was refused, which ended \
+        the stream and any open transaction; this one was not executed, so send it on a new stream";
     Refusal::new("STREAM_CLOSED", message)
 }
 

@@ -1,0 +1,291 @@
+//! Whatever a stream has lost, its client is told before another statement can run.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_engine::{ExecuteError, Limits};
+use roost_format::PAGE_BYTES;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::harness::{TestDatabase, describe, execute, outcome};
+use crate::socket::Socket;
+
+const LOST: &str = "TRANSACTION_LOST";
+const EXPIRED: &str = "STREAM_EXPIRED";
+const CLOSED: &str = "STREAM_CLOSED";
+const NO_EFFECT: &str = "PRAGMA_WITHOUT_EFFECT";
+const KEYS_OFF: &str = "PRAGMA foreign_keys = OFF";
+const SUM: &str = "SELECT sum(x) FROM t";
+
+/// With `t` as in [`TestDatabase::with_table`], and what `setup` makes.
+async fn database(setup: &[&str], limits: Limits) -> Arc<TestDatabase> {
+    let db = TestDatabase::with_table().await;
+    db.client().all_ok(setup).await;
+    db.fail_over_to(limits)
+}
+
+fn small_transactions() -> Limits {
+    Limits { transaction_bytes: 20 * PAGE_BYTES, ..Limits::default() }
+}
+
+fn series(count: usize) -> String {
+    format!("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {count})")
+}
+
+/// The limit moves the moment of the stop through the function.
+#[tokio::test(start_paused = true)]
+async fn a_query_that_is_stopped_leaves_no_transaction_of_its_own() {
+    let fill = format!("{} INSERT INTO docs SELECT 'word' FROM n", series(200));
+    let slow = "SELECT 1 FROM docs AS a, docs AS b WHERE optimize(b.docs) IS NULL";
+    for micros in (200..600).step_by(2) {
+        let limits = Limits { statement_time: Duration::from_micros(micros), ..Limits::default() };
+        let db = database(&["CREATE VIRTUAL TABLE docs USING fts4(body)", &fill], limits).await;
+        let outcomes = db.client().all(&[slow, "INSERT INTO t VALUES (2)"]).await;
+        assert_eq!(outcomes, ["SQLITE_INTERRUPT", ""]);
+        assert_eq!(db.client().sql(SUM).await, "3", "stopped after {micros} µs");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_whose_commit_fails_is_lost() {
+    let db = database(&["CREATE TABLE bulk(x)"], small_transactions()).await;
+    let bulk = "INSERT INTO bulk VALUES (zeroblob(120000))";
+    for (opening, ending) in [("SAVEPOINT s", "RELEASE s"), ("BEGIN", "COMMIT")] {
+        let mut client = db.client();
+        client.all_ok(&[opening, "INSERT INTO t VALUES (2)", bulk]).await;
+        assert_eq!(client.sql(ending).await, "SQLITE_FULL");
+        assert_eq!(client.all(&["INSERT INTO t VALUES (4)", "COMMIT"]).await, [LOST, LOST]);
+        assert_eq!(client.sql(SUM).await, "1");
+    }
+}
+
+/// At some sizes, it is the read that connects the R-tree which spills one page too many.
+#[tokio::test(start_paused = true)]
+async fn a_rollback_that_no_statement_reports_is_noticed() {
+    let setup = ["CREATE TABLE bulk(x)", "CREATE VIRTUAL TABLE places USING rtree(id, a, b)"];
+    let db = database(&setup, small_transactions()).await;
+    for request in [
+        execute("INSERT INTO places VALUES (1, 10, 20)"),
+        describe("SELECT * FROM places"),
+        execute("SELECT count(*) FROM pragma_table_list"),
+        execute("INSERT INTO t SELECT count(*) FROM pragma_table_list"),
+        execute("INSERT INTO t SELECT 1 FROM pragma_table_list"),
+        execute("DELETE FROM t WHERE (SELECT count(*) FROM pragma_table_list)"),
+    ] {
+        let mut losses = 0;
+        for pages in 60..100 {
+            // A new connection has not connected the table.
+            db.client().all_ok(&["PRAGMA foreign_keys = ON"]).await;
+            let mut client = db.client();
+            let bulk = format!("{} INSERT INTO bulk SELECT zeroblob(4000) FROM n", series(pages));
+            if client.all(&["BEGIN", "INSERT INTO t VALUES (2)", &bulk]).await == ["", "", ""] {
+                client.send(std::slice::from_ref(&request)).await;
+                losses += usize::from(client.sql("INSERT INTO t VALUES (4)").await == LOST);
+            }
+            assert_eq!(client.all(&["ROLLBACK", SUM]).await, ["", "1"], "{request}, {pages}");
+        }
+        assert!(losses > 0, "{request} never lost its transaction");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_that_the_client_asked_for_loses_nothing() {
+    let db = TestDatabase::with_table().await;
+    let sql = ["BEGIN", "INSERT OR ROLLBACK INTO t VALUES (1)", "INSERT INTO t VALUES (2)", SUM];
+    assert_eq!(db.client().all(&sql).await, ["", "SQLITE_CONSTRAINT", "", "3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_temp_objects_is_kept_until_a_statement_is_told() {
+    let rollback = json!({"type": "sequence", "sql": "ROLLBACK; "});
+    for (opening, meanwhile) in [
+        ("BEGIN", vec![execute("SELECT 1"), describe("ROLLBACK"), execute("ROLLBACK")]),
+        ("BEGIN", vec![execute("COMMIT"), describe("ROLLBACK"), execute("ROLLBACK")]),
+        ("BEGIN", vec![describe("SELECT * FROM t"), rollback]),
+        ("SELECT 1", vec![json!({"type": "get_autocommit"})]),
+    ] {
+        let db = TestDatabase::with_table().await;
+        let mut client = db.client();
+        client.all_ok(&["CREATE TEMP TABLE t(y)", opening]).await;
+        client.db = db.fail_over();
+        for request in meanwhile {
+            let result = client.send(&[request]).await.remove(0);
+            assert_ne!(result["response"]["result"]["cols"][0]["name"], "x");
+        }
+        assert_eq!(client.all(&["DELETE FROM t", "DELETE FROM t"]).await, [EXPIRED, EXPIRED]);
+        assert_eq!(client.sql(SUM).await, "1");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn temp_objects_that_go_with_a_failed_transaction_are_missed_too() {
+    let mut client = database(&[], small_transactions()).await.client();
+    client.all_ok(&["CREATE TEMP TABLE t(y)", "BEGIN"]).await;
+    let outcomes = client.all(&["INSERT INTO main.t VALUES (zeroblob(1000000))", SUM]).await;
+    assert_eq!(outcomes, ["SQLITE_FULL", LOST]);
+    assert_eq!(client.all(&["ROLLBACK", "DELETE FROM t"]).await, ["", EXPIRED]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_socket_runs_nothing_behind_the_loss_of_temp_objects() {
+    let batch = json!({"steps": [{"stmt": {"sql": "BEGIN"}}]});
+    for first in [
+        execute("BEGIN"),
+        json!({"type": "batch", "batch": batch}),
+        json!({"type": "open_cursor", "cursor_id": 0, "batch": batch}),
+    ] {
+        let db = TestDatabase::with_table().await;
+        let mut socket = Socket::new(&db);
+        socket.all(&["CREATE TEMP TABLE t(y)"], 1).await;
+        socket.db = db.fail_over();
+        let answers = socket.send(&[first, execute("DELETE FROM t")], 1).await;
+        assert_eq!(outcome(&answers[1]), CLOSED);
+        assert_eq!(socket.db.client().sql(SUM).await, "1");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_runs_behind_a_begin_that_found_no_turn() {
+    let sql = ["COMMIT", "BEGIN IMMEDIATE", "INSERT INTO t VALUES (2)", "ROLLBACK"];
+    let busy = "SQLITE_BUSY";
+    for (per_call, behind) in [(2, CLOSED), (4, busy)] {
+        let db = TestDatabase::with_table().await;
+        let mut socket = Socket::new(&db);
+        socket.all(&["BEGIN"], 1).await;
+        let unpublished = db.client().attempt(&["DELETE FROM t"], 100).await.unwrap();
+        let (outcomes, ()) = tokio::join!(socket.all(&sql, per_call), async {
+            sleep(Limits::default().turn_wait + Duration::from_secs(1)).await;
+            drop(unpublished);
+        });
+        assert_eq!(outcomes, ["", busy, behind, behind]);
+        assert_eq!(db.client().sql(SUM).await, "1");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_runs_behind_a_begin_that_found_the_reply_full() {
+    let db = database(&[], Limits { reply_bytes: 200, ..Limits::default() }).await;
+    let long_error = format!("SELECT {}", "x".repeat(200));
+    for opening in ["BEGIN", "SAVEPOINT s"] {
+        let outcomes = Socket::new(&db).all(&[&long_error, opening, "DELETE FROM t"], 2).await;
+        assert_eq!(outcomes[1..], ["RESPONSE_TOO_LARGE", CLOSED]);
+
+        // Over HTTP the client has read the failure before it sends more, so its stream goes on.
+        let (mut client, script) =
+            (db.client(), json!({"type": "sequence", "sql": "DELETE FROM t"}));
+        client.send(&[execute(&long_error), execute(opening), script]).await;
+        assert_eq!(client.sql(SUM).await, "1");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn foreign_keys_cannot_be_turned_off_for_a_stream_that_closes_at_once() {
+    let db = TestDatabase::with_table().await;
+    let script = |sql: &str| json!({"type": "sequence", "sql": sql});
+    let batch = |sql: &[&str]| {
+        let steps = Vec::from_iter(sql.iter().map(|sql| json!({"stmt": {"sql": sql}})));
+        json!({"type": "batch", "batch": {"steps": steps}})
+    };
+    for (mut requests, is_refused) in [
+        (vec![execute(KEYS_OFF)], true),
+        (vec![describe(KEYS_OFF), execute("pragma main.FOREIGN_KEYS(0)")], true),
+        (vec![batch(&[SUM, KEYS_OFF]), json!({"type": "get_autocommit"})], true),
+        (vec![script("PRAGMA foreign_keys = no; -- rebuild")], true),
+        (vec![execute("PRAGMA foreign_keys = ON")], false),
+        (vec![execute("PRAGMA foreign_keys")], false),
+        (vec![execute("BEGIN"), execute(KEYS_OFF)], false),
+        (vec![execute(KEYS_OFF), execute(SUM)], false),
+        (vec![batch(&[KEYS_OFF, SUM])], false),
+        (vec![script("PRAGMA foreign_keys = OFF; SELECT 1;")], false),
+    ] {
+        requests.push(json!({"type": "close"}));
+        let results = Value::from(db.client().send(&requests).await).to_string();
+        assert_eq!(results.contains("\"code\""), is_refused, "{requests:?}: {results}");
+        assert_eq!(results.contains(NO_EFFECT), is_refused);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_socket_that_sees_the_close_too_late_refuses_the_next_stream() {
+    let db = TestDatabase::with_table().await;
+    let mut socket = Socket::new(&db);
+    assert_eq!(socket.all(&[KEYS_OFF], 1).await, [""]);
+    socket.reopen().await;
+    assert_eq!(socket.all(&["DROP TABLE t", "DROP TABLE t"], 1).await, [NO_EFFECT, CLOSED]);
+    for _ in 0..2 {
+        socket.reopen().await;
+        assert_eq!(socket.all(&[KEYS_OFF, SUM], 1).await, ["", "1"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kept_connection_answers_by_the_latest_schema_until_it_has_a_snapshot() {
+    for (holder, before) in [
+        (&["BEGIN"][..], "SELECT 1"),
+        (&["CREATE TEMP TABLE scratch(x)"], "SELECT 1"),
+        (&["BEGIN", SUM], "COMMIT"),
+    ] {
+        let db = TestDatabase::with_table().await;
+        let mut client = db.client();
+        client.all_ok(holder).await;
+        db.client().all_ok(&["ALTER TABLE t ADD y"]).await;
+        let results = client.send(&[execute(before), describe("SELECT * FROM t")]).await;
+        assert_eq!(results[1]["response"]["result"]["cols"][1]["name"], "y", "{holder:?}");
+
+        // Looking at the schema took no snapshot, which this would have made stale.
+        db.client().all_ok(&["ALTER TABLE t ADD z"]).await;
+        client.all_ok(&["INSERT INTO t VALUES (2, 3, 4)"]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_commit_leaves_a_database_too_slow_to_open() {
+    let limits = Limits { statement_time: Duration::from_millis(2), ..Limits::default() };
+    let columns = Vec::from_iter((0..40).map(|n| format!("c{n}"))).join(", ");
+    let create = |n: usize| format!("CREATE TABLE wide{n}({columns})");
+    let statistics =
+        |_| format!("{} INSERT INTO sqlite_stat1 SELECT 't', i, 1 FROM n", series(300));
+    for grow in [&create as &dyn Fn(usize) -> String, &statistics] {
+        let db = database(&["ANALYZE"], limits.clone()).await;
+        let mut client = db.client();
+        let mut refusal = None;
+        for n in 0..2000 {
+            match client.attempt(&[&grow(n)], db.new_key()).await {
+                Ok(executed) => assert_eq!(client.accept(executed)[0]["type"], "ok"),
+                Err(error) => refusal = Some(error),
+            }
+            if refusal.is_some() {
+                break;
+            }
+        }
+        let is_too_large =
+            |it: &_| matches!(it, ExecuteError::BadRequest(bad) if bad.code == "SCHEMA_TOO_LARGE");
+        assert!(refusal.as_ref().is_some_and(is_too_large), "{refusal:?}");
+
+        // On a node where it is slower than a commit may leave it, it can still be used and shrunk.
+        let slower = Limits { statement_time: limits.statement_time * 3 / 4, ..limits.clone() };
+        let mut client = db.fail_over_to(slower).client();
+        client.all_ok(&["CREATE TABLE IF NOT EXISTS t(x)", "INSERT INTO t VALUES (2)"]).await;
+        client
+            .all_ok(&["DROP TABLE IF EXISTS wide0", "DELETE FROM sqlite_stat1 WHERE rowid = 1"])
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_transaction_of_a_stream_has_its_own_time() {
+    let mut client = TestDatabase::with_table().await.client();
+    client.all_ok(&["BEGIN"]).await;
+    let Limits { transaction_time, transaction_idle, .. } = Limits::default();
+    let steps = 2 * transaction_time.as_secs() / transaction_idle.as_secs();
+    for _ in 0..=steps {
+        sleep(transaction_idle / 2).await;
+        client.all_ok(&["COMMIT", "BEGIN"]).await;
+    }
+    for _ in 0..steps {
+        assert_eq!(client.sql("SELECT 1").await, "1");
+        sleep(transaction_idle / 2).await;
+    }
+    assert_eq!(client.sql("SELECT 1").await, LOST);
+}

@@ -1,0 +1,63 @@
+//! One stream of a WebSocket, whose calls go straight to the engine.
+
+use std::sync::Arc;
+
+use roost_engine::baton_holds_connection;
+use roost_hrana::socket::{ClientMessage, Refusal, Session};
+use serde_json::{Value, json};
+
+use crate::harness::{TestDatabase, execute, offload, outcome};
+
+pub struct Socket {
+    pub db: Arc<TestDatabase>,
+    session: Session,
+    stream: i32,
+}
+
+impl Socket {
+    pub fn new(db: &Arc<TestDatabase>) -> Self {
+        let mut socket = Self { db: db.clone(), session: Session::default(), stream: 0 };
+        socket.push(json!({"type": "open_stream"}));
+        socket.session.poll_answer();
+        socket
+    }
+
+    /// Closes its stream, and opens another.
+    pub async fn reopen(&mut self) {
+        self.send(&[json!({"type": "close_stream"})], 1).await;
+        self.stream += 1;
+        self.send(&[json!({"type": "open_stream"})], 1).await;
+    }
+
+    /// As [`Self::send`], with each outcome in the form of [`outcome`].
+    pub async fn all(&mut self, sql: &[&str], per_call: usize) -> Vec<String> {
+        let requests = Vec::from_iter(sql.iter().map(|sql| execute(sql)));
+        self.send(&requests, per_call).await.iter().map(outcome).collect()
+    }
+
+    /// The client sends them all without reading an answer. They reach the node `per_call` at a time.
+    pub async fn send(&mut self, requests: &[Value], per_call: usize) -> Vec<Value> {
+        for arrived in requests.chunks(per_call) {
+            arrived.iter().for_each(|request| self.push(request.clone()));
+            while let Some(call) = self.session.poll_call() {
+                let body = serde_json::from_slice(&call.body).unwrap();
+                let request = self.db.parse(call.endpoint, &body);
+                let outcome = self.db.opened.execute(&request, self.db.new_key(), &offload).await;
+                let outcome = outcome.map(|executed| self.db.publish(executed));
+                let outcome = outcome.map_err(|error| Refusal::new("RETRY", error.to_string()));
+                self.session.handle_outcome(call.stream, outcome, baton_holds_connection);
+            }
+        }
+        let answers = std::iter::from_fn(|| self.session.poll_answer());
+        answers.map(|answer| serde_json::from_slice(&answer).unwrap()).collect()
+    }
+
+    fn push(&mut self, mut request: Value) {
+        request["stream_id"] = self.stream.into();
+        let text = json!({"type": "request", "request_id": 0, "request": request}).to_string();
+        let Ok(ClientMessage::Request(id, request)) = ClientMessage::parse(&text) else {
+            panic!("{text} is no request");
+        };
+        self.session.handle_request(id, request).unwrap();
+    }
+}

@@ -1,0 +1,13 @@
+# guest_takes_the_streams: a guest's idle streams got other tenants' transactions refused
+
+**Status:** fixed. **Kind:** broken promise.
+
+**How it showed.** A guest held all of a database's 128 streams with TEMP tables, and the owner's only BEGIN got 429.
+
+**Cause.** The places went to whoever came first.
+
+**Fix.** When they are all taken, the tenant that holds the most is refused, or loses its idlest stream to one that holds at least two fewer. The half that readers may have is counted for each tenant.
+
+**Test.** `the_tenant_that_holds_the_most_streams_makes_room_for_another` in the engine's `limits.rs`, seen to fail without the fix.
+
+**Cost.** A tenant with more than an equal share of the streams can lose one, and is told as for any other loss.

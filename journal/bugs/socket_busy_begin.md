@@ -1,0 +1,13 @@
+# socket_busy_begin: statements behind a BEGIN that had failed each committed by themselves
+
+**Status:** fixed. **Kind:** wrong answer.
+
+**How it showed.** A BEGIN IMMEDIATE on a kept connection got `SQLITE_BUSY` inside a 200, and the INSERTs behind it stayed despite their ROLLBACK. A BEGIN that found the reply full did the same.
+
+**Cause.** Only a failure of the whole call kept later statements from running.
+
+**Fix.** Any BEGIN or SAVEPOINT that fails in autocommit halts its pipeline, whatever the reason, and on a socket [ends its stream](socket_behind_begin.md). Failing the whole call would have cost the stream its TEMP objects, and undone a COMMIT earlier in the call. A text that SQLite gives up on before it has said what kind of statement it is cannot be known for a BEGIN.
+
+**Test.** `nothing_runs_behind_a_begin_that_found_no_turn` and `nothing_runs_behind_a_begin_that_found_the_reply_full` in the engine's `losses.rs`, seen to fail without the fix.
+
+**Cost.** A pipeline cannot fall back to another statement after its BEGIN has failed. On a socket the client needs a new stream.

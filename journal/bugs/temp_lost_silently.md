@@ -1,0 +1,13 @@
+# temp_lost_silently: a stream lost its TEMP tables untold, and its DELETE emptied a permanent one
+
+**Status:** fixed. **Kind:** lost data.
+
+**How it showed.** A stream that lost its connection inside a transaction heard only of the transaction. Outside one, the news was used up by a request with no statement.
+
+**Cause.** One status stood for both losses, and lasted for one request.
+
+**Fix.** The baton says whether the client believes that it has TEMP objects, apart from what it holds. That stays until a statement or a `describe` has failed with `STREAM_EXPIRED`. A ROLLBACK does not count, since clients ignore its errors. A lost transaction is ended first, and meanwhile only its ending can be described.
+
+**Test.** `the_loss_of_temp_objects_is_kept_until_a_statement_is_told` and `temp_objects_that_go_with_a_failed_transaction_are_missed_too` in the engine's `losses.rs`, seen to fail without the fix.
+
+**Cost.** A byte in the baton. A stream whose TEMP objects were all dropped, or made in the lost transaction, is told all the same.

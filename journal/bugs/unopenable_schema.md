@@ -1,0 +1,13 @@
+# unopenable_schema: a schema that took over 10 s to parse was committed, and no SQL could run there again
+
+**Status:** fixed. **Kind:** hang.
+
+**How it showed.** A transaction made tables whose foreign keys are slow to parse. Every later request spent 10 s on opening a connection, and got 429.
+
+**Cause.** A commit was checked for its schema's size, and not for its time.
+
+**Fix.** Before commits that may have added to the schema are published, a new connection parses it over their pages (`check_schema_opens`). If that fails, or takes over half a statement's time, the request gets `SCHEMA_TOO_LARGE`. Rows in `sqlite_stat1` are read at the same time, and could do the same, so writing them counts too. Requests that only drop or delete are never checked.
+
+**Test.** `no_commit_leaves_a_database_too_slow_to_open` in the engine's `losses.rs`, seen to fail without the fix.
+
+**Cost.** A request that commits a CREATE, an ALTER or an ANALYZE parses the schema once more, with the writer's turn, and holds a second copy meanwhile. Not measured.
