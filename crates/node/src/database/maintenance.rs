@@ -82,6 +82,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
             may_sleep: !standing.is_pinned && !database.engine.has_open_transactions(),
             home_elsewhere: away
                 .filter(|_| !standing.is_pinned && now >= standing.stays_until)
+                .filter(|_| !database.engine.has_temp_objects())
                 .map(|home| Home {
                     term: home.member.term,
                     is_assigned: view.is_assigned(&database.name),

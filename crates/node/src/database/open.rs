@@ -317,7 +317,8 @@ impl OpenDatabase {
         self.state.lock().is_quiescing = true;
         let close = until(&self.key_freed, || {
             let mut state = self.state.lock();
-            let is_pinned = state.pins.expire(tasks.now());
+            // Neither a transfer nor a stream's TEMP objects would end for being waited for.
+            let is_pinned = state.pins.expire(tasks.now()) || self.engine.has_temp_objects();
             if !is_pinned && state.executing == 0 && !self.engine.has_open_transactions() {
                 state.is_over = true;
                 self.engine.close();

@@ -182,7 +182,7 @@ impl Clients {
     }
 
     /// The reply to any pipeline. Nothing in it is checked.
-    pub(crate) async fn insist(&self, name: &DatabaseName, body: Bytes) -> Option<Bytes> {
+    pub async fn insist(&self, name: &DatabaseName, body: Bytes) -> Option<Bytes> {
         self.send(&self.request(name, body, Manner::DOGGED), Manner::DOGGED).await.ok()
     }
 

@@ -6,6 +6,7 @@ use futures::future::{join, join_all};
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Machine, Requests, Verb};
+use serde_json::{Value, json};
 
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds};
 
@@ -80,6 +81,30 @@ fn a_long_transaction_puts_a_move_off_and_is_not_lost() {
         let manner = Manner::once_via(stage.owner(0));
         stage.start(home);
         stage.clients.transact(&name(0), ROW, seconds(4), manner).await.unwrap();
+        stage.until(|| stage.audit.owner(&name(0)) == Some(home)).await;
+    });
+}
+
+#[test]
+fn a_stream_with_temp_objects_puts_a_move_off_until_it_is_closed() {
+    play(3, config(), async |stage| {
+        let home = away_from_home(&stage).await;
+        let mut baton = Value::Null;
+        let mut send = async |request: Value| {
+            let body = json!({"baton": baton, "requests": [request]}).to_string();
+            let reply = stage.clients.insist(&name(0), body.into()).await.unwrap();
+            let mut reply: Value = serde_json::from_slice(&reply).unwrap();
+            assert_eq!(reply["results"][0]["type"], "ok", "{reply}");
+            baton = reply["baton"].take();
+        };
+        let execute = |sql| json!({"type": "execute", "stmt": {"sql": sql}});
+        send(execute("CREATE TEMP TABLE scratch(x)")).await;
+        stage.start(home);
+        for _ in 0..20 {
+            stage.sim.sleep(seconds(1)).await;
+            send(execute("INSERT INTO scratch VALUES (1)")).await;
+        }
+        send(json!({"type": "close"})).await;
         stage.until(|| stage.audit.owner(&name(0)) == Some(home)).await;
     });
 }
