@@ -198,9 +198,12 @@ def outages(h):
     return [(db, *gap) for db in times for gap in pairwise(sorted(times[db]))]
 
 
-def longest_failover(h, start, end):
-    """The clock starts again with each new fault, and does not run while no node could possibly serve."""
-    excused = [(f["began"], f["ended"] if f["kind"] in FLEET_WIDE else f["began"]) for f in h.faults]
+def longest_failover(h, db, start, end):
+    """The clock starts again with each fault of the database's owner or successor, and does not run while no node could serve."""
+    owners = h.owners_around(db, start, end)
+    # One that nobody has asked about, such as a new one, may be on any node.
+    faults = [f for f in h.faults if f["kind"] in FLEET_WIDE or not owners or owners.intersection(f["nodes"])]
+    excused = [(f["began"], f["ended"] if f["kind"] in FLEET_WIDE else f["began"]) for f in faults]
     longest = 0
     for began, ended in sorted(excused):
         if began < end and ended > start:
@@ -211,7 +214,7 @@ def longest_failover(h, start, end):
 def databases_come_back_soon(h):
     """P5: no database goes 20 s without taking a write."""
     for db, start, end in outages(h):
-        if end - start > FAILOVER_S and longest_failover(h, start, end) > FAILOVER_S:
+        if end - start > FAILOVER_S and longest_failover(h, db, start, end) > FAILOVER_S:
             yield f"{db} took no write from {start:.1f} to {end:.1f} s"
 
 

@@ -202,14 +202,28 @@ def a_cut_off_owner_acknowledges(h):
     sight.call.update(sent=cut["in_force"] + 0.1, done=cut["in_force"] + 0.2)
 
 
+def long_fault(h):
+    return next(f for f in h.faults if f["kind"] not in checks.FLEET_WIDE and f["ended"] - f["began"] > 21)
+
+
+def refuse_for_21_s(h, db, start):
+    for call in h.calls:
+        if h.db(call) == db and start < call["done"] < start + 21:
+            call.update(status=503, steps=[])
+
+
 @caught_by(checks.databases_come_back_soon)
 def a_failover_takes_21_s(h):
-    """The clock stands still during a fault of the whole fleet, and starts again with any later one."""
-    start = next(fault["began"] for fault in h.faults if fault["kind"] not in checks.FLEET_WIDE)
-    h.faults[:] = [fault for fault in h.faults if not start < fault["began"] < start + 21]
-    for call in h.calls:
-        if h.db(call) == "busy-0" and start < call["done"] < start + 21:
-            call.update(status=503, steps=[])
+    refuse_for_21_s(h, "busy-0", long_fault(h)["began"])
+
+
+@caught_by(checks.databases_come_back_soon)
+def an_outage_of_21_s_hides_behind_another_nodes_fault(h):
+    """That fault comes 2.5 s in, so the outage would pass if it started the clock again."""
+    start = long_fault(h)["began"] - 2.5
+    struck = {node for fault in h.faults if start < fault["began"] < start + 21 for node in fault["nodes"]}
+    probed = sorted({db for db, _, _ in checks.outages(h)})
+    refuse_for_21_s(h, next(db for db in probed if not struck & h.owners_around(db, start - 2, start + 23)), start)
 
 
 @caught_by(checks.requests_end_in_three_ways)

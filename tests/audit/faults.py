@@ -204,11 +204,11 @@ SHORT = [
     three_kills_that_overlap,
     a_drain_beside_a_kill,
     a_cut_from_everything_while_another_freezes,
+    a_long_freeze,
 ]
 ALL = SHORT + [
     a_machine_vanishes_and_returns_with_an_old_disk,
     freezes_about_as_long_as_a_takeover,
-    a_long_freeze,
     a_long_cut_from_the_bucket,
     a_long_cut_from_peers_and_a_broken_link,
     the_whole_bucket_stalls,

@@ -81,13 +81,14 @@ async def play(scenes, args, data, out):
 
 
 def figures(h):
-    longest = lambda waits: max(checks.longest_failover(h, start, end) for _, start, end in waits)
+    longest = lambda waits: max(checks.longest_failover(h, *wait) for wait in waits)
+    chores = [(op["db"], start, end) for op, start, end in gray_checks.chores(h)]
     plain = max(end - start for _, start, end in checks.outages(h))
     worst = lambda figure: max(sample[figure] for sample in h.entries["machine"])
     sealed = sum("this term was sealed" in line["text"] for line in h.entries["line"])
     return (
         f"{len(h.acknowledged)} writes, longest gap {plain:.1f} s, or {longest(checks.outages(h)):.1f} s by P5's "
-        f"clock, longest chore {longest(gray_checks.chores(h)):.1f} s, {sealed} living terms sealed; "
+        f"clock, longest chore {longest(chores):.1f} s, {sealed} living terms sealed; "
         f"waits for a core up to {worst('waited'):.2f} s, audit late by {worst('audit_late'):.2f} s"
     )
 

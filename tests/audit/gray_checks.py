@@ -21,7 +21,7 @@ def chores(h):
 def chores_get_done_soon(h):
     """P5: within 20 s a database can also be made, read from cold pages, and written in bulk."""
     for op, start, end in chores(h):
-        if checks.longest_failover(h, start, end) > checks.FAILOVER_S + op.get("allowed_s", 0):
+        if checks.longest_failover(h, op["db"], start, end) > checks.FAILOVER_S + op.get("allowed_s", 0):
             yield f"{op['db']} could not {op['chore']} from {start:.1f} to {end:.1f} s"
 
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Has greedy tenants fill real nodes in one way after another, and checks that `--memory-mb` holds.
 
-In each scene a calm tenant writes and reads beside them, and must never be refused. Each scene has
+In each scene a calm tenant writes and reads beside them, and must get the right answers, in time. Each scene has
 a fresh fleet. Its line of figures is how the ledger's margin is measured.
 """
 
@@ -17,6 +17,7 @@ import signal
 import socket
 import sqlite3
 import sys
+import time
 import uuid
 from collections import Counter
 from pathlib import Path
@@ -28,6 +29,8 @@ from sockets import Socket
 ROOT = Path(__file__).resolve().parents[2]
 MIB = 1 << 20
 CREATE = "CREATE TABLE IF NOT EXISTS t(x)"
+CALM_WAIT_S = 20
+SERVED, REFUSED = 200, 429
 SCENES = {}
 
 
@@ -47,9 +50,9 @@ class Client:
 
     async def send(self, body, method="POST", path="v3/pipeline", key=None):
         headers = wire.bearer(self.token) | {"idempotency-key": key}
-        status, _, _ = await self.node.http.send(method, f"/db/{self.db}/{path}", body, headers, timeout=40)
+        status, _, reply = await self.node.http.send(method, f"/db/{self.db}/{path}", body, headers, timeout=40)
         self.endings[status] += 1
-        return status
+        return status, reply
 
     async def repeat(self, body, **options):
         while True:
@@ -67,8 +70,12 @@ class Client:
         return writer
 
 
-def scene(clients):
-    return lambda behave: SCENES.setdefault(behave.__name__, (behave, clients))[0]
+def scene(clients, must_be=(SERVED, REFUSED)):
+    """Unless some of the greedy requests end in each of those ways, the scene has not filled a working node.
+
+    Some scenes ask only for more than can be served, and some never read an answer.
+    """
+    return lambda behave: SCENES.setdefault(behave.__name__, (behave, clients, must_be))[0]
 
 
 @scene(32)
@@ -99,24 +106,24 @@ async def temp_tables(client):
     await client.repeat(pipeline(f"CREATE TEMP TABLE big AS {rows(500, 'zeroblob(4000)')}", close=False))
 
 
-@scene(64)
+@scene(64, must_be=[REFUSED])
 async def column_names(client):
     name = "\x01" * 50_000
     await client.repeat(pipeline(f"CREATE TABLE IF NOT EXISTS wide([{name}])", *["SELECT * FROM wide"] * 100))
 
 
-@scene(64)
+@scene(64, must_be=[REFUSED])
 async def sorts(client):
     await client.repeat(pipeline(f"SELECT count(*) FROM ({rows(10**6, 'randomblob(2000)')} ORDER BY 1)"))
 
 
-@scene(64)
+@scene(64, must_be=[REFUSED])
 async def tiny_objects(client):
     """A body that is many times as large once it is parsed."""
     await client.repeat(b'{"requests":[' + b'{"type":"close"},' * 400_000 + b'{"type":"close"}]}')
 
 
-@scene(300)
+@scene(300, must_be=[SERVED])
 async def slow_readers(client):
     body = pipeline(rows(100, "zeroblob(100000)"))
     await client.send(pipeline(CREATE))
@@ -125,7 +132,7 @@ async def slow_readers(client):
         await asyncio.Future()
 
 
-@scene(300)
+@scene(300, must_be=[])
 async def slow_writers(client):
     with contextlib.closing(await client.begin("POST", "v3/pipeline", 8 * MIB + 1)) as writer:
         for _ in range(8):
@@ -134,7 +141,7 @@ async def slow_writers(client):
         await asyncio.Future()
 
 
-@scene(300)
+@scene(300, must_be=[])
 async def cursors(client):
     """Each on a WebSocket of its own, and never fetched."""
     sockets = []
@@ -146,7 +153,7 @@ async def cursors(client):
         await asyncio.sleep(5)
 
 
-@scene(100)
+@scene(100, must_be=[])
 async def idle_sockets(client):
     sockets = []
     for _ in range(150):
@@ -184,11 +191,23 @@ def file_of_blobs(made=[]):
     return made[0]
 
 
-async def stay_calm(client):
+async def stay_calm(client, is_over):
+    """Returns its longest wait. A wrong result counts as an ending of its own."""
     write, read = pipeline(CREATE, "INSERT INTO t VALUES (randomblob(500))"), pipeline("SELECT count(*) FROM t")
-    for body in itertools.cycle([write, read]):
-        await client.send(body)
-        await asyncio.sleep(0.1)
+    longest = written = 0
+    while not is_over.is_set():
+        written += 1
+        for body, due in (write, [[], []]), (read, [[[written]]]):
+            began = time.monotonic()
+            status, reply = await client.send(body)
+            longest = max(longest, time.monotonic() - began)
+            if status != SERVED:
+                return longest
+            if (results := wire.decode("pipeline", len(due), reply)[1]) != due:
+                client.endings[f"{results} for {due}"] += 1
+                return longest
+            await asyncio.sleep(0.1)
+    return longest
 
 
 def process_mib(node, field):
@@ -207,18 +226,19 @@ async def watch(node, peaks):
 
 
 async def play(name, args, data):
-    behave, clients = SCENES[name]
+    behave, clients, must_be = SCENES[name]
     flags = ["--threads=2", "--disk-mb=256", f"--memory-mb={args.memory_mb}"]
     fleet = Fleet(args.binaries, data, args.out / name, args.nodes, node_flags=flags, bucket_flags=["--latency=cloud"])
     peaks, calm, greedy = Counter(), Counter(), Counter()
     with contextlib.closing(fleet):
         await fleet.start()
         living = fleet.nodes[1:] if args.kill else fleet.nodes
-        before, node_of = asyncio.all_tasks(), lambda n: living[n % len(living)]
+        node_of, is_over = lambda n: living[n % len(living)], asyncio.Event()
         token = fleet.token("--prefix=calm.")
         tokens = [fleet.token(f"--prefix=greedy{n}.") for n in range(args.tenants)]
-        bystanders = [stay_calm(Client(node_of(n), f"calm.{n}", token, calm)) for n in range(16)]
-        lasting = [*map(asyncio.create_task, bystanders + [watch(node, peaks) for node in living])]
+        before = asyncio.all_tasks()
+        waits = asyncio.gather(*(stay_calm(Client(node_of(n), f"calm.{n}", token, calm), is_over) for n in range(16)))
+        lasting = [asyncio.create_task(watch(node, peaks)) for node in living]
         await asyncio.sleep(1)
         attacks = [
             asyncio.create_task(behave(Client(node_of(n), f"greedy{n % args.tenants}.{n}", tokens[n % args.tenants], greedy)))
@@ -228,6 +248,9 @@ async def play(name, args, data):
         if args.kill:
             await fleet.nodes[0].stop()
             await asyncio.sleep(args.seconds)
+        # The attack goes on until every calm request has ended, so that none goes uncounted.
+        is_over.set()
+        longest_wait = max(await waits)
         while load := asyncio.all_tasks() - before:
             for task in load:
                 task.cancel()
@@ -237,10 +260,11 @@ async def play(name, args, data):
                 task.result()
         await asyncio.sleep(args.rest)
         peak, last = (max(process_mib(node, field) for node in living) for field in ("VmHWM", "VmRSS"))
-    holds = peak <= args.memory_mb and set(calm) == {200}
+    holds = peak <= args.memory_mb and set(calm) == {SERVED} and longest_wait <= CALM_WAIT_S
+    holds &= all(greedy[ending] for ending in must_be)
     print(
         f"{'holds' if holds else 'FAILS'} {name}: peak {peak} MiB, charged {peaks['charged']}, beyond that and the caches "
-        f"{peaks['beyond']}, at the end {last}; calm {dict(calm)}, greedy {dict(greedy)}",
+        f"{peaks['beyond']}, at the end {last}; calm {dict(calm)} within {longest_wait:.1f} s, greedy {dict(greedy)}",
         flush=True,
     )
     return holds
@@ -258,6 +282,9 @@ def main():
     parser.add_argument("--binaries", type=Path, default=ROOT / "target/release")
     parser.add_argument("--out", type=Path, default=ROOT / "out/audit/greed", help="for the nodes' logs")
     args = parser.parse_args()
+    for pattern in args.scenes:
+        if not fnmatch.filter(SCENES, pattern):
+            parser.error(f"no scene matches {pattern}")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     verdicts = []

@@ -45,6 +45,13 @@ class History:
     def db(self, call):
         return self.ops[call["op"]]["db"]
 
+    def owners_around(self, db, start, end):
+        """Those that a database was seen to have, from the last before `start` to the first after `end`."""
+        seen = [d for d in self.descriptions if d["name"] == db and d["owner"]]
+        first = max((d["epoch"] for d in seen if d["done"] < start), default=0)
+        last = min((d["epoch"] for d in seen if d["sent"] > end), default=float("inf"))
+        return {d["owner"] for d in seen if first <= d["epoch"] <= last}
+
     def first_sent(self, op):
         return self.calls_of[op][0]["sent"]
 

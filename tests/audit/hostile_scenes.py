@@ -15,8 +15,8 @@ from hostile_wire import send_garbage
 FORMS = ["execute", "describe", "sequence"]
 SAMPLE_S = 0.1
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
-# A request that was forwarded may outlast its client until its own 20 s are up.
-STOPS_WITHIN_S = 25
+# None of these requests has a key, so none may outlast its client by more than one statement.
+STOPS_WITHIN_S = 12
 
 
 def threads(fleet):

@@ -111,7 +111,7 @@ def print_figures(h):
         "cache files corrupted": f"{sum(c['bytes'] > 0 for c in h.corruptions)}, holding {corrupted / 1e6:.0f} MB",
         "largest database": f"{max(sizes) / 1e6:.1f} MB",
         "longest gap in a database's writes": "{} from {:.1f} to {:.1f} s".format(*gaps[0]),
-        "longest failover": f"{max(checks.longest_failover(h, start, end) for _, start, end in gaps):.1f} s",
+        "longest failover": f"{max(checks.longest_failover(h, *gap) for gap in gaps):.1f} s",
         "highest load average": f"{worst('load'):.0f} on {os.cpu_count()} cores",
         "longest in a second that a thread waited for a core": f"{worst('waited'):.2f} s",
         "latest that the audit itself woke": f"{worst('audit_late'):.2f} s",
@@ -143,7 +143,7 @@ def judge(entries):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--short", action="store_true", help="five scenes in 90 s, not sixteen in five minutes")
+    parser.add_argument("--short", action="store_true", help="six scenes in two minutes, not sixteen in five minutes")
     parser.add_argument("--binaries", type=Path, default=ROOT / "target/release")
     parser.add_argument("--out", type=Path, default=ROOT / "out/audit", help="for the record and the nodes' logs")
     parser.add_argument("--check", type=Path, metavar="RECORD", help="only check the record of an earlier run")

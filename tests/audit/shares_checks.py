@@ -50,10 +50,11 @@ def requests_end_as_documented(h):
 
 
 def overload_seals_nobody(h):
-    """A node that no fault has struck keeps its term, however busy it is."""
+    """A node that no fault has struck lately keeps its term, however busy it is."""
     for line in h.entries["line"]:
         if "this term was sealed" in line["text"] or "giving up" in line["text"]:
-            if not any(line["node"] in fault["nodes"] and fault["began"] < line["at"] for fault in h.faults):
+            its_faults = [fault for fault in h.faults if line["node"] in fault["nodes"]]
+            if not any(fault["began"] < line["at"] < fault["ended"] + AFTERMATH_S for fault in its_faults):
                 yield f"{line}"
 
 
@@ -104,7 +105,9 @@ def the_calm_tenant_is_told_that_it_is_suspended(h):
 
 @caught_by(overload_seals_nobody)
 def a_busy_node_is_sealed(h):
-    h.entries["line"].append(dict(node="n0", at=1, level="WARN", text="this term was sealed"))
+    """Long after its last fault."""
+    at = max(fault["ended"] for fault in h.faults) + AFTERMATH_S + 1
+    h.entries["line"].append(dict(node="n0", at=at, level="WARN", text="this term was sealed"))
 
 
 @caught_by(memory_stays_within_its_limit)

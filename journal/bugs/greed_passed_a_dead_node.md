@@ -1,0 +1,13 @@
+# greed_passed_a_dead_node: `greed.py` said "holds" with its node frozen
+
+**Status:** fixed. **Kind:** weak test.
+
+**How it showed.** The node was stopped with SIGSTOP before the attack had one answer, and the scene passed.
+
+**Cause.** Requests that were unanswered at the end were cancelled and never counted. Nothing read the results inside a 200, or asked whether the attack had done anything. A pattern that matched no scene passed too.
+
+**Fix.** The attack goes on until every calm request has ended. Each must get 200 within 20 s, with the right count of rows. The greedy must be both served and refused, except in the scenes that say otherwise. A pattern that matches nothing is an error.
+
+**Test.** By hand: with the node stopped as the attack began, `everything` now fails, with 16 calm requests unanswered.
+
+**Cost.** None.
