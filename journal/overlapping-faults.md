@@ -80,7 +80,7 @@ Each run is five minutes with 100 faults, alone on a machine of 4 cores, or of 8
 ## A ruling on the check
 
 An independent reader judged that the first wake which falls into a stall is no breach of P5: the failover was over, and nothing was refused. The lab takes "nobody asked" for "still down".
-The check has not been changed. An equally strict one would excuse an attempt only if all of these hold, with a doctored history for each:
+The check has [since been changed](bugs/first_wake_called_slow.md) to excuse an attempt only if all of these hold, with a doctored history for each:
 
 1. It timed out, was not refused, and overlapped a stall of the whole bucket.
 2. The struck term had been seen sealed before the request was due.

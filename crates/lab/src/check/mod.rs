@@ -78,6 +78,6 @@ fn check_database(
     ledger::check(&subject, Recipe::new(workload, database.id), &mut findings);
     order::check(&subject, &mut findings);
     fencing::check(&subject, &ownership.tenures, timeline, workload.fleet.lease_s, &mut findings);
-    recovery::check(&subject, &ownership, timeline, &mut findings);
+    recovery::check(&subject, homes, &ownership, timeline, &mut findings);
     (findings, ownership.is_moved())
 }

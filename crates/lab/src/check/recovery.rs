@@ -6,23 +6,26 @@
 
 use std::time::Duration;
 
-use super::owners::Ownership;
+use super::owners::{Homes, Ownership};
 use super::subject::Subject;
 use super::violation::{Findings, Rule};
-use crate::history::{FailedAttempt, RequestNo, Time};
+use crate::history::{FailedAttempt, Failure, Outcome, RequestNo, Time};
 use crate::timeline::{FaultKind, Hit, Timeline};
 
 pub const FAILOVER_LIMIT: Duration = Duration::from_secs(20);
 const WAKE: Duration = Duration::from_secs(1);
+/// For a wake whose first attempt has timed out.
+const RETRIED_WAKE: Duration = Duration::from_secs(3);
 
 pub fn check(
     subject: &Subject,
+    homes: &Homes,
     ownership: &Ownership,
     timeline: &Timeline,
     findings: &mut Findings,
 ) {
     let mut check_failover = |hit: &Hit, until, degraded| {
-        let failover = Failover::new(subject, timeline, hit, until);
+        let failover = Failover::new(subject, homes, timeline, hit, until);
         let late = failover.refused_past_the_limit().or_else(|| failover.kept_waiting(degraded));
         if let Some(late) = late {
             findings.add(Rule::SlowFailover, || {
@@ -55,7 +58,9 @@ pub fn degraded_until(hit: &Hit) -> Time {
 /// The time from one fault to the next, for one database.
 struct Failover<'a> {
     subject: &'a Subject<'a>,
+    homes: &'a Homes,
     timeline: &'a Timeline,
+    hit: &'a Hit,
     began: Time,
     until: Time,
     deadline: Time,
@@ -64,13 +69,28 @@ struct Failover<'a> {
 }
 
 impl<'a> Failover<'a> {
-    fn new(subject: &'a Subject<'a>, timeline: &'a Timeline, hit: &Hit, until: Time) -> Self {
+    fn new(
+        subject: &'a Subject<'a>,
+        homes: &'a Homes,
+        timeline: &'a Timeline,
+        hit: &'a Hit,
+        until: Time,
+    ) -> Self {
         let writes = subject.answered().filter(|(number, request, _)| {
             request.op.is_write() && subject.earliest(*number) > hit.in_force.into()
         });
         let back = writes.map(|(_, request, _)| request.done).min().unwrap_or(Time::NEVER);
         let began = hit.began.into();
-        Self { subject, timeline, began, until, deadline: limit_from(began, timeline), back }
+        Self {
+            subject,
+            homes,
+            timeline,
+            hit,
+            began,
+            until,
+            deadline: limit_from(began, timeline),
+            back,
+        }
     }
 
     /// A request from before the deadline that a healthy node failed after it, the database not being back.
@@ -85,6 +105,7 @@ impl<'a> Failover<'a> {
                 && (self.deadline..self.until).contains(&attempt.ended)
                 && !self.met_a_fault(attempt)
                 && !self.had_no_bucket(attempt)
+                && !self.is_first_wake_in_a_stall(attempt)
         };
         self.subject.history.failed_attempts.iter().find(is_late).map(|attempt| attempt.request)
     }
@@ -105,15 +126,52 @@ impl<'a> Failover<'a> {
     /// A stall of the whole bucket left it too little time for even a wake. Whether its request then
     /// waits too long is still checked.
     fn had_no_bucket(&self, attempt: &FailedAttempt) -> bool {
+        self.timed_out_in_a_stall(attempt)
+            && self.time_with_a_bucket(attempt.sent, attempt.ended) < WAKE
+    }
+
+    /// The failover was over, and the database was not yet back only because nobody had asked for it.
+    fn is_first_wake_in_a_stall(&self, attempt: &FailedAttempt) -> bool {
+        let history = &self.subject.history;
+        let request = &history.requests[attempt.request as usize];
+        let Outcome::Answered { node, owner, .. } = request.outcome else { return false };
+        let none_has_waited = self.subject.requests().all(|(number, other)| {
+            number == attempt.request || other.done <= self.began || other.due >= request.due
+        });
+        let mut its_nodes = self.homes.at(&history.name, request.due);
+        its_nodes.extend([usize::from(node), usize::from(owner)]);
+        self.timed_out_in_a_stall(attempt)
+            && self.was_seen_sealed_by(request.due)
+            && none_has_waited
+            && !its_nodes.iter().any(|&node| self.was_struck(node, request.due, request.done))
+            && self.time_with_a_bucket(request.due, request.done) <= RETRIED_WAKE
+    }
+
+    fn was_seen_sealed_by(&self, by: Time) -> bool {
+        self.hit.nodes.iter().all(|&node| {
+            let mut terms = self.timeline.memberships.iter();
+            let struck = terms.rfind(|term| term.node == node && term.joined <= self.hit.began);
+            struck.and_then(|term| term.left).is_some_and(|left| Time::from(left) < by)
+        })
+    }
+
+    fn timed_out_in_a_stall(&self, attempt: &FailedAttempt) -> bool {
         let stalled = self.timeline.stalled_between(attempt.sent.into(), attempt.ended.into());
-        !stalled.is_zero() && attempt.ended.since(attempt.sent) < stalled + WAKE
+        attempt.failure == Failure::TimedOut && !stalled.is_zero()
+    }
+
+    fn time_with_a_bucket(&self, from: Time, to: Time) -> Duration {
+        to.since(from).saturating_sub(self.timeline.stalled_between(from.into(), to.into()))
     }
 
     fn met_a_fault(&self, attempt: &FailedAttempt) -> bool {
-        self.timeline.hits_on(attempt.node.into()).any(|hit| {
-            attempt.ended >= hit.began.into()
-                && hit.ended.is_none_or(|ended| attempt.sent <= ended.into())
-        })
+        self.was_struck(attempt.node.into(), attempt.sent, attempt.ended)
+    }
+
+    fn was_struck(&self, node: usize, from: Time, to: Time) -> bool {
+        self.timeline
+            .hits_on(node)
+            .any(|hit| to >= hit.began.into() && hit.ended.is_none_or(|ended| from <= ended.into()))
     }
 }
 

@@ -3,6 +3,7 @@
 mod degraded;
 mod moves;
 mod rebalancing;
+mod stalls;
 mod story;
 
 use self::story::{Story, nodes};
