@@ -5,7 +5,8 @@ use std::process::Command;
 
 use roost_sim::{Logs, Report, Run, campaign, run_lasting_seed, run_seed, run_sql_seed};
 
-/// Each has failed before; `journal/bugs.md` says how.
+/// Each has failed before; `journal/bugs.md` says how. Any change to the node or to the plan changes what
+/// a seed plays, so these no longer play those failures, and guard against them only by chance. Scenarios do that.
 const SEEDS_THAT_HAVE_FAILED: &[u64] = &[
     1_802_545, 2_032_270, 2_047_535, 2_090_279, 4, 51, 56, 65, 119, 597, 817, 1004, 2260, 2939,
     3070, 3177, 3334, 3434, 3565, 3585, 3678, 4670, 4965, 5003, 5266, 5578, 5652, 5896, 6723, 7242,

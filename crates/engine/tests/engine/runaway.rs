@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::poll;
-use roost_engine::Limits;
+use roost_engine::{ExecuteError, Limits};
 use roost_oracle::loops::{self, QUERIES, SETUP, STOCK_DIGEST};
 use serde_json::json;
 
@@ -308,19 +308,29 @@ async fn a_write_that_is_stopped_or_abandoned_anywhere_is_applied_whole_or_not_a
     ];
     at_leisure.all_ok(&tables).await;
     let insert = format!("INSERT INTO both_ VALUES ('{}')", list(1000, " ", |n| format!("w{n}")));
-    let (mut applied, mut stopped) = (0, 0);
+    let (mut applied, mut stopped, mut abandoned) = (0, 0, 0);
     let mut db = at_leisure.db;
-    for ticks in (4..).step_by(3) {
+    for (ticks, has_temp) in (4..).step_by(3).flat_map(|ticks| [(ticks, false), (ticks, true)]) {
         let statement_time = Duration::from_micros(2 * ticks);
         let time_to_stop = Duration::from_micros(ticks % 2 * 1000);
         db = db.fail_over_to(Limits { statement_time, time_to_stop, ..Limits::default() });
         let mut client = db.client();
-        // The shortest limits leave no time to open the database.
-        if let Ok(executed) = client.attempt(&[&insert], db.new_key()).await {
-            match outcome(&client.accept(executed)[0]).as_str() {
+        // Only by losing a TEMP table can a client tell that its statement was abandoned.
+        if has_temp
+            && let Ok(made) = client.attempt(&["CREATE TEMP TABLE x(a)"], db.new_key()).await
+        {
+            client.accept(made);
+        }
+        match client.attempt(&[&insert], db.new_key()).await {
+            Ok(executed) => match outcome(&client.accept(executed)[0]).as_str() {
                 "SQLITE_INTERRUPT" => stopped += 1,
-                _ => applied += 1,
-            }
+                "STREAM_EXPIRED" if has_temp => abandoned += 1,
+                "" => applied += 1,
+                other => panic!("{other} after {ticks} ticks"),
+            },
+            // The shortest limits leave no time to open the database.
+            Err(ExecuteError::Busy) if stopped == 0 => {}
+            Err(error) => panic!("{error} after {ticks} ticks"),
         }
         db = db.fail_over_to(Limits::default());
         let checks = [
@@ -330,9 +340,9 @@ async fn a_write_that_is_stopped_or_abandoned_anywhere_is_applied_whole_or_not_a
         ];
         let count = applied.to_string();
         assert_eq!(db.client().all(&checks).await, [&count, &count, "ok"]);
-        if applied == 3 {
+        if applied == 6 {
             break;
         }
     }
-    assert!(stopped > 10, "{stopped} were stopped");
+    assert!(stopped > 20 && abandoned > 3, "{stopped} were stopped and {abandoned} abandoned");
 }

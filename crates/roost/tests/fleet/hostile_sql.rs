@@ -55,14 +55,13 @@ async fn a_flood_of_endless_queries() {
 
 #[tokio::test]
 async fn a_flood_of_greedy_queries_fails_for_want_of_memory_and_the_node_lives() {
-    let fleet = Fleet::start(1).await;
+    // With this much, on any machine, each meets its own limit and not its tenant's share.
+    let fleet = Fleet::start_with_flags(1, &["--memory-mb=32768"]).await;
     let greedy = format!("{ENDLESS} SELECT zeroblob(1000000) || i FROM n ORDER BY 1");
-    let attack = async |_| fleet.db(0, "hostile").call(&[&greedy]).send().await.text;
-    let replies = join_all((0..12).map(attack)).await;
-    // They run at low priority, so on a busy machine some run out of time first.
-    let ends = ["SQLITE_NOMEM", "SQLITE_INTERRUPT", "OUTCOME_UNKNOWN"];
-    assert!(replies.iter().all(|reply| ends.iter().any(|end| reply.contains(end))), "{replies:?}");
-    assert!(replies.iter().any(|reply| reply.contains(ends[0])), "{replies:?}");
+    let attack = async |_| fleet.db(0, "hostile").call(&[&greedy]).executed().await.sql_error();
+    for error in join_all((0..12).map(attack)).await {
+        assert_eq!(error.as_deref(), Some("SQLITE_NOMEM"));
+    }
     fleet.db(0, "neighbour").create_notes().await;
 }
 

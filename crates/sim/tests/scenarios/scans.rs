@@ -1,10 +1,12 @@
 //! Requests that read all of a database which is several times larger than the node's caches.
 
+use std::sync::Mutex;
+
 use futures::future::{join, join_all};
 use roost_node::Config;
 use roost_sim::clients::{Effect, Manner};
 
-use crate::stage::{ROUND_TRIP, Stage, config, name, play, seconds};
+use crate::stage::{ROUND_TRIP, Stage, config, name, play, play_seeds, seconds};
 
 fn cramped(disk_bytes: u64) -> Config {
     Config { cache_bytes: 8 << 20, disk_bytes, sleep_after: seconds(3), ..config() }
@@ -28,8 +30,9 @@ async fn round_trips<T>(stage: &Stage, work: impl Future<Output = T>) -> u32 {
 
 #[test]
 fn a_scan_of_more_than_the_caches_hold_waits_for_few_of_its_chunks() {
+    static OF_DELETES: Mutex<Vec<u32>> = Mutex::new(Vec::new());
     for disk_bytes in [0, 8 << 20] {
-        play(1, cramped(disk_bytes), async |stage| {
+        play_seeds(11, 1, cramped(disk_bytes), async |stage| {
             fill(&stage).await;
             let database = name(0);
             let read = stage.clients.read(&database, true, Manner::DOGGED);
@@ -40,7 +43,11 @@ fn a_scan_of_more_than_the_caches_hold_waits_for_few_of_its_chunks() {
             assert!(of_check <= 45, "{of_check}");
             // Over two dozen runs it takes 25 to 45.
             assert!(of_delete <= 50, "{of_delete}");
+            OF_DELETES.lock().unwrap().push(of_delete);
         });
+        let mut of_deletes = std::mem::take(&mut *OF_DELETES.lock().unwrap());
+        of_deletes.sort_unstable();
+        assert!(of_deletes[of_deletes.len() / 2] <= 40, "{of_deletes:?}");
     }
 }
 

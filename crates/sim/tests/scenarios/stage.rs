@@ -67,7 +67,19 @@ pub fn play<F>(nodes: usize, config: Config, story: impl Fn(Stage) -> F + Copy +
 where
     F: Future<Output = ()> + Send + 'static,
 {
-    for seed in 0..SEEDS {
+    play_seeds(SEEDS, nodes, config, story);
+}
+
+/// For a figure that differs much between seeds.
+pub fn play_seeds<F>(
+    seeds: u64,
+    nodes: usize,
+    config: Config,
+    story: impl Fn(Stage) -> F + Copy + Send + 'static,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
+    for seed in 0..seeds {
         let config = config.clone();
         let report = Sim::run(seed, Logs::Events, async move |sim| {
             let fleet = Fleet::new(&sim, config, Climate::steady(ROUND_TRIP));
