@@ -29,7 +29,7 @@ const FIRST: Wake = Wake {
 };
 
 impl Wake {
-    fn is_slow(self) -> bool {
+    fn is_slow(&self) -> bool {
         let mut story = Story::new();
         let killed = story.now;
         let at = |seconds| Duration::from_secs_f64(killed + seconds);
