@@ -28,6 +28,8 @@ pub const OFFLOADED_SLICE: Duration = Duration::from_millis(10);
 pub const OFFLOADED_SLICE_STUCK: Duration = Duration::from_millis(100);
 /// Nearly all of them are for slices that are stuck.
 pub const OFFLOAD_THREADS: usize = 256;
+/// So that one tenant's stuck slices leave threads for the others.
+pub const OFFLOAD_THREADS_PER_TENANT: usize = OFFLOAD_THREADS / 8;
 
 /// How long calls should wait at a busy owner: long enough that it never runs dry between two
 /// segments of its log. An account whose call waits longer is using more than its share.
