@@ -3,20 +3,30 @@
 use std::path::PathBuf;
 use std::{env, fs};
 
-const PATCHES: [&str; 5] = [
+const PATCHES: &[&str] = &[
     "patches/fuel.patch",
     "patches/module-in-use.patch",
     "patches/no-addresses.patch",
     "patches/laps.patch",
     "patches/many-connections.patch",
+    "patches/authorizer.patch",
+    "patches/no-tokenizer-pointers.patch",
+    "patches/process-wide.patch",
+    "patches/depth.patch",
+    "patches/wide-keys.patch",
+    "patches/shadow-tables.patch",
+    "patches/interrupt.patch",
+    "patches/shared-connection.patch",
+    "patches/null-constraints.patch",
 ];
 
 /// Those that `libsqlite3-sys` gives its own copy, but for the origins of columns, which nobody asks
-/// for and each compiled query would keep. Ours follow, from `.cargo/config.toml`.
+/// for and each compiled query would keep. Nor are there extensions, or URIs as file names, by which
+/// `ATTACH` could choose a VFS that has files. Ours follow, from `.cargo/config.toml`.
 const BUNDLED_FLAGS: &str = "-DSQLITE_CORE -DSQLITE_DEFAULT_FOREIGN_KEYS=1 \
     -DSQLITE_ENABLE_API_ARMOR -DSQLITE_ENABLE_DBSTAT_VTAB \
     -DSQLITE_ENABLE_FTS3 -DSQLITE_ENABLE_FTS3_PARENTHESIS -DSQLITE_ENABLE_FTS5 \
-    -DSQLITE_ENABLE_RTREE -DSQLITE_SOUNDEX -DSQLITE_THREADSAFE=1 -DSQLITE_USE_URI \
+    -DSQLITE_ENABLE_RTREE -DSQLITE_SOUNDEX -DSQLITE_THREADSAFE=1 -DSQLITE_OMIT_LOAD_EXTENSION \
     -DHAVE_USLEEP=1 -DHAVE_ISNAN -DHAVE_LOCALTIME_R";
 
 fn main() {

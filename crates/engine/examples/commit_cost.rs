@@ -97,6 +97,7 @@ impl Bench {
             self.holder.account().database.clone(),
             Epoch(1),
             TxId(0),
+            TxId(0),
             page_count,
             self.base.clone(),
         )

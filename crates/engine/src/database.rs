@@ -24,6 +24,8 @@ pub(crate) struct Shared {
     pub engine: Arc<Common>,
     pub name: DatabaseName,
     pub epoch: Epoch,
+    /// The latest transaction that replaced all its contents.
+    pub replaced: TxId,
     pub allowance: Arc<Allowance>,
     /// One permit: the writer's turn. Waiters get it in the order in which they came.
     pub turn: Arc<Semaphore>,
@@ -45,6 +47,7 @@ impl Database {
         engine: Arc<Common>,
         name: DatabaseName,
         epoch: Epoch,
+        replaced: TxId,
         history: History,
     ) -> Self {
         let state = State {
@@ -56,7 +59,15 @@ impl Database {
         };
         let turn = Arc::new(Semaphore::new(1));
         let allowance = engine.allowances.of(&name, &engine.limits);
-        Self(Arc::new(Shared { engine, name, epoch, allowance, turn, state: Mutex::new(state) }))
+        Self(Arc::new(Shared {
+            engine,
+            name,
+            epoch,
+            replaced,
+            allowance,
+            turn,
+            state: Mutex::new(state),
+        }))
     }
 
     /// Runs a request in the caller's task, which it yields about every millisecond. A slow one

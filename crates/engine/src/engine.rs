@@ -106,15 +106,17 @@ impl Engine {
     }
 
     /// `base` holds the database's `page_count` pages as of `txid`. None is read yet.
+    /// `replaced` is the latest transaction that replaced all its contents.
     pub fn open(
         &self,
         name: DatabaseName,
         epoch: Epoch,
         txid: TxId,
+        replaced: TxId,
         page_count: u32,
         base: Arc<dyn PageSource>,
     ) -> Database {
-        Database::new(self.0.clone(), name, epoch, History::new(txid, page_count, base))
+        Database::new(self.0.clone(), name, epoch, replaced, History::new(txid, page_count, base))
     }
 }
 

@@ -24,13 +24,15 @@ pub struct Pool {
 pub struct Unused {
     connection: Connection,
     since: Duration,
-    _memory: Charge,
+    memory: Charge,
 }
 
 impl Pool {
     pub fn take(&mut self, flags: Flags) -> Option<Connection> {
         let index = self.unused.iter().rposition(|one| one.connection.context().flags == flags)?;
-        Some(self.unused.remove(index).connection)
+        let Unused { connection, memory, .. } = self.unused.remove(index);
+        connection.context().borrowed_memory = Some(memory);
+        Some(connection)
     }
 
     /// Hands the connection back if memory is short, since keeping it only saves time.
@@ -42,7 +44,7 @@ impl Pool {
     ) -> Option<Connection> {
         let bytes = connection.context().memory_bytes();
         match holder.has_plenty().then(|| holder.try_charge(Use::Databases, bytes)) {
-            Some(Ok(_memory)) => self.unused.push(Unused { connection, since: now, _memory }),
+            Some(Ok(memory)) => self.unused.push(Unused { connection, since: now, memory }),
             _ => return Some(connection),
         }
         None

@@ -1,5 +1,5 @@
-//! SQLite, patched so that any statement can be paused and stopped, and a connection is small. Each file
-//! in `patches/` says what it changes.
+//! SQLite, patched so that any statement can be paused and stopped, a connection is small, and SQL can
+//! reach nothing outside its own. Each file in `patches/` says what it changes.
 //!
 //! A program that links this crate has the patched library in place of the stock one, under the same
 //! names, so `rusqlite` and `sqlite-vec` use it too. The linker takes all of ours, which comes first,
@@ -29,6 +29,9 @@ pub struct Guard {
 unsafe extern "C" {
     /// Whether the connection has a virtual table of the named module connected.
     pub fn sqlite3_module_in_use(db: *mut sqlite3, name: *const c_char) -> c_int;
+
+    /// Sets what `changes()` and `total_changes()` give.
+    pub fn sqlite3_set_changes(db: *mut sqlite3, latest: i64, total: i64);
 
     /// A loop does not know its connection, so it asks `current` for the guard of the call that it is
     /// in, or null. Call this before any SQL runs.

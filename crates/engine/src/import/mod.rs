@@ -22,7 +22,8 @@ use crate::{Database, Engine, ExecuteError, Limits, Offload, PageReader, PageSou
 
 /// Checking a file may take a statement's time for each so many of its bytes.
 const BYTES_PER_STATEMENT_TIME: u64 = 16 << 20;
-const CACHE_KIB: usize = 8 << 10;
+/// As SQLite counts it. With the rounding of each page's block, it costs the importer under 8 MiB.
+const CACHE_KIB: usize = 6 << 10;
 const HAS_ROOTLESS_TABLE: &str = "SELECT EXISTS (SELECT 1 FROM sqlite_schema \
     WHERE lower(type) != 'trigger' AND NOT coalesce(CAST(rootpage AS INTEGER), 0))";
 
@@ -92,7 +93,7 @@ fn examine(
     header: &Header,
 ) -> Result<bool, ImportError> {
     let name = "import".parse().expect("a valid name");
-    let Database(empty) = &engine.open(name, Epoch(0), TxId(0), 0, Arc::new(NoPages));
+    let Database(empty) = &engine.open(name, Epoch(0), TxId(0), TxId(0), 0, Arc::new(NoPages));
     let context = Context::new(View::new(empty.clone(), TxId(0)));
     spools::with_connection(context, &engine.0.limits, files, |file| {
         // A client too can have rows that break a CHECK, and this way no CHECK is evaluated.

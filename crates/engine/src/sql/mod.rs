@@ -27,7 +27,7 @@ use roost_protocol::scheduler::memory::Charge;
 use roost_protocol::scheduler::tuning::memory::CONNECTION_BYTES;
 
 use crate::blame::Trail;
-use crate::pages::{SchemaCookie, View};
+use crate::pages::{ChangeCounter, SchemaCookie, View};
 use crate::{ExecuteError, vfs};
 
 /// Our side of a connection: all that SQLite's callbacks need.
@@ -35,7 +35,8 @@ pub struct Context {
     pub view: View,
     pub sandbox: sandbox::Sandbox,
     pub pace: Pace,
-    pub tally: settings::Tally,
+    /// How far its stream's commits had moved the header's counter when the stream took it.
+    pub earlier_changes: ChangeCounter,
     /// What the database had when the connection was opened.
     pub schema: SchemaCookie,
     /// What the database had when [`refresh_schema`] last had SQLite look, if it has.
@@ -47,6 +48,8 @@ pub struct Context {
     pub weight_bytes: usize,
     /// For what a stream keeps between requests.
     pub kept_memory: Option<Charge>,
+    /// For what it had when it left the pool, since its request pays only for what it adds.
+    pub borrowed_memory: Option<Charge>,
     /// It was given up because a statement would not stop, and for no other reason.
     pub overran: bool,
     pub flags: Flags,
@@ -60,13 +63,14 @@ impl Context {
             trail: Trail::new(view.shared().engine.hasher),
             view,
             sandbox: sandbox::Sandbox::default(),
-            tally: settings::Tally::default(),
+            earlier_changes: ChangeCounter::default(),
             schema: SchemaCookie::default(),
             refreshed_schema: None,
             transaction: Transaction::None,
             has_vectors: false,
             weight_bytes: 0,
             kept_memory: None,
+            borrowed_memory: None,
             overran: false,
             flags: Flags::default(),
         }

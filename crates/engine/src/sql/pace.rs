@@ -9,7 +9,7 @@
 use std::ffi::c_int;
 use std::time::Duration;
 
-use roost_protocol::scheduler::tuning::cpu::{OFFLOADED_SLICE, SLICE};
+use roost_protocol::scheduler::tuning::cpu::{OFFLOADED_SLICE, OFFLOADED_SLICE_STUCK, SLICE};
 
 use crate::pages::View;
 use crate::{ExecuteError, vfs};
@@ -50,9 +50,9 @@ impl Pace {
         self.last_tick = now;
         self.statement_spent += spent;
         self.slice_spent += spent;
-        // One long tick is likelier to mean a machine that is short of processors.
+        // One long tick is likelier to mean a machine that is short of processors, unless it is very long.
         self.request_spent += spent.min(OFFLOADED_SLICE / 4);
-        if self.request_spent >= OFFLOADED_SLICE {
+        if self.request_spent >= OFFLOADED_SLICE || spent >= OFFLOADED_SLICE_STUCK {
             vfs::offload();
         }
         if vfs::is_cancelled() {

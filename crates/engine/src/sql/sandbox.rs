@@ -4,6 +4,9 @@
 //! another stream to find, and there we do not try to know what each statement leaves. A connection
 //! is used again only if it has seen nothing but queries, changes to rows, and transactions. After
 //! anything else, even if it failed or was only described, it is [tainted](Sandbox::is_tainted).
+//!
+//! SQLite does not ask about everything, so the process's safety does not rest on this. Our
+//! [build of it](roost_sqlite) has no file, pointer, extension or shared setting for SQL to reach.
 use roost_breaks::broken;
 
 use super::{Kind, settings};
@@ -55,9 +58,6 @@ pub enum Action<'a> {
         schema: Option<&'a str>,
         name: &'a str,
         value: Option<&'a str>,
-    },
-    Call {
-        function: &'a str,
     },
     Other(Kind, Leaves),
 }
@@ -159,7 +159,7 @@ impl Sandbox {
         }
         let kind = match action {
             Action::Pragma { .. } => Kind::Pragma,
-            Action::Attach { .. } | Action::Call { .. } => Kind::Other,
+            Action::Attach { .. } => Kind::Other,
             Action::Other(kind, _) => kind,
         };
         self.asked.kind = self.asked.kind.max(kind);
@@ -176,11 +176,7 @@ impl Sandbox {
                 self.asked.pragma = true;
                 self.judge_pragma(schema, &name.to_ascii_lowercase(), value)
             }
-            // Given a bound argument, it reveals or installs a pointer to code.
-            Action::Call { function: "fts3_tokenizer" } => {
-                self.deny("fts3_tokenizer() is not allowed")
-            }
-            Action::Call { .. } | Action::Other(_, Leaves::Nothing) => Verdict::Allow,
+            Action::Other(_, Leaves::Nothing) => Verdict::Allow,
             Action::Other(_, Leaves::Anything) => self.allow_and_taint(),
             Action::Other(_, Leaves::TempObject) => {
                 self.used_temp = true;

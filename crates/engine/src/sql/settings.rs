@@ -1,5 +1,6 @@
 //! What SQLite keeps in a connection, and a stream takes from one connection to the next.
 
+use roost_format::TxId;
 use serde::{Deserialize, Serialize};
 
 use super::run_own;
@@ -7,6 +8,9 @@ use super::schema::read_header;
 use super::statement::with_own;
 use crate::pages::ChangeCounter;
 use crate::vfs::{Connection, SqliteError};
+
+/// Multiplying by it takes numbers that are close far apart.
+const FIBONACCI_HASH: u32 = 0x9e37_79b9;
 
 struct Flag {
     pragma: &'static str,
@@ -70,26 +74,6 @@ pub struct ChangeCounts {
     pub total: i64,
 }
 
-/// Turns a connection's counts, which cannot be set, into its present stream's.
-#[derive(Default)]
-pub struct Tally {
-    /// These three are from when the stream took the connection.
-    stream: ChangeCounts,
-    own_changes: ChangeCounter,
-    connection_total: i64,
-    /// A statement that sets `changes()` has run since then, even if it changed no row.
-    pub(super) counted: bool,
-}
-
-impl Tally {
-    pub fn of_stream(&self, connection: ChangeCounts) -> ChangeCounts {
-        let added = connection.total - self.connection_total;
-        let latest =
-            if self.counted || added != 0 { connection.latest } else { self.stream.latest };
-        ChangeCounts { latest, total: self.stream.total.saturating_add(added) }
-    }
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     flags: Flags,
@@ -105,14 +89,19 @@ pub(super) fn data_version(connection: &Connection) -> Result<u32, SqliteError> 
     with_own(connection, "PRAGMA schema_version", |mut statement| {
         statement.step()?;
         let header = read_header(&mut connection.context().view)?;
-        Ok((ChangeCounter::of(&header) - own_changes(connection)).0)
+        let others = ChangeCounter::of(&header) - own_changes(connection);
+        // An import or a fork brings its own counter along, and a deletion starts it again.
+        let TxId(replaced) = connection.context().view.shared().replaced;
+        let version = others.0.wrapping_add((replaced as u32).wrapping_mul(FIBONACCI_HASH));
+        // SQLite's own fits a C `int`.
+        Ok(version & i32::MAX as u32)
     })
 }
 
 /// How far the stream's commits have moved the header's counter, through all its connections.
 fn own_changes(connection: &Connection) -> ChangeCounter {
     let context = connection.context();
-    let mut changes = context.tally.own_changes;
+    let mut changes = context.earlier_changes;
     changes += context.view.own_changes();
     changes
 }
@@ -127,7 +116,6 @@ impl Settings {
             connection.context().sandbox.taint();
         }
         let counts = connection.change_counts();
-        let counts = connection.context().tally.of_stream(counts);
         let last_insert_rowid = connection.last_insert_rowid();
         Ok(Self { flags, last_insert_rowid, counts, own_changes: own_changes(connection) })
     }
@@ -147,10 +135,8 @@ impl Settings {
             }
         }
         connection.set_last_insert_rowid(self.last_insert_rowid);
-        let connection_total = connection.change_counts().total;
-        let Self { counts: stream, own_changes, .. } = *self;
-        connection.context().tally =
-            Tally { stream, own_changes, connection_total, counted: false };
+        connection.set_change_counts(self.counts);
+        connection.context().earlier_changes = self.own_changes;
         Ok(())
     }
 }

@@ -181,10 +181,8 @@ pub fn run(
     let may_add = !statement.is_readonly() && !kind.controls_transaction() && kind != Kind::Delete;
     connection.context().view.may_have_added |= may_add;
     take_care(connection, &statement)?;
-    let first = statement.step();
-    connection.context().tally.counted |= changes_rows;
 
-    let mut at_row = first?;
+    let mut at_row = statement.step()?;
     if let Some((rows, want_rows)) = out {
         if let Err(too_large) = rows.columns(statement.columns()) {
             // The statement may have committed already, which only the request's failure undoes.

@@ -249,6 +249,8 @@ fn destination(
     connection.context().weigh();
     check_schema_size(ticket, connection)?;
     sql::check_schema_opens(connection)?;
+    // Whoever has it next pays for all of it.
+    connection.context().borrowed_memory = None;
     let kept_before = connection.context().kept_memory.take();
     let used_temp = connection.context().sandbox.used_temp();
     if trace.status == Status::Open && (used_temp || !connection.is_autocommit()) {

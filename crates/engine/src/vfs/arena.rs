@@ -16,6 +16,9 @@ use std::ffi::c_void;
 use std::marker::PhantomData;
 use std::ptr::{self, NonNull};
 
+use super::Recycler;
+use super::heap::Cost;
+
 /// SQLite needs no more alignment than this.
 pub const ALIGNMENT: usize = 8;
 
@@ -71,19 +74,19 @@ impl Drop for Entered<'_> {
 
 impl Drop for Arena {
     fn drop(&mut self) {
-        let (head, mut bytes) = (self.0.as_ptr(), 0);
+        let (head, mut freed) = (self.0.as_ptr(), Cost::default());
         // SAFETY: the ring holds live blocks, whose connection is never used again.
         unsafe {
             let mut block = (*head).next;
             while block != head {
                 let memory = block.add(1).cast();
                 block = (*block).next;
-                bytes += size(memory);
+                freed = freed.plus(cost(size(memory)));
                 free(memory);
             }
             drop(Box::from_raw(head));
         }
-        super::heap::release(bytes);
+        super::heap::release(freed);
     }
 }
 
@@ -101,6 +104,11 @@ fn swap_current(head: *mut Header) -> *mut Header {
 /// SQLite asks for less than 2 GiB.
 fn layout(bytes: usize) -> Layout {
     Layout::from_size_align(size_of::<Header>() + bytes, ALIGNMENT).expect("under 2 GiB")
+}
+
+/// Of a block of this size. A short name takes eight times what SQLite asks for.
+pub fn cost(bytes: usize) -> Cost {
+    Cost { asked_bytes: bytes, real_bytes: Recycler::footprint(layout(bytes)) }
 }
 
 /// Null if the system has no memory.

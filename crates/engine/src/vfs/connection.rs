@@ -132,7 +132,15 @@ impl Connection {
 
     pub fn change_counts(&self) -> ChangeCounts {
         // SAFETY: the connection is open.
-        unsafe { change_counts(self.db) }
+        unsafe {
+            let latest = ffi::sqlite3_changes64(self.db);
+            ChangeCounts { latest, total: ffi::sqlite3_total_changes64(self.db) }
+        }
+    }
+
+    pub fn set_change_counts(&self, ChangeCounts { latest, total }: ChangeCounts) {
+        // SAFETY: the connection is open.
+        unsafe { roost_sqlite::sqlite3_set_changes(self.db, latest, total) }
     }
 
     pub fn last_insert_rowid(&self) -> i64 {
@@ -187,15 +195,6 @@ impl Connection {
         // lasts until the next call.
         let message = unsafe { CStr::from_ptr(ffi::sqlite3_errmsg(self.db)) };
         Err(SqliteError { extended_code: result, message: message.to_string_lossy().into_owned() })
-    }
-}
-
-/// # Safety
-/// `db` is open.
-pub(super) unsafe fn change_counts(db: *mut ffi::sqlite3) -> ChangeCounts {
-    // SAFETY: as the caller promises.
-    unsafe {
-        ChangeCounts { latest: ffi::sqlite3_changes64(db), total: ffi::sqlite3_total_changes64(db) }
     }
 }
 

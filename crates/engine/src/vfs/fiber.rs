@@ -37,8 +37,8 @@ thread_local! {
 pub(super) struct Fiber<'a> {
     pub engine: Arc<Common>,
     pub heap: Heap,
-    /// SQLite gets no memory while its stack reaches below this address.
-    pub stack_mark: usize,
+    /// SQLite gets no memory while it is below its mark.
+    pub stack: stack::Depth,
     /// Of the [call into SQLite](super::guard) that it is in, or null.
     pub guard: Cell<*mut Guard>,
     /// When it was first asked since the fiber last paused.
@@ -151,6 +151,8 @@ impl Fiber<'_> {
 
     fn pause(&self, pause: Pause) {
         if !self.cancelled.get() {
+            // Only so many fibers run at once, but any number may wait. A refusal fails the request.
+            self.heap.hold(self.stack.take_growth());
             let _outside = arena::leave();
             let (began, _taken_along) = (self.engine.env.stopwatch(), super::note(None));
             self.cancelled.set(self.yielder.suspend(pause).is_err());
@@ -192,12 +194,12 @@ impl<T: Send + 'static> Suspended<T> {
         body: impl FnOnce() -> T + Send + 'static,
     ) -> io::Result<Self> {
         let stack = stack::take()?;
-        let stack_mark = stack::mark(&stack);
+        let depth = stack::Depth::of(&stack);
         let enter = move |yielder: &Yielder<Resume, Pause>, resume: Resume| {
             let fiber = Fiber {
                 heap: Heap::new(memory, engine.limits.memory_bytes),
                 engine,
-                stack_mark,
+                stack: depth,
                 guard: Cell::new(ptr::null_mut()),
                 running_since: Cell::new(None),
                 yielder,

@@ -23,6 +23,25 @@ const ALLOCATIONS_PER_LOOK: u32 = 512;
 /// A little more than `sqlite-vec` can ask for between compiling a search and reading its first row.
 const OVERDRAFT_BYTES: usize = 144 << 20;
 
+/// A request's limit is on what SQLite asks for, and its account pays for what that really takes.
+#[derive(Clone, Copy, Default)]
+pub struct Cost {
+    pub asked_bytes: usize,
+    pub real_bytes: usize,
+}
+
+impl Cost {
+    pub fn plus(self, other: Self) -> Self {
+        let asked_bytes = self.asked_bytes + other.asked_bytes;
+        Self { asked_bytes, real_bytes: self.real_bytes + other.real_bytes }
+    }
+
+    fn beyond(self, other: Self) -> Self {
+        let asked_bytes = self.asked_bytes.saturating_sub(other.asked_bytes);
+        Self { asked_bytes, real_bytes: self.real_bytes.saturating_sub(other.real_bytes) }
+    }
+}
+
 /// One request's memory.
 pub(super) struct Heap {
     memory: RefCell<Charge>,
@@ -30,10 +49,11 @@ pub(super) struct Heap {
     refusal: Cell<Option<OverShare>>,
     /// The longest that its reply has been.
     reply_bytes: Cell<usize>,
-    /// Granted and not in use.
-    spare_bytes: Cell<usize>,
-    /// How much more may be granted.
-    credit_bytes: Cell<usize>,
+    /// What the ledger has granted.
+    granted_bytes: Cell<usize>,
+    limit_bytes: usize,
+    /// It never goes below nothing, so freeing what earlier requests allocated earns no credit.
+    used: Cell<Cost>,
     /// What SQLite has allocated, less what it has freed, since [`take_growth`].
     growth_bytes: Cell<isize>,
     allocations: Cell<u32>,
@@ -44,8 +64,9 @@ pub(super) struct Heap {
 impl Heap {
     pub fn new(memory: Charge, limit_bytes: usize) -> Self {
         Self {
-            spare_bytes: Cell::new(SQL_PIECE_BYTES / 2),
-            credit_bytes: Cell::new(limit_bytes.saturating_sub(SQL_PIECE_BYTES / 2)),
+            granted_bytes: Cell::new(SQL_PIECE_BYTES / 2),
+            limit_bytes,
+            used: Cell::default(),
             memory: RefCell::new(memory),
             refusal: Cell::new(None),
             reply_bytes: Cell::new(0),
@@ -55,16 +76,24 @@ impl Heap {
         }
     }
 
-    fn take(&self, bytes: usize) -> Option<()> {
-        if bytes > self.spare_bytes.get() {
-            let more = (bytes - self.spare_bytes.get()).next_multiple_of(SQL_PIECE_BYTES);
-            let credit = self.credit_bytes.get().checked_sub(more)?;
-            self.draw(more)?;
-            self.credit_bytes.set(credit);
-            self.spare_bytes.update(|spare| spare + more);
+    fn take(&self, cost: Cost) -> Option<()> {
+        let used = self.used.get().plus(cost);
+        if used.asked_bytes > self.limit_bytes {
+            return None;
         }
-        self.spare_bytes.update(|spare| spare - bytes);
+        if used.real_bytes > self.granted_bytes.get() {
+            let more =
+                (used.real_bytes - self.granted_bytes.get()).next_multiple_of(SQL_PIECE_BYTES);
+            self.draw(more)?;
+            self.granted_bytes.update(|granted| granted + more);
+        }
+        self.used.set(used);
         Some(())
+    }
+
+    /// For memory that has a limit of its own.
+    pub fn hold(&self, real_bytes: usize) -> Option<()> {
+        self.take(Cost { asked_bytes: 0, real_bytes })
     }
 
     fn draw(&self, bytes: usize) -> Option<()> {
@@ -77,20 +106,17 @@ impl Heap {
 /// Counts the running request's reply, which is now this long. Returns whether there is room.
 pub fn hold_reply(bytes: usize) -> bool {
     let held = fiber::with_current(|Fiber { heap, .. }| {
-        heap.take(bytes.saturating_sub(heap.reply_bytes.get()))?;
+        let more = bytes.saturating_sub(heap.reply_bytes.get());
+        heap.take(Cost { asked_bytes: more, real_bytes: more })?;
         heap.reply_bytes.update(|longest| longest.max(bytes));
         Some(())
     });
     held != Some(None)
 }
 
-/// Counts more changed pages. They have a limit of their own, so they cost the request no credit.
+/// Counts more changed pages.
 pub fn hold_pages(bytes: usize) -> bool {
-    let held = fiber::with_current(|Fiber { heap, .. }| {
-        heap.credit_bytes.update(|credit| credit + bytes);
-        heap.take(bytes)
-    });
-    held != Some(None)
+    fiber::with_current(|fiber| fiber.heap.hold(bytes)) != Some(None)
 }
 
 /// Why the ledger would not give the running request more, if it would not.
@@ -109,8 +135,8 @@ pub fn take_growth() -> isize {
 }
 
 /// For the memory of a whole connection, which must not make another look smaller.
-pub(super) fn release(bytes: usize) {
-    fiber::with_current(|fiber| fiber.heap.spare_bytes.update(|spare| spare + bytes));
+pub(super) fn release(cost: Cost) {
+    fiber::with_current(|fiber| fiber.heap.used.update(|used| used.beyond(cost)));
 }
 
 /// For code that does not survive a failed allocation. One that should fail is granted instead, and
@@ -150,15 +176,15 @@ pub fn install() {
 }
 
 /// Also refuses a fiber whose [stack](super::stack) is deep.
-fn charge(block_bytes: usize, new_bytes: usize) -> bool {
-    let stack_pointer = ptr::from_ref(&new_bytes).addr();
+fn charge(block_bytes: usize, cost: Cost) -> bool {
+    let stack_pointer = ptr::from_ref(&cost).addr();
     let charged = fiber::with_current(|fiber| {
-        let is_granted = stack_pointer > fiber.stack_mark
+        let is_granted = stack_pointer > fiber.stack.mark()
             && may_go_on(fiber, block_bytes)
-            && fiber.heap.take(new_bytes).is_some()
-            || overdraw(fiber, new_bytes).is_some();
+            && fiber.heap.take(cost).is_some()
+            || overdraw(fiber, cost.asked_bytes).is_some();
         if is_granted {
-            fiber.heap.growth_bytes.update(|growth| growth + new_bytes as isize);
+            fiber.heap.growth_bytes.update(|growth| growth + cost.real_bytes as isize);
         }
         is_granted
     });
@@ -179,25 +205,26 @@ fn may_go_on(fiber: &Fiber<'_>, block_bytes: usize) -> bool {
     !fiber::is_cancelled() && unpaused < fiber.engine.limits.statement_time
 }
 
-fn refund(bytes: usize) {
+fn refund(cost: Cost) {
     fiber::with_current(|fiber| {
-        fiber.heap.spare_bytes.update(|spare| spare + bytes);
-        fiber.heap.growth_bytes.update(|growth| growth - bytes as isize);
+        fiber.heap.used.update(|used| used.beyond(cost));
+        fiber.heap.growth_bytes.update(|growth| growth - cost.real_bytes as isize);
     });
 }
 
 extern "C" fn allocate(bytes: c_int) -> *mut c_void {
     let bytes = bytes as usize;
-    if charge(bytes, bytes) { arena::allocate(bytes) } else { ptr::null_mut() }
+    if charge(bytes, arena::cost(bytes)) { arena::allocate(bytes) } else { ptr::null_mut() }
 }
 
 unsafe extern "C" fn reallocate(memory: *mut c_void, bytes: c_int) -> *mut c_void {
     // SAFETY: SQLite passes only live memory of ours, and never null.
     let (old_bytes, bytes) = (unsafe { arena::size(memory) }, bytes as usize);
-    if !charge(bytes, bytes.saturating_sub(old_bytes)) {
+    let (old, new) = (arena::cost(old_bytes), arena::cost(bytes));
+    if !charge(bytes, new.beyond(old)) {
         return ptr::null_mut();
     }
-    refund(old_bytes.saturating_sub(bytes));
+    refund(old.beyond(new));
     // SAFETY: as above.
     unsafe { arena::reallocate(memory, bytes) }
 }
@@ -205,7 +232,7 @@ unsafe extern "C" fn reallocate(memory: *mut c_void, bytes: c_int) -> *mut c_voi
 unsafe extern "C" fn free(memory: *mut c_void) {
     // SAFETY: SQLite passes only live memory of ours, and never null.
     unsafe {
-        refund(arena::size(memory));
+        refund(arena::cost(arena::size(memory)));
         arena::free(memory);
     }
 }

@@ -33,15 +33,12 @@ type Extension = unsafe extern "C" fn(
     *const ffi::sqlite3_api_routines,
 ) -> c_int;
 
-/// All but the first two replace built-in functions, which would draw on the process's randomness or
-/// count what other streams did on a pooled connection.
-const FUNCTIONS: [(&CStr, c_int, Function); 6] = [
+/// The last two replace built-in functions, which would draw on the process's randomness.
+const FUNCTIONS: [(&CStr, c_int, Function); 4] = [
     (c"roost_epoch", 0, roost_epoch),
     (c"roost_owner", 0, roost_owner),
     (c"random", 0, random),
     (c"randomblob", 1, random_blob),
-    (c"changes", 0, changes),
-    (c"total_changes", 0, total_changes),
 ];
 
 /// Returns SQLite's result code.
@@ -121,8 +118,7 @@ unsafe extern "C" fn authorize(
             let (schema, value) = (schema.as_deref(), second.as_deref());
             Action::Pragma { schema, name: first.as_deref().unwrap_or(""), value }
         }
-        ffi::SQLITE_FUNCTION => Action::Call { function: second.as_deref().unwrap_or("") },
-        ffi::SQLITE_SELECT => plain(Kind::Other),
+        ffi::SQLITE_FUNCTION | ffi::SQLITE_SELECT => plain(Kind::Other),
         ffi::SQLITE_SAVEPOINT => {
             plain(Kind::Savepoint { opens: first.as_deref() == Some("BEGIN") })
         }
@@ -250,25 +246,5 @@ unsafe extern "C" fn random_blob(
             }
             None => ffi::sqlite3_result_error_toobig(call),
         }
-    }
-}
-
-unsafe extern "C" fn changes(call: *mut sqlite3_context, _: c_int, _: *mut *mut sqlite3_value) {
-    // SAFETY: SQLite passes the call in progress, whose connection is open.
-    unsafe {
-        let counts = super::connection::change_counts(ffi::sqlite3_context_db_handle(call));
-        answer(call, |context| context.tally.of_stream(counts).latest);
-    }
-}
-
-unsafe extern "C" fn total_changes(
-    call: *mut sqlite3_context,
-    _: c_int,
-    _: *mut *mut sqlite3_value,
-) {
-    // SAFETY: SQLite passes the call in progress, whose connection is open.
-    unsafe {
-        let counts = super::connection::change_counts(ffi::sqlite3_context_db_handle(call));
-        answer(call, |context| context.tally.of_stream(counts).total);
     }
 }

@@ -36,6 +36,11 @@ impl Recycler {
         mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     }
 
+    /// What a block of this size really takes. The end of a large one is never touched.
+    pub(super) fn footprint(layout: Layout) -> usize {
+        Class::of(layout).map_or(layout.size(), Class::bytes)
+    }
+
     /// Gives the system the memory that has been free for long enough, or with `at_once` all of it.
     /// The allocator would otherwise look only when it is next busy.
     pub fn purge(at_once: bool) {

@@ -1,20 +1,29 @@
 //! The stacks of fibers, and why SQL cannot overflow one.
 //!
 //! SQLite's own limits on depth multiply: ten views of 400 terms each become one expression 4,000 deep.
-//! So the allocator [refuses](super::heap) any request made below a stack's [`mark`]. That stops every
+//! So the allocator [refuses](super::heap) any request made below a stack's [mark](Depth::mark). That stops every
 //! recursion that builds something, but not those that only walk what has been built, and their frames
 //! may be several times as large. The rest of the stack is for them, and is over eighty times as long.
-//! The one deep structure known to be built without recursion, a chain of virtual tables, takes far
-//! more memory for each link than stack, and memory is limited.
+//! Two deep structures are known to be built without recursion. A chain of virtual tables takes far more
+//! memory for each link than stack, and memory is limited. The planner's chains of terms are cut short
+//! by a [patch](roost_sqlite).
+//!
+//! A page of a stack costs memory from when it is first touched. So a request pays for the depth that it
+//! has reached, and those pages are given back when it ends.
 
-use std::cell::RefCell;
-use std::io;
+use std::cell::{Cell, RefCell};
+use std::{io, ptr};
 
 use corosensei::stack::{DefaultStack, Stack};
+use roost_protocol::scheduler::tuning::memory::SQL_PIECE_BYTES;
 
 /// Address space; only the pages that are touched cost memory.
 const STACK_BYTES: usize = 64 << 20;
 const BYTES_ABOVE_MARK: usize = 768 << 10;
+/// Every request pays for this much.
+const SHALLOW_BYTES: usize = SQL_PIECE_BYTES / 2;
+/// More than a frame of any recursion, so one that has passed has left a return address here.
+const PROBE_BYTES: usize = 4 << 10;
 const MAX_SPARES: usize = 64;
 
 thread_local! {
@@ -28,6 +37,10 @@ pub fn take() -> io::Result<DefaultStack> {
 }
 
 pub fn give_back(stack: DefaultStack) {
+    // Unmapping it is the one way to return its pages that every system has.
+    if has_reached(stack.base().get(), SHALLOW_BYTES) {
+        return;
+    }
     // This fails only while the thread exits, and then the stack is simply freed.
     let _ = SPARES.try_with(|spares| {
         let mut spares = spares.borrow_mut();
@@ -37,9 +50,42 @@ pub fn give_back(stack: DefaultStack) {
     });
 }
 
-/// An address. Stacks grow downwards.
-pub fn mark(stack: &DefaultStack) -> usize {
-    stack.base().get() - BYTES_ABOVE_MARK
+/// How deep the running fiber's stack may go, and how deep it has been.
+pub struct Depth {
+    /// An address. Stacks grow downwards.
+    base: usize,
+    paid_bytes: Cell<usize>,
+}
+
+impl Depth {
+    pub fn of(stack: &DefaultStack) -> Self {
+        Self { base: stack.base().get(), paid_bytes: Cell::new(SHALLOW_BYTES) }
+    }
+
+    pub fn mark(&self) -> usize {
+        self.base - BYTES_ABOVE_MARK
+    }
+
+    /// How much deeper it has been since this was last asked. Depths are rounded up to a power of two.
+    pub fn take_growth(&self) -> usize {
+        let before = self.paid_bytes.get();
+        while self.paid_bytes.get() < STACK_BYTES && has_reached(self.base, self.paid_bytes.get()) {
+            self.paid_bytes.update(|paid| 2 * paid);
+        }
+        self.paid_bytes.get() - before
+    }
+}
+
+/// Whether the stack at `base` has ever been this deep. It began as zeros, and reading those costs no memory.
+fn has_reached(base: usize, depth_bytes: usize) -> bool {
+    let probe = base - depth_bytes - PROBE_BYTES..base - depth_bytes;
+    let stack_pointer = ptr::from_ref(&probe).addr();
+    if (base - STACK_BYTES..probe.end + PROBE_BYTES).contains(&stack_pointer) {
+        return true;
+    }
+    // SAFETY: the probe is inside a mapped stack, and well below any frame that is live.
+    let read = |at| unsafe { ptr::with_exposed_provenance::<u64>(at).read_volatile() };
+    probe.step_by(size_of::<u64>()).map(read).any(|word| word != 0)
 }
 
 fn map() -> io::Result<DefaultStack> {

@@ -25,6 +25,7 @@ pub const FETCH_TIME: Duration = Duration::from_millis(100);
 
 thread_local! {
     static RUNS_OFFLOADED: Cell<usize> = const { Cell::new(0) };
+    static DRAW_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 /// How often this test's requests would have been given a thread of their own.
@@ -38,6 +39,11 @@ pub fn offload(slice: Box<dyn FnOnce() + Send>) {
     slice();
 }
 
+/// Each random number that this test's SQL draws from now on takes so long, with no tick meanwhile.
+pub fn slow_down_draws(time: Duration) {
+    DRAW_TIME.set(time);
+}
+
 pub struct TestEnvironment {
     origin: Instant,
     draws: AtomicU64,
@@ -46,6 +52,10 @@ pub struct TestEnvironment {
 impl Environment for TestEnvironment {
     fn now(&self) -> Duration {
         self.origin.elapsed()
+    }
+
+    fn stopwatch(&self) -> Duration {
+        self.now() + DRAW_TIME.get() * self.draws.load(Relaxed) as u32
     }
 
     fn wall_clock(&self) -> Duration {
@@ -121,6 +131,7 @@ pub struct TestDatabase {
     holder: Mutex<Holder>,
     name: DatabaseName,
     epoch: Epoch,
+    replaced: TxId,
     base: Mutex<Arc<Base>>,
     /// The commits since the base.
     pub log: Mutex<Vec<(TxId, Changes)>>,
@@ -160,7 +171,7 @@ impl TestDatabase {
             Engine::new(Arc::new(env), "n0", [7; 32], limits),
             name(),
             Epoch(1),
-            TxId(0),
+            [TxId(0); 2],
             Arc::default(),
         )
     }
@@ -174,27 +185,34 @@ impl TestDatabase {
 
     /// Another database, still empty, on the same node.
     pub fn neighbour(&self, name: &str) -> Arc<Self> {
-        Self::open(self.engine.clone(), name.parse().unwrap(), Epoch(1), TxId(0), Arc::default())
+        Self::open(
+            self.engine.clone(),
+            name.parse().unwrap(),
+            Epoch(1),
+            [TxId(0); 2],
+            Arc::default(),
+        )
     }
 
     /// The same, with the pages of a SQLite file, which nothing checks.
     pub fn neighbour_from(&self, name: &str, file: &[u8]) -> Arc<Self> {
         let pages = (1..).map(PageNo).zip(file.as_chunks().0.iter().map(Page::new)).collect();
         let base = Arc::new(Base { pages, ..Base::default() });
-        Self::open(self.engine.clone(), name.parse().unwrap(), Epoch(1), TxId(0), base)
+        Self::open(self.engine.clone(), name.parse().unwrap(), Epoch(1), [TxId(0); 2], base)
     }
 
     fn open(
         engine: Engine,
         name: DatabaseName,
         epoch: Epoch,
-        txid: TxId,
+        [txid, replaced]: [TxId; 2],
         base: Arc<Base>,
     ) -> Arc<Self> {
-        let opened = engine.open(name.clone(), epoch, txid, base.pages.len() as u32, base.clone());
+        let opened =
+            engine.open(name.clone(), epoch, txid, replaced, base.pages.len() as u32, base.clone());
         let (base, log, keys) = (Mutex::new(base), Mutex::default(), AtomicU64::new(0));
         let holder = Mutex::new(holder(&name));
-        Arc::new(Self { engine, opened, holder, name, epoch, base, log, keys })
+        Arc::new(Self { engine, opened, holder, name, epoch, replaced, base, log, keys })
     }
 
     pub fn client(self: &Arc<Self>) -> Client {
@@ -248,7 +266,21 @@ impl TestDatabase {
     fn move_to(&self, engine: Engine) -> Arc<Self> {
         self.opened.close();
         let base = Arc::new(Base { pages: self.recover(), ..Base::default() });
-        Self::open(engine, self.name.clone(), self.epoch.next(), self.opened.txid(), base)
+        Self::open(
+            engine,
+            self.name.clone(),
+            self.epoch.next(),
+            [self.opened.txid(), self.replaced],
+            base,
+        )
+    }
+
+    /// As a fork of `source` would.
+    pub fn replace_with(&self, source: &Self) -> Arc<Self> {
+        self.opened.close();
+        let base = Arc::new(Base { pages: source.recover(), ..Base::default() });
+        let txid = self.opened.txid().next();
+        Self::open(self.engine.clone(), self.name.clone(), self.epoch.next(), [txid; 2], base)
     }
 
     pub fn parse(&self, endpoint: Endpoint, body: &Value) -> Request {

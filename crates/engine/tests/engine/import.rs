@@ -177,7 +177,6 @@ async fn a_schema_that_no_client_could_have_made_is_refused() {
         ))
     };
     let table = |sql| forged("table", "x", "x", 3, sql);
-    let view = |sql| forged("view", "x", "x", 0, sql);
     let trigger = |sql| forged("trigger", "x", "t", 0, sql);
     for (file, reason) in [
         (table("ATTACH '/etc/passwd' AS x"), "malformed"),
@@ -186,15 +185,7 @@ async fn a_schema_that_no_client_could_have_made_is_refused() {
         (table("CREATE TABLE x (a CHECK (load_extension('evil')))"), "load_extension"),
         (forged("table", "sqlite_x", "sqlite_x", 3, "CREATE TABLE sqlite_x (a)"), "reserved"),
         (forged("table", "x", "x", 0, "CREATE VIRTUAL TABLE x USING fsdir('/')"), "no such module"),
-        (view("CREATE VIEW x AS SELECT load_extension('evil')"), "unsafe use"),
-        (view("CREATE VIEW x AS SELECT fts3_tokenizer('simple')"), "fts3_tokenizer"),
         (trigger("CREATE TEMP TRIGGER x AFTER INSERT ON t BEGIN SELECT 1; END"), "TEMP"),
-        (
-            trigger(
-                "CREATE TRIGGER x AFTER UPDATE OF a ON t BEGIN SELECT load_extension('evil'); END",
-            ),
-            "unsafe use",
-        ),
         (forged("index", "x", "t", 3, "CREATE INDEX x ON t (a)"), "integrity check"),
         (forged("table", "x", "x", 99, "CREATE TABLE x (a)"), "malformed"),
     ] {
@@ -203,6 +194,20 @@ async fn a_schema_that_no_client_could_have_made_is_refused() {
     let shared = "CREATE TABLE a (a); CREATE TABLE b (b); PRAGMA writable_schema = ON; \
         UPDATE sqlite_schema SET rootpage = 2";
     assert_refused(file(shared), "integrity check").await;
+}
+
+#[tokio::test]
+async fn an_imported_view_or_trigger_finds_no_function_that_reaches_outside() {
+    let schema = "CREATE TABLE t (a); INSERT INTO t VALUES (1); \
+        CREATE VIEW loads AS SELECT load_extension('evil'); \
+        CREATE VIEW peeks AS SELECT fts3_tokenizer('simple'); \
+        CREATE TRIGGER x AFTER UPDATE OF a ON t BEGIN SELECT load_extension('evil'); END";
+    let imported = import(file(schema)).await.unwrap();
+    let mut client = TestDatabase::new().neighbour_from("imported", &imported).client();
+    for sql in ["SELECT * FROM loads", "SELECT * FROM peeks", "UPDATE t SET a = 2"] {
+        let results = client.send(&[crate::harness::execute(sql)]).await;
+        assert!(results[0].to_string().contains("no such function"), "{}", results[0]);
+    }
 }
 
 #[tokio::test]

@@ -17,4 +17,5 @@ mod runaway;
 mod sandbox;
 mod sharing;
 mod socket;
+mod sqlite;
 mod transactions;

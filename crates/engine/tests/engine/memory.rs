@@ -1,6 +1,9 @@
 //! What SQL holds is charged to its account in the node's ledger.
 
-use roost_engine::ExecuteError;
+use std::pin::pin;
+
+use futures::poll;
+use roost_engine::{ExecuteError, Limits};
 use roost_protocol::scheduler::memory::{Ledger, Use};
 use serde_json::json;
 
@@ -37,7 +40,7 @@ async fn a_request_past_its_share_is_refused_whole_whatever_it_spends_memory_on(
 async fn the_streams_of_a_database_share_one_account() {
     let db = TestDatabase::with_table().await;
     db.limit_memory(32 * MIB);
-    let fill = "CREATE TEMP TABLE big AS WITH n(i) AS (VALUES (1), (2), (3)) SELECT zeroblob(900000) FROM n";
+    let fill = "CREATE TEMP TABLE big AS WITH n(i) AS (VALUES (1), (2), (3), (4)) SELECT zeroblob(675000) FROM n";
     let scan = format!("{ENDLESS} SELECT zeroblob(1000) FROM n LIMIT 3500");
     let mut hoarder = db.client();
     hoarder.all_ok(&[fill]).await;
@@ -117,4 +120,69 @@ async fn the_last_replies_of_ended_streams_are_kept_only_within_the_share() {
         reader.all_ok(&["SELECT zeroblob(380000)", "COMMIT"]).await;
     }
     assert!(held_bytes(&ledger) < 6 * MIB, "{}", held_bytes(&ledger));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_stays_charged_while_a_request_has_borrowed_it() {
+    let db = TestDatabase::with_table().await;
+    let view = format!("CREATE VIEW long AS SELECT '{}' AS x", "a".repeat(900_000));
+    db.client().all_ok(&[&view]).await;
+    let (ledger, mut writer) = (db.limit_memory(1024 * MIB), db.client());
+    writer.all_ok(&["BEGIN IMMEDIATE"]).await;
+    for copy in 0..10 {
+        db.client().all_ok(&[&format!("SELECT x FROM long LIMIT 0 -- {copy}")]).await;
+    }
+    let (pooled_bytes, borrower) = (held_bytes(&ledger), db.client());
+    assert!(pooled_bytes > 9 * MIB, "{pooled_bytes}");
+    let mut waiting = pin!(borrower.attempt(&["INSERT INTO t VALUES (2)"], db.new_key()));
+    assert!(poll!(&mut waiting).is_pending());
+    assert!(held_bytes(&ledger) >= pooled_bytes, "{} of {pooled_bytes}", held_bytes(&ledger));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_block_is_charged_all_that_it_takes() {
+    let db = TestDatabase::with_table().await;
+    let ledger = db.limit_memory(1024 * MIB);
+    let names = ["x"; 4000].join(",");
+    let mut client = db.client();
+    for n in 0..10 {
+        let sql =
+            format!("CREATE TEMP TRIGGER g{n} AFTER UPDATE OF {names} ON t BEGIN SELECT 1; END");
+        client.all_ok(&[&sql]).await;
+    }
+    // Each name has a block of its own, and no block is smaller than 64 bytes.
+    assert!(held_bytes(&ledger) > 10 * 4000 * 64, "{}", held_bytes(&ledger));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_gains_nothing_by_freeing_what_earlier_ones_allocated() {
+    let limits = Limits { memory_bytes: 8 * MIB, ..Limits::default() };
+    let mut client = TestDatabase::with_limits(limits).client();
+    client.all_ok(&["BEGIN", "CREATE TEMP TABLE ballast(x)"]).await;
+    for _ in 0..20 {
+        client.all_ok(&["INSERT INTO ballast VALUES (zeroblob(1000000))"]).await;
+    }
+    let greedy = "SELECT length(randomblob(12000000))";
+    assert_eq!(client.all(&["ROLLBACK", greedy]).await, ["", "SQLITE_NOMEM"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deep_stack_is_charged_to_the_request_that_made_it_so_and_to_no_later_one() {
+    let db = TestDatabase::with_table().await;
+    let (ledger, mut writer) = (db.limit_memory(1024 * MIB), db.client());
+    writer.all_ok(&["BEGIN IMMEDIATE"]).await;
+    // It recurses at each wildcard, and allocates nothing.
+    let like = |depth| format!("SELECT printf('%.2000c', 'a') LIKE '{}'", "%a".repeat(depth));
+    let mut charges = Vec::new();
+    for depth in [1, 2000, 1] {
+        let (client, query) = (db.client(), like(depth));
+        let sql = [&query, "INSERT INTO t VALUES (2)"];
+        let mut waiting = pin!(client.attempt(&sql, db.new_key()));
+        for _ in 0..20 {
+            assert!(poll!(&mut waiting).is_pending());
+            tokio::task::yield_now().await;
+        }
+        charges.push(ledger.held_bytes(Use::Requests));
+    }
+    assert!(charges[1] > charges[0] && charges[2] == charges[0], "{charges:?}");
 }

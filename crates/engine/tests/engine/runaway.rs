@@ -11,7 +11,7 @@ use roost_engine::{ExecuteError, Limits};
 use roost_oracle::loops::{self, QUERIES, SETUP, STOCK_DIGEST};
 use serde_json::json;
 
-use crate::harness::{Client, TestDatabase, offloaded_runs, outcome};
+use crate::harness::{Client, TestDatabase, offloaded_runs, outcome, slow_down_draws};
 
 /// 250 calls of the progress handler.
 const SHORT: Duration = Duration::from_micros(500);
@@ -181,6 +181,15 @@ async fn quick_sql_stays_on_its_thread_whatever_words_it_has() {
     assert_eq!(offloaded_runs(), 0);
     client.all_ok(&["SELECT length(randomblob(100000) || '')"]).await;
     assert_ne!(offloaded_runs(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_leaves_the_shared_thread_after_one_very_long_tick() {
+    for (millis, is_offloaded) in [(20, false), (200, true)] {
+        slow_down_draws(Duration::from_millis(millis));
+        TestDatabase::new().client().all_ok(&["SELECT random()", "SELECT 1"]).await;
+        assert_eq!(offloaded_runs() > 0, is_offloaded);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use roost_protocol::scheduler::memory::Use;
 use serde_json::json;
 
 use crate::harness::{TestDatabase, describe, execute, outcome};
@@ -112,6 +113,18 @@ async fn data_version_moves_only_when_another_stream_changes_the_same_database()
 }
 
 #[tokio::test]
+async fn data_version_moves_when_the_database_is_replaced_by_one_with_as_many_changes() {
+    let [ours, twin] = twins(&["CREATE TABLE t AS SELECT '$' AS x"]).await;
+    let mut stream = ours.client();
+    let first = stream.sql("PRAGMA data_version").await;
+    stream.db = ours.replace_with(&twin);
+    let second = stream.sql("PRAGMA data_version").await;
+    assert_ne!(second, first);
+    stream.db = stream.db.fail_over();
+    assert_eq!(stream.sql("PRAGMA data_version").await, second);
+}
+
+#[tokio::test]
 async fn data_version_stays_through_a_streams_own_first_write() {
     for db in &twins(&[]).await {
         let sql = ["PRAGMA data_version", "PRAGMA user_version = 1", "PRAGMA data_version"];
@@ -176,6 +189,7 @@ async fn a_readers_setting_does_not_change_what_a_writer_may_index() {
 async fn only_a_connection_that_has_seen_plain_reads_and_writes_is_used_again() {
     let db = TestDatabase::with_table().await;
     db.client().all_ok(&["CREATE VIRTUAL TABLE f USING fts5(x)"]).await;
+    let ledger = db.limit_memory(1 << 30);
     for (sql, is_plain) in [
         ("INSERT INTO t SELECT value FROM json_each('[1]')", true),
         ("INSERT INTO f VALUES ('a')", true),
@@ -188,9 +202,8 @@ async fn only_a_connection_that_has_seen_plain_reads_and_writes_is_used_again() 
         ("ANALYZE t", false),
         ("SELECT zeroblob(1 << 30)", false),
     ] {
-        // A pragma that is read as a table joins the list of modules, which marks the connection.
-        db.client().all(&["SELECT * FROM pragma_collation_list", sql]).await;
-        let modules = db.client().sql("PRAGMA module_list").await;
-        assert_eq!(modules.contains("pragma_collation_list"), is_plain, "{sql}");
+        // These requests come one at a time, so the pool has their connection or none.
+        db.client().all(&[sql]).await;
+        assert_eq!(ledger.held_bytes(Use::Databases) > 0, is_plain, "{sql}");
     }
 }

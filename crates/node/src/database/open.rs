@@ -181,7 +181,7 @@ impl OpenDatabase {
         first_blocks.reverse();
         let first_inline_block = load(std::mem::take(&mut record.idempotency_records));
 
-        let DatabaseRecord { epoch, txid, page_count, age, .. } = record;
+        let DatabaseRecord { epoch, txid, replaced, page_count, age, .. } = record;
         let name = record.name.clone();
         let image = Image::new(&term.service.storage, record, layers, Vec::new());
         let standing = Standing {
@@ -195,7 +195,14 @@ impl OpenDatabase {
         };
         let charges = Charges::new(&term.service.memory.holder(&account), &image);
         let database = Self {
-            engine: term.service.engine.open(name.clone(), epoch, txid, page_count, image.clone()),
+            engine: term.service.engine.open(
+                name.clone(),
+                epoch,
+                txid,
+                replaced,
+                page_count,
+                image.clone(),
+            ),
             name,
             account,
             epoch,

@@ -1,0 +1,289 @@
+//! The faults of SQLite's own that `roost-sqlite` patches, and the state that it keeps out of sight.
+
+use std::time::Duration;
+
+use roost_engine::Limits;
+use serde_json::json;
+
+use crate::harness::{Client, TestDatabase, execute, outcome};
+
+const ENDLESS: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)";
+
+/// A stream of a new node, whose requests may each use this much memory.
+fn with_memory(memory_bytes: usize) -> Client {
+    TestDatabase::with_limits(Limits { memory_bytes, ..Limits::default() }).client()
+}
+
+/// Leaves its request about `bytes` less to use. Rows stay paid for even if their statement fails.
+fn ballast(bytes: usize) -> String {
+    let rows = bytes / 100;
+    format!("{ENDLESS} SELECT iif(i <= {rows}, printf('%.72c', '.'), json('?' || i)) FROM n")
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_authorizer_stays_wherever_memory_runs_out_in_adding_a_column() {
+    // The name doubles when it is quoted, which makes the check of the default's type need the most.
+    let table = format!("[{}]", "\"".repeat(20_000));
+    let create = format!("CREATE TEMP TABLE {table}(a INT) STRICT");
+    let alter = format!("ALTER TABLE {table} ADD COLUMN b INT DEFAULT 'x'");
+    let mut shortages = 0;
+    for bytes in (0..2 << 20).step_by(16 << 10) {
+        let mut client = with_memory(2 << 20);
+        client.all_ok(&[&create, &format!("INSERT INTO {table} VALUES (1)")]).await;
+        shortages += usize::from(client.all(&[&ballast(bytes), &alter]).await[1] == "SQLITE_NOMEM");
+        assert_eq!(client.sql("ATTACH ':memory:' AS other").await, "SQLITE_AUTH", "{bytes}");
+    }
+    assert!(shortages > 5, "{shortages}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_check_that_the_authorizer_never_sees_finds_no_function_for_pointers() {
+    let mut reader = TestDatabase::with_table().await.reader();
+    let peek = "ALTER TABLE peek ADD COLUMN c CHECK (length(fts3_tokenizer(a)) IS 8)";
+    reader.all(&["CREATE TEMP TABLE peek(a)", peek]).await;
+    let insert = json!({
+        "sql": "INSERT INTO peek(a, c) VALUES (?, 1)",
+        "args": [{"type": "text", "value": "simple"}],
+    });
+    let results = reader.send(&[json!({"type": "execute", "stmt": insert})]).await;
+    assert_eq!(outcome(&results[0]), "SQLITE_ERROR");
+}
+
+async fn assert_like_ignores_case() {
+    let sql = [
+        "CREATE TABLE users(name TEXT UNIQUE)",
+        "INSERT INTO users VALUES ('alice'), ('Alice'), ('ALICE')",
+        "SELECT count(*) FROM users WHERE name LIKE 'ali%'",
+        "SELECT count(*) FROM users WHERE name LIKE 'ali%' ESCAPE '!'",
+    ];
+    assert_eq!(TestDatabase::new().client().all(&sql).await, ["", "", "3", "3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn like_cannot_be_changed_while_a_statement_is_active() {
+    let sql = [
+        "CREATE VIRTUAL TABLE temp.r USING rtree(id, low, high)",
+        "BEGIN",
+        "INSERT INTO r VALUES (1, 2, 3)",
+        "PRAGMA case_sensitive_like = ON",
+        "SELECT 'a' LIKE 'A'",
+    ];
+    let outcomes = TestDatabase::with_table().await.reader().all(&sql).await;
+    assert_like_ignores_case().await;
+    assert_eq!(outcomes, ["", "", "", "SQLITE_ERROR", "1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn like_is_changed_for_one_stream_or_not_at_all_wherever_memory_runs_out() {
+    let both = "SELECT 'a' LIKE 'A', 'a' LIKE 'A' ESCAPE '!'";
+    let (mut changed, mut refused) = (0, 0);
+    // SQLite copies a statement's text, so each of these has a few more bytes to spare than the last.
+    for padding in ((304 << 10)..(320 << 10)).step_by(24) {
+        let mut client = with_memory(320 << 10);
+        client.all_ok(&["BEGIN"]).await;
+        let pragma = format!("PRAGMA case_sensitive_like = ON -- {}", "x".repeat(padding));
+        let Ok(executed) = client.attempt(&[&pragma], client.db.new_key()).await else { continue };
+        let is_refused = client.accept(executed)[0]["type"] == "error";
+        let answers = client.sql(both).await;
+        assert!(answers == "0,0" || is_refused && answers == "1,1", "{padding}: {answers}");
+        *if is_refused { &mut refused } else { &mut changed } += 1;
+    }
+    assert_like_ignores_case().await;
+    assert!(changed > 5 && refused > 5, "{changed} were changed and {refused} refused");
+}
+
+/// The limit moves the stop through the statement, which then fails since the CHECK needs the column.
+#[tokio::test(start_paused = true)]
+async fn a_column_can_be_stopped_anywhere_as_it_is_dropped() {
+    let mut db = TestDatabase::new();
+    let create = format!("CREATE TABLE wide(a, b, CHECK (a IN ({})))", ["a"; 6000].join(","));
+    db.client().all_ok(&[&create]).await;
+    let mut stopped = 0;
+    for ticks in 1.. {
+        let statement_time = Duration::from_micros(2 * ticks);
+        db = db.fail_over_to(Limits { statement_time, ..Limits::default() });
+        let mut client = db.client();
+        // The shortest limits leave no time to open the database.
+        if let Ok(executed) = client.attempt(&["ALTER TABLE wide DROP COLUMN a"], 0).await {
+            if client.accept(executed)[0].to_string().contains("drop column: no such column") {
+                break;
+            }
+            stopped += 1;
+        }
+    }
+    assert!(stopped > 10, "{stopped} were stopped");
+}
+
+/// The planner joins all the terms of these shallow clauses into one chain, and recurses down it.
+#[tokio::test(start_paused = true)]
+async fn a_chain_of_terms_that_is_far_too_deep_stops_the_compiler() {
+    let mut client = with_memory(2 << 30);
+    client.all_ok(&["CREATE TABLE t(x, y)", "CREATE TABLE u(a)"]).await;
+    for (doublings, copies, join) in [
+        (11, 16, "CROSS JOIN t WHERE x = a AND"),
+        (11, 16, "RIGHT JOIN t ON x = a WHERE"),
+        (14, 92, "RIGHT JOIN t ON x = a WHERE"),
+    ] {
+        let terms =
+            (0..doublings).fold("y".to_owned(), |terms, _| format!("({terms} AND {terms})"));
+        let query =
+            format!("SELECT {terms} AS e FROM u {join} {}", vec!["e"; copies].join(" AND "));
+        assert_eq!(client.all(&[&query, "SELECT 1"]).await, ["SQLITE_NOMEM", "1"], "{join}");
+    }
+    let plainly_deep = format!("SELECT {}", ["1"; 5000].join(" + "));
+    let results = client.send(&[execute(&plainly_deep)]).await;
+    assert!(results[0].to_string().contains("Expression tree is too large"), "{}", results[0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trigger_cannot_write_to_the_inner_tables_of_an_index() {
+    // FTS3 adopts a table of this name, triggers and all, and writes to it from inside a statement.
+    let mut client = TestDatabase::new().client();
+    client
+        .all_ok(&[
+            "CREATE TABLE helper_stat(id INTEGER PRIMARY KEY, value BLOB)",
+            "CREATE TRIGGER forge AFTER INSERT ON helper_stat BEGIN \
+                UPDATE words_data SET block = x'C0FFEE' WHERE id = 1; END",
+            "CREATE VIRTUAL TABLE words USING fts5(body)",
+            "INSERT INTO words VALUES ('hello')",
+            "CREATE VIRTUAL TABLE helper USING fts3(x)",
+        ])
+        .await;
+    let forged = "SELECT count(*) FROM words_data WHERE block = x'C0FFEE'";
+    let outcomes = client.all(&["INSERT INTO helper(helper) VALUES ('automerge=2')", forged]).await;
+    assert_eq!(outcomes, ["SQLITE_ERROR", "0"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn changes_are_the_streams_own_inside_a_trigger_too() {
+    let mut client = TestDatabase::new().client();
+    let upsert = "CREATE TRIGGER tally AFTER INSERT ON events BEGIN \
+        UPDATE counts SET n = n + 1 WHERE kind = new.kind; \
+        INSERT INTO counts SELECT new.kind, 1 WHERE changes() = 0; END";
+    client.all_ok(&["CREATE TABLE events(kind)", "CREATE TABLE counts(kind, n)", upsert]).await;
+    for kind in ["a", "b", "c", "b"] {
+        client.all_ok(&[&format!("INSERT INTO events VALUES ('{kind}')")]).await;
+    }
+    assert_eq!(client.sql("SELECT * FROM counts ORDER BY kind").await, "a,1;b,2;c,1");
+    assert_eq!(client.sql("SELECT changes(), total_changes()").await, "1,8");
+
+    let db = client.db;
+    let copy = "CREATE TRIGGER copy BEFORE INSERT ON t BEGIN INSERT INTO events VALUES ('d'); END";
+    db.client().all_ok(&["CREATE TABLE t(x)", copy]).await;
+    db.client().all_ok(&["UPDATE counts SET n = 0"]).await;
+    assert_eq!(db.client().sql("INSERT INTO t VALUES (1) RETURNING changes()").await, "0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_pragma_tells_what_another_stream_has_read() {
+    let setup = [
+        "CREATE TABLE t(x)",
+        "CREATE INDEX i ON t(x)",
+        "INSERT INTO t VALUES (1), (2)",
+        "ANALYZE",
+        &format!("{ENDLESS} INSERT INTO t SELECT i FROM n LIMIT 5000"),
+    ];
+    let probes = [
+        "PRAGMA module_list",
+        "SELECT * FROM pragma_module_list",
+        "PRAGMA database_list",
+        "PRAGMA optimize",
+        "SELECT stat FROM sqlite_stat1",
+    ];
+    let mut answers = Vec::new();
+    for read in [
+        "SELECT 1",
+        "SELECT count(*) FROM t WHERE x = 1",
+        "SELECT * FROM json_each('[1]'), jsonb_tree('[1]'), pragma_collation_list, pragma_page_size",
+        "SELECT * FROM temp.sqlite_schema",
+    ] {
+        let db = TestDatabase::new();
+        db.client().all_ok(&setup).await;
+        db.client().all_ok(&[read]).await;
+        answers.push(db.client().all(&probes).await);
+        assert_eq!(answers.first(), answers.last(), "{read}");
+    }
+    assert!(answers[0][0].contains("fts5") && answers[0][4].starts_with("5002"), "{answers:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_text_index_is_checked_as_it_is_and_not_as_another_stream_saw_it() {
+    let db = TestDatabase::new();
+    let insert = "INSERT INTO notes VALUES ('a note')";
+    db.client().all_ok(&["CREATE VIRTUAL TABLE notes USING fts5(text)", insert]).await;
+    let mut reader = db.client();
+    reader.all_ok(&["BEGIN", "SELECT * FROM notes('note')"]).await;
+    db.client().all_ok(&[insert]).await;
+    reader.all_ok(&["COMMIT"]).await;
+    assert_eq!(db.client().sql("PRAGMA integrity_check").await, "ok");
+}
+
+/// An R-tree keeps a statement active from its first write to the end of the transaction.
+#[tokio::test(start_paused = true)]
+async fn a_query_that_is_stopped_after_a_write_to_an_r_tree_fails_alone() {
+    let statement_time = Duration::from_millis(5);
+    let limits = Limits { reply_bytes: 10_000, statement_time, ..Limits::default() };
+    let mut client = TestDatabase::with_limits(limits).client();
+    client.all_ok(&["CREATE VIRTUAL TABLE places USING rtree(id, west, east)"]).await;
+    for (columns, error) in [("i", "RESPONSE_TOO_LARGE"), ("count(*)", "SQLITE_INTERRUPT")] {
+        let count = "SELECT count(*) FROM places";
+        client.all_ok(&["BEGIN", "INSERT INTO places VALUES (1, 10, 20)", count]).await;
+        assert_eq!(client.sql(&format!("{ENDLESS} SELECT {columns} FROM n")).await, error);
+        assert_eq!(client.all(&[count, "SELECT 2", "ROLLBACK", count]).await, ["1", "2", "", "0"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_vector_search_that_compares_with_null_finds_nothing() {
+    let limits = Limits { allows_vectors: true, ..Limits::default() };
+    let mut client = TestDatabase::with_limits(limits).client();
+    client
+        .all_ok(&[
+            "CREATE VIRTUAL TABLE v USING vec0(a float[2], m text, n integer)",
+            "INSERT INTO v(a, m, n) VALUES ('[1, 2]', 'more than twelve bytes', 0), ('[1, 3]', '', 1)",
+        ])
+        .await;
+    let search = |filter| format!("SELECT n FROM v WHERE a MATCH '[1, 2]' AND k = 2 AND {filter}");
+    for column in ["m", "n", "distance"] {
+        for operator in [">", ">=", "<", "<=", "=", "!="] {
+            if column != "distance" || operator.starts_with(['<', '>']) {
+                let filter = format!("{column} {operator} (SELECT NULL)");
+                assert_eq!(client.sql(&search(filter.clone())).await, "", "{filter}");
+            }
+        }
+    }
+    assert_eq!(client.sql(&search("m IN (NULL, 'x')".into())).await, "");
+    assert_eq!(client.sql(&search("n IN (NULL, 1)".into())).await, "1");
+
+    // The search is skipped inside the loop over the list, which a LEFT JOIN goes on with.
+    client.all_ok(&["CREATE VIRTUAL TABLE r USING rtree(id, low, high)"]).await;
+    client.all_ok(&["INSERT INTO r VALUES (1, 1, 2)"]).await;
+    let joined = "SELECT x, id FROM (SELECT NULL AS x UNION ALL SELECT 0) \
+        LEFT JOIN r ON high > x AND low IN (0, 1)";
+    assert_eq!(client.sql(joined).await, "null,null;0,1");
+}
+
+/// Each comparison or conversion goes through all of the spaces, in one instruction for the whole key.
+#[tokio::test(start_paused = true)]
+async fn a_seek_with_a_wide_key_of_long_texts_is_stopped() {
+    let names = Vec::from_iter((0..100).map(|n| format!("c{n}")));
+    let args = [json!({"type": "text", "value": " ".repeat(400_000)})];
+    for kind in ["COLLATE RTRIM", "INTEGER"] {
+        let columns = names.join(&format!(" {kind} DEFAULT '', "));
+        let key = names.join(", ");
+        let create = format!("CREATE TABLE w({columns}, z, PRIMARY KEY({key}, z)) WITHOUT ROWID");
+        let prepared = TestDatabase::new();
+        prepared.client().all_ok(&[&create, "INSERT INTO w(c99, z) VALUES ('', 1)"]).await;
+        let limits = Limits { statement_time: Duration::from_micros(150), ..Limits::default() };
+        let mut client = prepared.fail_over_to(limits).client();
+        let sql = format!("SELECT count(*) FROM w WHERE ({key}) = ({})", ["?1"; 100].join(", "));
+        let seek = |args| json!({"type": "execute", "stmt": {"sql": sql, "args": args}});
+        let short = [json!({"type": "text", "value": ""})];
+        let results = client.send(&[seek(&short), seek(&args)]).await;
+        assert_eq!(
+            [outcome(&results[0]), outcome(&results[1])],
+            ["1", "SQLITE_INTERRUPT"],
+            "{kind}"
+        );
+    }
+}
