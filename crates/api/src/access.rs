@@ -147,9 +147,13 @@ pub enum Denied {
     ReadOnly,
     #[error("this token is for SQL alone, and may not delete, import or fork")]
     SqlOnly,
-    #[error("an operator has revoked this token, so nothing was executed; get another")]
+    #[error(
+        "an operator has revoked this token, so this copy of the request was not executed; get another"
+    )]
     Revoked,
-    #[error("an operator has suspended the tenant {0}, so nothing was executed")]
+    #[error(
+        "an operator has suspended the tenant {0}, so this copy of the request was not executed"
+    )]
     Suspended(Tenant),
     #[error("this path takes an admin token; `roost token create --admin` makes one")]
     NotAdmin,

@@ -45,12 +45,14 @@ pub enum Problem {
     BadListing,
     #[error("the body is over {} MiB; split the work into smaller requests", MAX_BODY_BYTES >> 20)]
     TooLarge,
-    #[error("the body broke off, so nothing was executed; send the request again")]
+    #[error("the body broke off, so this copy of the request was not executed; send it again")]
     BodyBroken,
-    #[error("the body took too long to arrive, so nothing was executed; send the request again")]
+    #[error(
+        "the body took too long to arrive, so this copy of the request was not executed; send it again"
+    )]
     BodyTooSlow,
     #[error(
-        "this node is short of memory, and the body was slow to arrive, so nothing was executed; send the request again"
+        "this node is short of memory, and the body was slow to arrive, so this copy of the request was not executed; send it again"
     )]
     Hoarding,
     #[error("this node is starting, stopping or cut off; use another")]

@@ -67,6 +67,10 @@ breaks! {
     ADrainForgetsAPack,
     /// A large commit's pointer enters the log before its overflow objects have landed.
     APointerGoesFirst,
+    /// A request that is refused for good leaves no idempotency record.
+    ARefusalBindsNoKey,
+    /// A batch that fails before its first write leaves no idempotency record.
+    ASkippedWriteBindsNoKey,
     /// The owner takes a seal for a segment of an earlier round.
     ASealGivesWay,
     /// A peer says that it would do better without having tried the bucket.

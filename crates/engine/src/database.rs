@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_format::{DatabaseName, Epoch, TxId};
+use roost_format::{Changes, DatabaseName, Epoch, TxId};
 use roost_protocol::scheduler::memory::{Reclaimable, Use};
 use roost_protocol::scheduler::tuning::memory::SQL_PIECE_BYTES;
 use tokio::sync::Semaphore;
@@ -14,7 +14,7 @@ use crate::engine::Common;
 use crate::pages::History;
 use crate::pool::Pool;
 use crate::stream::{self, StreamId, Streams, Ticket};
-use crate::{Cut, ExecuteError, Executed, Offload, PageSource, Request, vfs};
+use crate::{Closed, Cut, ExecuteError, Executed, Offload, PageSource, Request, vfs};
 
 /// Dropping it closes it.
 pub struct Database(pub(crate) Arc<Shared>);
@@ -101,6 +101,17 @@ impl Database {
                     .or(Err(ExecuteError::Busy))?
             }
         }
+    }
+
+    /// Publishes a transaction that changes nothing, as [`Write::publish`](crate::Write::publish)
+    /// would. It overtakes no writer, and so needs no turn.
+    pub fn publish_nothing(&self, log: impl FnOnce(TxId, Changes)) -> Result<TxId, Closed> {
+        let State { history, closed: false, .. } = &mut *self.0.state.lock() else {
+            return Err(Closed);
+        };
+        let changes = history.commit(None);
+        log(history.head().txid, changes);
+        Ok(history.head().txid)
     }
 
     /// The latest published transaction.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_format::{DatabaseName, Epoch, TxId};
+use roost_format::{Age, DatabaseName, Epoch, Step, TxId};
 use roost_hrana::{Endpoint, Pipeline, Sql, StreamRequest};
 use roost_protocol::quarantine::Holds;
 use roost_protocol::scheduler::memory::{Holder, Use};
@@ -162,13 +162,15 @@ impl Request {
         })
     }
 
-    /// Names this step of an interactive transaction, which only one request can take.
-    pub fn transaction_step(&self) -> Option<[u8; 16]> {
-        let Hold::Connection { stream, in_transaction: true, .. } = self.baton.hold else {
-            return None;
-        };
-        let step =
-            xxhash_rust::xxh3::xxh3_128_with_seed(&self.baton.sequence.to_le_bytes(), stream.0);
-        Some(step.to_le_bytes())
+    /// Which step of an interactive transaction it takes, and the date on its baton.
+    pub fn transaction_step(&self) -> Option<(Step, Age)> {
+        let Baton { hold, sequence, issued, .. } = self.baton;
+        let Hold::Connection { stream, in_transaction: true, .. } = hold else { return None };
+        Some((Step { stream: stream.0, sequence }, issued))
+    }
+
+    /// Sets the date that the baton in its reply will bear.
+    pub fn date_next_baton(&mut self, now: Age) {
+        self.baton.issued = now;
     }
 }

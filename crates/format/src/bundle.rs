@@ -196,8 +196,7 @@ mod tests {
     use crate::{Age, Commit, IdempotencyRecord, RequestKey};
 
     fn record(name: &str, txid: u64) -> LogRecord {
-        let idempotency_record =
-            IdempotencyRecord { key: RequestKey([7; 16]), request: txid, reply: "ok".into() };
+        let idempotency_record = IdempotencyRecord::new(RequestKey([7; 16]), txid, "ok".into());
         let commit = Commit { age: Age::default(), idempotency_record, changes: "changes".into() };
         LogRecord::new(name.parse().unwrap(), Epoch(3), TxId(txid), &commit)
     }

@@ -26,7 +26,7 @@ use crate::{
 
 const HEADER_BYTES: usize = 16;
 /// The most that a [`Commit`]'s other fields and lengths take.
-const OVERHEAD_BYTES: usize = 64;
+const OVERHEAD_BYTES: usize = 96;
 const MAX_PLAIN_BYTES: usize = MAX_CHANGES_BYTES + MAX_REPLY_BYTES + OVERHEAD_BYTES;
 /// No compressed commit begins with this.
 const POINTER_MARK: [u8; 4] = [0xff; 4];
@@ -167,8 +167,7 @@ mod tests {
 
     fn record(txid: u64, bytes: u64) -> LogRecord {
         let noise = |n: u64| xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes()).to_le_bytes();
-        let idempotency_record =
-            IdempotencyRecord { key: RequestKey([7; 16]), request: txid, reply: "ok".into() };
+        let idempotency_record = IdempotencyRecord::new(RequestKey([7; 16]), txid, "ok".into());
         let changes = (0..bytes / 8).flat_map(noise).collect();
         let commit = Commit { age: Age::default(), idempotency_record, changes };
         LogRecord::new("a".parse().unwrap(), Epoch(3), TxId(txid), &commit)

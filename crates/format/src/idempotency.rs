@@ -6,12 +6,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Damage;
-use crate::compress::{compress, decompress};
+use crate::compress::{compress, decompress, stated_len};
 
 /// The longest reply that an idempotency record holds.
 pub const MAX_REPLY_BYTES: usize = 40 << 20;
 /// A block is a few small idempotency records, and a last one of any size.
 const MAX_BLOCK_BYTES: usize = MAX_REPLY_BYTES + (64 << 10);
+
+/// No other reply begins with this.
+const REFUSAL_MARK: &str = "!";
 
 /// How long a database has been awake over its whole life, by its owners' monotonic clocks.
 ///
@@ -44,6 +47,30 @@ impl RequestKey {
     }
 }
 
+/// A step of an interactive transaction, which only one request can take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub stream: u64,
+    pub sequence: u64,
+}
+
+impl Step {
+    /// Stands in for the key of a client that sends none.
+    pub fn key(self) -> RequestKey {
+        self.hash(&self.sequence.to_le_bytes())
+    }
+
+    /// Finds the latest record of any step of the stream, whatever key that was sent with.
+    pub fn stream_key(self) -> RequestKey {
+        self.hash(&[])
+    }
+
+    fn hash(self, bytes: &[u8]) -> RequestKey {
+        let hash = xxhash_rust::xxh3::xxh3_128_with_seed(bytes, self.stream);
+        RequestKey::of_client(hash.to_le_bytes())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdempotencyRecord {
     pub key: RequestKey,
@@ -51,6 +78,28 @@ pub struct IdempotencyRecord {
     pub request: u64,
     /// Empty once the database has been deleted, or if the key was made up and nobody can still want it.
     pub reply: Bytes,
+    pub step: Option<Step>,
+}
+
+impl IdempotencyRecord {
+    pub fn new(key: RequestKey, request: u64, reply: Bytes) -> Self {
+        Self { key, request, reply, step: None }
+    }
+
+    /// Of a request that was refused for good, with an error's code and message.
+    pub fn of_refusal(key: RequestKey, request: u64, code: &str, message: &str) -> Self {
+        Self::new(key, request, format!("{REFUSAL_MARK}{code} {message}").into())
+    }
+
+    /// Undoes [`Self::of_refusal`].
+    pub fn refusal(&self) -> Option<(&str, &str)> {
+        str::from_utf8(self.reply.strip_prefix(REFUSAL_MARK.as_bytes())?).ok()?.split_once(' ')
+    }
+
+    /// All that it is found by.
+    pub fn keys(&self) -> impl Iterator<Item = RequestKey> {
+        [self.key].into_iter().chain(self.step.map(Step::stream_key))
+    }
 }
 
 /// Idempotency records compressed together, which makes similar replies almost free.
@@ -66,10 +115,8 @@ impl IdempotencyBlock {
         let plain =
             postcard::to_stdvec(idempotency_records).expect("writing to memory cannot fail");
         assert!(plain.len() <= MAX_BLOCK_BYTES, "no successor would read so large a block");
-        let fingerprints = idempotency_records
-            .iter()
-            .map(|idempotency_record| idempotency_record.key.fingerprint())
-            .collect();
+        let keys = idempotency_records.iter().flat_map(IdempotencyRecord::keys);
+        let fingerprints = keys.map(RequestKey::fingerprint).collect();
         Self { newest, fingerprints, packed: Bytes::copy_from_slice(&compress(&plain)) }
     }
 
@@ -78,12 +125,25 @@ impl IdempotencyBlock {
             .map_err(|_| Damage::Malformed)
     }
 
-    /// Empties every reply that is not to be kept. A block that is damaged stays so, with nothing in it.
+    /// The latest record that `key` finds.
+    pub fn find(&self, key: RequestKey) -> Result<Option<IdempotencyRecord>, Damage> {
+        Ok(self.unpack()?.into_iter().rfind(|record| record.keys().any(|it| it == key)))
+    }
+
+    /// How large it is unpacked, if it is intact.
+    pub fn plain_bytes(&self) -> usize {
+        stated_len(&self.packed).map_or(0, |bytes| bytes.min(MAX_BLOCK_BYTES))
+    }
+
+    /// Empties every reply that is not to be kept, but no refusal: an empty reply says that its
+    /// request was executed. A block that is damaged stays so, with nothing in it.
     pub fn erase_replies(&mut self, is_kept: impl Fn(&IdempotencyRecord) -> bool) {
         let Ok(mut idempotency_records) = self.unpack() else { return self.packed.clear() };
         idempotency_records
             .iter_mut()
-            .filter(|idempotency_record| !is_kept(idempotency_record))
+            .filter(|idempotency_record| {
+                idempotency_record.refusal().is_none() && !is_kept(idempotency_record)
+            })
             .for_each(|r| r.reply.clear());
         *self = Self::pack(&idempotency_records, self.newest);
     }

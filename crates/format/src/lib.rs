@@ -31,7 +31,9 @@ pub use crash::{
 };
 pub use database::{DatabaseRecord, MAX_INLINE_BYTES, RecordHead};
 pub use envelope::{Damage, Stored, is_intact};
-pub use idempotency::{Age, IdempotencyBlock, IdempotencyRecord, MAX_REPLY_BYTES, RequestKey};
+pub use idempotency::{
+    Age, IdempotencyBlock, IdempotencyRecord, MAX_REPLY_BYTES, RequestKey, Step,
+};
 pub use ids::{Epoch, Slot, TermId, TxId};
 pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer, PART_BYTES, PartId};
 pub use name::{BadName, DatabaseName};

@@ -2,11 +2,14 @@
 
 use bytes::Bytes;
 use roost_engine::Caller;
-use roost_format::{Damage, DatabaseName, Epoch, Tenant, TxId};
+use roost_format::{Damage, DatabaseName, Epoch, IdempotencyRecord, RequestKey, Tenant, TxId};
 use roost_hrana::Endpoint;
 use roost_protocol::rules::StorageQuota;
 use roost_protocol::scheduler::memory::OverShare;
 use serde::{Deserialize, Serialize};
+
+const SEND_AGAIN: &str = "This copy of the request was not executed: send it again in a moment, \
+    with the same Idempotency-Key if it has one.";
 
 #[derive(Clone, Debug)]
 pub struct Request {
@@ -31,7 +34,8 @@ pub struct Description {
     pub(crate) exists: bool,
 }
 
-/// Only after `OutcomeUnknown` can the request have had any effect.
+/// Only after `OutcomeUnknown` can this copy of the request have had any effect. A node that refuses
+/// one copy for the moment cannot know of the others, so its message speaks of the copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Failure {
     #[error("{message}")]
@@ -68,6 +72,27 @@ impl Failure {
     pub(crate) fn is_for_load_or_quota(&self) -> bool {
         matches!(self, Self::Overloaded(_))
             || self.has_code(&[Self::DATABASE_QUOTA, Self::STORAGE_QUOTA])
+    }
+
+    /// What binds a key to this failure, if it is final.
+    pub(crate) fn record(&self, key: RequestKey, request: u64) -> Option<IdempotencyRecord> {
+        match self {
+            Self::BadRequest { code, message } if self.is_final() => {
+                Some(IdempotencyRecord::of_refusal(key, request, code, message))
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether it speaks for every copy of the request. The refusal of a token does not: the
+    /// request may be sent again with another, and a token that is refused must write nothing.
+    pub(crate) fn is_final(&self) -> bool {
+        matches!(self, Self::BadRequest { .. })
+            && !self.has_code(&["TOKEN_INVALID", "TOKEN_REVOKED", "TENANT_SUSPENDED"])
+    }
+
+    pub(crate) fn recorded_in(record: &IdempotencyRecord) -> Option<Self> {
+        record.refusal().map(|(code, message)| Self::bad_request(code, message))
     }
 
     fn has_code(&self, codes: &[&str]) -> bool {
@@ -110,10 +135,8 @@ impl Failure {
     }
 
     pub(crate) fn rate_limited(tenant: &Tenant, per_s: u32) -> Self {
-        let message = format!(
-            "The tenant {tenant} may make {per_s} requests a second. \
-            The request was not executed: send it again in a moment."
-        );
+        let message =
+            format!("The tenant {tenant} may make {per_s} requests a second. {SEND_AGAIN}");
         Self::bad_request(Self::RATE_LIMITED, message)
     }
 
@@ -139,17 +162,17 @@ impl Failure {
     fn over_quota(code: &str, why: &str, advice: &str) -> Self {
         let message = format!(
             "{why}. The request was not executed, and any transaction that it was in is rolled back. \
-            {advice}, or ask an operator for a larger quota."
+            {advice}, or ask an operator for a larger quota. Then use a new Idempotency-Key."
         );
         Self::bad_request(code, message)
     }
 
     pub(crate) fn retry(why: impl std::fmt::Display) -> Self {
-        Self::Retry(format!("{why}. The request was not executed: send it again."))
+        Self::Retry(format!("{why}. {SEND_AGAIN}"))
     }
 
     pub(crate) fn overloaded(why: &str) -> Self {
-        Self::Overloaded(format!("{why}. The request was not executed: send it again in a moment."))
+        Self::Overloaded(format!("{why}. {SEND_AGAIN}"))
     }
 
     pub(crate) fn unknown(why: &str) -> Self {

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use roost_format::{Age, Damage, IdempotencyBlock, IdempotencyRecord, RequestKey};
+use roost_format::{Age, IdempotencyBlock, IdempotencyRecord, RequestKey};
 use rustc_hash::FxHashMap;
 
 /// The ten minutes that clients are promised, and slack for clocks that run fast.
@@ -34,12 +34,23 @@ pub struct IdempotencyIndex {
     newest: Age,
 }
 
+/// Where the latest record that a key finds is kept.
+#[derive(Debug)]
+pub enum Kept {
+    Open(IdempotencyRecord),
+    Packed(IdempotencyBlock),
+}
+
 pub fn has_expired(newest: Age, now: Age) -> bool {
     now.0.saturating_sub(newest.0) > LIFETIME
 }
 
 impl IdempotencyIndex {
     pub fn insert(&mut self, idempotency_record: IdempotencyRecord, now: Age) {
+        // Or each repeat of the small ones before it would have to unpack it.
+        if idempotency_record.reply.len() >= BLOCK_BYTES {
+            self.close_block();
+        }
         self.open_bytes += size_of::<IdempotencyRecord>() + idempotency_record.reply.len();
         self.open.push(idempotency_record);
         self.newest = now;
@@ -56,15 +67,13 @@ impl IdempotencyIndex {
         self.blocks.push_back(block);
     }
 
-    pub fn find(&self, key: RequestKey) -> Result<Option<IdempotencyRecord>, Damage> {
-        if let Some(idempotency_record) =
-            self.open.iter().find(|idempotency_record| idempotency_record.key == key)
-        {
-            return Ok(Some(idempotency_record.clone()));
+    /// Cheap, since it unpacks nothing.
+    pub fn look_up(&self, key: RequestKey) -> Option<Kept> {
+        if let Some(record) = self.open.iter().rfind(|record| record.keys().any(|it| it == key)) {
+            return Some(Kept::Open(record.clone()));
         }
-        let Some(number) = self.block_of.get(&key.fingerprint()) else { return Ok(None) };
-        let block = &self.blocks[(number - self.first_block) as usize];
-        Ok(block.unpack()?.into_iter().find(|idempotency_record| idempotency_record.key == key))
+        let number = self.block_of.get(&key.fingerprint())?;
+        Some(Kept::Packed(self.blocks[(number - self.first_block) as usize].clone()))
     }
 
     /// Puts every idempotency record so far into a block, and returns the number that the next block will have.
@@ -115,20 +124,36 @@ impl IdempotencyIndex {
         }
     }
 
+    pub fn stored_bytes(&self) -> usize {
+        self.block_bytes + self.open_bytes
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let index_bytes = self.block_of.capacity() * size_of::<(u64, u32)>()
             + self.blocks.capacity() * size_of::<IdempotencyBlock>();
-        self.block_bytes + self.open_bytes + index_bytes
+        self.stored_bytes() + index_bytes
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use roost_format::Damage;
+
     use super::*;
+
+    impl IdempotencyIndex {
+        fn find(&self, key: RequestKey) -> Result<Option<IdempotencyRecord>, Damage> {
+            match self.look_up(key) {
+                None => Ok(None),
+                Some(Kept::Open(record)) => Ok(Some(record)),
+                Some(Kept::Packed(block)) => block.find(key),
+            }
+        }
+    }
 
     fn idempotency_record(n: u64) -> IdempotencyRecord {
         let key = RequestKey(u128::from(n).to_le_bytes());
-        IdempotencyRecord { key, request: n, reply: format!("{n:0>200}").into() }
+        IdempotencyRecord::new(key, n, format!("{n:0>200}").into())
     }
 
     fn seconds(n: u64) -> Age {
@@ -154,7 +179,7 @@ mod tests {
         let keys = [RequestKey::made_up([7; 16]), RequestKey::of_client([7; 16])];
         let mut index = IdempotencyIndex::default();
         for key in keys {
-            index.insert(IdempotencyRecord { key, request: 0, reply: reply.clone() }, seconds(0));
+            index.insert(IdempotencyRecord::new(key, 0, reply.clone()), seconds(0));
         }
         let mut lengths_at = |now| {
             index.trim(seconds(now), Duration::from_secs(30));

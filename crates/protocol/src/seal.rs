@@ -157,8 +157,7 @@ mod tests {
     const TERM: TermId = TermId(1);
 
     fn segment(slot: u64, name: &str) -> Bytes {
-        let idempotency_record =
-            IdempotencyRecord { key: RequestKey([0; 16]), request: 0, reply: "".into() };
+        let idempotency_record = IdempotencyRecord::new(RequestKey([0; 16]), 0, "".into());
         let commit = Commit { age: Age::default(), idempotency_record, changes: "".into() };
         let record = LogRecord::new(name.parse().unwrap(), Epoch(1), TxId(1), &commit);
         bundle::encode(Label::Segment(TERM, Slot(slot)), [record].iter())

@@ -71,8 +71,7 @@ mod tests {
 
     /// The pieces that each of four successors reads, if each inherits this many databases.
     fn pieces(databases: usize) -> Vec<BTreeSet<(u64, u64)>> {
-        let idempotency_record =
-            IdempotencyRecord { key: RequestKey([0; 16]), request: 0, reply: "".into() };
+        let idempotency_record = IdempotencyRecord::new(RequestKey([0; 16]), 0, "".into());
         let commit = Commit { age: Age::default(), idempotency_record, changes: "".into() };
         let successors = ["a", "b", "c", "d"].map(|successor| {
             let names = (0..databases).map(|n| format!("{successor}{n}").parse().unwrap());

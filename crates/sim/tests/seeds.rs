@@ -55,6 +55,8 @@ const RARE_PATHS: &[&str] = &[
     "node: sealing: its seal was left unfinished",
     "pair: Fork: answered",
     "pair: Append: REPLY_DELETED",
+    "pair: a late copy of a failed request",
+    "pair: a late copy of a refused request",
     "pair: a repeat's reply was deleted",
     "step: Aged",
     "step: CellReused",

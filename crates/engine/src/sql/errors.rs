@@ -87,14 +87,16 @@ pub fn out_of_memory(limits: &Limits) -> String {
     )
 }
 
-fn code_name(error: &SqliteError) -> &'static str {
-    let is_syntax = |message: &str| {
-        message.ends_with(": syntax error")
+pub fn is_syntax_error(error @ SqliteError { message, .. }: &SqliteError) -> bool {
+    error.code() == codes::SQLITE_ERROR
+        && (message.ends_with(": syntax error")
             || message.starts_with("unrecognized token")
-            || message == "incomplete input"
-    };
+            || message == "incomplete input")
+}
+
+fn code_name(error: &SqliteError) -> &'static str {
     match error.code() {
-        codes::SQLITE_ERROR if is_syntax(&error.message) => PARSE_ERROR,
+        _ if is_syntax_error(error) => PARSE_ERROR,
         codes::SQLITE_BUSY if error.extended_code == codes::SQLITE_BUSY_SNAPSHOT => {
             "SQLITE_BUSY_SNAPSHOT"
         }

@@ -2,6 +2,7 @@
 
 mod connect;
 mod errors;
+mod intent;
 mod kind;
 mod pace;
 mod sandbox;
@@ -12,6 +13,7 @@ mod transaction;
 
 pub use connect::connect;
 pub use errors::{PARSE_ERROR, explain, is_constraint, out_of_memory, out_of_time};
+pub use intent::{Intent, intent};
 pub use kind::Kind;
 pub use pace::Pace;
 pub use sandbox::{Action, Leaves, Verdict};

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use roost_format::{DatabaseName, Epoch};
+use roost_format::{Age, DatabaseName, Epoch};
 use roost_hrana::skim_baton;
 use serde::{Deserialize, Serialize};
 
 use crate::sql::Settings;
 use crate::{BadRequest, Caller};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const MAC_BYTES: usize = 16;
 
 /// The default is a new stream.
@@ -19,6 +19,8 @@ const MAC_BYTES: usize = 16;
 pub struct Baton {
     /// How many requests the stream has had.
     pub sequence: u64,
+    /// The database's age when the latest of them began.
+    pub issued: Age,
     pub hold: Hold,
     /// As far as its client knows. If it holds no connection they are lost, and that is yet to be told.
     pub has_temp_objects: bool,

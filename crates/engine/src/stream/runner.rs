@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use roost_breaks::broken;
 use roost_hrana::{
     Batch, Description, Effect, Error, NamedArg, Notice, Reply, Rows, Sql, Statement,
     StreamRequest, Value,
 };
 
-use crate::sql::{self, Failure, Kind, Transaction};
+use crate::sql::{self, Failure, Intent, Kind, Transaction};
 use crate::vfs::{self, Connection, codes};
 use crate::{BadRequest, ExecuteError};
 
@@ -39,7 +40,8 @@ pub struct Trace {
     pub ended_transaction: bool,
     /// Something in the reply may depend on the database.
     pub touched_data: bool,
-    /// A statement tried to write, and its transaction has ended.
+    /// A copy of the request could commit: a statement wrote or was meant to, and its transaction
+    /// has ended or was meant to.
     pub tried_to_write: bool,
     /// Another writer came between a transaction's read and its write, and the run was cut short.
     pub overtaken: bool,
@@ -56,6 +58,8 @@ pub struct Runner<'a> {
     /// The stream was ended for its memory.
     pub was_reclaimed: bool,
     trace: Trace,
+    /// Its transaction was lost before the request came.
+    came_lost: bool,
     wrote_in_transaction: bool,
     /// What every further statement of the pipeline fails with. The client sent them before it could
     /// know that they would not run where it meant them to: in a transaction, or on its TEMP tables.
@@ -91,6 +95,7 @@ impl<'a> Runner<'a> {
             overran,
             was_reclaimed: false,
             trace,
+            came_lost: status == Status::LostTransaction,
             wrote_in_transaction: false,
             halted: None,
             turned_keys_off: false,
@@ -181,6 +186,7 @@ impl<'a> Runner<'a> {
                     Some(reply.step(|rows| self.execute(&step.statement, stored, rows)))
                 } else {
                     reply.skip();
+                    text(&step.statement.sql, stored).iter().for_each(|sql| self.pass_over(sql));
                     None
                 });
             }
@@ -198,7 +204,11 @@ impl<'a> Runner<'a> {
         let connection = self.connection;
         vfs::note_activity(connection.context().trail.statement(sql));
         let out = Some((rows, *want_rows));
-        let effect = self.statement(|| sql::compile(connection, sql), args, named_args, out)?;
+        let outcome = self.statement(|| sql::compile(connection, sql), args, named_args, out);
+        if outcome.as_ref().is_err_and(|error| self.is_up_to_the_data(error)) {
+            self.pass_over(sql);
+        }
+        let effect = outcome?;
         self.check_keys_stay_off().map(|()| effect)
     }
 
@@ -212,6 +222,7 @@ impl<'a> Runner<'a> {
         let connection = self.connection;
         while rest != "\0" {
             vfs::note_activity(activity);
+            let unfinished = rest;
             let compile = || {
                 let statement;
                 (statement, rest) = sql::compile_first(connection, rest)?;
@@ -219,8 +230,12 @@ impl<'a> Runner<'a> {
             };
             match self.statement(compile, &[], &[], None) {
                 Err(error) if error.code == sql::NO_STATEMENT => break,
-                outcome => outcome?,
-            };
+                Err(error) => {
+                    self.pass_over_script(unfinished, &error);
+                    return Err(error);
+                }
+                Ok(_) => {}
+            }
             self.trace.place.step += 1;
         }
         self.check_keys_stay_off()
@@ -461,6 +476,55 @@ impl<'a> Runner<'a> {
         self.connection.context().sandbox.taint();
         if !self.connection.is_autocommit() {
             self.own("ROLLBACK");
+        }
+    }
+
+    /// Takes note of a statement that was skipped or has failed, and that a late copy of the request
+    /// might run to its end.
+    fn pass_over(&mut self, sql: &str) {
+        let is_read_only = self.connection.context().view.caller_is_read_only;
+        if self.trace.tried_to_write || is_read_only || broken!(ASkippedWriteBindsNoKey) {
+            return;
+        }
+        let intent = if self.overran.contains(&self.trace.place) {
+            Intent::Write
+        } else {
+            let was_autocommit = self.connection.is_autocommit();
+            self.connection.context().begin_statement();
+            self.connection.context().trail.blame_request();
+            let intent = sql::intent(self.connection, sql);
+            if self.connection.is_autocommit() != was_autocommit {
+                // Only for want of memory.
+                self.fail(ExecuteError::Busy);
+            }
+            intent
+        };
+        self.wrote_in_transaction |= intent == Intent::Write;
+        if intent == Intent::Commit || self.is_autocommit() {
+            self.trace.tried_to_write |= std::mem::take(&mut self.wrote_in_transaction);
+        }
+    }
+
+    /// Whether a statement that failed so, perhaps before it showed what it is, could succeed in
+    /// another copy of the request.
+    fn is_up_to_the_data(&self, error: &Error) -> bool {
+        match error.code {
+            "SQLITE_ERROR" | "SQLITE_CONSTRAINT" | "RESPONSE_TOO_LARGE" => true,
+            "TRANSACTION_LOST" => !self.came_lost,
+            "STREAM_EXPIRED" => false,
+            _ => self.halted.is_some(),
+        }
+    }
+
+    /// As [`Self::pass_over`] for a script, from the statement that failed. Those behind it cannot be told apart
+    /// without being compiled, so if there may be any they are taken to commit.
+    fn pass_over_script(&mut self, script: &str, error: &Error) {
+        let script = script.trim_end_matches(|c: char| c.is_whitespace() || ";\0".contains(c));
+        let is_up_to_the_data = self.is_up_to_the_data(error);
+        if script.contains(';') && (is_up_to_the_data || error.code.starts_with("SQLITE_")) {
+            self.trace.tried_to_write |= !self.connection.context().view.caller_is_read_only;
+        } else if is_up_to_the_data {
+            self.pass_over(script);
         }
     }
 

@@ -288,3 +288,44 @@ async fn a_read_only_transaction_refuses_writes_until_it_ends() {
     writer.all_ok(&["ROLLBACK"]).await;
     reader.all_ok(&["BEGIN TRANSACTION READONLY", "ROLLBACK", "INSERT INTO t VALUES (2)"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_failed_is_a_write_if_another_copy_of_it_could_commit() {
+    const FAILS: &str = "SELECT * FROM missing";
+    let batch = |steps: &[&str]| {
+        let step = |(index, sql): (usize, &&str)| {
+            let condition = index.checked_sub(1).map(|step| json!({"type": "ok", "step": step}));
+            json!({"stmt": {"sql": sql}, "condition": condition})
+        };
+        let steps = Vec::from_iter(steps.iter().enumerate().map(step));
+        json!({"type": "batch", "batch": {"steps": steps}})
+    };
+    let script = |sql| json!({"type": "sequence", "sql": sql});
+    let db = TestDatabase::with_table().await;
+    db.client().sql("CREATE VIRTUAL TABLE r USING rtree(id, low, high)").await;
+    for (request, could_commit) in [
+        (batch(&[FAILS, "INSERT INTO t VALUES (5)"]), true),
+        (batch(&[FAILS, "WITH c AS (SELECT 1) UPDATE t SET x = abs(x)"]), true),
+        (batch(&[FAILS, "DELETE FROM r"]), true),
+        (batch(&[FAILS, "DELETE FROM missing"]), true),
+        (batch(&[FAILS, "CREATE TEMP TABLE scratch(x)"]), true),
+        (batch(&[FAILS, "PRAGMA user_version = 7"]), true),
+        (batch(&["BEGIN", FAILS, "INSERT INTO t VALUES (5)", "COMMIT"]), true),
+        (batch(&["BEGIN", "INSERT INTO t VALUES (5)", FAILS, "COMMIT"]), true),
+        (batch(&["SAVEPOINT s", "INSERT INTO t VALUES (5)", FAILS, "RELEASE s"]), true),
+        (execute("UPDATE t SET x = x + missing"), true),
+        (script("SELECT * FROM missing; INSERT INTO t VALUES (5)"), true),
+        (batch(&[FAILS, "SELECT ?1 FROM t;", "WITH c AS (VALUES (1)) SELECT * FROM c"]), false),
+        (batch(&["BEGIN", FAILS, "SAVEPOINT s", FAILS, "RELEASE s", "COMMIT"]), false),
+        (batch(&[FAILS, "BEGIN", "", "INSERT INTO", "ROLLBACK"]), false),
+        (batch(&["BEGIN", "INSERT INTO t VALUES (5)", FAILS, "ROLLBACK"]), false),
+        (script("SELECT * FROM missing;"), false),
+    ] {
+        let db = db.fail_over();
+        for (mut client, writes) in [(db.reader(), false), (db.client(), could_commit)] {
+            let before = db.opened.txid();
+            client.send(std::slice::from_ref(&request)).await;
+            assert_eq!(db.opened.txid() > before, writes, "{request}");
+        }
+    }
+}

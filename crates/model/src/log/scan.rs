@@ -114,8 +114,7 @@ pub fn trust(busy: Set, slot: usize) -> Duration {
 
 /// The real record for a model's commit.
 pub fn record(number: usize, changes: Vec<u8>) -> LogRecord {
-    let idempotency_record =
-        IdempotencyRecord { key: RequestKey([0; 16]), request: 0, reply: "".into() };
+    let idempotency_record = IdempotencyRecord::new(RequestKey([0; 16]), 0, "".into());
     let commit = Commit { age: Age::default(), idempotency_record, changes: changes.into() };
     let name = "database".parse().expect("a valid name");
     LogRecord::new(name, Epoch(1), TxId(number as u64 + 1), &commit)

@@ -6,6 +6,8 @@ use std::time::Duration;
 use roost_format::{DatabaseRecord, Epoch, LayerRef, PackedPage, PageNo, RequestKey};
 use serde::{Deserialize, Serialize};
 
+use crate::request::Failure;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum AdminOp {
     /// Answered with a record that holds all that was committed, and begins a pin to it.
@@ -17,6 +19,8 @@ pub(crate) enum AdminOp {
     /// Makes a pin last longer.
     Stay(Pin),
     Replace(Replacement, Arc<Contents>),
+    /// Makes a refusal hold for every copy of the request, unless the request is settled already.
+    Refuse(Replacement, Failure),
 }
 
 /// A client's request for a replacement.
@@ -78,7 +82,8 @@ pub(crate) enum Answer {
     Ready(Pin),
     Done,
     Missing,
-    Exists,
+    /// No copy of the request has been applied. Except in answer to a `Prepare`, none will be.
+    Refused(Failure),
     KeyReused,
     /// No copy of the request has been applied, or ever can be.
     EpochOver,

@@ -10,13 +10,13 @@ use roost_protocol::scheduler::Account;
 
 use super::checkpoint::{Then, checkpoint};
 use super::gc::GcIntent;
-use super::open::{MaintenanceLock, OpenDatabase};
+use super::open::{HeldKey, MaintenanceLock, OpenDatabase};
 use super::quota::ask_to_replace;
 use super::replace::{recall, replace};
 use super::serve::{admit, pass_gate};
 use super::table::{Absent, IfUnused};
-use super::{Term, marker};
-use crate::cluster::admin::{AdminKind, AdminOp, Answer, Pin, Replacement};
+use super::{Term, marker, repeats};
+use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Pin, Replacement};
 use crate::cluster::messages::Call;
 use crate::request::Failure;
 use crate::runtime::purpose::Purpose;
@@ -53,38 +53,24 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
             database.pins().expect_layers(gc_intent, term.tasks.now());
             Answer::Ready(*pin)
         }
-        AdminOp::Prepare(replacement) => match forestall(&database, replacement)? {
-            Some(answer) => answer,
-            None => Answer::Ready(Pin::to(&database.pin(term.tasks.now())?.record)),
-        },
-        AdminOp::Replace(replacement, contents) => match forestall(&database, replacement)? {
-            Some(answer) => answer,
-            None if contents.epoch.is_some_and(|epoch| epoch < database.epoch) => Answer::EpochOver,
-            None if contents.epoch.is_some_and(|epoch| epoch > database.epoch) => {
-                return Err(moving().into());
-            }
-            None => {
-                let Call { tenant, deadline, .. } = call;
-                let room = ask_to_replace(
-                    &term.service,
-                    &database,
-                    tenant,
-                    contents.page_count,
-                    *deadline,
-                );
-                if let Err(refusal) = room.await {
-                    // That no earlier copy was executed is news of the database too.
-                    pass_gate(term, &database, Some(database.engine.txid()), read_lease).await;
-                    return Err(refusal.into());
+        AdminOp::Prepare(replacement) => {
+            let prepare = async |_| {
+                // Nothing can have been offered yet under a key that was made up. A client's is
+                // bound by the `Refuse` that follows.
+                if let Err(exists) = check_target(&database, replacement) {
+                    return Ok(Answer::Refused(exists));
                 }
-                let (replacement, contents, deadline) =
-                    (*replacement, contents.clone(), call.deadline);
-                let work = async move |term, lock| {
-                    replace(&term, lock, &replacement, &contents, deadline).await
-                };
-                see_through(term, &database, work).await??
-            }
-        },
+                Ok(Answer::Ready(Pin::to(&database.pin(term.tasks.now())?.record)))
+            };
+            settle(term, call, &database, replacement, prepare).await?
+        }
+        AdminOp::Replace(replacement, contents) => {
+            let swap_in = |key| swap_in(term, call, &database, *replacement, contents.clone(), key);
+            settle(term, call, &database, replacement, swap_in).await?
+        }
+        AdminOp::Refuse(replacement, refusal) => {
+            settle(term, call, &database, replacement, async |_| Err(refusal.clone())).await?
+        }
     };
     pass_gate(term, &database, Some(database.engine.txid()), read_lease).await;
     Ok(answer)
@@ -105,16 +91,59 @@ async fn reserve(term: &Term, account: &Account) {
         .await;
 }
 
-/// The answer to a replacement that is not to be made.
-fn forestall(
-    database: &OpenDatabase,
+/// Does `work` for a replacement, unless another copy has settled it. If that refuses it for good,
+/// the refusal binds the key.
+async fn settle<F: Future<Output = Result<Answer, Failure>>>(
+    term: &Term,
+    call: &Call,
+    database: &Arc<OpenDatabase>,
     replacement: &Replacement,
-) -> Result<Option<Answer>, Failure> {
+    work: impl FnOnce(Arc<HeldKey>) -> F,
+) -> Result<Answer, Failure> {
+    let holder = term.service.memory.holder(&call.account());
+    let key = Arc::new(repeats::hold(term, database, replacement.key).await?);
+    if let Some(record) = repeats::find(term, database, &holder, replacement.key).await? {
+        return Ok(recall(replacement, &record));
+    }
+    let failure = match work(key.clone()).await {
+        Ok(answer) => return Ok(answer),
+        Err(failure) => failure,
+    };
+    let Some(record) = failure.record(replacement.key, replacement.request) else {
+        return Err(failure);
+    };
+    if !broken!(ARefusalBindsNoKey) {
+        database.bind_key(term, record, &holder, call.deadline).await?;
+    }
+    Ok(Answer::Refused(failure))
+}
+
+fn check_target(database: &OpenDatabase, replacement: &Replacement) -> Result<(), Failure> {
     let is_taken = replacement.kind == AdminKind::Fork && database.exists();
-    let repeated = database
-        .idempotency_record(replacement.key)?
-        .map(|idempotency_record| recall(replacement, &idempotency_record));
-    Ok(repeated.or(is_taken.then_some(Answer::Exists)))
+    if is_taken { Err(Failure::database_exists(&database.name)) } else { Ok(()) }
+}
+
+/// `key` is held until the swap has ended, even if the call ends first.
+async fn swap_in(
+    term: &Arc<Term>,
+    &Call { ref tenant, deadline, .. }: &Call,
+    database: &Arc<OpenDatabase>,
+    replacement: Replacement,
+    contents: Arc<Contents>,
+    key: Arc<HeldKey>,
+) -> Result<Answer, Failure> {
+    check_target(database, &replacement)?;
+    match contents.epoch {
+        Some(epoch) if epoch < database.epoch => return Ok(Answer::EpochOver),
+        Some(epoch) if epoch > database.epoch => return Err(moving()),
+        _ => {}
+    }
+    ask_to_replace(&term.service, database, tenant, contents.page_count, deadline).await?;
+    let work = async move |term, lock| {
+        let _key = key;
+        replace(&term, lock, &replacement, &contents, deadline).await
+    };
+    see_through(term, database, work).await?
 }
 
 /// A checkpoint puts all that was committed where any node can read it, and has passed the gate.

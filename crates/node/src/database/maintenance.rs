@@ -12,8 +12,8 @@ use super::Term;
 use super::checkpoint::{Then, checkpoint, has_large_merge_due, room_for};
 use super::gc::GcIntent;
 use super::handover::hand_over;
-use super::memory;
 use super::open::{MaintenanceLock, OpenDatabase};
+use super::{memory, quota};
 use crate::storage::store::Store;
 use crate::world::Runtime;
 
@@ -79,7 +79,9 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
             since_swap: now - standing.last_swap,
             uncheckpointed_bytes: standing.uncheckpointed_bytes,
             is_in_maintenance: standing.is_in_maintenance,
-            may_sleep: !standing.is_pinned && !database.engine.has_open_transactions(),
+            may_sleep: !standing.is_pinned
+                && !database.engine.has_open_transactions()
+                && !quota::keeps_awake(&term.service, database),
             home_elsewhere: away
                 .filter(|_| !standing.is_pinned && now >= standing.stays_until)
                 .filter(|_| !database.engine.has_temp_objects())

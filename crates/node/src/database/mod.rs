@@ -15,6 +15,7 @@ pub(crate) mod orphans;
 mod pins;
 pub(crate) mod quota;
 mod rebalance;
+mod repeats;
 mod replace;
 mod serve;
 mod spill;
@@ -33,6 +34,7 @@ use roost_protocol::scheduler::memory::Ledger;
 use self::marker::FleetSighting;
 pub(crate) use self::memory::image_bytes;
 use self::quota::Ledgers;
+pub(crate) use self::serve::Origin;
 use crate::cluster::Cluster;
 use crate::cluster::messages::{Call, Outcome};
 use crate::cluster::policy::Policy;
@@ -45,7 +47,6 @@ use crate::storage::Storage;
 use crate::storage::store::Store;
 use crate::wal::mend;
 use crate::wal::recovery::RecoveryLogs;
-use crate::world::HangUp;
 pub(crate) use claim::settle;
 pub(crate) use term::Term;
 
@@ -117,12 +118,12 @@ impl Service {
         self.term().is_some_and(|term| term.wal.log.has_read_lease() && !term.admission.is_closed())
     }
 
-    /// Runs a call that was meant for the term `to`. Our own clients hang up by dropping it.
+    /// Runs a call that was meant for the term `to`.
     pub async fn serve(
         &self,
         to: TermId,
         call: Call,
-        hang_up: Option<HangUp>,
+        origin: Origin,
         feedback: &mut Feedback,
     ) -> Outcome {
         let is_addressed = |term: &Arc<Term>| term.id == to && !term.tasks.has_ended();
@@ -131,7 +132,7 @@ impl Service {
         if time_left.is_zero() {
             return Outcome::Late;
         }
-        let work = self.tasks.within(time_left, serve::serve(&term, call, hang_up, feedback));
+        let work = self.tasks.within(time_left, serve::serve(&term, call, origin, feedback));
         match unless(term.tasks.ended(), work).await.flatten() {
             Some(outcome) => outcome,
             None => Outcome::Failed(Failure::unknown("The database's owner could not finish")),

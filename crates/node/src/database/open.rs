@@ -7,12 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use roost_breaks::broken;
-use roost_engine::{Caller, Cut, Database, ExecuteError, SourceError};
+use roost_engine::{Caller, Closed, Cut, Database, ExecuteError, SourceError};
 use roost_format::{
-    Age, Commit, DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, IdempotencyRecord, LayerId,
-    LogRecord, MAX_INLINE_BYTES, RequestKey, Tenant, TxId,
+    Age, Changes, Commit, DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, IdempotencyRecord,
+    LayerId, LogRecord, MAX_INLINE_BYTES, RequestKey, Tenant, TxId,
 };
-use roost_protocol::idempotency::IdempotencyIndex;
+use roost_protocol::idempotency::{IdempotencyIndex, Kept};
 use roost_protocol::maintenance::move_backoff;
 use roost_protocol::ownership::is_ruled_out;
 use roost_protocol::scheduler::Account;
@@ -27,7 +27,7 @@ use super::Term;
 use super::memory::Charges;
 use super::pins::Pins;
 use super::quota::Change;
-use crate::cluster::messages::Sql;
+use super::repeats::FirstCopy;
 use crate::request::Failure;
 use crate::runtime::scheduler::{Permit, Semaphores};
 use crate::runtime::tasks::{Tasks, until};
@@ -36,10 +36,6 @@ use crate::storage::layer::Layer;
 use crate::wal::Gate;
 use crate::world::{Instant, Version};
 
-/// A repeat waits here this long for its first copy, and is then sent back to be sent again. Only
-/// the node that took it knows whether its client is still there, and one that has gone must not
-/// take the writer's turn long afterwards.
-const REPEAT_WAIT: Duration = Duration::from_secs(1);
 const GAPS_AVERAGED: u32 = 8;
 
 pub(super) struct OpenDatabase {
@@ -53,6 +49,8 @@ pub(super) struct OpenDatabase {
     pub marked: CancellationToken,
     /// Held around each publish and each cut, so that a cut has the idempotency records of exactly its commits.
     state: Mutex<State>,
+    /// A quota is asked about the next transaction, so no refusal's record may take that number meanwhile.
+    asking_quota: tokio::sync::Mutex<()>,
     key_freed: Notify,
     maintenance_ended: Notify,
     running: Semaphores<Runner>,
@@ -148,15 +146,11 @@ pub(super) struct Ungated {
     pub committed: bool,
 }
 
-pub(super) enum Recalled<'a> {
-    Repeat(Ungated),
-    First(FirstCopy<'a>),
-}
-
-/// A request that has left no reply yet. Other copies of it wait until this is dropped.
-pub(super) struct FirstCopy<'a> {
-    key_held: HeldKey<'a>,
-    hash: u64,
+/// What a commit needs, from whom, and by when.
+struct Room<'a> {
+    page_bytes: usize,
+    holder: &'a Holder,
+    deadline: Instant,
 }
 
 impl OpenDatabase {
@@ -223,6 +217,7 @@ impl OpenDatabase {
                 failed_moves: 0,
                 is_over: false,
             }),
+            asking_quota: tokio::sync::Mutex::new(()),
             key_freed: Notify::new(),
             maintenance_ended: Notify::new(),
             running: Semaphores::new(RUNNING_PER_DATABASE),
@@ -392,68 +387,71 @@ impl OpenDatabase {
             || bytes + state.standing.uncheckpointed_bytes as usize > MAX_INLINE_BYTES
     }
 
-    /// Finds the reply to an earlier copy of a request, waiting for one that has not ended. It needs
-    /// no turn, so retries add nothing to the queue for CPU.
-    pub async fn recall(
-        &self,
-        term: &Term,
-        sql: &Sql,
-        request: &roost_engine::Request,
-    ) -> Result<Recalled<'_>, Failure> {
-        // A client that sets no key may still send a COMMIT twice. Without its idempotency record, the second
-        // would be told that the transaction was lost, and the client would run it again.
-        let step = request.transaction_step().filter(|_| !sql.key_is_clients);
-        let key = step.map_or(sql.key, RequestKey::of_client);
-        let held = term.tasks.within(REPEAT_WAIT, self.hold_key(key, term.tasks.now())).await;
-        let key_held = held.ok_or_else(|| Failure::unknown("An earlier copy is still running"))?;
-        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&sql.body, sql.endpoint as u64);
-        match self.idempotency_record(key)? {
-            Some(record) if record.request != hash => Err(reused(step.is_some())),
-            Some(record) if record.reply.is_empty() => Err(Failure::reply_deleted()),
-            Some(IdempotencyRecord { reply, .. }) => {
-                let needs = Some(self.engine.txid());
-                Ok(Recalled::Repeat(Ungated { reply, needs, committed: false }))
-            }
-            None => Ok(Recalled::First(FirstCopy { key_held, hash })),
-        }
-    }
-
     /// Runs a request, and hands whatever it committed to the log.
     pub async fn execute(
         &self,
         term: &Arc<Term>,
-        first: &FirstCopy<'_>,
+        first: &FirstCopy,
         request: &roost_engine::Request,
         account: &Account,
         deadline: Instant,
     ) -> Result<Ungated, Failure> {
         let _executing = self.begin_executing(request)?;
-        let (key, hash) = (first.key_held.key, first.hash);
+        let key = u128::from_le_bytes(first.key().0);
         let offload = term.service.scheduler.offload.of(account);
-        let executed = self.engine.execute(request, u128::from_le_bytes(key.0), &offload).await?;
+        let executed = self.engine.execute(request, key, &offload).await?;
         let Some(write) = executed.write else {
             let needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
             return Ok(Ungated { reply: executed.reply, needs, committed: false });
         };
         let charge = Change::of(&write);
+        let mut asking = None;
         if charge.is_rise() {
+            asking = Some(Box::pin(self.asking_quota.lock()).await);
             Box::pin(charge.ask(&term.service, self, &account.tenant, deadline)).await?;
         }
-        let idempotency_record =
-            IdempotencyRecord { key, request: hash, reply: executed.reply.clone() };
+        let idempotency_record = first.record(executed.reply.clone());
+        let room = Room { page_bytes: write.page_bytes(), holder: request.holder(), deadline };
+        let txid = self.commit(term, idempotency_record, room, |log| write.publish(log))?;
+        drop(asking);
+        charge.give_back(&term.service, &self.name);
+        Ok(Ungated { reply: executed.reply, needs: Some(txid), committed: true })
+    }
+
+    /// Commits a record and no pages, so that no copy of its request applies from now on.
+    pub async fn bind_key(
+        &self,
+        term: &Term,
+        idempotency_record: IdempotencyRecord,
+        holder: &Holder,
+        deadline: Instant,
+    ) -> Result<TxId, Failure> {
+        let _not_asking = self.asking_quota.lock().await;
+        let room = Room { page_bytes: 0, holder, deadline };
+        self.commit(term, idempotency_record, room, |log| self.engine.publish_nothing(log))
+    }
+
+    /// Has the engine `publish` a transaction, and hands that to the log with its record.
+    fn commit(
+        &self,
+        term: &Term,
+        idempotency_record: IdempotencyRecord,
+        Room { page_bytes, holder, deadline }: Room<'_>,
+        publish: impl FnOnce(Box<dyn FnOnce(TxId, Changes) + '_>) -> Result<TxId, Closed>,
+    ) -> Result<TxId, Failure> {
         let mut state = self.state.lock();
         let now = term.tasks.now();
         if now >= deadline {
             return Err(Failure::retry("The request ran out of time"));
         }
         // A reply is kept for repeats, and is in the commit both before and after that is compressed.
-        let bytes = write.page_bytes() + 3 * executed.reply.len();
-        let mut expected = state.admit_commit(request.holder(), bytes)?;
+        let bytes = page_bytes + 3 * idempotency_record.reply.len();
+        let mut expected = state.admit_commit(holder, bytes)?;
         // The log's copy of the pages, before another can be given the room that was left for it.
-        expected.resize(bytes + write.page_bytes());
+        expected.resize(bytes + page_bytes);
         let age = self.age(now);
         let mut written_bytes = 0;
-        let published = write.publish(|txid, changes| {
+        let published = publish(Box::new(|txid, changes| {
             let changes = changes.as_bytes().clone();
             written_bytes = (changes.len() + idempotency_record.reply.len()) as u64;
             state.standing.uncheckpointed_bytes += written_bytes;
@@ -464,31 +462,31 @@ impl OpenDatabase {
             drop(expected);
             state.charge_writes();
             term.wal.append(&self.account, record, self.gate.clone());
-        });
+        }));
         let txid = published.map_err(|_| ExecuteError::Closed)?;
         drop(state);
-        term.service.metrics.by_account.count(account, |it| it.written_bytes += written_bytes);
-        charge.give_back(&term.service, &self.name);
-        Ok(Ungated { reply: executed.reply, needs: Some(txid), committed: true })
+        let by_account = &term.service.metrics.by_account;
+        by_account.count(holder.account(), |it| it.written_bytes += written_bytes);
+        Ok(txid)
     }
 
-    pub fn idempotency_record(
-        &self,
-        key: RequestKey,
-    ) -> Result<Option<IdempotencyRecord>, Failure> {
-        let found = self.state.lock().idempotency_records.find(key);
-        found.map_err(|damage| {
-            Failure::Damaged(format!("An idempotency record is damaged: {damage}"))
-        })
+    pub fn look_up(&self, key: RequestKey) -> Option<Kept> {
+        self.state.lock().idempotency_records.look_up(key)
     }
 
-    async fn hold_key(&self, key: RequestKey, now: Instant) -> HeldKey<'_> {
-        until(&self.key_freed, || {
-            let state = &mut *self.state.lock();
-            state.keys_running.insert(key).then(|| state.standing.note_request(now))
-        })
-        .await;
-        HeldKey { database: self, key }
+    /// What its idempotency records take.
+    pub fn kept_reply_bytes(&self) -> usize {
+        self.state.lock().idempotency_records.stored_bytes()
+    }
+
+    /// Waits until no other request holds `key`. Only its holder may make a record under it.
+    pub async fn hold_key(self: &Arc<Self>, key: RequestKey) -> HeldKey {
+        until(&self.key_freed, || self.state.lock().keys_running.insert(key).then_some(())).await;
+        HeldKey { database: self.clone(), key }
+    }
+
+    pub fn note_request(&self, now: Instant) {
+        self.state.lock().standing.note_request(now);
     }
 
     fn begin_executing(
@@ -504,11 +502,6 @@ impl OpenDatabase {
     }
 }
 
-fn reused(baton: bool) -> Failure {
-    let message = "An earlier request ended this transaction, and may have committed it. Look, on a new stream.";
-    if baton { Failure::bad_request("BATON_REUSED", message) } else { Failure::key_reused() }
-}
-
 /// Its request's key is freed after this is dropped, which tells whoever waits for quiet.
 struct Executing<'a>(&'a OpenDatabase);
 
@@ -518,12 +511,12 @@ impl Drop for Executing<'_> {
     }
 }
 
-struct HeldKey<'a> {
-    database: &'a OpenDatabase,
+pub(super) struct HeldKey {
+    database: Arc<OpenDatabase>,
     key: RequestKey,
 }
 
-impl Drop for HeldKey<'_> {
+impl Drop for HeldKey {
     fn drop(&mut self) {
         self.database.state.lock().keys_running.remove(&self.key);
         self.database.key_freed.notify_waiters();

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use roost_engine::Write;
-use roost_format::{DatabaseName, Epoch, PAGE_BYTES, Tenant, TxId};
+use roost_format::{DatabaseName, Epoch, MAX_INLINE_BYTES, PAGE_BYTES, Tenant, TxId};
 use roost_protocol::quota::{charge, limit_when_deleting};
 use roost_protocol::rules::StorageQuota;
 
@@ -110,6 +110,13 @@ pub(super) async fn ask_to_replace(
 /// Whether some quota may refuse what `tenant` writes to this database.
 pub(super) fn has_a_say(service: &Service, name: &DatabaseName, tenant: &Tenant) -> bool {
     !matches!(quota_for(service, name, tenant), Ok(None))
+}
+
+/// No quota counts the replies that are kept for repeats, and they expire only while their database
+/// is awake. So under a quota, one that has more than fit in its record stays awake until they have.
+pub(super) fn keeps_awake(service: &Service, database: &OpenDatabase) -> bool {
+    database.kept_reply_bytes() > MAX_INLINE_BYTES
+        && has_a_say(service, &database.name, &database.account.tenant)
 }
 
 /// A tenant that has a quota may store nothing where none counts it.

@@ -33,7 +33,7 @@ pub(super) fn recall(replacement: &Replacement, idempotency_record: &Idempotency
     match &idempotency_record.reply[..] {
         _ if idempotency_record.request != replacement.request => Answer::KeyReused,
         WAS_MISSING => Answer::Missing,
-        _ => Answer::Done,
+        _ => Failure::recorded_in(idempotency_record).map_or(Answer::Done, Answer::Refused),
     }
 }
 
@@ -53,15 +53,12 @@ pub(super) async fn replace(
     let Some(existed) =
         database.close_unless(|exists| exists && replacement.kind == AdminKind::Fork)
     else {
-        return Ok(Answer::Exists);
+        return Err(Failure::database_exists(&database.name));
     };
     // Deleting nothing binds its key too, or a late copy could delete what is made afterwards.
     let reply = if existed || replacement.kind != AdminKind::Delete { DONE } else { WAS_MISSING };
-    let idempotency_record = IdempotencyRecord {
-        key: replacement.key,
-        request: replacement.request,
-        reply: Bytes::from(reply),
-    };
+    let idempotency_record =
+        IdempotencyRecord::new(replacement.key, replacement.request, Bytes::from(reply));
     let mut is_certain = false;
     let release = async {
         let (cut, end_block, _, base) = database.cut();

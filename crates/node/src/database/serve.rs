@@ -16,7 +16,8 @@ use roost_protocol::scheduler::tuning::cpu::{
 };
 use roost_protocol::scheduler::{Account, End};
 
-use super::open::{OpenDatabase, Recalled, Runner, Ungated};
+use super::open::{OpenDatabase, Runner, Ungated};
+use super::repeats::{Recalled, recall};
 use super::table::{Absent, IfUnused};
 use super::{Service, Term, admin, marker};
 use crate::cluster::messages::{Addressee, Call, Outcome, Sql, Work};
@@ -29,10 +30,16 @@ use crate::world::{Condition, HangUp, Instant};
 /// client is still there. In a stall of the bucket, every waiting request costs a call this often.
 const READ_LEASE_WAIT: Duration = Duration::from_secs(3);
 
+/// Where a call comes from, and how to tell that nobody waits for its answer any more.
+pub(crate) enum Origin {
+    Peer(HangUp),
+    Here(HangUp),
+}
+
 pub(crate) async fn serve(
     term: &Arc<Term>,
     call: Call,
-    hang_up: Option<HangUp>,
+    origin: Origin,
     feedback: &mut Feedback,
 ) -> Outcome {
     // At once, or a node that is overloaded or cut off from the bucket would hold up others' databases.
@@ -41,7 +48,7 @@ pub(crate) async fn serve(
         return Outcome::NotOwner;
     }
     let served = match &call.work {
-        Work::Sql(sql) => run(term, &call, sql, hang_up, feedback).await,
+        Work::Sql(sql) => run(term, &call, sql, origin, feedback).await,
         Work::Describe => Box::pin(describe(term, &call.account(), call.addressee)).await,
         Work::Admin(what) => {
             let answer = Box::pin(admin::serve(term, &call, what)).await;
@@ -68,18 +75,21 @@ async fn run(
     term: &Arc<Term>,
     call: &Call,
     sql: &Sql,
-    hang_up: Option<HangUp>,
+    origin: Origin,
     feedback: &mut Feedback,
 ) -> Result<Outcome, Absent> {
     let arrived = term.tasks.now();
     let account = call.account();
     let holder = term.service.memory.holder(&account);
     // A peer's call is here twice, as it came and decoded. Our own client's body is charged already.
-    let copies = if hang_up.is_some() { 2 } else { 0 };
+    let (copies, hang_up) = match origin {
+        Origin::Peer(hang_up) => (2, hang_up),
+        Origin::Here(hang_up) => (0, hang_up),
+    };
     let body_bytes = copies * sql.body.len() + Pipeline::bytes_at_most(&sql.body);
     let mut inside = term.admission.admit(&holder, body_bytes)?;
     // Parsed before the claim, so that bad input creates nothing.
-    let request = parse(term, &holder, sql, feedback).await?;
+    let mut request = parse(term, &holder, sql, feedback).await?;
     admit(term, request.in_transaction(), call.deadline).await?;
     let read_lease = term.wal.log.need_read_lease(sql.strict && !broken!(StrictReadsTrustTheClock));
     let (database, ungated) = {
@@ -88,13 +98,14 @@ async fn run(
             () if request.looks_like_a_creation() => IfUnused::Expect,
             () => IfUnused::Create,
         };
-        let mut hang_up = hang_up.map_or(Either::Left(pending()), Either::Right);
+        let mut hang_up = Either::Right(hang_up);
         // A failover outlasts several attempts of each request, and only the last is worth running.
         let entered = term.databases.enter(term, &account, call.addressee, if_unused);
         let in_use = unless(&mut hang_up, entered).await.ok_or_else(hung_up)??;
-        let recalled = unless(&mut hang_up, in_use.recall(term, sql, &request)).await;
+        let recalled = unless(&mut hang_up, recall(term, &in_use, sql, &request)).await;
         let ungated = match recalled.ok_or_else(hung_up)? {
             Ok(Recalled::First(first)) => {
+                request.date_next_baton(in_use.age(term.tasks.now()));
                 let running = in_use.begin_running(&account.tenant, sql.caller);
                 let wait = first_turn(term, running, &account, &request, call.deadline, feedback);
                 let Some((_running, turn)) =
@@ -109,7 +120,14 @@ async fn run(
                 let cpu = &term.service.scheduler.cpu;
                 let work = in_use.execute(term, &first, &request, &account, call.deadline);
                 let work = cpu.run(&account, turn, &mut feedback.used, work);
-                unless(hang_up, work).await.ok_or_else(hung_up)?
+                match unless(hang_up, work).await.ok_or_else(hung_up)? {
+                    Ok(ungated) => Ok(ungated),
+                    Err(failure) => {
+                        let refuse =
+                            first.refuse(term, &in_use, (sql, &holder), failure, call.deadline);
+                        Err(Box::pin(refuse).await)
+                    }
+                }
             }
             Ok(Recalled::Repeat(ungated)) => Ok(ungated),
             Err(failure) => Err(failure),
@@ -124,7 +142,7 @@ async fn run(
             inside.memory.resize(inside.memory.bytes() + reply.len());
             (Outcome::Reply(reply), needs)
         }
-        // That a key or a baton has been used before is news of a commit too.
+        // That a key is bound, or a baton has been used before, is news of a commit too.
         Err(bad @ Failure::BadRequest { .. }) => {
             (Outcome::Failed(bad), Some(database.engine.txid()))
         }

@@ -14,10 +14,11 @@ use super::Frontend;
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::{Addressee, Call, Ending, Message, Outcome, Work};
 use crate::cluster::roster::Peer;
+use crate::database::Origin;
 use crate::request::Failure;
 use crate::runtime::scheduler::Place;
 use crate::runtime::tasks::unless;
-use crate::world::{CallError, Instant};
+use crate::world::{BoxFuture, CallError, Instant, Line, Runtime};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -254,11 +255,50 @@ impl Journey<'_> {
             deadline: self.void_at,
         };
         if peer.member.address == self.frontend.config.address {
-            // Boxed, or every request that waits or is forwarded would have room for it.
-            Box::pin(self.frontend.service.serve(peer.member.term, call, None, feedback)).await
+            let outcome;
+            (outcome, *feedback) =
+                LocalCall::begin(self.frontend, peer.member.term, call).end().await;
+            outcome
         } else {
             let call = Call { deadline: peer.clock.lock().at_least(call.deadline), ..call };
             forward(self.frontend, peer, call, feedback).await
+        }
+    }
+}
+
+/// A call to this node, which runs in its client's task. If the client hangs up it gets a task of its
+/// own, so that the owner decides whether it runs on, just as for a peer's call.
+struct LocalCall<'a> {
+    frontend: &'a Frontend,
+    work: Option<BoxFuture<'static, (Outcome, Feedback)>>,
+    /// Otherwise no repeat could find what it has done.
+    may_run_on: bool,
+    _line: Line,
+}
+
+impl<'a> LocalCall<'a> {
+    fn begin(frontend: &'a Frontend, term: TermId, call: Call) -> Self {
+        let may_run_on = matches!(&call.work, Work::Sql(sql)
+            if sql.key_is_clients || continues_a_stream(&sql.body));
+        let ((_line, hang_up), service) = (Line::open(), frontend.service.clone());
+        let work = async move {
+            let mut feedback = Feedback::default();
+            (service.serve(term, call, Origin::Here(hang_up), &mut feedback).await, feedback)
+        };
+        Self { frontend, work: Some(Box::pin(work)), may_run_on, _line }
+    }
+
+    async fn end(mut self) -> (Outcome, Feedback) {
+        let ended = self.work.as_mut().expect("it has not ended").await;
+        self.work = None;
+        ended
+    }
+}
+
+impl Drop for LocalCall<'_> {
+    fn drop(&mut self) {
+        if let Some(work) = self.work.take().filter(|_| self.may_run_on) {
+            self.frontend.tasks.spawn(Runtime::Requests, async move { drop(work.await) });
         }
     }
 }

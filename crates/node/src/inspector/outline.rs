@@ -100,7 +100,7 @@ pub(crate) async fn outline(store: &Store, name: &DatabaseName) -> Result<Outlin
         inline_idempotency_records: record
             .idempotency_records
             .iter()
-            .map(|block| block.fingerprints.len())
+            .map(|block| block.unpack().map_or(0, |records| records.len()))
             .sum(),
         inline_bytes: record.inline_bytes(),
         layers,

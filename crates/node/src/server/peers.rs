@@ -9,7 +9,7 @@ use crate::cluster::envelope::{Envelope, Reply};
 use crate::cluster::messages::{Ending, Message, Pong};
 use crate::cluster::witness;
 use crate::cluster::{dialling, envelope, membership, placement};
-use crate::database::{self, handover};
+use crate::database::{self, Origin, handover};
 use crate::failover::health;
 use crate::runtime::tasks::unless;
 use crate::world::{CallError, HangUp};
@@ -25,7 +25,8 @@ impl Node {
         let reply = match message {
             Message::Call(call) => {
                 let mut feedback = Feedback::default();
-                let outcome = server.service.serve(to, call, Some(hang_up), &mut feedback).await;
+                let outcome =
+                    server.service.serve(to, call, Origin::Peer(hang_up), &mut feedback).await;
                 Reply::of(&Ending { clock: server.tasks.now(), feedback, outcome })
             }
             Message::News(news) => {

@@ -41,8 +41,9 @@ impl Durability {
                 }
             }
             let commit = record.commit().expect("a node writes intact commits");
-            if let Reply { state: Some((state, _)), error: None, .. } =
-                Reply::parse(&commit.idempotency_record.reply)
+            if commit.idempotency_record.refusal().is_none()
+                && let Reply { state: Some((state, _)), error: None, .. } =
+                    Reply::parse(&commit.idempotency_record.reply)
             {
                 // A retry may make the same state again in a later epoch.
                 let txid = self.made_by.entry((record.name, state)).or_insert(record.txid);

@@ -24,6 +24,7 @@ mod partitions;
 mod parts;
 mod quarantine;
 mod rebalancing;
+mod repeats;
 mod ring;
 mod scans;
 mod stage;

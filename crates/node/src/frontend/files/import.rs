@@ -11,9 +11,9 @@ use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
 
 use super::export::Snapshot;
-use super::in_background;
 use super::spool::Spool;
 use super::stage::{Stretches, replace};
+use super::{confirm, in_background};
 use crate::cluster::admin::{AdminKind, Replacement};
 use crate::frontend::Frontend;
 use crate::request::Failure;
@@ -52,6 +52,7 @@ impl Frontend {
         let print =
             Fingerprint(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")));
         let evidence = caller.evidence(name.clone(), Activity::Import(print));
+        let target = account.clone();
         let work = async move {
             let _turn = turn;
             frontend.policy.holds().check(&evidence)?;
@@ -70,7 +71,7 @@ impl Frontend {
             frontend.policy.release_database(&name).await;
             Ok(())
         };
-        Ok(in_background(self, work).await?)
+        Ok(confirm(self, &target, replacement, in_background(self, work).await).await?)
     }
 
     /// Copies one state of `from` to `to`, which must not exist. The key belongs to `to`.
@@ -80,7 +81,7 @@ impl Frontend {
         to: &Account,
         key: Option<&str>,
     ) -> Result<(), Failure> {
-        let (frontend, from, to) = (self.clone(), from.clone(), to.clone());
+        let (frontend, from, target, to) = (self.clone(), from.clone(), to, to.clone());
         let turn = self.transfers.take(&self.tasks, &from).await?;
         let replacement = Replacement::new(
             frontend.request_key(key),
@@ -91,7 +92,7 @@ impl Frontend {
             let _turn = turn;
             replace(&frontend, &to, replacement, || copy(&frontend, &from, &to)).await
         };
-        in_background(self, work).await
+        confirm(self, target, replacement, in_background(self, work).await).await
     }
 }
 

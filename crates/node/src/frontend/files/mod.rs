@@ -64,6 +64,23 @@ async fn ask(
     }
 }
 
+/// Passes on how a replacement has ended at this node. Another copy of it may have been applied, or be
+/// on its way, so a refusal is final only once the owner has bound the key to it.
+async fn confirm(
+    frontend: &Arc<Frontend>,
+    account: &Account,
+    replacement: Replacement,
+    ended: Result<(), Failure>,
+) -> Result<(), Failure> {
+    match ended {
+        Err(refusal) if refusal.is_final() && !replacement.key.is_made_up() => {
+            let answer = ask(frontend, account, AdminOp::Refuse(replacement, refusal)).await?;
+            conclude(&account.database, &answer)
+        }
+        ended => ended,
+    }
+}
+
 /// What an answer that ends a request means to its client.
 fn conclude(name: &DatabaseName, answer: &Answer) -> Result<(), Failure> {
     match answer {
@@ -75,7 +92,7 @@ fn conclude(name: &DatabaseName, answer: &Answer) -> Result<(), Failure> {
 fn refused(name: &DatabaseName, answer: &Answer) -> Failure {
     match answer {
         Answer::Missing => Failure::no_database(name),
-        Answer::Exists => Failure::database_exists(name),
+        Answer::Refused(refusal) => refusal.clone(),
         Answer::KeyReused => Failure::key_reused(),
         _ => Failure::retry("The database kept moving"),
     }

@@ -36,8 +36,7 @@ impl Errand {
     pub async fn insist(&self, fleet: &Fleet) -> Answer {
         let (sim, dice) = (&fleet.sim, fleet.sim.dice());
         loop {
-            // A refused fork binds no key, so a copy that was abandoned could apply afterwards.
-            let may_hang_up = !matches!(self.deed, Deed::Fork { .. }) && dice.chance(0.25);
+            let may_hang_up = dice.chance(0.25);
             let timeout =
                 if may_hang_up { dice.seconds(0.001..5.0) } else { Duration::from_secs(3600) };
             let (via, errand) = (dice.pick(&fleet.machines()), self.clone());

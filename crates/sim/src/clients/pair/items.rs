@@ -20,6 +20,15 @@ pub fn append(id: u64, bytes: usize) -> Bytes {
     body(None, &[insert(id, bytes), commit()].concat(), true)
 }
 
+/// Fails before it comes to a write, unless the table is there.
+pub fn append_if_there(id: u64, bytes: usize) -> Bytes {
+    body(
+        None,
+        &[vec!["SELECT 1 FROM items WHERE false".into()], insert(id, bytes), commit()].concat(),
+        true,
+    )
+}
+
 pub fn begin_append(id: u64, bytes: usize) -> Bytes {
     body(None, &insert(id, bytes), false)
 }

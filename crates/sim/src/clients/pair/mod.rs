@@ -26,10 +26,11 @@ enum Action {
     Append,
     /// The same in two requests, with a pause between them.
     Transact,
+    AppendIfThere,
     Read,
     Describe,
     Export,
-    /// Sends an earlier request again.
+    /// Delivers a late copy of an earlier request, which may have failed or been refused.
     Repeat,
     Delete,
     Import,
@@ -39,22 +40,39 @@ enum Action {
 }
 
 use Action::{
-    Append, Delete, Describe, Export, Fork, Import, ImportDamaged, Read, Repeat, Transact,
+    Append, AppendIfThere, Delete, Describe, Export, Fork, Import, ImportDamaged, Read, Repeat,
+    Transact,
 };
 
-const ORDINARY: [Action; 9] =
-    [Append, Append, Append, Transact, Read, Describe, Export, Repeat, Repeat];
-/// No source is deleted beside a fork, whose refusal would not be final then.
-const WHOLE: [&[Action]; 8] =
-    [&[], &[Delete], &[Delete], &[Import], &[Delete, Import], &[ImportDamaged], &[Fork], &[Fork]];
+const ORDINARY: [Action; 10] =
+    [Append, Append, Append, AppendIfThere, Transact, Read, Describe, Export, Repeat, Repeat];
+const WHOLE: [&[Action]; 9] = [
+    &[],
+    &[Delete],
+    &[Delete],
+    &[Import],
+    &[Delete, Import],
+    &[ImportDamaged],
+    &[Fork],
+    &[Fork],
+    &[Delete, Fork],
+];
 
 pub struct Pair {
     fleet: Arc<Fleet>,
     largest_bytes: f64,
     all_strict: bool,
     orders: Mutex<Orders>,
-    /// Requests that bound their keys, each with when it was first sent.
-    bound: Mutex<Vec<(Duration, Errand, Answer)>>,
+    bound: Mutex<Vec<Bound>>,
+}
+
+/// A request that could have changed a database, and has had its final answer.
+#[derive(Clone)]
+struct Bound {
+    first_sent: Duration,
+    errand: Errand,
+    answer: Answer,
+    has_failed: bool,
 }
 
 impl Pair {
@@ -111,6 +129,7 @@ impl Pair {
             || items::file(dice, &ids, self.largest_bytes as usize / dice.pick(&[1, 4, 100]));
         let deed = match action {
             Append => Deed::Sql(items::append(id, bytes)),
+            AppendIfThere => Deed::Sql(items::append_if_there(id, bytes)),
             Transact => {
                 let opened = self.errand(at, Deed::Sql(items::begin_append(id, bytes)));
                 let opened = opened.insist(&self.fleet).await.map(|reply| Reply::parse(&reply));
@@ -146,26 +165,32 @@ impl Pair {
             vec![]
         });
         use Event::{Appended, Deleted, Imported, Pasted};
-        if let Some(Appended(..) | Deleted(..) | Imported(..) | Pasted(_)) = events.last() {
-            self.bound.lock().push((began, errand, answer));
+        let has_failed =
+            !matches!(events.last(), Some(Appended(..) | Deleted(..) | Imported(..) | Pasted(_)));
+        if !has_failed || matches!(action, AppendIfThere | ImportDamaged | Fork) {
+            self.bound.lock().push(Bound { first_sent: began, errand, answer, has_failed });
         }
         events
     }
 
     /// That it applies nothing shows in the rounds that follow.
     async fn repeat(&self) {
-        let (sim, recent) = (self.sim(), |bound: &mut Vec<(Duration, _, _)>| {
-            bound.retain(|(sent, ..)| self.sim().now() - *sent < REPEATED_WITHIN);
+        let (sim, recent) = (self.sim(), |bound: &mut Vec<Bound>| {
+            bound.retain(|it| self.sim().now() - it.first_sent < REPEATED_WITHIN);
             let back = self.sim().dice().magnitude(1.0..20.0) as usize;
             bound.get(bound.len().saturating_sub(back)).cloned()
         });
-        let Some((_, errand, first)): Option<(_, Errand, Answer)> = recent(&mut self.bound.lock())
+        let Some(Bound { errand, answer: first, has_failed, .. }) = recent(&mut self.bound.lock())
         else {
             return;
         };
         let again = errand.insist(&self.fleet).await;
         let is_erased = matches!((&errand.deed, &again), (Deed::Sql(_), Err(code)) if code == Failure::REPLY_DELETED);
         sim.reach(if is_erased { "pair: a repeat's reply was deleted" } else { "pair: a repeat" });
+        if has_failed {
+            let what = if first.is_ok() { "failed" } else { "refused" };
+            sim.reach(&format!("pair: a late copy of a {what} request"));
+        }
         let finding = require(again == first || is_erased, || format!("{first:?}, {again:?}"));
         sim.uphold("a repeated key gets its first reply", finding);
     }
@@ -192,7 +217,7 @@ fn interpret(
     answer: &Answer,
 ) -> Result<Vec<Event>, String> {
     Ok(match (action, answer.as_ref().map_err(String::as_str)) {
-        (Append | Transact | Read, Ok(reply)) => match Reply::parse(reply) {
+        (Append | AppendIfThere | Transact | Read, Ok(reply)) => match Reply::parse(reply) {
             Reply { error: None, texts, .. } if action == Read => {
                 vec![Event::Seen(at, Some(items::parse(&texts.concat())))]
             }
@@ -202,7 +227,7 @@ fn interpret(
                 vec![Event::Appended(at, items::parse(&texts.concat()))]
             }
             Reply { error: Some((_, why)), .. }
-                if action == Read && why.contains("no such table") =>
+                if matches!(action, Read | AppendIfThere) && why.contains("no such table") =>
             {
                 vec![Event::Seen(at, None)]
             }
@@ -213,7 +238,9 @@ fn interpret(
             }
             reply => return Err(format!("{reply:?}")),
         },
-        (Append | Transact, Err(Failure::REPLY_DELETED)) => vec![Event::Erased(at, ids[0])],
+        (Append | AppendIfThere | Transact, Err(Failure::REPLY_DELETED)) => {
+            vec![Event::Erased(at, ids[0])]
+        }
         (Describe | Export | Fork, Err(Failure::NO_SUCH_DATABASE)) => vec![Event::Seen(at, None)],
         (Describe, Ok(_)) => vec![Event::Found(at)],
         (Export, Ok(file)) => vec![Event::Seen(at, Some(items::of_file(file)?))],

@@ -1,0 +1,193 @@
+//! Copies of one request: finding what the first was told, and making a refusal hold for all of them.
+//!
+//! A copy can arrive long after its client has had an answer to another, from a frozen node or a
+//! stalled link. So every final answer to a request that could have written *binds its key*: it is
+//! committed as an idempotency record before it is sent, and a later copy is told the same.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use roost_breaks::broken;
+use roost_engine::{Offload, Request};
+use roost_format::{IdempotencyBlock, IdempotencyRecord, RequestKey, Step};
+use roost_protocol::idempotency::{Kept, has_expired};
+use roost_protocol::scheduler::memory::{Holder, Use};
+
+use super::Term;
+use super::open::{HeldKey, OpenDatabase, Ungated};
+use crate::cluster::messages::Sql;
+use crate::request::Failure;
+use crate::world::Instant;
+
+/// A repeat waits here this long for its first copy, and is then sent back to be sent again. Only
+/// the node that took it knows whether its client is still there, and one that has gone must not
+/// take the writer's turn long afterwards.
+const REPEAT_WAIT: Duration = Duration::from_secs(1);
+/// A block of this size takes about as long to unpack as its request did to read.
+const UNPACKED_IN_PLACE_BYTES: usize = 32 << 10;
+
+pub(super) enum Recalled {
+    Repeat(Ungated),
+    First(Box<FirstCopy>),
+}
+
+/// A request that has left no reply yet. Other copies of it wait until this is dropped.
+pub(super) struct FirstCopy {
+    key: RequestKey,
+    hash: u64,
+    step: Option<Step>,
+    _held: (HeldKey, Option<HeldKey>),
+}
+
+impl FirstCopy {
+    pub fn key(&self) -> RequestKey {
+        self.key
+    }
+
+    pub fn record(&self, reply: Bytes) -> IdempotencyRecord {
+        IdempotencyRecord { key: self.key, request: self.hash, reply, step: self.step }
+    }
+
+    /// Binds the key if `failure` is final. Returns what the client is to be told.
+    ///
+    /// Only the router can have sent another copy of a keyless request, and it passes on no refusal
+    /// while one could still commit.
+    pub async fn refuse(
+        &self,
+        term: &Term,
+        database: &OpenDatabase,
+        (sql, holder): (&Sql, &Holder),
+        failure: Failure,
+        deadline: Instant,
+    ) -> Failure {
+        let binds = sql.key_is_clients && !sql.caller.read_only && !broken!(ARefusalBindsNoKey);
+        // It takes no step: the transaction is lost, and its client still has to roll it back.
+        match failure.record(self.key, self.hash).filter(|_| binds) {
+            Some(record) => {
+                database.bind_key(term, record, holder, deadline).await.err().unwrap_or(failure)
+            }
+            None => failure,
+        }
+    }
+}
+
+/// Finds the reply to an earlier copy of a request, waiting for one that has not ended. It needs
+/// no turn, so retries add nothing to the queue for CPU.
+pub(super) async fn recall(
+    term: &Term,
+    database: &Arc<OpenDatabase>,
+    sql: &Sql,
+    request: &Request,
+) -> Result<Recalled, Failure> {
+    let (step, issued) = request.transaction_step().unzip();
+    // A client that sets no key may still send a COMMIT twice, and should get the same reply.
+    let stand_in = step.filter(|_| !sql.key_is_clients);
+    let key = stand_in.map_or(sql.key, Step::key);
+    let held = (
+        hold(term, database, key).await?,
+        match step {
+            Some(step) => Some(hold(term, database, step.stream_key()).await?),
+            None => None,
+        },
+    );
+    database.note_request(term.tasks.now());
+    let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&sql.body, sql.endpoint as u64);
+    if let Some(record) = find(term, database, request.holder(), key).await? {
+        if record.request != hash {
+            return Err(if stand_in.is_some() { baton_reused() } else { Failure::key_reused() });
+        }
+        return repeat(database, record);
+    }
+    // The engine calls a transaction lost if it does not have it. That is true only if no request
+    // has committed it, under whatever key, and if the record of one that had would still be here.
+    if let Some((step, issued)) = step.zip(issued) {
+        let latest = find(term, database, request.holder(), step.stream_key()).await?;
+        match latest.filter(|it| it.step.is_some_and(|taken| taken.sequence >= step.sequence)) {
+            Some(record) if record.request == hash => return repeat(database, record),
+            Some(_) => return Err(baton_reused()),
+            None if sql.caller.read_only => {}
+            None if has_expired(issued, database.age(term.tasks.now())) => {
+                return Err(baton_expired());
+            }
+            None => {}
+        }
+    }
+    Ok(Recalled::First(Box::new(FirstCopy { key, hash, step, _held: held })))
+}
+
+fn repeat(database: &OpenDatabase, record: IdempotencyRecord) -> Result<Recalled, Failure> {
+    if let Some(refusal) = Failure::recorded_in(&record) {
+        return Err(refusal);
+    }
+    if record.reply.is_empty() {
+        return Err(Failure::reply_deleted());
+    }
+    let needs = Some(database.engine.txid());
+    Ok(Recalled::Repeat(Ungated { reply: record.reply, needs, committed: false }))
+}
+
+pub(super) async fn hold(
+    term: &Term,
+    database: &Arc<OpenDatabase>,
+    key: RequestKey,
+) -> Result<HeldKey, Failure> {
+    let held = term.tasks.within(REPEAT_WAIT, database.hold_key(key)).await;
+    held.ok_or_else(|| Failure::unknown("An earlier copy is still running"))
+}
+
+/// The latest record that `key` finds. `holder` pays for unpacking it.
+pub(super) async fn find(
+    term: &Term,
+    database: &OpenDatabase,
+    holder: &Holder,
+    key: RequestKey,
+) -> Result<Option<IdempotencyRecord>, Failure> {
+    match database.look_up(key) {
+        None => Ok(None),
+        Some(Kept::Open(record)) => Ok(Some(record)),
+        Some(Kept::Packed(block)) if block.plain_bytes() <= UNPACKED_IN_PLACE_BYTES => {
+            unpack(&block, key)
+        }
+        Some(Kept::Packed(block)) => Box::pin(unpack_offloaded(term, holder, block, key)).await,
+    }
+}
+
+/// A repeat of a few bytes can ask for a reply of many megabytes, so it is charged for the memory
+/// first, and takes its account's turn on the offload threads.
+async fn unpack_offloaded(
+    term: &Term,
+    holder: &Holder,
+    block: IdempotencyBlock,
+    key: RequestKey,
+) -> Result<Option<IdempotencyRecord>, Failure> {
+    // No refusal will do here, since an earlier copy has probably committed.
+    let unknown = || Failure::unknown("There is no memory for the reply to an earlier copy");
+    // The block, and the reply that is copied out of it.
+    let memory =
+        holder.try_charge(Use::Requests, 2 * block.plain_bytes()).map_err(|_| unknown())?;
+    let (send, sent) = oneshot::channel();
+    term.service.scheduler.offload.of(holder.account()).offload(Box::new(move || {
+        if !send.is_canceled() {
+            let _ = send.send((unpack(&block, key), memory));
+        }
+    }));
+    sent.await.map_err(|_| unknown())?.0
+}
+
+fn unpack(block: &IdempotencyBlock, key: RequestKey) -> Result<Option<IdempotencyRecord>, Failure> {
+    let damaged = |damage| Failure::Damaged(format!("An idempotency record is damaged: {damage}"));
+    block.find(key).map_err(damaged)
+}
+
+fn baton_reused() -> Failure {
+    let message = "An earlier request ended this transaction, and may have committed it. Look, on a new stream.";
+    Failure::bad_request("BATON_REUSED", message)
+}
+
+fn baton_expired() -> Failure {
+    let message = "This transaction ended too long ago for its outcome to be known. If a COMMIT \
+        was sent for it before, that may have committed. Look, on a new stream.";
+    Failure::bad_request("BATON_EXPIRED", message)
+}

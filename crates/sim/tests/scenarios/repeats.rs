@@ -1,0 +1,279 @@
+//! Copies of one request, which come late, under another key, or in a crowd.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join, join_all};
+use futures::stream;
+use roost_format::{Quota, keys};
+use roost_node::{Account, Caller, Config, Edit, Failure, Node, Request};
+use roost_protocol::scheduler::memory::Use;
+use roost_sim::Unanswered;
+use roost_sim::world::{BucketFault, Machine};
+use serde_json::{Value, json};
+
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds, sleepy};
+
+const CREATE: &str = "CREATE TABLE IF NOT EXISTS t(x)";
+const INSERT: &str = "INSERT INTO t VALUES (1)";
+const NEW: &Value = &Value::Null;
+
+/// Each step runs only if the one before it succeeded. A new stream is closed unless it begins a transaction.
+fn batch(key: Option<&str>, baton: &Value, statements: &[&str]) -> Request {
+    let step = |(index, sql): (usize, &&str)| {
+        let condition = index.checked_sub(1).map(|step| json!({"type": "ok", "step": step}));
+        json!({"stmt": {"sql": sql}, "condition": condition})
+    };
+    let steps = Vec::from_iter(statements.iter().enumerate().map(step));
+    let mut requests = vec![json!({"type": "batch", "batch": {"steps": steps}})];
+    requests.extend((statements[0] != "BEGIN").then(|| json!({"type": "close"})));
+    let body = json!({"baton": baton, "requests": requests}).to_string();
+    Request { idempotency_key: key.map(String::from), ..pipeline(0, body) }
+}
+
+fn account(database: usize) -> Account {
+    Account::own(&name(database))
+}
+
+/// The code of a refusal or of the first step that failed, or else "ok".
+fn told(answer: &Result<Value, Failure>) -> &str {
+    match answer {
+        Ok(reply) => {
+            let errors = reply["results"][0]["response"]["result"]["step_errors"].as_array();
+            errors.into_iter().flatten().find_map(|error| error["code"].as_str()).unwrap_or("ok")
+        }
+        Err(Failure::BadRequest { code, .. }) => code,
+        Err(other) => panic!("{other:?}"),
+    }
+}
+
+impl Stage {
+    async fn ask<T: Send + 'static, F>(&self, request: impl FnOnce(Node) -> F) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
+        self.call(self.running()[0], request).await.map_err(|unanswered| match unanswered {
+            Unanswered::Failed(failure) => failure,
+            other => panic!("{other:?}"),
+        })
+    }
+
+    async fn send(&self, request: &Request) -> Result<Value, Failure> {
+        let request = request.clone();
+        let reply = self.ask(async move |node| node.request(request).await).await?;
+        Ok(serde_json::from_slice(&reply).unwrap())
+    }
+
+    async fn must(&self, statements: &[&str]) -> Value {
+        let answer = self.send(&batch(None, NEW, statements)).await;
+        assert_eq!(told(&answer), "ok");
+        answer.unwrap()
+    }
+
+    async fn rows(&self) -> Value {
+        let reply = self.must(&["SELECT count(*) FROM t"]).await;
+        reply["results"][0]["response"]["result"]["step_results"][0]["rows"][0][0]["value"].clone()
+    }
+
+    async fn begin_insert(&self) -> Value {
+        self.must(&["BEGIN", INSERT]).await["baton"].take()
+    }
+
+    async fn allow_bytes(&self, bytes: u64) {
+        let (requests_per_s, databases, prefix) = (None, None, "e".parse().unwrap());
+        let quota = Quota { requests_per_s, databases, bytes: Some(bytes), prefix };
+        let edit = Edit::SetQuota("acme".parse().unwrap(), quota);
+        let set = self.call(self.running()[0], async move |node| node.edit_rules(&edit).await);
+        assert!(set.await.is_ok());
+    }
+
+    async fn replace_the_owner(&self, database: usize) {
+        self.crash(self.owner(database));
+        self.until(|| self.has_settled()).await;
+    }
+
+    async fn fork_once(&self, from: usize, to: usize) -> Result<Value, Failure> {
+        let fork = async move |node: Node| node.fork(&account(from), &account(to), Some("k")).await;
+        self.ask(fork).await.map(|()| Value::Null)
+    }
+}
+
+#[test]
+fn no_copy_of_a_batch_that_failed_before_its_write_applies() {
+    play(3, config(), async |stage| {
+        stage.must(&[CREATE]).await;
+        let request = batch(Some("k"), NEW, &["SELECT * FROM settings", INSERT]);
+        let first = stage.send(&request).await;
+        assert_eq!(told(&first), "SQLITE_ERROR");
+        stage.must(&["CREATE TABLE settings(x)"]).await;
+        stage.replace_the_owner(0).await;
+        assert_eq!(stage.send(&request).await, first);
+        assert_eq!(stage.rows().await, "0");
+    });
+}
+
+#[test]
+fn no_copy_of_a_write_or_an_import_that_a_quota_refused_applies() {
+    play(3, config(), async |stage| {
+        stage.allow_bytes(100_000).await;
+        stage.must(&[CREATE]).await;
+        let mut stock = rusqlite::Connection::open_in_memory().unwrap();
+        stock.execute_batch("CREATE TABLE t AS SELECT zeroblob(200000) AS x").unwrap();
+        let file = Bytes::from(stock.serialize(rusqlite::MAIN_DB).unwrap().to_vec());
+        let write = batch(Some("write"), NEW, &["INSERT INTO t VALUES (zeroblob(200000))"]);
+        let both_are_refused = async || {
+            let file = stream::iter([Ok::<_, Failure>(file.clone())]);
+            let import = async |node: Node| {
+                node.import(&account(0), Caller::ANY_WRITER, Some("import"), file).await
+            };
+            let imported = stage.ask(import).await.map(|()| Value::Null);
+            assert_eq!(told(&imported), Failure::STORAGE_QUOTA);
+            assert_eq!(told(&stage.send(&write).await), Failure::STORAGE_QUOTA);
+        };
+        both_are_refused().await;
+        stage.allow_bytes(10_000_000).await;
+        stage.replace_the_owner(0).await;
+        both_are_refused().await;
+        assert_eq!(stage.rows().await, "0");
+        // An erased reply would say that its request was executed.
+        stage.ask(async |node| node.delete(&account(0), None).await).await.unwrap();
+        both_are_refused().await;
+    });
+}
+
+#[test]
+fn a_transaction_whose_commit_was_refused_can_be_rolled_back() {
+    play(1, config(), async |stage| {
+        stage.allow_bytes(100_000).await;
+        stage.must(&[CREATE]).await;
+        let begun = stage.must(&["BEGIN", "INSERT INTO t VALUES (zeroblob(200000))"]).await;
+        let end = async |key, sql| stage.send(&batch(Some(key), &begun["baton"], &[sql])).await;
+        assert_eq!(told(&end("a", "COMMIT").await), Failure::STORAGE_QUOTA);
+        assert_eq!(told(&end("b", "ROLLBACK").await), "ok");
+    });
+}
+
+#[test]
+fn no_copy_of_a_refused_fork_applies() {
+    play(3, config(), async |stage| {
+        stage.write(0, ROW).await;
+        stage.write(1, ROW).await;
+        let both_are_refused = async || {
+            assert_eq!(told(&stage.fork_once(0, 1).await), Failure::DATABASE_EXISTS);
+            assert_eq!(told(&stage.fork_once(2, 3).await), Failure::NO_SUCH_DATABASE);
+        };
+        both_are_refused().await;
+        stage.ask(async |node| node.delete(&account(1), None).await).await.unwrap();
+        stage.write(2, ROW).await;
+        stage.replace_the_owner(3).await;
+        both_are_refused().await;
+        for target in [1, 3] {
+            let found = stage.ask(async move |node| node.describe(&account(target)).await).await;
+            assert!(found.unwrap().is_none());
+        }
+    });
+}
+
+#[test]
+fn a_transaction_that_committed_is_not_called_lost_under_any_key_or_baton() {
+    for keys in [[Some("a"), Some("b")], [None, Some("b")], [Some("a"), None]] {
+        play(2, config(), move |stage| async move {
+            stage.must(&[CREATE]).await;
+            let earlier = stage.must(&["BEGIN"]).await["baton"].take();
+            let baton =
+                stage.send(&batch(None, &earlier, &["BEGIN"])).await.unwrap()["baton"].take();
+            let commit = keys.map(|key| batch(key, &baton, &[INSERT, "COMMIT"]));
+            let first = stage.send(&commit[0]).await;
+            let lost = stage.begin_insert().await;
+            stage.replace_the_owner(0).await;
+            assert_eq!(stage.send(&commit[1]).await, first);
+            for baton in [&earlier, &baton] {
+                let other = stage.send(&batch(Some("c"), baton, &["COMMIT"])).await;
+                assert_eq!(told(&other), "BATON_REUSED");
+            }
+            let lost = stage.send(&batch(Some("d"), &lost, &["COMMIT"])).await;
+            assert_eq!((told(&lost), stage.rows().await), ("TRANSACTION_LOST", json!("1")));
+        });
+    }
+}
+
+#[test]
+fn a_commit_that_outlives_its_record_is_not_called_lost() {
+    play(1, Config { sleep_after: seconds(3600), ..config() }, async |stage| {
+        stage.must(&[CREATE]).await;
+        let commit = batch(Some("k"), &stage.begin_insert().await, &["COMMIT"]);
+        let first = stage.send(&commit).await;
+        // Only records that have been checkpointed expire.
+        stage.ask(async |node| node.export(&account(0)).await.map(drop)).await.unwrap();
+        stage.sim.sleep(seconds(600)).await;
+        assert_eq!(stage.send(&commit).await, first);
+        let lost = batch(None, &stage.begin_insert().await, &["COMMIT"]);
+        stage.sim.sleep(seconds(60)).await;
+        assert_eq!(told(&stage.send(&commit).await), "BATON_EXPIRED");
+        assert_eq!(told(&stage.send(&lost).await), "TRANSACTION_LOST");
+    });
+}
+
+#[test]
+fn a_node_that_cannot_look_for_an_earlier_copy_speaks_only_of_this_one() {
+    play(1, config(), async |stage| {
+        let write = batch(Some("k"), NEW, &[CREATE, INSERT]);
+        stage.send(&write).await.unwrap();
+        let _stall = stage.bucket.inject(None, BucketFault::Stall);
+        stage.sim.sleep(seconds(5)).await;
+        let refusal = stage.send(&write).await.unwrap_err().to_string();
+        assert!(refusal.contains("This copy of the request was not executed"), "{refusal}");
+    });
+}
+
+#[test]
+fn a_keyed_write_runs_on_when_its_client_hangs_up_on_the_owner() {
+    play(1, config(), async |stage| {
+        stage.must(&[CREATE]).await;
+        let baton = stage.begin_insert().await;
+        for key in [Some("k"), None] {
+            let waits_for_the_turn = batch(key, NEW, &[INSERT]);
+            assert!(stage.sim.within(ROUND_TRIP, stage.send(&waits_for_the_turn)).await.is_none());
+        }
+        stage.send(&batch(None, &baton, &["ROLLBACK"])).await.unwrap();
+        stage.sim.sleep(seconds(1)).await;
+        assert_eq!(stage.rows().await, "1");
+    });
+}
+
+#[test]
+fn a_crowd_of_repeats_is_charged_before_their_reply_is_unpacked_off_the_request_threads() {
+    play(1, Config { memory_bytes: 256 << 20, cache_bytes: 8 << 20, ..config() }, async |stage| {
+        stage.must(&[CREATE]).await;
+        let (node, write) = (Machine(0), batch(Some("k"), NEW, &[INSERT, "SELECT zeroblob(2e6)"]));
+        let repeat = || async { stage.request(node, write.clone()).await.map(|reply| reply.len()) };
+        let slow_bucket = async {
+            let _stall = stage.bucket.inject(None, BucketFault::Stall);
+            stage.sim.sleep(Duration::from_millis(900)).await;
+            let node = stage.node(node).unwrap();
+            let (held, all) =
+                (node.memory().held_bytes(Use::Requests), node.memory().capacity_bytes());
+            assert!(held < all, "{held} of {all}");
+        };
+        let (lengths, ()) = join(join_all((0..100).map(|_| repeat())), slow_bucket).await;
+        assert!(
+            lengths.iter().all(|length| *length == lengths[0] && length.is_ok()),
+            "{lengths:?}"
+        );
+        assert_eq!(stage.rows().await, "1");
+    });
+}
+
+#[test]
+fn large_replies_do_not_stay_in_the_bucket_under_a_quota() {
+    play(1, sleepy(), async |stage| {
+        stage.allow_bytes(100_000).await;
+        let stash = batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
+        let first = stage.send(&stash).await;
+        stage.sim.sleep(seconds(590)).await;
+        assert!(stage.send(&stash).await == first);
+        stage.until_asleep(0).await;
+        stage.until(|| stage.bucket.keys("layers/").is_empty()).await;
+        assert!(stage.bucket.bytes(&keys::database(&name(0))).len() < 1000);
+    });
+}

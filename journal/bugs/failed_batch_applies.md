@@ -1,0 +1,13 @@
+# failed_batch_applies: a batch was reported as rolled back, and an earlier copy of it then committed
+
+**Status:** fixed. **Kind:** wrong answer.
+
+**How it showed.** The batch failed in a SELECT before its INSERT. The client mended the cause and sent it anew, and a delayed first copy committed as well.
+
+**Cause.** Only a statement that ran as a write bound the key. A skipped one did not, nor did a write whose COMMIT was skipped, the rest of a failed script, or an UPDATE that failed to compile after it had read a column.
+
+**Fix.** The engine asks SQLite what each skipped or failed statement is, with an authorizer that denies everything (`sql/intent.rs`). If the request could have committed, it is published as a transaction with no changes.
+
+**Test.** `a_request_that_failed_is_a_write_if_another_copy_of_it_could_commit` in the engine, which also lists what must cost no write, and `no_copy_of_a_batch_that_failed_before_its_write_applies` in the simulator's `repeats.rs`. Seeded runs deliver late copies of failed batches; the break `ASkippedWriteBindsNoKey` undoes the fix.
+
+**Cost.** Such a batch waits for the writer's turn and the bucket, as a failed write always has. A skipped statement is parsed once or twice. A skipped pragma or EXPLAIN, and a script that fails with statements left, count as writes.
