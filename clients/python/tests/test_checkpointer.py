@@ -1,7 +1,10 @@
 """The checkpointer, under LangGraph's conformance suite and real graphs."""
 
+import contextlib
 import itertools
-from collections.abc import AsyncGenerator, Sequence
+import operator
+import os
+from collections.abc import AsyncGenerator, Callable, Sequence
 from typing import Annotated, Any, TypedDict
 
 import pytest
@@ -11,7 +14,7 @@ from langgraph.channels import DeltaChannel
 from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.conformance import checkpointer_test, validate
 from langgraph.graph import START, MessagesState, StateGraph
-from langgraph.types import Command, interrupt
+from langgraph.types import Command, Durability, interrupt
 from proxy import Proxy
 
 import roost
@@ -163,6 +166,16 @@ def test_a_copy_never_overwrites_a_thread(client: roost.Client, name: str) -> No
     ]
 
 
+def test_a_copy_takes_a_target_that_has_only_been_read(client: roost.Client, name: str) -> None:
+    saver, target = RoostSaver(client), f"{name}-target"
+    graph = agent().compile(saver)
+    graph.invoke(question(), thread(name))
+    assert graph.get_state(thread(target)).values == {}
+    saver.copy_thread(name, target)
+    histories = [[it.values for it in graph.get_state_history(thread(t))] for t in (name, target)]
+    assert histories[0] == histories[1] != []
+
+
 def test_a_filter_looks_past_the_first_page(client: roost.Client, name: str) -> None:
     saver = RoostSaver(client)
     for step in range(260):
@@ -183,3 +196,102 @@ def test_pruning_copying_and_deleting_each_change_a_thread_in_one_request(
     saver.prune([copy])
     saver.delete_thread(copy)
     assert sizes == [whole, whole, 1, 0]
+
+
+class Turns(TypedDict):
+    log: Annotated[list[Any], operator.add]
+
+
+def turns(saver: RoostSaver, meanwhile: Callable[[], object] = lambda: None) -> Any:
+    def model(state: Turns) -> Turns:
+        meanwhile()
+        return {"log": ["answer"]}
+
+    return StateGraph(Turns).add_node(model).add_edge(START, "model").compile(saver)
+
+
+@pytest.mark.parametrize("durability", ["sync", "async", "exit"])
+@pytest.mark.parametrize("is_new", [True, False])
+@pytest.mark.parametrize("moment", ["after the read", "in the model"])
+def test_a_run_that_another_has_overtaken_is_refused(
+    client: roost.Client,
+    proxied: roost.Client,
+    proxy: Proxy,
+    name: str,
+    durability: Durability,
+    is_new: bool,
+    moment: str,
+) -> None:
+    other, acknowledged = turns(RoostSaver(client)), list[object]()
+
+    def overtake(now: str) -> None:
+        if now == moment and not acknowledged:
+            # With saves in the background, this may be the run that is refused.
+            while not acknowledged:
+                with contextlib.suppress(roost.Conflict):
+                    acknowledged.append(other.invoke({"log": ["fast"]}, thread(name)))
+
+    if not is_new:
+        other.invoke({"log": ["first"]}, thread(name))
+    proxy.after_each = lambda: overtake("after the read")
+    slow = turns(RoostSaver(proxied), lambda: overtake("in the model"))
+    with pytest.raises(roost.Conflict):
+        slow.invoke({"log": ["slow"]}, thread(name), durability=durability)
+    assert [other.get_state(thread(name)).values] == acknowledged
+
+
+@pytest.mark.parametrize("is_new", [True, False])
+def test_an_edit_that_a_run_has_overtaken_is_refused(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str, is_new: bool
+) -> None:
+    other = turns(RoostSaver(client))
+    if not is_new:
+        other.invoke({"log": ["first"]}, thread(name))
+    proxy.after_each = lambda: (
+        len(proxy.seen) == 1 and other.invoke({"log": ["fast"]}, thread(name))
+    )
+    with pytest.raises(roost.Conflict):
+        turns(RoostSaver(proxied)).update_state(thread(name), {"log": ["edit"]}, as_node="model")
+    assert other.get_state(thread(name)).values["log"][-2:] == ["fast", "answer"]
+
+
+@pytest.mark.parametrize("durability", ["sync", "async", "exit"])
+@pytest.mark.parametrize("inner_saver", [None, True])
+def test_every_earlier_checkpoint_can_be_replayed_edited_and_copied(
+    client: roost.Client, name: str, durability: Durability, inner_saver: bool | None
+) -> None:
+    inner = StateGraph(Turns).add_node("model", lambda state: {"log": ["answer"]})
+    outer = StateGraph(Turns).add_node("in", inner.add_edge(START, "model").compile(inner_saver))
+    graph: Any = outer.add_edge(START, "in").compile(RoostSaver(client))
+    for _ in range(2):
+        graph.invoke({"log": []}, thread(name), durability="sync")
+    for earlier in list(graph.get_state_history(thread(name))):
+        graph.invoke(None, earlier.config, durability=durability)
+        for config in (
+            earlier.config,
+            graph.update_state(earlier.config, {"log": ["edit"]}, as_node="in"),
+            graph.update_state(earlier.config, None, as_node="__copy__"),
+        ):
+            state = graph.invoke({"log": ["again"]}, config, durability=durability)
+            assert graph.get_state(thread(name)).values == state
+
+
+def test_a_save_is_whole_though_a_channel_that_it_did_not_change_has_gone(
+    client: roost.Client, name: str
+) -> None:
+    saver, checkpoint = RoostSaver(client), empty_checkpoint()
+    checkpoint["channel_values"], checkpoint["channel_versions"] = {"a": "kept"}, {"a": "1"}
+    saved = saver.put(thread(name), checkpoint, {}, {"a": "1"})
+    RoostSaver(client).delete_thread(name)
+    checkpoint["id"] = empty_checkpoint()["id"]
+    found = saver.get(saver.put(saved, checkpoint, {}, {}))
+    assert found is not None
+    assert found["channel_values"] == {"a": "kept"}
+
+
+def test_a_thread_that_is_larger_than_a_reply_is_read(client: roost.Client, name: str) -> None:
+    graph, log = turns(RoostSaver(client)), []
+    for _ in range(7):
+        log += [os.urandom(4_000_000), "answer"]
+        graph.invoke({"log": log[-2:-1]}, thread(name), durability="sync")
+    assert turns(RoostSaver(client)).get_state(thread(name)).values == {"log": log}

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import multiprocessing
 import sqlite3
 from pathlib import Path
 
@@ -9,6 +10,7 @@ import pytest
 from proxy import Proxy
 
 import roost
+from roost.testing import LocalFleet
 
 
 def test_values_come_back_as_they_went(db: roost.Database) -> None:
@@ -48,6 +50,41 @@ def test_a_transaction_rolls_back_if_its_block_raises(db: roost.Database) -> Non
             transaction.execute("INSERT INTO t VALUES (1)")
 
 
+def test_a_transaction_that_a_statement_rolled_back_runs_no_more(db: roost.Database) -> None:
+    def carry_on_after(statement: str) -> None:
+        with db.transaction() as transaction:
+            transaction.execute("INSERT INTO t VALUES (1)")
+            with contextlib.suppress(roost.SqlError):
+                transaction.execute(statement)
+            transaction.execute("INSERT INTO t VALUES (2)")
+
+    with pytest.raises(roost.TransactionLost):
+        carry_on_after("INSERT OR ROLLBACK INTO t VALUES (1)")
+    assert db.execute("SELECT n FROM t").rows == []
+    with pytest.raises(roost.SqlError, match="TRANSACTION_ENDED"):
+        carry_on_after("COMMIT")
+    assert db.execute("SELECT n FROM t").rows == [(1,)]
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_a_forked_process_has_connections_of_its_own(fleet: LocalFleet, name: str) -> None:
+    def local_address() -> object:
+        response = client._http.get().get(f"{fleet.urls[0]}/health")
+        return response.extensions["network_stream"].get_extra_info("client_addr")
+
+    def in_the_child() -> None:
+        assert local_address() != parents
+        assert client.database(name).execute("SELECT 1").rows == [(1,)]
+        client.close()
+
+    with roost.Client(fleet.urls[0]) as client:
+        parents = local_address()
+        child = multiprocessing.get_context("fork").Process(target=in_the_child)
+        child.start()
+        child.join()
+        assert (child.exitcode, local_address()) == (0, parents)
+
+
 def test_a_strict_database_asks_for_strict_reads(
     proxied: roost.Client, proxy: Proxy, db: roost.Database
 ) -> None:
@@ -81,6 +118,24 @@ def test_a_refused_transfer_changes_nothing(
     with pytest.raises(roost.Rejected, match="NO_SUCH_DATABASE"):
         client.database("never-used").export_file(file)
     assert [path.read_bytes() for path in tmp_path.iterdir()] == [b"no database" * 1000]
+
+
+def test_a_file_with_a_log_beside_it_is_neither_sent_nor_replaced(
+    db: roost.Database, tmp_path: Path
+) -> None:
+    file, link = tmp_path / "a.sqlite", tmp_path / "link"
+    link.symlink_to(file)
+    with contextlib.closing(sqlite3.connect(file, isolation_level=None)) as local:
+        local.executescript("CREATE TABLE t (n); PRAGMA journal_mode=wal; INSERT INTO t VALUES (1)")
+        for transfer, path in (
+            (db.import_file, file),
+            (db.import_file, link),
+            (db.export_file, file),
+        ):
+            with pytest.raises(roost.Rejected, match="sqlite-wal"):
+                transfer(path)
+    db.import_file(file)
+    assert db.execute("SELECT n FROM t").rows == [(1,)]
 
 
 async def test_the_async_client_does_all_the_same(

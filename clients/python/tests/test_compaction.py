@@ -1,6 +1,7 @@
 """The session under the SDK's compaction, which must never leave a part of a conversation."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Awaitable, Callable
 from types import SimpleNamespace
@@ -124,3 +125,89 @@ async def test_compaction_does_not_bypass_a_subclass(client: roost.Client, name:
     await session.add_items(HISTORY)
     await compacting(session).run_compaction({"force": True})
     assert await session.get_items() == said("redacted")
+
+
+class Subclass(RoostSession):
+    async def add_items(self, items: list[TResponseInputItem]) -> None:
+        for item in items:
+            await super().add_items([item])
+
+
+async def test_a_death_during_the_compaction_of_a_subclass_leaves_the_old_history_or_the_new(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    session = compacting(Subclass(name, proxied))
+    await session.add_items(HISTORY)
+    sizes = sizes_between_requests(proxy, client, name)
+    await session.run_compaction({"force": True})
+    assert set(sizes) == {22, 1}
+    await take_a_turn(session)
+    assert 0 not in sizes
+    assert await session.get_items() == SUMMARY
+
+
+@pytest.mark.parametrize("kind", [RoostSession, Subclass])
+@pytest.mark.parametrize("is_encrypted", [False, True])
+async def test_a_requested_compaction_keeps_a_turn_that_is_added_at_any_moment(
+    client: roost.Client,
+    proxied: roost.Client,
+    proxy: Proxy,
+    name: str,
+    kind: type[RoostSession],
+    is_encrypted: bool,
+) -> None:
+    async def compact_with_news_after(requests: int) -> bool:
+        """Whether the news came before the compaction had ended."""
+        stored: Session = RoostSession(f"{name}-{requests}", client)
+        other = encrypted(stored) if is_encrypted else stored
+        summarised: list[object] = []
+
+        async def compact(**request: Any) -> object:
+            summarised.extend(request["input"])
+            return SimpleNamespace(output=SUMMARY)
+
+        def interfere() -> None:
+            if len(proxy.seen) == requests:
+                asyncio.run(other.add_items(said("news")))
+
+        inner = compacting(kind(stored.session_id, proxied))
+        cast(Any, inner.client).responses.compact = compact
+        session: Any = encrypted(inner) if is_encrypted else inner
+        await other.add_items(HISTORY)
+        proxy.seen.clear()
+        proxy.after_each = interfere
+        with contextlib.suppress(roost.Conflict):
+            await session.run_compaction({"force": True})
+        if len(proxy.seen) < requests:
+            assert await other.get_items() == SUMMARY
+            return False
+        assert said("news")[0] in [*await other.get_items(), *summarised]
+        return True
+
+    requests = 1
+    while await compact_with_news_after(requests):
+        requests += 1
+    assert requests > 3
+
+
+async def test_a_compaction_that_would_clear_and_refill_through_a_wrapper_is_refused(
+    client: roost.Client, name: str
+) -> None:
+    session = compacting(encrypted(RoostSession(name, client)))
+    await session.add_items(HISTORY)
+    with pytest.raises(roost.Rejected, match="UNSAFE_COMPACTION"):
+        await session.run_compaction({"force": True})
+    assert await session.get_items() == HISTORY
+    await session.clear_session()
+    assert await session.get_items() == []
+
+
+async def test_a_history_that_is_larger_than_a_reply_is_read_and_compacted(
+    client: roost.Client, name: str
+) -> None:
+    session, history = RoostSession(name, client), said(*(f"{n}" * 4_000_000 for n in range(9)))
+    for item in history:
+        await session.add_items([item])
+    assert await session.get_items() == history
+    await compacting(session).run_compaction({"force": True})
+    assert await session.get_items() == SUMMARY

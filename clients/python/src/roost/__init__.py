@@ -3,6 +3,7 @@
 from ._async import AsyncClient, AsyncDatabase, AsyncTransaction
 from ._errors import (
     Blocked,
+    Conflict,
     Error,
     NotExecuted,
     OutcomeUnknown,
@@ -24,6 +25,7 @@ __all__ = [
     "AsyncTransaction",
     "Blocked",
     "Client",
+    "Conflict",
     "Database",
     "Description",
     "Error",

@@ -10,7 +10,7 @@ import httpx
 from ._fleet import DEFAULT_DEADLINE_S, Fleet
 from ._hrana import Args, Result, Statement
 from ._operations import Description, Operations
-from ._plan import CHUNK_BYTES, POOL, FilePath, Plan, Send, Sleep, T, Token, trust
+from ._plan import CHUNK_BYTES, POOL, FilePath, PerProcess, Plan, Send, Sleep, T, Token, trust
 from ._stream import Stream
 
 
@@ -37,14 +37,14 @@ class AsyncClient:
         direct: bool = False,
     ) -> None:
         self._fleet = Fleet(urls, token, deadline_s, direct)
-        self._http = httpx.AsyncClient(verify=trust(ca), limits=POOL)
+        self._http = PerProcess(lambda: httpx.AsyncClient(verify=trust(ca), limits=POOL))
 
     def database(self, name: str, *, strict: bool = False) -> "AsyncDatabase":
         """Costs nothing. With `strict`, reads trust no clock, and wait for the bucket instead."""
         return AsyncDatabase(self, Operations(self._fleet, name, strict))
 
     async def aclose(self) -> None:
-        await self._http.aclose()
+        await self._http.get().aclose()
 
     async def __aenter__(self) -> Self:
         return self
@@ -69,7 +69,7 @@ class AsyncClient:
     async def _send(self, send: Send) -> httpx.Response | httpx.RequestError:
         body = send.body if isinstance(send.body, bytes) else _read_aside(send.body)
         try:
-            async with self._http.stream(
+            async with self._http.get().stream(
                 send.method, send.url, headers=send.headers, content=body, timeout=send.timeout
             ) as response:
                 if send.sink is not None and response.status_code == 200:

@@ -41,6 +41,10 @@ class TransactionLost(NotExecuted):
     """The transaction did not commit and never will. Start it again from its first statement."""
 
 
+class Conflict(NotExecuted):
+    """A thread or a session has changed since it was read. Read it again, and then try again."""
+
+
 class OutcomeUnknown(Error):
     """It may have been applied, or may yet be. Doing it again could apply it twice."""
 

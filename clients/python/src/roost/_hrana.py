@@ -17,6 +17,7 @@ Row: TypeAlias = tuple[Any, ...]
 Json: TypeAlias = dict[str, Any]
 
 CLOSE: Json = {"type": "close"}
+GET_AUTOCOMMIT: Json = {"type": "get_autocommit"}
 
 
 @dataclass(frozen=True)
@@ -52,6 +53,12 @@ def chain(statements: Sequence[Statement]) -> Json:
 
 def execute_result(reply: Json) -> Result:
     return _result(_first_result(reply))
+
+
+def is_in_transaction(reply: Json) -> bool:
+    """For a pipeline that ended with `GET_AUTOCOMMIT`."""
+    last = reply["results"][-1]
+    return last["type"] == "ok" and not last["response"]["is_autocommit"]
 
 
 def chain_results(reply: Json) -> list[Result]:

@@ -1,5 +1,6 @@
 """What can be asked of one database, as plans."""
 
+import contextlib
 import json
 import os
 import uuid
@@ -8,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from . import _hrana as hrana
-from ._errors import OutcomeUnknown
+from ._errors import OutcomeUnknown, Rejected
 from ._fleet import FIRST_PATIENCE_S, MAX_DEADLINE_S, Call, Fleet
 from ._hrana import Json, Result, Statement
 from ._names import checked
@@ -86,6 +87,9 @@ class Operations:
         )
 
     def export_file(self, path: FilePath) -> Plan[None]:
+        if log := _log_beside(Path(path)):
+            message = f"SQLite would apply {log} to the new file; remove it, or choose another name"
+            raise Rejected("BAD_FILE", message)
         # A part of a database must never lie where a whole one is expected.
         partial = Path(f"{os.fspath(path)}.{uuid.uuid4().hex[:8]}.partial")
         source = f"{self._path}/file"
@@ -101,9 +105,22 @@ class Operations:
             partial.unlink(missing_ok=True)
 
     def import_file(self, path: FilePath) -> Plan[None]:
+        if log := _log_beside(Path(path).resolve()):
+            advice = "make a whole copy with VACUUM INTO, and import that"
+            raise Rejected("BAD_FILE", f"part of the database is in {log}; {advice}")
         with Path(path).open("rb") as file:
             # As long as a node may take to check the file: 10 s for each 16 MiB.
             patience_s = HOLD_PATIENCE_S + 10 * os.fstat(file.fileno()).st_size / (16 << 20)
             yield from self._fleet.call(
                 Call("PUT", f"{self._path}/file", file, patience_s=patience_s, is_bulk=True)
             )
+
+
+def _log_beside(file: Path) -> Path | None:
+    """A log that SQLite keeps beside `file`, and counts as part of it."""
+    for log in (Path(f"{file}-wal"), Path(f"{file}-journal")):
+        with contextlib.suppress(FileNotFoundError), log.open("rb") as opened:
+            # SQLite itself ignores one that is empty, or whose start has been cleared.
+            if opened.read(1).strip(b"\0"):
+                return log
+    return None

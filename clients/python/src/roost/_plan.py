@@ -8,7 +8,7 @@ import os
 import ssl
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
-from typing import Any, BinaryIO, TypeAlias, TypeVar
+from typing import Any, BinaryIO, Generic, TypeAlias, TypeVar
 
 import httpx
 
@@ -46,3 +46,22 @@ POOL = httpx.Limits(max_connections=256, max_keepalive_connections=256, keepaliv
 def trust(ca: FilePath | None) -> ssl.SSLContext | bool:
     """What httpx should verify certificates with."""
     return True if ca is None else ssl.create_default_context(cafile=ca)
+
+
+class PerProcess(Generic[T]):
+    """A pool of connections that is made anew after a fork.
+
+    Processes that shared a connection would each take whichever reply came next.
+    """
+
+    def __init__(self, make: Callable[[], T]) -> None:
+        self._make = make
+        # Those of ancestors are kept, since closing one could disturb the process that uses it.
+        self._made = [(os.getpid(), make())]
+
+    def get(self) -> T:
+        pid, pool = self._made[-1]
+        if pid != os.getpid():
+            pool = self._make()
+            self._made.append((os.getpid(), pool))
+        return pool

@@ -3,8 +3,8 @@
 import contextlib
 
 from . import _hrana as hrana
-from ._errors import Error, NotExecuted, OutcomeUnknown, TransactionLost
-from ._hrana import Result, Statement
+from ._errors import Error, NotExecuted, OutcomeUnknown, SqlError, TransactionLost
+from ._hrana import Json, Result, Statement
 from ._operations import HOLD_PATIENCE_S, Operations
 from ._plan import Plan
 
@@ -17,14 +17,15 @@ class Stream:
         # None while a request is out, so that whatever cuts it short also forbids a COMMIT. With
         # no baton, a statement would open a new stream and commit by itself.
         self._baton: str | None = None
+        self._was_ended_by_hand = False
 
     def begin(self, read_only: bool) -> Plan[None]:
         begin = "BEGIN TRANSACTION READONLY" if read_only else "BEGIN IMMEDIATE"
-        yield from self._step(hrana.pipeline([hrana.execute(begin)], None))
+        yield from self._step(hrana.execute(begin), None)
 
     def execute(self, statement: Statement) -> Plan[Result]:
         request = hrana.execute(statement)
-        return (yield from self._step(hrana.pipeline([request], self._take_baton())))
+        return (yield from self._step(request, self._take_baton()))
 
     def commit(self) -> Plan[None]:
         body = hrana.pipeline([hrana.execute("COMMIT"), hrana.CLOSE], self._take_baton())
@@ -36,7 +37,9 @@ class Stream:
             body = hrana.pipeline([hrana.CLOSE], self._take_baton())
             yield from self._operations.pipeline(body, deadline_s=_ROLLBACK_DEADLINE_S)
 
-    def _step(self, body: bytes) -> Plan[Result]:
+    def _step(self, request: Json, baton: str | None) -> Plan[Result]:
+        # A statement can end the transaction, as by ON CONFLICT ROLLBACK, so each one asks.
+        body = hrana.pipeline([request, hrana.GET_AUTOCOMMIT], baton)
         try:
             # A hasty repeat would race the first copy for the stream.
             reply = yield from self._operations.pipeline(body, HOLD_PATIENCE_S)
@@ -44,11 +47,18 @@ class Stream:
             if isinstance(error, OutcomeUnknown) or error.code.startswith("BATON_"):
                 raise TransactionLost(error.code, error.message) from error
             raise
-        self._baton = reply["baton"]
-        return hrana.execute_result(reply)
+        is_open = hrana.is_in_transaction(reply)
+        self._baton = reply["baton"] if is_open else None
+        result = hrana.execute_result(reply)
+        self._was_ended_by_hand = not is_open
+        return result
 
     def _take_baton(self) -> str:
         baton, self._baton = self._baton, None
+        if self._was_ended_by_hand:
+            # It may have committed, so it must not be called lost.
+            message = "a COMMIT or ROLLBACK of the block's own has ended the transaction"
+            raise SqlError("TRANSACTION_ENDED", message)
         if baton is None:
             message = "the transaction has ended, or one of its statements was not answered"
             raise TransactionLost("TRANSACTION_LOST", message)

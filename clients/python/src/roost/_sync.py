@@ -10,7 +10,7 @@ import httpx
 from ._fleet import DEFAULT_DEADLINE_S, Fleet
 from ._hrana import Args, Result, Statement
 from ._operations import Description, Operations
-from ._plan import CHUNK_BYTES, POOL, FilePath, Plan, Send, Sleep, T, Token, trust
+from ._plan import CHUNK_BYTES, POOL, FilePath, PerProcess, Plan, Send, Sleep, T, Token, trust
 from ._stream import Stream
 
 
@@ -35,14 +35,14 @@ class Client:
         direct: bool = False,
     ) -> None:
         self._fleet = Fleet(urls, token, deadline_s, direct)
-        self._http = httpx.Client(verify=trust(ca), limits=POOL)
+        self._http = PerProcess(lambda: httpx.Client(verify=trust(ca), limits=POOL))
 
     def database(self, name: str, *, strict: bool = False) -> "Database":
         """Costs nothing. With `strict`, reads trust no clock, and wait for the bucket instead."""
         return Database(self, Operations(self._fleet, name, strict))
 
     def close(self) -> None:
-        self._http.close()
+        self._http.get().close()
 
     def __enter__(self) -> Self:
         return self
@@ -66,7 +66,7 @@ class Client:
 
     def _send(self, send: Send) -> httpx.Response | httpx.RequestError:
         try:
-            with self._http.stream(
+            with self._http.get().stream(
                 send.method, send.url, headers=send.headers, content=send.body, timeout=send.timeout
             ) as response:
                 if send.sink is not None and response.status_code == 200:

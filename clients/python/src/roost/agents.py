@@ -1,8 +1,12 @@
 """A session for the OpenAI Agents SDK."""
 
+import inspect
 import json
+import secrets
+import traceback
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from contextvars import ContextVar
+from dataclasses import dataclass, field
 from itertools import takewhile
 from typing import Any
 
@@ -16,8 +20,8 @@ from agents.memory import (
 )
 
 from ._async import AsyncClient
-from ._databases import Databases, inserts, or_empty
-from ._errors import SqlError
+from ._databases import Databases, Query, expect, inserts, or_empty, read
+from ._errors import Conflict, Rejected, SqlError
 from ._hrana import Row, Statement
 from ._sync import Client
 
@@ -27,10 +31,28 @@ _SCHEMA = "CREATE TABLE IF NOT EXISTS items (id INTEGER PRIMARY KEY, item TEXT N
 _NEWEST = "SELECT id, item FROM items ORDER BY id DESC LIMIT ?"
 _OLDEST = "SELECT id, item FROM items ORDER BY id LIMIT 256"
 _POP = "DELETE FROM items WHERE id = (SELECT max(id) FROM items) RETURNING item"
-# Fails its batch, by breaking NOT NULL, unless the items from an id on are the given lines.
-_EXPECT_SUFFIX = """INSERT INTO items (item) SELECT NULL
-  WHERE (SELECT group_concat(item, char(10) ORDER BY id) FROM items WHERE id >= ?) IS NOT ?"""
-_SUFFIX_CHANGED = "items.item"
+# Each addition starts a random way past the newest id. So no id comes back after a pop or a
+# clearing, and the newest one names the whole history.
+_ADD_FIRST = "INSERT INTO items VALUES (? + (SELECT coalesce(max(id), 0) FROM items), ?)"
+_ID_GAP_BITS = 36
+_CHANGED = "SESSION_CHANGED"
+_EXPECT_NEWEST = expect(_CHANGED, "(SELECT max(id) FROM items) IS ?")
+# The SDK's functions that clear a session in order to refill it, and undo what they take for that.
+_REFILLERS = ("_replace_underlying_session_items", "_restore_underlying_session_items")
+
+
+@dataclass
+class _Replacement:
+    """What a subclass's methods have passed on so far, to be stored in one transaction."""
+
+    database: str
+    items: list[TResponseInputItem] = field(default_factory=list)
+
+
+# These belong to a task, since others may use the same session meanwhile.
+_replacement: ContextVar[_Replacement | None] = ContextVar("replacement", default=None)
+_last_reads: ContextVar[tuple[tuple[str, int | None], ...]] = ContextVar("last_reads", default=())
+"""The database and its newest id, at each of the last two calls of `get_items`."""
 
 
 @dataclass(frozen=True)
@@ -73,28 +95,51 @@ class RoostSession(SessionABC):
     async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
         limit = resolve_session_limit(limit, self.session_settings)
         rows = await self._rows((_NEWEST, [-1 if limit is None else max(limit, 0)]))
+        _last_reads.set((*_last_reads.get()[-1:], (self.database_name, _newest_id(rows))))
         return [json.loads(item) for _, item in reversed(rows)]
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
-        if items:
+        if replacement := self._replacement_under_way():
+            replacement.items += items
+        elif items:
+            _refuse_to_refill()
             await self._change([], then_add=items)
 
     async def pop_item(self) -> TResponseInputItem | None:
-        popped = await await_session_mutation(self._rows(_POP))
-        return json.loads(popped[0][0]) if popped else None
+        _refuse_to_refill()
+        pop = self._databases.arun(or_empty(self._database.execute(_POP), None))
+        popped = await await_session_mutation(pop)
+        return json.loads(popped.rows[0][0]) if popped and popped.rows else None
 
     async def clear_session(self) -> None:
         """Deletes the whole database, so that the conversation also leaves the bucket."""
+        if replacement := self._replacement_under_way():
+            replacement.items.clear()
+            return
+        _refuse_to_refill()
         await await_session_mutation(self._databases.arun(self._database.delete()))
+        _last_reads.set(((self.database_name, None),))
 
     # The SDK's compaction looks for the next two by name. Without them it clears the session and
     # then refills it, and a worker that dies in between has lost the whole conversation.
 
     async def _atomic_replace_items(self, items: list[TResponseInputItem]) -> bool:
-        """For a compaction that the application asked for. False if it cannot be done here."""
-        if self._has_storage_of_its_own():
-            return False
-        await self._change(["DELETE FROM items"], then_add=items)
+        """For a compaction that has no snapshot, such as one that the application asked for.
+
+        The SDK has read the history before it had it summarised, and again afterwards. If it has
+        changed since either, this raises: after a False the SDK would clear the session.
+        """
+        newest = {newest for name, newest in _last_reads.get() if name == self.database_name}
+        if len(newest) != 1:
+            raise _conflict()
+        replacement = _Replacement(self.database_name)
+        token = _replacement.set(replacement)
+        try:
+            await self.clear_session()
+            await self.add_items(items)
+        finally:
+            _replacement.reset(token)
+        await self._replace(newest.pop(), ["DELETE FROM items"], replacement.items)
         return True
 
     async def _get_compaction_snapshot(
@@ -112,21 +157,15 @@ class RoostSession(SessionABC):
         async def replace_suffix(start: int, output: list[TResponseInputItem]) -> bool:
             if not (suffix := rows[start:]):
                 return False
-            first_id = suffix[0][0]
-            statements: list[Statement] = [
-                (_EXPECT_SUFFIX, [first_id, "\n".join(item for _, item in suffix)]),
-                ("DELETE FROM items WHERE id >= ?", [first_id]),
-            ]
+            deletes: list[Statement] = [("DELETE FROM items WHERE id >= ?", [suffix[0][0]])]
             if prune_prefix is not None:
-                oldest = await self._rows(_OLDEST)
+                oldest = await self._rows((_OLDEST, []))
                 expired = [*takewhile(lambda row: prune_prefix(json.loads(row[1])), oldest)]
-                statements += [("DELETE FROM items WHERE id <= ?", [n]) for n, _ in expired[-1:]]
+                deletes += [("DELETE FROM items WHERE id <= ?", [n]) for n, _ in expired[-1:]]
             try:
-                await self._change(statements, then_add=output)
-            except SqlError as error:
-                if _SUFFIX_CHANGED in error.message:
-                    return False
-                raise
+                await self._replace(_newest_id(newest), deletes, output)
+            except Conflict:
+                return False
             return True
 
         items = [json.loads(item) for _, item in rows]
@@ -137,11 +176,52 @@ class RoostSession(SessionABC):
         methods = ("get_items", "add_items", "clear_session")
         return any(getattr(type(self), name) is not getattr(RoostSession, name) for name in methods)
 
+    def _replacement_under_way(self) -> _Replacement | None:
+        replacement = _replacement.get()
+        return replacement if replacement and replacement.database == self.database_name else None
+
+    async def _replace(
+        self, newest: int | None, deletes: list[Statement], items: list[TResponseInputItem]
+    ) -> None:
+        """A compare-and-swap, on the id of the newest item."""
+        try:
+            await self._change([(_EXPECT_NEWEST, [newest]), *deletes], then_add=items)
+        except SqlError as error:
+            if _CHANGED in error.message:
+                raise _conflict() from None
+            raise
+
     async def _change(self, first: list[Statement], then_add: list[TResponseInputItem]) -> None:
         rows = [[json.dumps(item, separators=(",", ":"))] for item in then_add]
-        statements = [_SCHEMA, *first, *inserts("INSERT INTO items (item) VALUES {}", [], rows)]
+        statements: list[Statement] = [
+            _SCHEMA,
+            *first,
+            *((_ADD_FIRST, (1 + secrets.randbits(_ID_GAP_BITS), item)) for [item] in rows[:1]),
+            *inserts("INSERT INTO items (item) VALUES {}", [], rows[1:]),
+        ]
         await await_session_mutation(self._databases.arun(self._database.batch(statements)))
 
-    async def _rows(self, query: Statement) -> list[Row]:
-        result = await self._databases.arun(or_empty(self._database.execute(query), None))
-        return [] if result is None else result.rows
+    async def _rows(self, query: Query) -> list[Row]:
+        found = await self._databases.arun(or_empty(read(self._database, [query]), None))
+        return found[0] if found else []
+
+
+def _newest_id(newest_first: list[Row]) -> int | None:
+    return newest_first[0][0] if newest_first else None
+
+
+def _conflict() -> Conflict:
+    return Conflict(_CHANGED, "the session changed while it was compacted, and is left as it is")
+
+
+def _refuse_to_refill() -> None:
+    """Through a wrapper the SDK's calls look like any others, so only the stack can tell."""
+    if any(
+        frame.f_code.co_name in _REFILLERS
+        for frame, _ in traceback.walk_stack(inspect.currentframe())
+    ):
+        raise Rejected(
+            "UNSAFE_COMPACTION",
+            "a wrapper between the compaction and this session would clear it and then refill it, "
+            "which can lose the conversation; put the wrapper around the compaction",
+        )

@@ -133,12 +133,12 @@ class RoostSaver(BaseCheckpointSaver[str]):
         await self._databases.arun(self._thread(thread_id).delete())
 
     def copy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
-        """Forks the thread's database. A target ever used, even for a read, is `Rejected`."""
-        target = self.database_name(target_thread_id)
+        """Forks the thread's database. A target that is not empty is `Rejected`."""
+        target = self._thread(target_thread_id)
         self._databases.run(self._thread(source_thread_id).copy_to(target))
 
     async def acopy_thread(self, source_thread_id: str, target_thread_id: str) -> None:
-        target = self.database_name(target_thread_id)
+        target = self._thread(target_thread_id)
         await self._databases.arun(self._thread(source_thread_id).copy_to(target))
 
     def prune(self, thread_ids: Sequence[str], *, strategy: str = "keep_latest") -> None:

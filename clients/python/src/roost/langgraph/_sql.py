@@ -1,5 +1,7 @@
 """A thread's tables and statements. None holds the thread's id, so a fork is a copy."""
 
+from .._databases import expect
+
 SCHEMA = [
     """CREATE TABLE IF NOT EXISTS checkpoints (ns TEXT, id TEXT, parent TEXT, versions TEXT,
   metadata_type TEXT, metadata BLOB, type TEXT, data BLOB, PRIMARY KEY (ns, id))""",
@@ -11,6 +13,9 @@ SCHEMA = [
   idx INTEGER, channel TEXT, type TEXT, data BLOB, PRIMARY KEY (ns, checkpoint, task, idx))""",
 ]
 
+TABLES = ["checkpoints", "channels", "pieces", "writes"]
+IS_IN_USE = "SELECT 1 FROM checkpoints UNION ALL SELECT 1 FROM writes LIMIT 1"
+
 PUT_CHECKPOINT = "REPLACE INTO checkpoints VALUES(?,?,?,?,?,?,?,?)"
 PUT_CHANNELS = "REPLACE INTO channels VALUES{}"
 PUT_FIRST_PIECE = "INSERT OR IGNORE INTO pieces VALUES(?,NULL,?,?)"
@@ -20,6 +25,21 @@ PUT_NEXT_PIECE = (
     " ON CONFLICT DO NOTHING"
 )
 BASE_IS_GONE = "pieces.size"
+# These two follow PUT_CHECKPOINT. The first takes a namespace, the new checkpoint, the one that
+# must have been the latest, and the parent.
+THREAD_CHANGED = "THREAD_CHANGED"
+EXPECT_LATEST = expect(
+    THREAD_CHANGED,
+    "(SELECT max(id) FROM checkpoints WHERE ns=?1 AND id!=?2) IS ?3"
+    " AND (?4 IS NULL OR EXISTS(SELECT 1 FROM checkpoints WHERE ns=?1 AND id=?4))",
+)
+# It takes a namespace, and the versions of the channels that were not sent.
+CHANNEL_IS_GONE = "CHANNEL_IS_GONE"
+EXPECT_CHANNELS = expect(
+    CHANNEL_IS_GONE,
+    "NOT EXISTS(SELECT 1 FROM json_each(?2) j WHERE NOT EXISTS("
+    "SELECT 1 FROM channels WHERE ns=?1 AND channel=j.key AND version=j.value))",
+)
 # A task's first results stand. Its errors, interrupts and resumptions, below zero, are replaced.
 PUT_WRITES = (
     "INSERT INTO writes VALUES{} ON CONFLICT DO UPDATE"
@@ -31,8 +51,8 @@ _ID = "coalesce(?2, (SELECT max(id) FROM checkpoints WHERE ns = ?1))"
 _CHANNELS = f"""FROM checkpoints c, json_each(c.versions) j
   CROSS JOIN channels v ON v.ns = c.ns AND v.channel = j.key AND v.version = j.value
   WHERE c.ns = ?1 AND c.id = {_ID}"""
-GET_CHECKPOINT = f"""SELECT id, parent, metadata_type, metadata, type, data
-  FROM checkpoints WHERE ns = ?1 AND id = {_ID}"""
+GET_CHECKPOINT = f"""SELECT id, parent, metadata_type, metadata, type, data,
+  (SELECT max(id) FROM checkpoints WHERE ns = ?1) FROM checkpoints WHERE ns = ?1 AND id = {_ID}"""
 GET_CHANNELS = f"SELECT v.channel, v.type, v.head, v.body {_CHANNELS}"
 GET_PIECES = f"""WITH RECURSIVE needed(digest) AS (
   SELECT v.body {_CHANNELS} UNION SELECT base FROM needed JOIN pieces USING (digest))
@@ -55,6 +75,11 @@ DROP_BEFORE = [
     "DELETE FROM checkpoints WHERE ns = ? AND id < ?",
     "DELETE FROM writes WHERE ns = ? AND checkpoint < ?",
 ]
+# It takes a namespace and its latest checkpoint. A new branch may need other ancestors.
+EXPECT_NO_BRANCH = expect(
+    THREAD_CHANGED,
+    "NOT EXISTS (SELECT 1 FROM checkpoints WHERE ns = ?1 AND id > ?2 AND parent < ?2)",
+)
 SWEEP = [
     """DELETE FROM channels WHERE (ns, channel, version) NOT IN (
   SELECT c.ns, j.key, j.value FROM checkpoints c, json_each(c.versions) j)""",

@@ -2,7 +2,7 @@
 
 import json
 import zlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
@@ -17,15 +17,27 @@ from langgraph.checkpoint.base import (
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
-from .._databases import inserts, lacks_table, or_empty
-from .._errors import Rejected, SqlError
+from .._databases import inserts, lacks_table, or_empty, read
+from .._errors import Conflict, Error, Rejected, SqlError
 from .._hrana import Row, Statement, Value
 from .._operations import Operations
 from .._plan import Plan
+from .._stream import Stream
 from . import _sql as sql
 from ._pieces import HEAD_BYTES, INLINE_BYTES, Hints, Piece, Tip, Tips, cut, join
 
 _PAGE_ROWS = 256
+_REQUEST_BYTES = 4 << 20
+
+
+class _ReadId(str):
+    """A checkpoint's id as a read gave it, which knows what the latest checkpoint was then.
+
+    LangGraph hands it back as the parent of a run's first save. Nothing else tells a run that set
+    out from an older checkpoint on purpose from one that another worker has overtaken.
+    """
+
+    latest: str
 
 
 class Thread:
@@ -48,29 +60,34 @@ class Thread:
         versions = {name: str(version) for name, version in checkpoint["channel_versions"].items()}
         row: list[Value] = [
             *(ns, checkpoint["id"], get_checkpoint_id(config)),
-            json.dumps(versions, separators=(",", ":")),
+            _json(versions),
             *self._pack(get_serializable_checkpoint_metadata(config, metadata)),
             *self._pack({**checkpoint, "channel_values": {}}),
         ]
-        changed = {
-            name: self._serde.dumps_typed(values[name]) for name in new_versions if name in values
-        }
+        expectations = _expect_no_rival(config, checkpoint["id"], metadata)
+        held = {name: version for name, version in versions.items() if name in values}
+        changed = {name: str(version) for name, version in new_versions.items() if name in values}
 
-        def statements(known: Tips) -> tuple[list[Statement], Tips]:
+        def statements(known: Tips, is_whole: bool) -> tuple[list[Statement], Tips]:
+            sent = held | changed if is_whole else changed
+            unsent = {name: version for name, version in held.items() if name not in sent}
             channels: list[list[Value]] = []
             pieces: dict[tuple[str, str], Piece] = {}
-            for name, (kind, data) in changed.items():
+            for name, version in sent.items():
+                kind, data = self._serde.dumps_typed(values[name])
                 head, digest = data, None
                 if len(data) > INLINE_BYTES:
                     # A subgraph's channel usually starts as a copy of the root's.
                     previous = known.get((ns, name)) or known.get(("", name))
                     piece = pieces[ns, name] = cut(data[HEAD_BYTES:], previous)
                     head, digest = data[:HEAD_BYTES], piece.tip.digest
-                channels.append([name, str(new_versions[name]), kind, head, digest])
+                channels.append([name, version, kind, head, digest])
             return [
                 *map(_put_piece, pieces.values()),
                 *inserts(sql.PUT_CHANNELS, [ns], channels),
                 (sql.PUT_CHECKPOINT, row),
+                *expectations,
+                *([(sql.EXPECT_CHANNELS, [ns, _json(unsent)])] if unsent else []),
             ], {key: piece.tip for key, piece in pieces.items()}
 
         yield from self._save(statements)
@@ -85,21 +102,24 @@ class Thread:
         ]
         shared = [_namespace(config), config["configurable"]["checkpoint_id"], task, path]
         if rows:
-            yield from self._save(lambda _: ([*inserts(sql.PUT_WRITES, shared, rows)], {}))
+            yield from self._save(lambda *_: ([*inserts(sql.PUT_WRITES, shared, rows)], {}))
 
-    def _save(self, statements: Callable[[Tips], tuple[list[Statement], Tips]]) -> Plan[None]:
-        """One request, unless someone else has deleted or pruned what the hints speak of."""
+    def _save(self, statements: Callable[[Tips, bool], tuple[list[Statement], Tips]]) -> Plan[None]:
+        """One request, unless what it builds on has been deleted or pruned. Then it sends all."""
         name = self._database.name
-        known = self._hints.get(name)
+        known, is_whole = self._hints.get(name), False
         while True:
-            batch, tips = statements(known or {})
+            batch, tips = statements(known or {}, is_whole)
             try:
                 yield from self._database.batch([*sql.SCHEMA, *batch] if known is None else batch)
             except SqlError as error:
-                if known is None or not (lacks_table(error) or sql.BASE_IS_GONE in error.message):
+                if sql.THREAD_CHANGED in error.message:
+                    raise _conflict() from None
+                is_gone = any(it in error.message for it in (sql.BASE_IS_GONE, sql.CHANNEL_IS_GONE))
+                if is_whole or not (is_gone or lacks_table(error)):
                     raise
                 self._hints.forget(name)
-                known = None
+                known, is_whole = None, True
             else:
                 self._hints.learn(name, tips)
                 return
@@ -108,13 +128,15 @@ class Thread:
         ns = _namespace(config)
         queries = [sql.GET_CHECKPOINT, sql.GET_CHANNELS, sql.GET_PIECES, sql.GET_WRITES]
         args = [ns, get_checkpoint_id(config) or None]
-        results = yield from or_empty(self._database.batch((query, args) for query in queries), [])
+        results = yield from or_empty(read(self._database, [(it, args) for it in queries]), [])
         if not results:
             self._hints.forget(self._database.name)
-        if not results or not results[0].rows:
+        if not results or not results[0]:
             return None
-        [found], channels, pieces, writes = (result.rows for result in results)
-        checkpoint_id, parent, metadata_type, metadata, checkpoint_type, packed = found
+        [found], channels, pieces, writes = results
+        found_id, parent, metadata_type, metadata, checkpoint_type, packed, latest = found
+        checkpoint_id = _ReadId(found_id)
+        checkpoint_id.latest = latest
         checkpoint = self._unpack(checkpoint_type, packed)
         checkpoint["channel_values"] = self._values(ns, channels, pieces)
         return CheckpointTuple(
@@ -170,12 +192,39 @@ class Thread:
         self._hints.forget(self._database.name)
         yield from self._database.delete()
 
-    def copy_to(self, name: str) -> Plan[None]:
+    def copy_to(self, target: "Thread") -> Plan[None]:
         try:
-            yield from self._database.fork(name)
+            yield from self._database.fork(target._database.name)
         except Rejected as error:
-            if error.code != "NO_SUCH_DATABASE":
+            if error.code == "NO_SUCH_DATABASE":
+                return
+            # Even a read creates a database. To delete that could erase a save made meanwhile.
+            if error.code != "DATABASE_EXISTS" or not (yield from target._fill_from(self)):
                 raise
+
+    def _fill_from(self, source: "Thread") -> Plan[bool]:
+        """Copies every row in one transaction, if this thread is empty."""
+        if (yield from self._rows(sql.IS_IN_USE)):
+            return False
+        queries = [(f"SELECT * FROM {table}", ()) for table in sql.TABLES]
+        tables = yield from or_empty(read(source._database, queries), [])
+        stream = Stream(self._database)
+        yield from stream.begin(read_only=False)
+        try:
+            for create in sql.SCHEMA:
+                yield from stream.execute(create)
+            if (yield from stream.execute(sql.IS_IN_USE)).rows:
+                yield from stream.roll_back()
+                return False
+            for table, rows in zip(sql.TABLES, tables, strict=False):
+                for some in _in_requests(rows):
+                    for insert in inserts(f"REPLACE INTO {table} VALUES{{}}", [], some):
+                        yield from stream.execute(insert)
+        except Error:
+            yield from stream.roll_back()
+            raise
+        yield from stream.commit()
+        return True
 
     def keep_latest(self) -> Plan[None]:
         """Drops only what is older than what it saw, so a run may go on meanwhile."""
@@ -186,8 +235,14 @@ class Thread:
                 origin = yield from self._rows((sql.DELTA_ORIGIN, [ns, latest, channel]))
                 oldest = min([oldest, *(row[0] for row in origin)])
             drops += [(drop, [ns, oldest]) for drop in sql.DROP_BEFORE]
-        if drops:
-            yield from or_empty(self._database.batch([*drops, *sql.SWEEP]), [])
+            drops += [(sql.EXPECT_NO_BRANCH, [ns, latest])]
+        try:
+            if drops:
+                yield from or_empty(self._database.batch([*drops, *sql.SWEEP]), [])
+        except SqlError as error:
+            if sql.THREAD_CHANGED in error.message:
+                raise _conflict() from None
+            raise
 
     def _rows(self, query: Statement) -> Plan[list[Row]]:
         result = yield from or_empty(self._database.execute(query), None)
@@ -207,6 +262,51 @@ class Thread:
 
 def _namespace(config: RunnableConfig) -> str:
     return config["configurable"].get("checkpoint_ns") or ""
+
+
+def _expect_no_rival(
+    config: RunnableConfig, checkpoint_id: str, metadata: CheckpointMetadata
+) -> list[Statement]:
+    """Makes a run's save a compare-and-swap on the latest checkpoint, so that it hides no other's.
+
+    A checkpoint that was made by hand rests on no read, and is stored as it is.
+    """
+    ns, parent, source = _namespace(config), get_checkpoint_id(config), metadata.get("source")
+    is_of_a_run = any(key.startswith("__pregel_") for key in config["configurable"])
+    latest: str | None
+    if isinstance(parent, _ReadId):
+        latest = parent.latest
+    elif parent and source == "loop":
+        latest = parent
+    elif not parent and not ns and source != "fork" and (is_of_a_run or source == "update"):
+        # It found the thread empty. A subgraph may start afresh in a namespace that is not.
+        latest = None
+    else:
+        return []
+    if latest is not None and checkpoint_id < latest:
+        message = (
+            "the latest checkpoint is dated later than this one; is this machine's clock slow?"
+        )
+        raise Conflict(sql.THREAD_CHANGED, message)
+    return [(sql.EXPECT_LATEST, [ns, checkpoint_id, latest, parent or None])]
+
+
+def _conflict() -> Conflict:
+    return Conflict(sql.THREAD_CHANGED, "someone else has changed the thread since it was read")
+
+
+def _json(versions: Mapping[str, str]) -> str:
+    return json.dumps(versions, separators=(",", ":"))
+
+
+def _in_requests(rows: list[Row]) -> Iterator[list[Row]]:
+    """Runs of rows that each fit in a request."""
+    start, size = 0, 0
+    for end, row in enumerate(rows, 1):
+        size += sum(len(value) for value in row if isinstance(value, str | bytes))
+        if size >= _REQUEST_BYTES or end == len(rows):
+            yield rows[start:end]
+            start, size = end, 0
 
 
 def _put_piece(piece: Piece) -> Statement:

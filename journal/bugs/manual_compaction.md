@@ -1,0 +1,15 @@
+# manual_compaction: `run_compaction` erased a turn that another worker had just added
+
+**Status:** fixed. **Kind:** lost data.
+
+**How it showed.** The turn was acknowledged, and was in neither the session nor the summary.
+
+**Cause.** The replacement began with a bare `DELETE`. With the encryption outermost, the SDK also does not notice a turn that is added while the model summarises.
+
+**Fix.** Every replacement is a compare-and-swap on the id of the newest item. Each addition starts a random way past the last id, so an id does not come back after a pop or a clearing. The id must be the one that this task saw at both of its last two reads, which the SDK makes before and after the summary. Otherwise it raises `Conflict`.
+
+**Test.** `test_a_requested_compaction_keeps_a_turn_that_is_added_at_any_moment` adds a turn after each request in turn. It fails without the fix.
+
+**Cost.** Ids in `items` are no longer consecutive. A row that is edited in place by hand is no longer noticed by the runner's compaction.
+
+**What failed.** The older check sent the whole text of the items back, which cannot work for a history of over 16 MiB.

@@ -1,0 +1,15 @@
+# two_workers: of two workers' acknowledged turns on one LangGraph thread, one dropped out of its state
+
+**Status:** fixed. **Kind:** lost data.
+
+**How it showed.** A slow worker's save became the latest checkpoint, on a branch that lacked the other worker's turn.
+
+**Cause.** A save did not check that the thread was still as its run had read it.
+
+**Fix.** A run's save is a compare-and-swap on the latest checkpoint, and raises `Conflict`. A later save expects its parent. The first expects whatever was latest when the run read: the id that a read returns is a `str` that remembers this, and LangGraph hands it back as the parent. A run that found the thread empty expects it empty. A checkpoint whose id sorts before the latest, as from a slow clock, is refused too, since no read would find it.
+
+**Test.** `test_a_run_that_another_has_overtaken_is_refused`, for each durability, and the same for `update_state`. They fail without the fix. Another test replays, edits and copies every checkpoint of a graph with a subgraph, and the conformance suite still passes.
+
+**Cost.** A run raises where LangGraph's own savers let it through. Pending writes are not checked, because LangGraph may save them before or after their checkpoint. So with the beta `DeltaChannel`, which is rebuilt from pending writes, those of a refused run can still show in the other's state.
+
+**What failed.** Checking only checkpoints whose source is `loop` misses a run that is overtaken between its read and its first save, and an edit. It also refuses time travel under `durability="exit"`, whose only save has that source and an old parent. Both come from reading LangGraph's loop.
