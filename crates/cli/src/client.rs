@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::io::{IsTerminal, Write, stderr};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use indicatif::ProgressBar;
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
@@ -20,7 +20,9 @@ const CONNECT_TIME: Duration = Duration::from_secs(5);
 const ANSWER_TIME: Duration = Duration::from_secs(30);
 /// For the checking or copying of a whole database.
 const COPY_TIME: Duration = Duration::from_secs(300);
-/// With [`COPY_TIME`], less than the ten minutes for which a key is remembered.
+/// A copy that arrived after its key's ten minutes would be applied again. The rest is slack, for
+/// one that is slow to arrive.
+const REPEAT_TIME: Duration = Duration::from_secs(480);
 const MAX_PATIENCE: Duration = Duration::from_secs(240);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 /// The fourth. By then a person wonders.
@@ -60,6 +62,22 @@ pub enum Miss {
     NotExecuted(String),
     InDoubt(String),
     Final(Error),
+}
+
+/// It reads two clocks, since the steady one stops while a machine is suspended and a key goes on ageing.
+#[derive(Clone, Copy)]
+struct Stopwatch(Instant, SystemTime);
+
+impl Stopwatch {
+    fn start() -> Self {
+        Self(Instant::now(), SystemTime::now())
+    }
+
+    async fn until(self, time: Duration) {
+        while self.0.elapsed().max(self.1.elapsed().unwrap_or_default()) < time {
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
 }
 
 impl Connection {
@@ -130,14 +148,29 @@ impl Client {
         attempt: impl AsyncFn(RequestBuilder) -> std::result::Result<T, Miss>,
     ) -> Result<T> {
         let key = format!("{:032x}", rand::random::<u128>());
-        let (mut deadline, mut pause, mut may_have_applied) = (None, FIRST_PAUSE, false);
+        let (mut deadline, mut pause) = (None, FIRST_PAUSE);
+        // The start of the first attempt that may have applied.
+        let mut in_doubt_since: Option<Stopwatch> = None;
         loop {
             let url = format!("{}/{path}", self.url());
             let request = self.http.request(method.clone(), url).header("Idempotency-Key", &key);
-            let why = match attempt(request).await {
+            let began = Stopwatch::start();
+            let outcome = match in_doubt_since {
+                None => attempt(request).await,
+                Some(since) => tokio::select! {
+                    biased;
+                    () = since.until(REPEAT_TIME) => {
+                        return Err(in_doubt("it could not be sent again while its key is kept"));
+                    }
+                    outcome = attempt(request) => outcome,
+                },
+            };
+            let why = match outcome {
                 Ok(answer) => return Ok(answer),
                 // The token may have expired since a copy was executed.
-                Err(Miss::Final(error)) if may_have_applied && error.exit == Exit::Denied => {
+                Err(Miss::Final(error))
+                    if in_doubt_since.is_some() && error.exit == Exit::Denied =>
+                {
                     return Err(in_doubt(&error.message));
                 }
                 Err(Miss::Final(error)) => return Err(error),
@@ -150,14 +183,16 @@ impl Client {
                 Err(Miss::NotSent(why)) => format!("cannot connect to {}: {why}", self.url()),
                 Err(Miss::NotExecuted(why)) => why,
                 Err(Miss::InDoubt(why)) => {
-                    may_have_applied |= method != Method::GET;
+                    if method != Method::GET {
+                        in_doubt_since.get_or_insert(began);
+                    }
                     why
                 }
             };
             self.turn.update(|turn| turn + 1);
             let is_late = Instant::now() >= *deadline.get_or_insert(Instant::now() + self.patience);
             if is_late && self.has_connected.get() {
-                return Err(if may_have_applied { in_doubt(&why) } else { not_done(&why) });
+                return Err(if in_doubt_since.is_some() { in_doubt(&why) } else { not_done(&why) });
             }
             if pause == NOTICED_PAUSE && stderr().is_terminal() {
                 writeln!(stderr(), "still trying: {}", one_line(&why)).ok();
@@ -294,6 +329,30 @@ fn patience(text: &str) -> std::result::Result<Duration, String> {
         time if time <= MAX_PATIENCE => Ok(time),
         _ => {
             Err("it may be 4m at most, or a request's key could expire before its last copy".into())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first attempt's reply is lost, and the second succeeds. Each takes so many minutes.
+    async fn repeat(minutes: [u64; 2]) -> Result<()> {
+        let url = vec![url("http://127.0.0.1:1").unwrap()];
+        let client = Connection { url, token: None, ca: None, patience: MAX_PATIENCE }.open()?;
+        let attempt = async |_| {
+            sleep(Duration::from_secs(60 * minutes[client.turn.get()])).await;
+            if client.turn.get() == 0 { Err(client.silent()) } else { Ok(()) }
+        };
+        client.persist(Method::PUT, "db/a/file", attempt).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_repeat_is_under_way_when_its_key_may_have_expired() {
+        assert!(repeat([0, 7]).await.is_ok());
+        for minutes in [[0, 11], [11, 0], [6, 5]] {
+            assert!(repeat(minutes).await.is_err_and(|error| error.exit == Exit::OutcomeUnknown));
         }
     }
 }
