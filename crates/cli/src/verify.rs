@@ -216,7 +216,7 @@ fn integrity(file: &Path) -> rusqlite::Result<Option<String>> {
 
 impl Finding {
     fn of(Damaged { key, damage }: Damaged, database: Option<&DatabaseName>) -> Self {
-        let damaged = !matches!(damage, roost_format::Damage::Newer(_));
+        let damaged = !damage.is_of_version() && damage != roost_format::Damage::Changing;
         Self {
             damaged,
             database: database.cloned(),

@@ -19,12 +19,26 @@ pub enum Damage {
     Misplaced,
     #[error("it has format version {0}, and this node only knows {VERSION}: upgrade the node")]
     Newer(u8),
+    #[error(
+        "it has format version {0}, and this build only reads {VERSION}: export the databases \
+         with the build that wrote them, and import them into a new fleet"
+    )]
+    Obsolete(u8),
     #[error("it is malformed")]
     Malformed,
     #[error("it is missing")]
     Missing,
     #[error("it has been replaced by an older copy")]
     Older,
+    #[error("it changes faster than it can be read")]
+    Changing,
+}
+
+impl Damage {
+    /// Whether the object is intact, and of a version of the format other than this build's.
+    pub fn is_of_version(self) -> bool {
+        matches!(self, Self::Newer(_) | Self::Obsolete(_))
+    }
 }
 
 /// A structure that is stored in an envelope.
@@ -43,7 +57,8 @@ pub trait Stored: Serialize + DeserializeOwned {
         match checked(bytes)?.strip_prefix(&Self::KIND).ok_or(Damage::Misplaced)? {
             [VERSION, body @ ..] => postcard::from_bytes(body).map_err(|_| Damage::Malformed),
             [version, ..] if *version > VERSION => Err(Damage::Newer(*version)),
-            _ => Err(Damage::Malformed),
+            [version, ..] => Err(Damage::Obsolete(*version)),
+            [] => Err(Damage::Malformed),
         }
     }
 }
@@ -90,9 +105,11 @@ mod tests {
     }
 
     #[test]
-    fn a_newer_format_is_refused_as_such() {
-        let mut bytes = b"note\x03".to_vec();
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        assert_eq!(Note::decode(&bytes), Err(Damage::Newer(3)));
+    fn another_version_of_the_format_is_refused_as_such() {
+        for (version, refusal) in [(1, Damage::Obsolete(1)), (3, Damage::Newer(3))] {
+            let mut bytes = [&Note::KIND[..], &[version]].concat();
+            bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+            assert_eq!(Note::decode(&bytes), Err(refusal));
+        }
     }
 }

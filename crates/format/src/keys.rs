@@ -29,7 +29,7 @@ pub fn term(term: TermId) -> String {
 }
 
 pub fn term_of(key: &str) -> Option<TermId> {
-    u64::from_str_radix(key.strip_prefix(TERMS)?, 16).ok().map(TermId)
+    term_id(key.strip_prefix(TERMS)?)
 }
 
 /// An empty marker, there from a term's start until it has been swept.
@@ -38,7 +38,13 @@ pub fn member(term: TermId) -> String {
 }
 
 pub fn term_of_member(key: &str) -> Option<TermId> {
-    u64::from_str_radix(key.strip_prefix(MEMBERS)?, 16).ok().map(TermId)
+    term_id(key.strip_prefix(MEMBERS)?)
+}
+
+/// Only as a term is spelt in a key, so that no stray key passes for a term's.
+fn term_id(text: &str) -> Option<TermId> {
+    let term = TermId(u64::from_str_radix(text, 16).ok()?);
+    (term.to_string() == text).then_some(term)
 }
 
 pub fn log(term: TermId) -> String {

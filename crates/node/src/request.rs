@@ -198,10 +198,11 @@ impl Damaged {
 
 impl From<Damaged> for Failure {
     fn from(damaged: Damaged) -> Self {
-        Self::Damaged(match damaged.damage {
-            Damage::Newer(_) => format!("{damaged}."),
-            _ => format!("{damaged}. Restore that object from a backup."),
-        })
+        match damaged.damage {
+            Damage::Changing => Self::retry(&damaged.to_string()),
+            damage if damage.is_of_version() => Self::Damaged(format!("{damaged}.")),
+            _ => Self::Damaged(format!("{damaged}. Restore that object from a backup.")),
+        }
     }
 }
 

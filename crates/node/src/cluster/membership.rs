@@ -9,7 +9,9 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use roost_format::{Damage, FleetRecord, Member, Stored, TermId, TermRecord, TermState, keys};
+use roost_format::{
+    Damage, FleetRecord, Member, PolicyRecord, Stored, TermId, TermRecord, TermState, keys,
+};
 
 use super::Cluster;
 use super::envelope::ask;
@@ -205,10 +207,14 @@ pub(crate) async fn fleet_record(store: &Store, tasks: &Tasks) -> Result<FleetRe
             return Err(Damaged::at(keys::FLEET)(Damage::Missing));
         }
         // With a second secret, the members and this node would refuse each other's batons.
-        must_exist = !store.list(Purpose::Lease, keys::MEMBERS, None).await.is_empty();
+        let members = store.list(Purpose::Lease, keys::MEMBERS, None).await;
+        must_exist = members.iter().any(|key| keys::term_of_member(key).is_some());
         if must_exist {
             continue;
         }
+        // First, so that a fleet without one is known to have lost it.
+        let no_rules = PolicyRecord::default().encode();
+        store.write(Purpose::Lease, keys::POLICY, no_rules, Condition::Absent).await;
         let fleet = FleetRecord { secret: tasks.random_bytes() };
         store.write(Purpose::Lease, keys::FLEET, fleet.encode(), Condition::Absent).await;
     }

@@ -19,7 +19,7 @@ use roost_protocol::scheduler::memory::Ledger;
 use self::observe::{History, LatestRanking};
 use crate::cluster::membership::fleet_record;
 use crate::cluster::policy::quarantine::{CrashExit, ListedCrash};
-use crate::cluster::policy::{Policy, read_stored};
+use crate::cluster::policy::{FirstRead, Policy};
 use crate::cluster::{Cluster, dialling, placement};
 use crate::config::Config;
 use crate::database::Service;
@@ -58,26 +58,30 @@ struct Server {
 }
 
 impl Node {
-    /// Returns once the node has the fleet's secret. It joins the fleet in the background.
+    /// Returns once the node has the fleet's secret and its policy. It joins the fleet in the background.
     pub async fn start(config: Config, world: World) -> Result<Self, Damaged> {
         let (config, tasks) = (Arc::new(config), Tasks::new(world.host));
         let storage = Storage::new(&config, tasks.clone(), world.bucket, world.disk.clone());
         let (store, metrics) = (storage.store.clone(), storage.metrics.clone());
-        let (fleet, stored, (homes, _)) = join3(
+        let (fleet, policy, (homes, _)) = join3(
             fleet_record(&store, &tasks),
-            read_stored(&store),
+            FirstRead::attempt(&store, &tasks),
             placement::read_stored(&store),
         )
         .await;
         let secret = fleet?.secret;
+        let policy = match policy {
+            Ok(policy) => policy,
+            // The fleet may have been created since.
+            Err(_) => FirstRead::insist(&store, &tasks).await?,
+        };
         world.network.set_key(&blake3::derive_key("roost peer", &secret));
         let baton_key = blake3::derive_key("roost baton", &secret);
         let engine =
             Engine::new(Arc::new(tasks.clone()), &config.name, baton_key, config.limits.clone());
         let cluster = Cluster::new(config.clone(), &storage, world.network);
         cluster.roster.learn_placement(homes);
-        let policy = Policy::new(cluster.clone(), engine.clone());
-        policy.learn_stored(stored.as_ref());
+        let policy = Policy::new(cluster.clone(), engine.clone(), policy);
         let service = Service::new(storage, cluster.clone(), policy.clone(), engine);
         let server = Arc::new(Server {
             failover: Failover::new(&service),

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use futures::future::join_all;
 use reqwest::Method;
 use roost_bucket::{Callers, Fault};
+use roost_format::{PolicyRecord, Stored};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -331,12 +332,16 @@ async fn a_report_that_cannot_reach_the_bucket_is_saved_by_a_peer_or_after_a_res
         assert!(fleet.db(owner, "a").call(&[SEGV]).try_send().await.is_none());
         until("the node to end", async || fleet.ended() == [owner]).await;
         control.lift(fault).await.unwrap();
+        let objects = fleet.objects();
+        let is_saved = async || {
+            let stored = objects.get(roost_format::keys::POLICY).await.unwrap();
+            !PolicyRecord::decode(&stored).unwrap().crashes.is_empty()
+        };
         if size == 1 {
-            assert_eq!(fleet.objects().get(roost_format::keys::POLICY).await, None);
+            assert!(!is_saved().await);
             fleet.restart_ended().await;
         }
         assert_held(&fleet.insist_on("", "a", &[SEGV]).await, "when you last sent it");
-        let is_saved = async || fleet.objects().get(roost_format::keys::POLICY).await.is_some();
         until("the report to be in the bucket", is_saved).await;
     }
 }

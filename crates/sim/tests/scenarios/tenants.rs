@@ -356,3 +356,67 @@ fn a_tenants_deletions_are_recounted_within_its_own_share_of_the_bucket() {
         join(join_all((0..1500).map(&delete)), join_all((0..14).map(&calm))).await;
     });
 }
+
+#[test]
+fn a_node_that_cannot_read_the_rules_does_not_serve_until_it_can() {
+    for fault in [BucketFault::DeniesKeys(keys::POLICY), BucketFault::CachesBadCopies(keys::POLICY)]
+    {
+        play(2, config(), move |stage| async move {
+            stage.edit(Machine(0), Edit::Suspend(tenant())).await;
+            let newcomer = Machine(2);
+            let fault = stage.bucket.inject(Some(newcomer), fault);
+            stage.start(newcomer);
+            stage.sim.sleep(seconds(30)).await;
+            assert!(stage.node(newcomer).is_none());
+            drop(fault);
+            stage.until(|| stage.node(newcomer).is_some()).await;
+            assert!(stage.is_suspended_at(newcomer));
+        });
+    }
+}
+
+#[test]
+fn rules_that_are_lost_while_no_node_runs_are_not_taken_for_none() {
+    for replacement in [None, Some(b"damaged")] {
+        play(1, config(), move |stage| async move {
+            stage.edit(Machine(0), Edit::Suspend(tenant())).await;
+            stage.crash(Machine(0));
+            stage.sim.sleep(seconds(5)).await;
+            let intact = stage.bucket.bytes(keys::POLICY);
+            stage.bucket.tamper(keys::POLICY, |_| replacement.map(Vec::from));
+            stage.start(Machine(0));
+            stage.sim.sleep(seconds(30)).await;
+            assert!(stage.node(Machine(0)).is_none());
+            stage.bucket.tamper(keys::POLICY, |_| Some(intact));
+            stage.until(|| stage.node(Machine(0)).is_some()).await;
+            assert!(stage.is_suspended_at(Machine(0)));
+        });
+    }
+}
+
+#[test]
+fn a_running_node_writes_a_lost_policy_again_though_it_has_no_rules() {
+    play(1, config(), async |stage| {
+        stage.bucket.tamper(keys::POLICY, |_| None);
+        stage.grow(1).await;
+    });
+}
+
+#[test]
+fn rules_that_grew_stale_during_a_slow_start_are_read_again_before_they_are_consulted() {
+    play(1, config(), async |stage| {
+        let newcomer = Machine(1);
+        let stall = stage.bucket.inject(Some(newcomer), BucketFault::StallUnder(keys::FLEET));
+        stage.start(newcomer);
+        stage.sim.sleep(seconds(2)).await;
+        stage.edit(Machine(0), Edit::Suspend(tenant())).await;
+        stage.sim.sleep(seconds(10)).await;
+        drop(stall);
+        stage.until(|| stage.node(newcomer).is_some()).await;
+        let consult = async |node: Node| {
+            node.until_rules_are_fresh().await;
+            Ok(node.in_force().rules.suspended.len())
+        };
+        assert!(matches!(stage.call(newcomer, consult).await, Ok(1)));
+    });
+}

@@ -7,6 +7,10 @@
 //! For news that missed it, a node reads the object when it starts, when a term ends, and every few
 //! seconds. It then writes whatever it knows that the object lacks, so it is enough that the news
 //! reached one peer or the bucket. That is one small read for each node, whatever the databases.
+//!
+//! The object is created before `fleet`, so in a fleet that exists its absence is damage, and never
+//! means "no rules". A [`Policy`] is made only from a [`FirstRead`] that found the object intact, and
+//! a node needs one to start. So every node that serves knows the rules, and may write them again.
 
 pub(crate) mod quarantine;
 mod rules;
@@ -35,6 +39,7 @@ use crate::storage::store::{Store, Written};
 use crate::world::{Condition, Instant, Network, Object};
 
 const READ_EVERY: Duration = Duration::from_secs(5);
+const FIRST_READ_EVERY: Duration = Duration::from_secs(1);
 /// A peer that has not answered by then reads the news from the bucket.
 const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 /// By then a node that is well has read the bucket again, or else asked a peer.
@@ -70,11 +75,46 @@ impl Known {
     }
 }
 
+/// What a starting node has found in the bucket.
+pub(crate) struct FirstRead {
+    record: PolicyRecord,
+    asked: Instant,
+}
+
+impl FirstRead {
+    pub async fn attempt(store: &Store, tasks: &Tasks) -> Result<Self, Damaged> {
+        let asked = tasks.now();
+        let found = store.read(Purpose::Lease, keys::POLICY).await?;
+        let (record, _) = found.ok_or_else(|| Damaged::at(keys::POLICY)(Damage::Missing))?;
+        Ok(Self { record, asked })
+    }
+
+    /// Waits for a running node or an operator to put the object back. It fails only on another
+    /// version of the format.
+    pub async fn insist(store: &Store, tasks: &Tasks) -> Result<Self, Damaged> {
+        let consequence = "this node waits, since it cannot tell which tokens are revoked; a node \
+            that is running writes the object again, and if there is none, restore it from a backup \
+            (see \"A lost policy\" in docs/operating.md)";
+        loop {
+            match Self::attempt(store, tasks).await {
+                Err(damaged) if !damaged.damage.is_of_version() => {
+                    store.report_damage(&damaged, consequence);
+                }
+                outcome => return outcome,
+            }
+            tasks.sleep_about(FIRST_READ_EVERY).await;
+        }
+    }
+}
+
 impl Policy {
-    pub fn new(cluster: Arc<Cluster>, engine: Engine) -> Arc<Self> {
-        let known = Mutex::new(Known { confirmed: cluster.tasks.now(), ..Known::default() });
+    pub fn new(cluster: Arc<Cluster>, engine: Engine, first: FirstRead) -> Arc<Self> {
+        let known = Mutex::new(Known { confirmed: first.asked, ..Known::default() });
         let (changed, was_confirmed, permits) = Default::default();
-        Arc::new(Self { cluster, engine, known, changed, was_confirmed, permits })
+        let policy = Self { cluster, engine, known, changed, was_confirmed, permits };
+        policy.learn_crashes(first.record.crashes);
+        policy.learn_rules(first.record.rules);
+        Arc::new(policy)
     }
 
     pub async fn follow(self: Arc<Self>) {
@@ -130,21 +170,20 @@ impl Policy {
         read.ok_or_else(|| Failure::retry("The bucket did not answer"))
     }
 
-    /// Takes in the bucket's object, and returns what it has. `None` if it is a newer node's, which
-    /// must not be overwritten.
-    pub fn learn_stored(&self, found: Option<&Object>) -> Option<PolicyRecord> {
-        match found.map_or(Ok(PolicyRecord::default()), |it| PolicyRecord::decode(&it.bytes)) {
+    /// Takes in the bucket's object, and returns what it has.
+    fn learn_stored(&self, found: Option<&Object>) -> Result<PolicyRecord, Damage> {
+        let decoded = found.map_or(Err(Damage::Missing), |it| PolicyRecord::decode(&it.bytes));
+        match &decoded {
             Ok(record) => {
                 self.learn_crashes(record.crashes.clone());
                 self.learn_rules(record.rules.clone());
-                Some(record)
             }
             Err(damage) => {
-                let consequence = "only the crashes and rules that this node knows of are in force";
-                self.cluster.store.report_damage(&Damaged::at(keys::POLICY)(damage), consequence);
-                (!matches!(damage, Damage::Newer(_))).then(PolicyRecord::default)
+                let consequence = "the crashes and rules that this node knows of stay in force";
+                self.cluster.store.report_damage(&Damaged::at(keys::POLICY)(*damage), consequence);
             }
         }
+        decoded
     }
 
     /// Whether there is no news, either here or in the bucket. The object may be large, so this
@@ -155,23 +194,28 @@ impl Policy {
         stored_as.holds_for(found.as_ref())
     }
 
-    /// Returns once this node and the bucket know the same.
+    /// Returns once this node and the bucket know the same, unless a newer node wrote the object.
     async fn reconcile(&self, store: &Store) {
-        let mut found = read_stored(store).await;
-        while let Some(stored) = self.learn_stored(found.as_ref()) {
+        loop {
+            let found = read_stored(store).await;
+            let stored = match self.learn_stored(found.as_ref()) {
+                Err(Damage::Newer(_)) => return,
+                stored => stored.ok(),
+            };
             let when = Condition::of(found);
             let record = {
                 let mut known = self.known.lock();
                 let record = known.record();
-                known.stored_as = (record == stored).then(|| when.clone());
+                if stored.as_ref() == Some(&record) {
+                    known.stored_as = Some(when);
+                    return;
+                }
+                known.stored_as = None;
                 record
             };
-            if record == stored {
+            let written = store.write(Purpose::Lease, keys::POLICY, record.encode(), when).await;
+            if let Written::Won(_) = written {
                 return;
-            }
-            match store.write(Purpose::Lease, keys::POLICY, record.encode(), when).await {
-                Written::Won(_) => return,
-                Written::Lost(_) => found = read_stored(store).await,
             }
         }
     }
@@ -201,7 +245,7 @@ impl Policy {
 }
 
 /// An object that is damaged gets written over, so one that only arrived so must not be returned.
-pub(crate) async fn read_stored(store: &Store) -> Option<Object> {
+async fn read_stored(store: &Store) -> Option<Object> {
     let check = |bytes: &Bytes| PolicyRecord::decode(bytes);
     Some(store.get_checked(Purpose::Lease, keys::POLICY, None, check).await?.0)
 }

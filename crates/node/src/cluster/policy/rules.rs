@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roost_format::{PolicyRecord, Rules, Stored, Tenant, keys};
+use roost_format::{Damage, PolicyRecord, Rules, Stored, Tenant, keys};
 use roost_protocol::rules::{Edit, InForce, edited};
 use tokio::sync::watch;
 
@@ -49,8 +49,9 @@ impl Policy {
         let Cluster { tasks, store, .. } = &*self.cluster;
         loop {
             let found = read_stored(store).await;
-            let newer = || Failure::retry("A newer node has written the rules, so use that one");
-            self.learn_stored(found.as_ref()).ok_or_else(newer)?;
+            if let Err(Damage::Newer(_)) = self.learn_stored(found.as_ref()) {
+                return Err(Failure::retry("A newer node has written the rules, so use that one"));
+            }
             let PolicyRecord { crashes, rules } = self.known.lock().record();
             let rules = edited(&rules, edit, tasks.wall_clock())
                 .map_err(|bad| Failure::bad_request("BAD_REQUEST", format!("{bad}.")))?;
