@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use roost_node::world::{Runtime, World};
-use roost_node::{Config, Damaged, Failure, Node, Request};
+use roost_node::{Config, Damaged, Failure, Inspector, Node, Request};
 
 use crate::Sim;
 use crate::check::{Audit, require};
@@ -117,6 +117,21 @@ impl Fleet {
         let refusal = self.sim.call(process, Some(Runtime::Requests), start).await;
         self.sim.kill(process);
         refusal.flatten()
+    }
+
+    /// Reads the bucket as `roost verify` does, by the route of a machine that runs no node.
+    pub async fn inspect<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        machine: Machine,
+        requests_per_s: f64,
+        work: impl FnOnce(Inspector) -> F + Send + 'static,
+    ) -> T {
+        let process = self.sim.new_process("inspector");
+        let (host, bucket) = (Arc::new(Host::new(&self.sim, process)), self.bucket.port(machine));
+        let work = async move { work(Inspector::new(host, bucket, requests_per_s)).await };
+        let outcome = self.sim.call(process, Some(Runtime::Requests), work).await;
+        self.sim.kill(process);
+        outcome.expect("nothing else kills it")
     }
 
     fn world(&self, machine: Machine, host: &Host) -> World {

@@ -1,4 +1,5 @@
-//! Reading every byte that a record names, and holding it against its checksum.
+//! Reading every byte that a record names, and holding it against its checksum. What fails is
+//! read again before it is reported, since a reply may be garbled where the object is sound.
 
 use std::ops::Range;
 
@@ -11,6 +12,7 @@ use roost_format::{
 use roost_protocol::custody::{Custody, Logged, Newest};
 
 use super::{Inspector, StoredState, WHY};
+use crate::cluster::policy::FirstRead;
 use crate::request::Damaged;
 use crate::storage::record::{is_marked, read_record};
 use crate::wal::recovery::index_of;
@@ -40,7 +42,8 @@ impl Inspector {
         let has_terms = !self.terms(None).await.is_empty();
         match self.store.read::<FleetRecord>(WHY, keys::FLEET).await? {
             None if has_terms => Err(Damaged::at(keys::FLEET)(Damage::Missing)),
-            fleet => Ok(fleet.is_some()),
+            None => Ok(false),
+            Some(_) => FirstRead::attempt(&self.store, &self.tasks).await.map(|_| true),
         }
     }
 
@@ -89,15 +92,16 @@ impl Inspector {
         let (index, key) = (index_of(&self.store, WHY, pack).await?, keys::pack(pack.id));
         for runs in index.runs.chunks(RUNS_PER_READ) {
             let span = runs[0].1.start..runs[runs.len() - 1].1.end;
-            let part = self.span(&key, span).await?;
-            for (run, place) in runs {
-                let records = run.records(part(place.clone())).map_err(Damaged::at(&key))?;
-                // What a pointer points to is read with its database, if that still needs it.
-                let mut commits = records.iter().filter(|record| record.overflow().is_none());
-                let unpacked = commits.try_for_each(|record| record.commit().map(drop));
-                unpacked.map_err(Damaged::at(&key))?;
-                newest.note(&run.name, run.epoch, run.last);
-            }
+            let check = |bytes: &Bytes| {
+                runs.iter().try_for_each(|(run, place)| {
+                    let records = run.records(part(bytes, &span, place)?)?;
+                    // What a pointer points to is read with its database, if that still needs it.
+                    let mut commits = records.iter().filter(|record| record.overflow().is_none());
+                    commits.try_for_each(|record| record.commit().map(drop))
+                })
+            };
+            self.store.read_range(WHY, &key, span.clone(), check).await?;
+            runs.iter().for_each(|(run, _)| newest.note(&run.name, run.epoch, run.last));
         }
         Ok(())
     }
@@ -142,44 +146,36 @@ impl Inspector {
     }
 
     async fn check_layer(&self, name: &DatabaseName, layer: &LayerRef) -> Result<(), Damaged> {
-        let key = keys::layer(name, layer.id);
-        let head = self.store.layer_range(WHY, name, layer, 0..layer.head_bytes()).await?;
-        let index = layer.index(&head).map_err(Damaged::at(&key))?;
-        layer
-            .idempotency_records(&head)
-            .and_then(|it| check_idempotency_records(&it))
-            .map_err(Damaged::at(&key))?;
+        let check_head = |head: &Bytes| {
+            let index = layer.index(head)?;
+            check_idempotency_records(&layer.idempotency_records(head)?).map(|()| index)
+        };
+        let check_head =
+            |head: &Bytes| check_head(head).map_err(Damaged::at(&keys::layer(name, layer.id)));
+        let head = 0..layer.head_bytes();
+        let index = self.store.read_layer(WHY, name, layer, head, check_head).await?;
         let check = async |first: usize| {
             let positions = first..index.page_count().min(first + PAGES_PER_READ);
             let span = index.place(positions.clone());
-            let mut bytes = self.store.layer_range(WHY, name, layer, span).await?;
-            positions.into_iter().try_for_each(|position| {
-                let Range { start, end } = index.place(position..position + 1);
-                let length = (end - start) as usize;
-                let page = (length <= bytes.len()).then(|| bytes.split_to(length));
-                let checked =
-                    page.ok_or(Damage::Malformed).and_then(|it| index.verify(position, it));
-                let at = |damage| Damaged { key: keys::layer_at(name, layer, start), damage };
-                checked.map(drop).map_err(at)
-            })
+            let check_pages = |bytes: &Bytes| {
+                positions.clone().try_for_each(|position| {
+                    let place = index.place(position..position + 1);
+                    let page = part(bytes, &span, &place).and_then(|it| index.verify(position, it));
+                    let key = || keys::layer_at(name, layer, place.start);
+                    page.map(drop).map_err(|damage| Damaged { key: key(), damage })
+                })
+            };
+            self.store.read_layer(WHY, name, layer, span.clone(), check_pages).await
         };
         let firsts = (0..index.page_count()).step_by(PAGES_PER_READ);
         stream::iter(firsts).map(&check).buffered(READS_AT_ONCE).try_collect().await
     }
+}
 
-    /// Reads `span` of an object, and gives out places within it.
-    async fn span(
-        &self,
-        key: &str,
-        span: Range<u64>,
-    ) -> Result<impl Fn(Range<u64>) -> Bytes + use<>, Damaged> {
-        let bytes = self.store.range(WHY, key, span.clone()).await?;
-        if bytes.len() as u64 != span.end - span.start {
-            return Err(Damaged::at(key)(Damage::Malformed));
-        }
-        let within = move |offset: u64| (offset - span.start) as usize;
-        Ok(move |place: Range<u64>| bytes.slice(within(place.start)..within(place.end)))
-    }
+/// What lies at `place` in an object, given the `bytes` that a read of `span` gave.
+fn part(bytes: &Bytes, span: &Range<u64>, place: &Range<u64>) -> Result<Bytes, Damage> {
+    let within = (place.start - span.start) as usize..(place.end - span.start) as usize;
+    (within.end <= bytes.len()).then(|| bytes.slice(within)).ok_or(Damage::Malformed)
 }
 
 fn check_idempotency_records(blocks: &[IdempotencyBlock]) -> Result<(), Damage> {

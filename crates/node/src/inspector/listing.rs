@@ -75,9 +75,7 @@ impl Inspector {
 
     /// Empty at the end.
     pub async fn terms(&self, after: Option<TermId>) -> Vec<TermId> {
-        let after = after.map(keys::term);
-        let listed = self.store.list_page(WHY, keys::TERMS, after.as_deref()).await;
-        listed.iter().filter_map(|key| keys::term_of(key)).collect()
+        parsed_page(&self.store, keys::TERMS, after.map(keys::term), keys::term_of).await.0
     }
 }
 
@@ -127,14 +125,24 @@ pub(crate) async fn list<F: Future<Output = bool>>(
     Ok(listing)
 }
 
-/// Keys that are not ours are passed over.
-async fn page(store: &Store, prefix: &str, mut after: Option<String>) -> Names {
+async fn page(store: &Store, prefix: &str, after: Option<String>) -> Names {
+    let (names, is_last) = parsed_page(store, prefix, after, keys::name_of).await;
+    Names { names, is_last }
+}
+
+/// The next keys that are ours, and whether they are the last. Others are passed over.
+async fn parsed_page<T>(
+    store: &Store,
+    prefix: &str,
+    mut after: Option<String>,
+    parse: fn(&str) -> Option<T>,
+) -> (Vec<T>, bool) {
     loop {
         let mut listed = store.list_page(WHY, prefix, after.as_deref()).await;
-        let names: Vec<_> = listed.iter().filter_map(|key| keys::name_of(key)).collect();
+        let ours: Vec<_> = listed.iter().filter_map(|key| parse(key)).collect();
         let is_last = listed.len() < PAGE_KEYS;
-        if is_last || !names.is_empty() {
-            return Names { names, is_last };
+        if is_last || !ours.is_empty() {
+            return (ours, is_last);
         }
         after = listed.pop();
     }

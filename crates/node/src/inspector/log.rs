@@ -26,24 +26,26 @@ pub(super) struct Log {
 }
 
 impl Log {
-    /// The same tail, with the packs of a later version of the record. They reach at least as far.
-    fn renewed(&self, record: TermRecord) -> Option<Self> {
-        if record.state >= TermState::Fenced {
-            return Some(Self { record, tail: None });
+    /// The same tail, with the packs of a later version of the record.
+    ///
+    /// The ring may have come round over the start of the tail while that was read. But a cell is
+    /// reused only below the watermark, and the packs hold all that is below it. So what was found
+    /// there does not count, and a log that outruns its reader need not be read again.
+    fn renewed(tail: Option<Arc<Tail>>, mut record: TermRecord) -> Self {
+        let tail = tail.filter(|_| record.state < TermState::Fenced);
+        if let Some(tail) = &tail {
+            record.losses = tail.losses();
+            record.losses.retain(|loss| loss.slot >= record.watermark);
         }
-        // Meanwhile the ring may have come round over the old watermark.
-        let is_reusable = |slot: &Slot| *slot < record.watermark;
-        (!self.damage().keys().any(is_reusable)).then(|| Self {
-            record: TermRecord { losses: self.record.losses.clone(), ..record },
-            tail: self.tail.clone(),
-        })
+        Self { record, tail }
     }
 
     /// The segments that are damaged or gone.
     pub fn damage(&self) -> BTreeMap<Slot, Damage> {
         let lost = if self.tail.is_some() { Damage::Missing } else { Damage::Checksum };
         let losses = self.record.losses.iter().map(|loss| (loss.slot, lost));
-        losses.chain(self.tail.iter().flat_map(|tail| tail.damage())).collect()
+        let in_tail = self.tail.iter().flat_map(|tail| tail.damage());
+        losses.chain(in_tail.filter(|(slot, _)| *slot >= self.record.watermark)).collect()
     }
 }
 
@@ -91,10 +93,7 @@ impl Inspector {
             return Ok(false);
         }
         // A busy term's packs last a few seconds, which may be less than its tail takes to read.
-        match log.renewed(now) {
-            Some(renewed) => self.logs.insert(term, Arc::new(renewed)),
-            None => drop(self.logs.remove(&term)),
-        }
+        self.logs.insert(term, Arc::new(Log::renewed(log.tail.clone(), now)));
         Ok(true)
     }
 
@@ -105,21 +104,15 @@ impl Inspector {
     }
 
     async fn read_log(&self, term: TermId) -> Result<Log, Damaged> {
-        let mut record = read_term(&self.store, term).await?;
-        loop {
-            if record.state >= TermState::Fenced {
-                return Ok(Log { record, tail: None });
-            }
-            let tail = self.read_tail(&record).await;
-            let record_then = TermRecord { losses: tail.losses(), ..record };
-            let log = Log { record: record_then, tail: Some(Arc::new(tail)) };
-            record = read_term(&self.store, term).await?;
-            if let Some(log) = log.renewed(record.clone()) {
-                return Ok(log);
-            }
+        let record = read_term(&self.store, term).await?;
+        if record.state >= TermState::Fenced {
+            return Ok(Log { record, tail: None });
         }
+        let tail = Arc::new(self.read_tail(&record).await);
+        Ok(Log::renewed(Some(tail), read_term(&self.store, term).await?))
     }
 
+    /// It goes at most once round the ring, which is as far as the log reached when `record` was read.
     async fn read_tail(&self, record: &TermRecord) -> Tail {
         let term = record.member.term;
         // A sealer proves a slot free by writing to it. Here a listing is the second witness: no cell

@@ -41,6 +41,8 @@ use crate::world::{Bucket, Condition, Host};
 /// Nothing here is as pressing as a client's request.
 const WHY: Purpose<'_> = Purpose::Cleanup;
 const LOGS_KEPT: usize = 512;
+/// A try is lost if the database moves meanwhile, or its commits do.
+const STATE_TRIES: usize = 20;
 
 /// It sees every commit that was acknowledged before it was made, and only durable ones.
 /// As a node does, it tries each request until the bucket answers.
@@ -104,7 +106,7 @@ impl Inspector {
     ) -> Result<Option<StoredState>, Damaged> {
         // A log drops what a checkpoint has taken, so the record must be the newer of the two.
         let mut older_log: Option<Arc<Log>> = None;
-        loop {
+        for _ in 0..STATE_TRIES {
             let (mut record, when) = read_record(&self.store, WHY, name).await?;
             let Some(owner) = record.owner else {
                 let is_used = when != Condition::Absent;
@@ -125,6 +127,7 @@ impl Inspector {
             }
             older_log = Some(self.log(owner).await?);
         }
+        Err(Damaged::at(&keys::database(name))(Damage::Changing))
     }
 
     /// The state as a SQLite file. After an error, ask whether it [has moved on](Self::has_moved_on).

@@ -109,8 +109,8 @@ pub(crate) async fn outline(store: &Store, name: &DatabaseName) -> Result<Outlin
 
 async fn layer(store: &Store, name: &DatabaseName, layer: LayerRef) -> LayerOutline {
     let key = keys::layer(name, layer.id);
-    let head = store.layer_range(WHY, name, &layer, 0..layer.index_bytes.into()).await;
-    let index = head.and_then(|head| layer.index(&head).map_err(Damaged::at(&key)));
+    let check = |head: &bytes::Bytes| layer.index(head).map_err(Damaged::at(&key));
+    let index = store.read_layer(WHY, name, &layer, 0..layer.index_bytes.into(), check).await;
     let known = LayerOutline { key, is_slice: layer.is_slice, ..LayerOutline::default() };
     match index {
         Ok(index) => {

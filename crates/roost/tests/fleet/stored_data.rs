@@ -1,4 +1,4 @@
-//! The commands that go to the bucket itself, and what a node makes of a newer format there.
+//! The commands that go to the bucket itself, and what a node makes of another format there.
 
 use std::cell::Cell;
 use std::fs;
@@ -136,7 +136,7 @@ async fn verify_names_each_object_that_is_damaged_or_missing() {
     let (objects, term, name) = (fleet.objects(), fleet.term().await, "a".parse().unwrap());
     let layer = objects.keys("layers/").await.remove(0);
     let (record, pack) = (keys::database(&name), keys::pack(term.packs[0].id));
-    for key in [keys::FLEET, &keys::term(term.member.term), &record, &layer, &pack] {
+    for key in [keys::FLEET, keys::POLICY, &keys::term(term.member.term), &record, &layer, &pack] {
         let intact = objects.get(key).await.unwrap();
         let mut flipped = intact.clone();
         flipped[intact.len() - 5] ^= 1;
@@ -144,7 +144,7 @@ async fn verify_names_each_object_that_is_damaged_or_missing() {
             objects.set(key, harmed).await;
             assert_eq!(fleet.damaged_objects().await, [key]);
         }
-        if key != keys::FLEET {
+        if ![keys::FLEET, keys::POLICY].contains(&key) {
             fleet.export_from_bucket("a").await.fails(7, key);
         }
         objects.set(key, Some(intact)).await;
@@ -238,32 +238,45 @@ async fn doctor_passes_a_sound_bucket_and_leaves_nothing_in_it() {
     fleet.roost(&["verify"]).await.fails(1, "no fleet has ever run");
 }
 
-/// The record as the next version of the format would have it.
-fn newer_record(mut record: Vec<u8>) -> Vec<u8> {
+#[tokio::test]
+async fn stray_keys_hinder_neither_a_first_start_nor_verify() {
+    let mut fleet = Fleet::start(1).await;
+    fleet.kill_and_wipe(0).await;
+    let objects = fleet.objects();
+    for key in objects.keys("").await {
+        objects.set(&key, None).await;
+    }
+    for key in ["members/ffff", "members/notes.txt", "terms/ffff", "terms/000000000000FFFF"] {
+        objects.set(key, Some(Vec::new())).await;
+    }
+    fleet.start_node(0).await;
+    fleet.db(0, "a").create_notes().await;
+    assert_eq!(fleet.roost(&["verify", "--json"]).await.json()["totals"]["terms"], 1);
+}
+
+/// The record as an earlier or a later version of the format would have it.
+fn of_another_version(mut record: Vec<u8>, step: i8) -> Vec<u8> {
     let (covered, checksum) = record.split_last_chunk_mut::<4>().unwrap();
-    covered[4] += 1;
+    covered[4] = covered[4].wrapping_add_signed(step);
     *checksum = crc32fast::hash(covered).to_le_bytes();
     record
 }
 
 #[tokio::test]
-async fn a_node_does_not_start_in_a_fleet_of_a_newer_format() {
+async fn a_node_does_not_start_in_a_fleet_of_another_format() {
     let mut fleet = Fleet::start(1).await;
     fleet.kill_and_wipe(0).await;
     let objects = fleet.objects();
-    objects.set(keys::FLEET, objects.get(keys::FLEET).await.map(newer_record)).await;
-    let (before, terms) = (objects.get(keys::FLEET).await, objects.keys("terms/").await);
-    let serve = ["serve", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--data=n0"];
-    run(&mut fleet.command(&serve), "").await.fails(1, "upgrade the node");
-    assert!(
-        fleet
-            .roost(&["verify"])
-            .await
-            .fails(1, "could not be checked")
-            .out
-            .contains("UNCHECKED fleet")
-    );
-    assert_eq!((objects.get(keys::FLEET).await, objects.keys("terms/").await), (before, terms));
+    let ours = objects.get(keys::FLEET).await.unwrap();
+    for (step, advice) in [(1, "upgrade the node"), (-1, "export the databases")] {
+        objects.set(keys::FLEET, Some(of_another_version(ours.clone(), step))).await;
+        let before = (objects.get(keys::FLEET).await, objects.keys("terms/").await);
+        let serve = ["serve", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--data=n0"];
+        run(&mut fleet.command(&serve), "").await.fails(1, advice);
+        let verified = fleet.roost(&["verify"]).await.fails(1, "could not be checked");
+        assert!(verified.out.contains("UNCHECKED fleet"));
+        assert_eq!((objects.get(keys::FLEET).await, objects.keys("terms/").await), before);
+    }
 }
 
 /// The first owner dies with a commit that is larger than a part. Whether its checkpoint had stored

@@ -15,6 +15,7 @@ mod garbage;
 mod garbling;
 mod handover;
 mod health;
+mod inspecting;
 mod large;
 mod memory;
 mod merges;
