@@ -33,6 +33,7 @@ const MAX_DEFAULT_THREADS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 const MAX_CLIENT_CONNECTIONS: u64 = 100_000;
 /// Together these stay under the 30 s that orchestrators commonly allow before they kill.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
+const SETTINGS_TIMEOUT: Duration = Duration::from_secs(3);
 const FINISH_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -88,6 +89,10 @@ pub struct Args {
     /// read its memory
     #[arg(long, env = "ROOST_SQLITE_VEC", value_parser = BoolishValueParser::new())]
     sqlite_vec: bool,
+    /// Start although a lifecycle rule of the bucket expires or archives the fleet's objects, which
+    /// loses data. It is for getting databases out of such a bucket
+    #[arg(long, env = "ROOST_ALLOW_EXPIRY", value_parser = BoolishValueParser::new())]
+    allow_expiry: bool,
     #[command(flatten)]
     security: security::Args,
 }
@@ -134,8 +139,9 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
     };
     // What the probe finds comes first, because it explains what else goes wrong.
     let started = async { Ok(Node::start(config, world).await) };
-    let (peer_listener, node) = tokio::select! {
-        both = async { tokio::try_join!(probed, started) } => both?,
+    let reviewed = async { check_settings(&args).await.with_context(unusable) };
+    let (peer_listener, node, ()) = tokio::select! {
+        all = async { tokio::try_join!(probed, started, reviewed) } => all?,
         () = stop.next() => return Ok(()),
     };
     let node = node.context("cannot join the fleet")?;
@@ -155,7 +161,6 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
     tracing::info!(name, clients = %client_address, peers = %peer_address, bucket = %args.place.bucket, "serving");
     // Standard output may be as blocked as the log.
     std::thread::spawn(move || writeln!(stdout(), "listening on {client_address}"));
-    tokio::spawn(report_settings(args.place.bucket.clone(), args.place.endpoint.clone()));
 
     stop.next().await;
     tracing::info!("draining; a second signal stops at once");
@@ -166,14 +171,36 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
     Ok(())
 }
 
-/// Says in the log if the bucket is set to lose data, or to keep too much. The node serves all the same:
-/// stopping would not stop a lifecycle rule, and would turn the next restart into an outage as well.
-async fn report_settings(bucket: Location, endpoint: Option<String>) {
-    let witness = Witness::Existing(keys::FLEET.into());
-    let review = match Survey::begin(&bucket, endpoint.as_deref(), witness).await {
+/// Fails if the bucket is set to lose data. A store that is slow to say is given the benefit of the
+/// doubt, since a fleet that is restarting serves nobody meanwhile; what it says is still logged.
+async fn check_settings(args: &Args) -> Result<()> {
+    let review = report_settings(args.place.bucket.clone(), args.place.endpoint.clone());
+    if let Ok(Ok(lifecycle)) = timeout(SETTINGS_TIMEOUT, tokio::spawn(review)).await {
+        ensure!(
+            lifecycle.grade != Grade::Failed || args.allow_expiry,
+            "{}; remove that lifecycle rule, or pass --allow-expiry",
+            lifecycle.detail
+        );
+    }
+    Ok(())
+}
+
+/// Says in the log if the bucket is set to lose data, or to keep too much. Returns what it found of
+/// the lifecycle rules.
+async fn report_settings(bucket: Location, endpoint: Option<String>) -> Finding {
+    let survey = async || {
+        Survey::begin(&bucket, endpoint.as_deref(), Witness::Existing(keys::FLEET.into())).await
+    };
+    // At a fleet's first start, the object to look at may not have been there yet.
+    let surveyed = match survey().await {
+        Err(_) => survey().await,
+        found => found,
+    };
+    let review = match surveyed {
         Ok(survey) => survey.review(keys::ROOTS),
         Err(why) => Review::unknown(&why),
     };
+    let lifecycle = review.lifecycle.clone();
     for (setting, Finding { grade, detail }) in review.findings() {
         match grade {
             Grade::Failed => tracing::error!(setting, detail, "the bucket is unfit for a fleet"),
@@ -182,6 +209,7 @@ async fn report_settings(bucket: Location, endpoint: Option<String>) {
             Grade::Ok => {}
         }
     }
+    lifecycle
 }
 
 /// Cutting either step short is as safe as a crash, and costs only what a failover costs.

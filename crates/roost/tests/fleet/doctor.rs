@@ -3,7 +3,7 @@
 use roost_bucket::Settings;
 use serde_json::Value;
 
-use crate::harness::{Fleet, until};
+use crate::harness::{Fleet, run, until};
 
 fn expiring(prefix: &str) -> Settings {
     Settings { expire_prefix: Some(prefix.into()), ..Settings::default() }
@@ -91,7 +91,7 @@ async fn objects_that_doctor_could_not_delete_do_not_disturb_a_fleet() {
 
 #[tokio::test]
 async fn a_node_that_starts_on_a_bucket_with_an_expiry_logs_an_error() {
-    let mut fleet = Fleet::start(1).await;
+    let mut fleet = Fleet::start_with_flags(1, &["--allow-expiry"]).await;
     let errors = |fleet: &Fleet| {
         let lines = fleet.log(0).into_iter().map(|line| line.to_string());
         lines.filter(|line| line.contains("ERROR") && line.contains("lifecycle rules")).count()
@@ -103,6 +103,15 @@ async fn a_node_that_starts_on_a_bucket_with_an_expiry_logs_an_error() {
         fleet.start_node(0).await;
         until("the node to report the rule", async || errors(&fleet) > before).await;
     }
+}
+
+#[tokio::test]
+async fn a_node_does_not_start_on_a_bucket_with_an_expiry_unless_told_to() {
+    let mut fleet = Fleet::start(1).await;
+    fleet.kill_and_wipe(0).await;
+    fleet.bucket.set_settings(expiring("test/layers/"));
+    let serve = ["serve", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--data=n0"];
+    run(&mut fleet.command(&serve), "").await.fails(1, "--allow-expiry");
 }
 
 /// A new prefix that was left out would be open to a lifecycle rule, unnoticed.
