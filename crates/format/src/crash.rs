@@ -40,7 +40,7 @@ pub struct CrashId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum CrashState {
     Standing,
-    /// The database that could not be opened has been deleted or replaced. The crash still counts
+    /// The database that was held has been deleted or replaced. The crash still counts
     /// against its sender.
     DatabaseGone,
     /// By an operator. It is remembered so that an older copy cannot bring the crash back.
@@ -69,6 +69,9 @@ pub enum Activity {
     /// Closing a connection that has served these senders. If it has served only one stream, this
     /// has the request that answers for it.
     Closing(SenderSet, Option<SqlPrint>),
+    /// The same as a statement, once that has gone through a view or a trigger. Anyone who may write
+    /// the database can have put those there.
+    Indirect(SqlPrint),
 }
 
 /// Recognises SQL when it comes again, whatever its arguments, its key, its baton or its database.
@@ -167,6 +170,7 @@ impl Activity {
             Self::Import(_) => "import",
             Self::Opening => "opening",
             Self::Closing(..) => "closing",
+            Self::Indirect(_) => "indirect",
         }
     }
 }

@@ -9,6 +9,7 @@
 //! | a second one of the same sender | all of the sender's SQL and imports |
 //! | the same history, for a second sender | that history, for everyone (for readers, if both were) |
 //! | opening a database | all SQL on that database |
+//! | a statement, through a view or a trigger | all of the sender's SQL, on that database alone |
 //! | a third statement or database of one sender | all of the sender's SQL and imports |
 //! | closing a connection | its one stream's request, as for a statement; nothing if it had several |
 //!
@@ -81,18 +82,19 @@ impl Crashes {
 }
 
 fn held_database(crash: &Crash) -> Option<&DatabaseName> {
-    let is_held =
-        crash.state == CrashState::Standing && crash.evidence.activity == Activity::Opening;
+    let is_held = crash.state == CrashState::Standing
+        && matches!(crash.evidence.activity, Activity::Opening | Activity::Indirect(_));
     is_held.then_some(&crash.evidence.database)
 }
 
-/// The text that its sender may not repeat, and the history that others may share.
-fn fingerprints(activity: Activity) -> Option<(Fingerprint, Fingerprint)> {
+/// The text that its sender may not repeat, if that is to blame, and the history that others may share.
+fn fingerprints(activity: Activity) -> Option<(Option<Fingerprint>, Fingerprint)> {
     match activity {
         Activity::Statement(sql) | Activity::Request(sql) | Activity::Closing(_, Some(sql)) => {
-            Some((sql.text, sql.history))
+            Some((Some(sql.text), sql.history))
         }
-        Activity::Import(file) => Some((file, file)),
+        Activity::Indirect(sql) => Some((None, sql.history)),
+        Activity::Import(file) => Some((Some(file), file)),
         Activity::Opening | Activity::Closing(_, None) => None,
     }
 }
@@ -106,10 +108,13 @@ pub enum Scope {
     Everyone,
     Sender,
     Database,
+    /// One sender, on one database.
+    Pair,
 }
 
 impl Scope {
-    pub const ALL: [Self; 4] = [Self::Statement, Self::Everyone, Self::Sender, Self::Database];
+    pub const ALL: [Self; 5] =
+        [Self::Statement, Self::Everyone, Self::Sender, Self::Database, Self::Pair];
 
     /// One word, for metrics and listings.
     pub fn label(self) -> &'static str {
@@ -118,6 +123,7 @@ impl Scope {
             Self::Everyone => "everyone",
             Self::Sender => "sender",
             Self::Database => "database",
+            Self::Pair => "pair",
         }
     }
 }
@@ -145,6 +151,10 @@ impl std::fmt::Display for Hold {
             Scope::Database => {
                 "Opening this database crashed a node. It can still be exported, deleted or replaced"
             }
+            Scope::Pair => {
+                "Your SQL crashed a node through a view or a trigger of this database, so all your \
+                SQL on it is held. It can still be exported, deleted or replaced"
+            }
         };
         write!(
             f,
@@ -163,6 +173,7 @@ pub struct Holds {
     histories: BTreeMap<Fingerprint, (CrashId, bool)>,
     senders: BTreeMap<Sender, CrashId>,
     databases: BTreeMap<DatabaseName, CrashId>,
+    pairs: BTreeMap<(Sender, DatabaseName), CrashId>,
     isolated: SenderSet,
 }
 
@@ -179,8 +190,8 @@ impl Holds {
             }
             let (texts, databases) = culprits.entry(sender).or_default();
             if let Some((text, history)) = fingerprints(activity) {
-                texts.insert(text);
-                holds.statements.insert((sender, text), crash.id);
+                texts.extend(text);
+                holds.statements.extend(text.map(|text| ((sender, text), crash.id)));
                 // Readers alone must never get anything held against a writer.
                 match histories.entry(history) {
                     Entry::Vacant(first) => drop(first.insert((sender, !read_only))),
@@ -192,11 +203,18 @@ impl Holds {
                         }
                     }
                 }
-            } else if activity == Activity::Opening {
+            }
+            if let Activity::Opening | Activity::Indirect(_) = activity {
                 // A name that has been given new contents is another database.
                 databases.insert((database, held_database(crash).is_none().then_some(crash.id)));
-                holds.databases.extend(held_database(crash).map(|name| (name.clone(), crash.id)));
             }
+            match held_database(crash).cloned() {
+                Some(name) if activity == Activity::Opening => {
+                    holds.databases.insert(name, crash.id)
+                }
+                Some(name) => holds.pairs.insert((sender, name), crash.id),
+                None => None,
+            };
             if texts.len() >= STATEMENTS_TO_HOLD_A_SENDER
                 || texts.len() + databases.len() >= CULPRITS_TO_HOLD_A_SENDER
             {
@@ -215,10 +233,11 @@ impl Holds {
         // An import replaces the database without opening it.
         if !matches!(intended.activity, Activity::Import(_)) {
             self.check_database(&intended.database)?;
+            refuse(Scope::Pair, self.pairs.get(&(intended.sender, intended.database.clone())))?;
         }
         refuse(Scope::Sender, self.senders.get(&intended.sender))?;
         let Some((text, history)) = fingerprints(intended.activity) else { return Ok(()) };
-        refuse(Scope::Statement, self.statements.get(&(intended.sender, text)))?;
+        refuse(Scope::Statement, text.and_then(|it| self.statements.get(&(intended.sender, it))))?;
         let shared = self.histories.get(&history);
         let shared = shared.filter(|(_, holds_writers)| *holds_writers || intended.read_only);
         refuse(Scope::Everyone, shared.map(|(crash, _)| crash))
@@ -253,6 +272,7 @@ impl Holds {
             Scope::Everyone => self.histories.len(),
             Scope::Sender => self.senders.len(),
             Scope::Database => self.databases.len(),
+            Scope::Pair => self.pairs.len(),
         }
     }
 
@@ -261,13 +281,14 @@ impl Holds {
         let Evidence { sender, activity, .. } = crash.evidence;
         let prints = fingerprints(activity);
         let applies = |scope: &Scope| match scope {
-            Scope::Statement => prints.is_some(),
+            Scope::Statement => prints.is_some_and(|(text, _)| text.is_some()),
             Scope::Everyone => prints.is_some_and(|(_, it)| self.histories.contains_key(&it)),
             Scope::Sender => {
                 !matches!(activity, Activity::Closing(_, None))
                     && self.senders.contains_key(&sender)
             }
-            Scope::Database => held_database(crash).is_some(),
+            Scope::Database => held_database(crash).is_some() && activity == Activity::Opening,
+            Scope::Pair => held_database(crash).is_some() && activity != Activity::Opening,
         };
         Scope::ALL.into_iter().filter(applies).collect()
     }

@@ -93,6 +93,8 @@ pub(super) struct Asked {
     pub pragma: bool,
     pub stand_in: Option<StandIn>,
     pub sets_foreign_keys: bool,
+    /// It goes through a view or a trigger.
+    pub is_indirect: bool,
 }
 
 #[derive(Default)]
@@ -151,6 +153,14 @@ impl Sandbox {
     /// The same.
     pub fn latest_sets_foreign_keys(&self) -> bool {
         self.asked.sets_foreign_keys
+    }
+
+    /// A crash may then be another's doing, unless this stream has TEMP objects of its own to blame.
+    pub fn handle_indirect(&mut self) {
+        if !self.used_temp {
+            self.asked.is_indirect = true;
+            crate::vfs::note_indirect();
+        }
     }
 
     pub fn judge(&mut self, action: Action<'_>) -> Verdict {

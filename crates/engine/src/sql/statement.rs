@@ -53,6 +53,9 @@ pub fn check_text(sql: &str) -> Result<(), Error> {
 /// Compiles a text that must hold exactly one statement.
 pub fn compile<'c>(connection: &'c Connection, sql: &str) -> Result<Statement<'c>, Failure> {
     if let Some(statement) = connection.cached(sql) {
+        if statement.is_indirect() {
+            vfs::note_indirect();
+        }
         return Ok(statement);
     }
     let mut statement = compile_afresh(connection, sql)?;
@@ -123,6 +126,7 @@ pub fn compile_first<'c, 's>(
         statement = connection.compile(&query)?.0.ok_or_else(empty)?;
     }
     statement.set_kind(kind);
+    statement.set_indirect(asked.is_indirect);
     Ok((statement, rest))
 }
 

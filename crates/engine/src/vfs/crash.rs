@@ -62,6 +62,17 @@ pub fn note_activity(activity: Activity) -> Activity {
     })
 }
 
+/// Notes that the statement which is running goes through a view or a trigger.
+pub fn note_indirect() {
+    with_note(|note| {
+        if let Some(note) = note
+            && let Activity::Statement(sql) = note.activity
+        {
+            note.activity = Activity::Indirect(sql);
+        }
+    });
+}
+
 /// For when the process may be about to end through no fault of the SQL that is running.
 #[cold]
 pub(super) fn withdraw_note() {

@@ -94,10 +94,14 @@ unsafe extern "C" fn authorize(
     first: *const c_char,
     second: *const c_char,
     schema: *const c_char,
-    _trigger: *const c_char,
+    view_or_trigger: *const c_char,
 ) -> c_int {
     if super::is_cancelled() {
         return ffi::SQLITE_DENY;
+    }
+    if !view_or_trigger.is_null() {
+        // SAFETY: SQLite passes back the data that it was given.
+        unsafe { with_context(data, |context| context.sandbox.handle_indirect()) };
     }
     if matches!(code, ffi::SQLITE_READ | ffi::SQLITE_RECURSIVE) {
         return ffi::SQLITE_OK;

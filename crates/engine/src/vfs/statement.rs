@@ -25,6 +25,8 @@ pub(super) struct Compiled {
     integers: Vec<Option<i64>>,
     is_large: bool,
     kind: Kind,
+    /// It goes through a view or a trigger.
+    is_indirect: bool,
 }
 
 pub struct Statement<'c> {
@@ -75,7 +77,13 @@ impl Connection {
                 ffi::sqlite3_stmt_status(raw.as_ptr(), ffi::SQLITE_STMTSTATUS_MEMUSED, 0)
             };
             let is_large = bytes as usize > Pace::LARGE_BYTES;
-            let compiled = Compiled { raw, integers: Vec::new(), is_large, kind: Kind::Unknown };
+            let compiled = Compiled {
+                raw,
+                integers: Vec::new(),
+                is_large,
+                kind: Kind::Unknown,
+                is_indirect: false,
+            };
             Statement { connection: self, compiled: Some(compiled), cache_as: None }
         });
         Ok((statement, rest))
@@ -93,6 +101,14 @@ impl Statement<'_> {
 
     pub fn kind(&self) -> Kind {
         self.compiled.as_ref().expect("present until dropped").kind
+    }
+
+    pub fn is_indirect(&self) -> bool {
+        self.compiled.as_ref().expect("present until dropped").is_indirect
+    }
+
+    pub fn set_indirect(&mut self, is_indirect: bool) {
+        self.compiled.as_mut().expect("present until dropped").is_indirect = is_indirect;
     }
 
     pub fn set_kind(&mut self, kind: Kind) {

@@ -49,6 +49,22 @@ fn a_sender_is_held_for_a_second_statement_and_not_for_copies_of_the_first() {
 }
 
 #[test]
+fn a_trap_holds_its_victim_on_that_database_alone_until_there_are_three() {
+    let trapped = |name, text| {
+        let print = SqlPrint { text: Fingerprint(text), history: Fingerprint(text) };
+        writer(1, name, Activity::Indirect(print))
+    };
+    let mut crashes = after([trapped("a", 1), trapped("a", 2), trapped("b", 3)]);
+    assert_eq!(refusal(&crashes, writer(1, "a", statement(4, 40))), Some(Scope::Pair));
+    assert_eq!(refusal(&crashes, writer(1, "c", statement(1, 10))), None);
+    assert_eq!(refusal(&crashes, writer(2, "a", statement(4, 40))), None);
+    crashes.merge(crashes.replacing(&"b".parse().unwrap()));
+    assert_eq!(refusal(&crashes, writer(1, "b", statement(3, 30))), None);
+    crashes.merge([crash(9, trapped("b", 3))]);
+    assert_eq!(refusal(&crashes, writer(1, "c", statement(4, 40))), Some(Scope::Sender));
+}
+
+#[test]
 fn a_history_that_crashes_for_two_senders_is_held_for_all() {
     let crashes = after([writer(1, "a", statement(1, 10)), reader(2, "b", statement(1, 10))]);
     assert_eq!(refusal(&crashes, writer(3, "c", statement(1, 10))), Some(Scope::Everyone));

@@ -201,6 +201,28 @@ async fn one_request_ends_two_nodes_however_many_tokens_send_it() {
 }
 
 #[tokio::test]
+async fn a_crash_in_a_view_or_a_trigger_is_held_on_that_database_alone() {
+    let crash = "SELECT roost_crash('segv') AS body FROM armed";
+    for (trap, innocent) in [
+        (format!("CREATE VIEW notes AS {crash}"), "SELECT body FROM notes"),
+        (
+            format!("CREATE TRIGGER t AFTER INSERT ON log BEGIN {crash}; END"),
+            "INSERT INTO log VALUES (1)",
+        ),
+    ] {
+        let mut fleet = Fleet::start(2).await;
+        fleet.db(0, "a").run(&["CREATE TABLE armed (x)", "CREATE TABLE log (x)", &trap]).await;
+        // By the time that it crashes, the statement is compiled and cached.
+        fleet.db(0, "a").run(&[innocent]).await;
+        fleet.db(0, "a").run(&["INSERT INTO armed VALUES (1)"]).await;
+        assert_held(&fleet.insist_on("", "a", &[innocent]).await, "a view or a trigger");
+        assert_eq!(fleet.expect_crashes(1).await[0]["holds"], json!(["pair"]));
+        let elsewhere = ["CREATE TABLE notes (body)", "CREATE TABLE log (x)", innocent];
+        assert_eq!(fleet.insist_on("", "b", &elsewhere).await.status, 200);
+    }
+}
+
+#[tokio::test]
 async fn a_reader_gets_nothing_held_against_the_writer_nor_against_a_bystander() {
     let issuer = Issuer::new().await;
     let mut fleet = Fleet::start_with_keys(2, &issuer).await;

@@ -387,7 +387,7 @@ fn rules_that_are_lost_while_no_node_runs_are_not_taken_for_none() {
             stage.start(Machine(0));
             stage.sim.sleep(seconds(30)).await;
             assert!(stage.node(Machine(0)).is_none());
-            stage.bucket.tamper(keys::POLICY, |_| Some(intact));
+            stage.bucket.restore(keys::POLICY, intact);
             stage.until(|| stage.node(Machine(0)).is_some()).await;
             assert!(stage.is_suspended_at(Machine(0)));
         });

@@ -165,6 +165,11 @@ impl Bucket {
         objects.extend(change(old.bytes.into()).map(|new| (key.to_owned(), object(new.into()))));
     }
 
+    /// Puts back an object that was [tampered](Self::tamper) with, or removed.
+    pub fn restore(&self, key: &str, bytes: Vec<u8>) {
+        self.0.objects.lock().insert(key.to_owned(), object(bytes.into()));
+    }
+
     pub(crate) fn port(&self, machine: Machine) -> Arc<dyn world::Bucket> {
         Arc::new(Port { bucket: self.0.clone(), machine })
     }
