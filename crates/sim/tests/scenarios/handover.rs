@@ -47,13 +47,18 @@ fn a_busy_database_moves_in_a_few_round_trips_and_its_next_owner_reads_nothing_a
             };
             stage.bucket.requests_during(read_all).await
         };
-        let (requests, longest) =
-            join(come_back, keep_in_use(&stage, stage.owner(0), seconds(12))).await;
+        let former = stage.owner(0);
+        let (requests, longest) = join(come_back, keep_in_use(&stage, former, seconds(12))).await;
         assert_eq!(stage.owner(0), home);
         // The gate, the release, the claim and the commit, and the log's pace before two of them.
         assert!(longest < ROUND_TRIP * 5, "{longest:?}");
-        let mut reads = requests.iter().filter(|it| it.verb == Verb::Get);
-        assert!(!reads.any(|it| it.key.starts_with("layers/") || it.key.starts_with("entities/")));
+        let reads_of = |prefix| {
+            let reads = requests.iter().filter(|it| it.verb == Verb::Get);
+            reads.filter(|it| it.key.starts_with(prefix)).map(|it| it.from).collect::<Vec<_>>()
+        };
+        assert_eq!(reads_of("layers/"), []);
+        // A request that reaches the former owner just after the release has it look for the next.
+        assert!([vec![], vec![former]].contains(&reads_of("entities/")));
         stage.read_back(1).await;
     });
 }

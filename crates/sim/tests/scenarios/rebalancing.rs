@@ -115,9 +115,20 @@ fn nothing_moves_by_load_with_rebalancing_off_but_a_node_that_returns_takes_its_
 #[test]
 fn homes_outlast_a_restart_of_either_node_and_of_the_whole_fleet() {
     play(NODES, config(), async |stage| {
-        let hot = hashed_to(FIRST, 3);
+        // What stays with the first node goes by hashing while that is away. Beside another hot
+        // database it would rightly be moved, so it goes to a node that is too late to be given one.
+        let spare = Machine(NODES - 1);
+        let others: Vec<_> = (1..NODES).map(|node| format!("{:?}", Machine(node))).collect();
+        let without_first = Placement::new(&others);
+        let mut hot = hashed_to(FIRST, 100);
+        hot.retain(|&it| without_first.home(&name(it)) == Some(others.len() - 1));
+        hot.truncate(3);
+        stage.drain(spare).await;
+        stage.crash(spare);
         let story = async {
             let spread = until_spread(&stage, &hot).await;
+            stage.start(spare);
+            stage.until(|| stage.has_settled()).await;
             let target = spread.iter().flatten().copied().find(|&it| it != FIRST).unwrap();
             for victims in [vec![FIRST], vec![target], stage.running()] {
                 victims.iter().for_each(|&machine| stage.crash(machine));
