@@ -9,6 +9,10 @@
 //!   and those of the tenants that filled it are the first to wait for the next pack (dynamic
 //!   thresholds, as in a switch's shared buffer).
 //!
+//! Thresholds alone would starve a large commit for as long as small ones keep the tail from emptying.
+//! So for every [`OVERTAKING_BYTES`] that overtake them, those that wait get to send some past the
+//! thresholds. If nothing overtakes them, the next packs empty the tail.
+//!
 //! A commit that waits holds up the later commits of its own database, and no others.
 
 use std::collections::VecDeque;
@@ -25,6 +29,8 @@ use crate::scheduler::tuning::bucket::{
 /// A larger commit would slow every segment that it rode in.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
 const _: () = assert!(LEAST_TAIL_BYTES >= 2 * MAX_INLINE_BYTES * TAIL_ROOM_PARTS);
+/// This much earns those that it overtakes the room for one of the largest commits.
+const OVERTAKING_BYTES: usize = 4 * MAX_INLINE_BYTES;
 
 /// `T` is the caller's tag on a commit, handed back when the commit may enter the log.
 pub struct Intake<T> {
@@ -42,6 +48,10 @@ pub struct Intake<T> {
     held_up: FxHashSet<DatabaseName>,
     /// One of those has found no room.
     is_full: bool,
+    /// What has entered ahead of such a commit, since some were last let past the thresholds.
+    overtaking_bytes: usize,
+    /// The tenants that have had their turn at that.
+    favoured: FxHashSet<Tenant>,
 }
 
 struct Waiting<T> {
@@ -49,6 +59,7 @@ struct Waiting<T> {
     record: LogRecord,
     tag: T,
     is_uploading: bool,
+    skips_thresholds: bool,
 }
 
 impl<T> Default for Intake<T> {
@@ -62,6 +73,8 @@ impl<T> Default for Intake<T> {
             waiting: VecDeque::new(),
             held_up: FxHashSet::default(),
             is_full: false,
+            overtaking_bytes: 0,
+            favoured: FxHashSet::default(),
         }
     }
 }
@@ -72,7 +85,13 @@ impl<T> Intake<T> {
     pub fn offer(&mut self, tenant: &Tenant, record: LogRecord, tag: T) -> Option<(LogRecord, T)> {
         assert!(record.stored_bytes() <= MAX_INLINE_BYTES, "a large commit enters as a pointer");
         let is_uploading = record.overflow().is_some() && !broken!(APointerGoesFirst);
-        self.let_in(Waiting { tenant: tenant.clone(), record, tag, is_uploading })
+        self.let_in(Waiting {
+            tenant: tenant.clone(),
+            record,
+            tag,
+            is_uploading,
+            skips_thresholds: false,
+        })
     }
 
     /// The bucket holds all overflow objects of this commit. Returns those that may now enter, in order.
@@ -89,7 +108,32 @@ impl<T> Intake<T> {
             *self.bytes_by_tenant.get_mut(&tenant).expect("it has a commit in the tail") -= bytes;
         }
         self.bytes_by_tenant.retain(|_, bytes| *bytes > 0);
+        self.favoured.clear();
         self.shrink_limit();
+        self.release()
+    }
+
+    /// To be called after each of the above. Returns the commits that have been overtaken for long
+    /// enough, and those behind them that may now enter, in order. Tenants take turns, oldest first.
+    pub fn release_overtaken(&mut self) -> Vec<(LogRecord, T)> {
+        if self.overtaking_bytes < OVERTAKING_BYTES {
+            return Vec::new();
+        }
+        let mut allowance = MAX_INLINE_BYTES * (self.overtaking_bytes / OVERTAKING_BYTES);
+        self.overtaking_bytes %= OVERTAKING_BYTES;
+        let mut databases = FxHashSet::default();
+        let is_next =
+            |it: &&mut Waiting<T>| databases.insert(it.record.name.clone()) && !it.is_uploading;
+        let mut next: Vec<_> = self.waiting.iter_mut().filter(is_next).collect();
+        if next.iter().all(|commit| self.favoured.contains(&commit.tenant)) {
+            self.favoured.clear();
+        }
+        next.sort_by_key(|commit| self.favoured.contains(&commit.tenant));
+        for commit in next {
+            let Some(left) = allowance.checked_sub(commit.record.stored_bytes()) else { break };
+            (allowance, commit.skips_thresholds) = (left, true);
+            self.favoured.insert(commit.tenant.clone());
+        }
         self.release()
     }
 
@@ -116,7 +160,8 @@ impl<T> Intake<T> {
         std::mem::take(&mut self.waiting).into_iter().filter_map(|it| self.let_in(it)).collect()
     }
 
-    fn let_in(&mut self, commit: Waiting<T>) -> Option<(LogRecord, T)> {
+    fn let_in(&mut self, mut commit: Waiting<T>) -> Option<(LogRecord, T)> {
+        let skips_thresholds = std::mem::take(&mut commit.skips_thresholds);
         let Waiting { tenant, record, is_uploading, .. } = &commit;
         if !is_uploading && !self.held_up.contains(&record.name) {
             let (bytes, room) = (record.stored_bytes(), self.limit_bytes - self.tail_bytes);
@@ -124,7 +169,9 @@ impl<T> Intake<T> {
             // A part of the room, which shrinks as the tenant comes to hold more than is left.
             let has_room = bytes * TAIL_ROOM_PARTS * (room + *held) <= room * room;
             // The largest stop at half of what is movable, and smaller ones later in proportion.
-            if has_room && 2 * bytes * self.tail_bytes <= MAX_INLINE_BYTES * self.movable_bytes {
+            let is_short = 2 * bytes * self.tail_bytes <= MAX_INLINE_BYTES * self.movable_bytes;
+            if has_room && is_short || skips_thresholds && 2 * bytes <= room {
+                self.overtaking_bytes += if self.is_full && !skips_thresholds { bytes } else { 0 };
                 *held += bytes;
                 self.tail_bytes += bytes;
                 self.tail.push_back((commit.tenant, bytes));
@@ -205,5 +252,31 @@ mod tests {
         intake.set_link(link(LEAST_TAIL_BYTES));
         assert!(!enters(&mut intake, "t", record("b", 1, 100_000)));
         assert!(enters(&mut intake, "t", record("c", 1, 5_000)));
+    }
+
+    /// Offers so many commits of 30 KB, which all enter. Returns those that this lets in besides.
+    fn overtake(intake: &mut Intake<()>, commits: usize) -> Vec<u64> {
+        let offer = |_| {
+            assert!(enters(intake, "t", record("busy", 1, 30_000)));
+            txids(intake.release_overtaken())
+        };
+        (0..commits).flat_map(offer).collect()
+    }
+
+    #[test]
+    fn a_large_commit_is_not_starved_by_small_ones() {
+        let mut intake = Intake::default();
+        overtake(&mut intake, 200);
+        assert!(!enters(&mut intake, "t", record("a", 7, 235_000)));
+        assert_eq!(overtake(&mut intake, 40), [7]);
+    }
+
+    #[test]
+    fn overtaken_commits_add_a_quarter_to_the_tail_and_their_tenants_take_turns() {
+        let mut intake = Intake::default();
+        overtake(&mut intake, 200);
+        assert!((1..100).all(|txid| !enters(&mut intake, "greedy", record("a", txid, 235_000))));
+        assert!(!enters(&mut intake, "calm", record("b", 1000, 235_000)));
+        assert_eq!(overtake(&mut intake, 110), [1, 1000, 2]);
     }
 }
