@@ -3,6 +3,8 @@
 //! ```text
 //! length: u8 | label, in an envelope | length: u32 | index, in an envelope | runs of records
 //! ```
+//!
+//! The index repeats the label, so that damage to either leaves a bundle that says what it is.
 
 use std::ops::Range;
 
@@ -13,6 +15,8 @@ use crate::{Damage, DatabaseName, Epoch, LogRecord, PackId, Slot, Stored, TermId
 
 /// No store takes an object this large in one write.
 const MAX_BYTES: u64 = 1 << 40;
+/// Of a segment or a seal: the length, an envelope, the choice, and two numbers of ten bytes.
+const LONGEST_LABEL_END: usize = 1 + 9 + 1 + 2 * 10;
 
 /// What a bundle is, and where it belongs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +36,11 @@ impl Label {
 
     pub fn of(bundle: &[u8]) -> Result<Self, Damage> {
         Self::decode(split_label(bundle)?.0)
+    }
+
+    /// The same, or what the index says if the label is damaged.
+    pub fn of_whole(bundle: &[u8]) -> Result<Self, Damage> {
+        Self::of(bundle).or_else(|_| Ok(Index::decode_despite_label(bundle)?.label))
     }
 
     /// Whether this is a segment from an earlier round of the ring, whose place `slot` may take.
@@ -91,6 +100,7 @@ impl Run {
 
 #[derive(Serialize, Deserialize)]
 struct StoredIndex {
+    label: Label,
     witnessed: Vec<Slot>,
     read_lease_ms: u16,
     runs: Vec<Run>,
@@ -112,9 +122,25 @@ pub struct Index {
 impl Index {
     /// `head` is the bundle, or at least its first [`head_bytes`].
     pub fn decode(head: &[u8]) -> Result<Self, Damage> {
-        let (label, index) = (Label::of(head)?, index_place(head)?);
+        let (label, index) = (Label::of(head)?, Self::decode_at(head, index_place(head)?)?);
+        if index.label == label { Ok(index) } else { Err(Damage::Misplaced) }
+    }
+
+    /// The same, also if the label is damaged. So may its length be, and then the index is known by
+    /// its checksum among the few places where it can begin. No commit begins as early as those.
+    pub fn decode_despite_label(head: &[u8]) -> Result<Self, Damage> {
+        let damage = match Label::of(head) {
+            Ok(_) => return Self::decode(head),
+            Err(newer @ Damage::Newer(_)) => return Err(newer),
+            Err(damage) => damage,
+        };
+        let after = |label_end| Self::decode_at(head, index_place_after(head, label_end)?);
+        (1..=LONGEST_LABEL_END).find_map(|label_end| after(label_end).ok()).ok_or(damage)
+    }
+
+    fn decode_at(head: &[u8], index: Range<usize>) -> Result<Self, Damage> {
         let mut offset = index.end as u64;
-        let StoredIndex { witnessed, read_lease_ms, runs } =
+        let StoredIndex { label, witnessed, read_lease_ms, runs } =
             StoredIndex::decode(head.get(index).ok_or(Damage::Malformed)?)?;
         let place = |run: Run| {
             let start = offset;
@@ -149,7 +175,12 @@ pub fn head_bytes(bundle: &[u8]) -> Result<u64, Damage> {
 }
 
 pub fn index_place(bundle: &[u8]) -> Result<Range<usize>, Damage> {
-    let (length, rest) = split_label(bundle)?.1.split_first_chunk().ok_or(Damage::Malformed)?;
+    index_place_after(bundle, 1 + split_label(bundle)?.0.len())
+}
+
+fn index_place_after(bundle: &[u8], label_end: usize) -> Result<Range<usize>, Damage> {
+    let (length, rest) =
+        bundle.get(label_end..).and_then(<[u8]>::split_first_chunk).ok_or(Damage::Malformed)?;
     let start = bundle.len() - rest.len();
     Ok(start..start + u32::from_le_bytes(*length) as usize)
 }
@@ -176,7 +207,8 @@ fn assemble<'a>(
         }
     }
     let record_bytes: u64 = runs.iter().map(|run| run.bytes).sum();
-    let (label, index) = (label.encode(), StoredIndex { witnessed, read_lease_ms, runs }.encode());
+    let index = StoredIndex { label, witnessed, read_lease_ms, runs }.encode();
+    let label = label.encode();
     let mut bundle = Vec::with_capacity(index.len() + (Label::BYTES + record_bytes) as usize);
     bundle.put_u8(label.len() as u8);
     bundle.put_slice(&label);
@@ -188,6 +220,12 @@ fn assemble<'a>(
 
 pub fn seal() -> Bytes {
     encode(Label::Seal, [].iter())
+}
+
+/// The seal for a slot whose cell has been removed. It witnesses its own slot, so whoever meets it
+/// knows as much as its writer did: that a segment may have been there.
+pub fn seal_of_removed(slot: Slot) -> Bytes {
+    assemble(Label::Seal, vec![slot], 0, [].iter())
 }
 
 #[cfg(test)]
@@ -232,6 +270,19 @@ mod tests {
             match read(&damaged.into()) {
                 Ok(runs) => assert_eq!(runs.iter().filter(|run| run.is_err()).count(), 1),
                 Err(_) => assert!((byte as u64) < head_bytes(&bundle).unwrap()),
+            }
+        }
+    }
+
+    #[test]
+    fn no_flipped_bit_hides_what_a_segment_or_a_seal_is() {
+        let most = Label::Segment(TermId(u64::MAX), Slot(1 << 62));
+        for label in [Label::Seal, Label::Segment(TermId(1), Slot(2)), most] {
+            let bundle = encode(label, [record("a", 1)].iter());
+            for bit in 0..bundle.len() * 8 {
+                let mut damaged = bundle.to_vec();
+                damaged[bit / 8] ^= 1 << (bit % 8);
+                assert_eq!(Label::of_whole(&damaged), Ok(label), "bit {bit}");
             }
         }
     }

@@ -13,7 +13,7 @@ use crate::Slot;
 pub struct Ring(NonZeroU16);
 
 /// One of those keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Cell(pub u16);
 
 impl Ring {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DatabaseName, Ring, SealNote, Slot, Stored, Superseded, TermId, keys};
+use crate::{Cell, DatabaseName, Ring, SealNote, Slot, Stored, Superseded, TermId, keys};
 
 /// Who holds a term, and where to reach them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,8 @@ pub struct TermRecord {
     pub ring: Ring,
     /// The first slot that may hold something that no pack does.
     pub watermark: Slot,
+    /// The cells that may be empty, although a slot below the watermark had its place in them.
+    pub unwritten: Vec<Cell>,
     /// The databases that may have layers which this term was going to name or to delete.
     pub gc_intents: Vec<DatabaseName>,
     /// Once fenced: the slots that hold seals, which are never deleted.
@@ -70,6 +72,7 @@ impl TermRecord {
             packs: Vec::new(),
             ring,
             watermark: Slot(0),
+            unwritten: Vec::new(),
             gc_intents: Vec::new(),
             seals: Vec::new(),
             losses: Vec::new(),
@@ -81,6 +84,13 @@ impl TermRecord {
 
     pub fn key_of(&self, slot: Slot) -> String {
         keys::cell(self.member.term, self.ring.cell(slot))
+    }
+
+    /// Whether the holder knew that the slot's cell has an object. Nothing deletes one before the term
+    /// is sealed, so if it is empty then somebody has removed what may have been this slot's segment.
+    pub fn has_written_cell_of(&self, slot: Slot) -> bool {
+        let cell = self.ring.cell(slot);
+        u64::from(cell.0) < self.watermark.0 && !self.unwritten.contains(&cell)
     }
 
     /// A loss that may have been of this database's commits.

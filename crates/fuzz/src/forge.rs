@@ -53,7 +53,7 @@ pub fn database(dice: &mut Dice, stored: &[u8]) -> Bytes {
 
 /// The fields of an index, which `roost_format` keeps to itself.
 #[derive(serde::Serialize, serde::Deserialize)]
-pub struct BundleIndex(pub Vec<Slot>, pub u16, pub Vec<Run>);
+pub struct BundleIndex(pub bundle::Label, pub Vec<Slot>, pub u16, pub Vec<Run>);
 
 impl Stored for BundleIndex {
     const KIND: [u8; 4] = *b"bndl";

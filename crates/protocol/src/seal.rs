@@ -18,9 +18,10 @@ pub struct Tail {
     watermark: Slot,
     segments: BTreeSet<Slot>,
     seals: BTreeSet<Slot>,
-    /// The slots that a later segment says have made commits durable.
+    /// The slots that a later segment says have made commits durable, and those whose seal says that
+    /// their cell had been removed.
     witnessed: BTreeSet<Slot>,
-    /// One past the newest slot that holds a segment.
+    /// One past the newest slot that holds a segment, or may have held one.
     used_to: Slot,
     /// The newest segment whose index could be read, and the read lease that it states.
     read_lease_ms: Option<(Slot, u16)>,
@@ -59,9 +60,14 @@ impl Tail {
 
     /// Takes note of what a slot holds for good.
     pub fn handle_content(&mut self, slot: Slot, content: &Bytes) {
-        let index = Index::decode(content);
-        if index.as_ref().is_ok_and(|index| index.label == Label::Seal) {
+        let index = Index::decode_despite_label(content);
+        if let Ok(Index { label: Label::Seal, witnessed, .. }) = &index {
             self.seals.insert(slot);
+            // Had a segment landed there, its owner could use a window of slots past it.
+            if witnessed.contains(&slot) {
+                self.witnessed.insert(slot);
+                self.used_to = self.used_to.max(slot.next());
+            }
             return;
         }
         self.segments.insert(slot);
@@ -74,10 +80,14 @@ impl Tail {
         };
         self.read_lease_ms = self.read_lease_ms.max(Some((slot, index.read_lease_ms)));
         self.witnessed.extend(index.witnessed);
+        let label_damage = Label::of(content).err();
         for (run, place) in index.runs {
             let clamp = |offset: u64| offset.min(content.len() as u64) as usize;
             match run.records(content.slice(clamp(place.start)..clamp(place.end))) {
-                Ok(records) => self.add_records(records),
+                Ok(records) => {
+                    self.add_records(records);
+                    self.damaged.extend(label_damage.map(|damage| (slot, damage, Some(run))));
+                }
                 Err(damage) => self.damaged.push((slot, damage, Some(run))),
             }
         }
@@ -231,5 +241,23 @@ mod tests {
             version: None,
         };
         assert_eq!(tail.losses(), [loss(2, Some("b")), loss(3, None)]);
+    }
+
+    #[test]
+    fn a_damaged_label_is_reported_and_is_no_loss() {
+        let with_bad_label = |bytes: Bytes| Bytes::from([&[bytes[0] ^ 1], &bytes[1..]].concat());
+        let mut tail = Tail::new(TERM, RING, Slot(0), None);
+        tail.handle_content(Slot(0), &with_bad_label(segment(0, "a")));
+        tail.handle_content(Slot(1), &with_bad_label(bundle::seal()));
+        assert_eq!((tail.losses(), tail.seals()), (vec![], vec![Slot(1)]));
+        assert_eq!((tail.records().count(), tail.damage().count()), (1, 1));
+    }
+
+    #[test]
+    fn the_seal_of_a_removed_cell_is_a_loss_for_every_sealer_and_moves_the_end_of_the_seal() {
+        let mut tail = Tail::new(TERM, RING, Slot(0), None);
+        tail.handle_content(Slot(9), &bundle::seal_of_removed(Slot(9)));
+        assert_eq!(tail.losses(), [Loss { slot: Slot(9), database: None, version: None }]);
+        assert_eq!(tail.open_slots().last(), Some(&Slot(9 + WINDOW)));
     }
 }

@@ -150,10 +150,11 @@ fn refer_to_pack(objects: &mut Objects, original: &[u8], forged: &[u8]) {
 fn a_run_that_claims_gigabytes_takes_no_memory() {
     let mut objects = SPECIMEN.buckets[1].clone();
     for (key, stored) in SPECIMEN.buckets[1].iter().filter(|(key, _)| key.starts_with("packs/")) {
-        let Index { witnessed, runs, .. } = Index::decode(stored).unwrap();
+        let Index { label, witnessed, runs, .. } = Index::decode(stored).unwrap();
         let mut runs: Vec<Value> = runs.iter().map(|(run, _)| json!(run)).collect();
         runs.last_mut().unwrap()["bytes"] = json!(1u64 << 37);
-        let index = forge::BundleIndex(witnessed, 0, serde_json::from_value(runs.into()).unwrap());
+        let index =
+            forge::BundleIndex(label, witnessed, 0, serde_json::from_value(runs.into()).unwrap());
         let forged = forge::with_index(stored, &index.encode());
         refer_to_pack(&mut objects, stored, &forged);
         objects.insert(key.clone(), forged);

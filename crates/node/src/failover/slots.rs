@@ -19,7 +19,7 @@ use crate::cluster::messages::Message;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
-use crate::wal::{Look, Remembered, is_free, pack_for_another};
+use crate::wal::{Look, Remembered, is_free, pack_for_another, seal_for};
 use crate::world::{Condition, Instant, Object, Version};
 
 /// Returns the record that names all of the log, and when the holder's last read lease will have run out.
@@ -125,7 +125,6 @@ impl Taker<'_> {
     /// Puts a seal in the slot unless it is full.
     async fn take(&self, slot: Slot) -> Object {
         let (store, key) = (&self.failover.store, self.sealing.key_of(slot));
-        let seal = |version| Object { bytes: bundle::seal(), version };
         let mut held = match self.free.get(&slot) {
             Some(when) => Held::Nothing(when.clone()),
             None => self.read(slot, &key).await,
@@ -133,11 +132,14 @@ impl Taker<'_> {
         loop {
             let when = match held {
                 Held::Content(content) => return content,
-                Held::Nothing(_) if broken!(NoSeal) => return seal(Version(String::new())),
+                Held::Nothing(_) if broken!(NoSeal) => {
+                    return Object { bytes: bundle::seal(), version: Version(String::new()) };
+                }
                 Held::Nothing(when) => when,
             };
-            held = match store.write(Purpose::Seal, &key, bundle::seal(), when).await {
-                Written::Won(version) => return seal(version),
+            let bytes = seal_for(self.sealing, slot, &when);
+            held = match store.write(Purpose::Seal, &key, bytes.clone(), when).await {
+                Written::Won(version) => return Object { bytes, version },
                 // The write of an earlier round may land first, and then the slot is still free.
                 Written::Lost(instead) => self.judge(slot, instead),
             };

@@ -13,8 +13,9 @@ use roost_protocol::seal::Tail;
 use super::{Inspector, WHY};
 use crate::request::Damaged;
 use crate::storage::store::Store;
-use crate::wal::is_free;
 use crate::wal::recovery::Unreadable;
+use crate::wal::{is_free, seal_for};
+use crate::world::Condition;
 
 const SLOTS_AT_ONCE: usize = 64;
 
@@ -128,8 +129,10 @@ impl Inspector {
             if found.is_none() && listed.binary_search(&key).is_ok() {
                 return (slot, Bytes::new());
             }
-            let held = found.filter(|found| !is_free(term, slot, Some(found)));
-            (slot, held.map_or_else(bundle::seal, |held| held.bytes))
+            match found {
+                Some(held) if !is_free(term, slot, Some(&held)) => (slot, held.bytes),
+                free => (slot, seal_for(record, slot, &Condition::of(free))),
+            }
         };
         let (mut contents, mut read_twice) = (BTreeMap::new(), BTreeSet::new());
         loop {

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_breaks::broken;
-use roost_format::bundle::{Label, Segment};
+use roost_format::bundle::{self, Label, Segment};
 use roost_format::{Cell, Damage, Ring, Slot, TermId, TermRecord, TermState, keys};
 
 use crate::runtime::purpose::Purpose;
@@ -88,6 +89,13 @@ impl Cells {
         (landed, free)
     }
 
+    /// The cells of the slots below `watermark` that are not known to have an object.
+    pub fn unwritten(&self, watermark: Slot) -> Vec<Cell> {
+        let known = self.known.lock();
+        let cells = (0..watermark.0.min(self.ring.cells())).map(|slot| self.ring.cell(Slot(slot)));
+        cells.filter(|cell| known[usize::from(cell.0)].1 == Condition::Absent).collect()
+    }
+
     /// The watermark, if the term is still open. Then nothing that was found before now was a seal, and
     /// no slot from the watermark on had been replaced by a later one.
     async fn open_watermark(&self, store: &Store) -> Option<Slot> {
@@ -104,8 +112,18 @@ impl Cells {
     }
 }
 
-/// Whether a slot whose cell holds this has yet to be written.
+/// Whether a slot whose cell holds this can still be written. `found` may be only the object's start.
 pub(crate) fn is_free(term: TermId, slot: Slot, found: Option<&Object>) -> bool {
     let gives_way = |label: Label| label.gives_way_to(term, slot);
-    found.is_none_or(|found| Label::of(&found.bytes).is_ok_and(gives_way))
+    found.is_none_or(|found| Label::of_whole(&found.bytes).is_ok_and(gives_way))
+}
+
+/// What ends a slot that is free on this condition.
+///
+/// A cell that has been written and is empty now was emptied from outside, perhaps of acknowledged
+/// commits. Its seal says so, since the seal hides the gap from every later sealer. The write is
+/// conditional on absence, so a false "no such key" cannot make a loss.
+pub(crate) fn seal_for(record: &TermRecord, slot: Slot, when: &Condition) -> Bytes {
+    let was_removed = *when == Condition::Absent && record.has_written_cell_of(slot);
+    if was_removed { bundle::seal_of_removed(slot) } else { bundle::seal() }
 }

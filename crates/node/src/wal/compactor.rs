@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use roost_breaks::broken;
 use roost_format::bundle::Label;
-use roost_format::{LogRecord, PackId, PackRef, TermId, bundle, keys};
+use roost_format::{LogRecord, PackId, PackRef, TermId, TermRecord, bundle, keys};
 use roost_protocol::merge;
 
 use super::garbage::Series;
@@ -99,9 +99,11 @@ pub(super) async fn compact(wal: Arc<Wal>) {
         let needed = references.iter().map(|pack| pack.id.number).collect();
         // After the needless commits were dropped, so that it covers every checkpoint that made them so.
         wal.lease.amend(|record| wal.serials.lock().publish_in(record));
-        wal.lease
-            .publish(|record| (record.packs, record.watermark) = (references, watermark))
-            .await;
+        let unwritten = wal.log.unwritten_cells(watermark);
+        let change = |record: &mut TermRecord| {
+            (record.packs, record.watermark, record.unwritten) = (references, watermark, unwritten);
+        };
+        wal.lease.publish(change).await;
         wal.log.handle_published(watermark);
         *wal.packs.lock() = Series { written: packs_written, needed };
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::bundle::Segment;
-use roost_format::{LogRecord, Slot, Tenant, TermRecord};
+use roost_format::{Cell, LogRecord, Slot, Tenant, TermRecord};
 use roost_protocol::health::Wait;
 use roost_protocol::intake::Intake;
 use roost_protocol::log::{Log, Step};
@@ -78,7 +78,7 @@ impl Shipper {
         R: IntoIterator<Item = (LogRecord, Arc<Gate>)>,
     {
         self.give_work(|State { intake, log, unpacked, .. }| {
-            for (record, gate) in step(intake) {
+            for (record, gate) in step(intake).into_iter().chain(intake.release_overtaken()) {
                 unpacked.push((log.next_slot(), (record.clone(), gate.clone())));
                 log.append(record, gate);
             }
@@ -148,6 +148,10 @@ impl Shipper {
         let count = state.unpacked.partition_point(|&(first_slot, _)| first_slot < watermark);
         state.unpublished = state.unpacked.drain(..count).map(|(_, record)| record).collect();
         (state.unpublished.clone(), watermark)
+    }
+
+    pub(super) fn unwritten_cells(&self, watermark: Slot) -> Vec<Cell> {
+        self.cells.unwritten(watermark)
     }
 
     pub(super) fn handle_published(&self, watermark: Slot) {

@@ -1,7 +1,7 @@
 //! Objects that are damaged or missing. Each stops only what depends on it, and the error names it.
 
 use futures::future::join;
-use roost_format::bundle::Index;
+use roost_format::bundle::{self, Index};
 use roost_format::{DatabaseName, keys};
 use roost_node::{Config, Failure};
 use roost_sim::Unanswered;
@@ -15,6 +15,11 @@ type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
 
 const FLIP_FIRST: Harm = |bytes| flip(bytes, 9);
 const FLIP_MIDDLE: Harm = |bytes| flip(bytes.clone(), bytes.len() / 2);
+/// Of a segment. Either says what the other does.
+const FLIP_LABEL_AND_INDEX: Harm = |bytes| {
+    let index = bundle::index_place(&bytes).unwrap();
+    flip(flip(bytes, 9)?, index.start)
+};
 const TRUNCATE: Harm = |bytes| Some(bytes[..bytes.len() / 2].to_vec());
 const REMOVE: Harm = |_| None;
 
@@ -206,7 +211,7 @@ fn segments_that_were_removed_before_they_were_packed_are_missed() {
 
 #[test]
 fn segments_that_are_restored_after_the_seal_bring_their_database_back() {
-    for harm in [FLIP_FIRST, TRUNCATE, REMOVE] {
+    for harm in [FLIP_LABEL_AND_INDEX, TRUNCATE, REMOVE] {
         play(1, config(), move |stage| async move {
             stage.write(0, ROW).await;
             let carriers = stage.bucket.keys("log/");
@@ -237,9 +242,9 @@ fn a_seal_that_is_put_over_a_damaged_segment_does_not_take_its_loss_back() {
         stage.sim.sleep(seconds(1)).await;
         let change_all =
             |harm: Harm| carriers.iter().for_each(|key| stage.bucket.tamper(key, harm));
-        replace_the_node(&stage, || change_all(FLIP_FIRST)).await;
+        replace_the_node(&stage, || change_all(FLIP_LABEL_AND_INDEX)).await;
         expect_only_the_first_to_stop(&stage, "log/").await;
-        change_all(|_| Some(roost_format::bundle::seal().into()));
+        change_all(|_| Some(bundle::seal().into()));
         stage.sim.sleep(seconds(10)).await;
         expect_only_the_first_to_stop(&stage, "log/").await;
     });

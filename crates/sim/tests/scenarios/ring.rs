@@ -1,12 +1,14 @@
 //! What can go wrong because a log's slots take each other's places.
 
 use roost_format::Ring;
+use roost_format::bundle::{Index, Label};
 use roost_node::Config;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
-use roost_sim::world::{BucketFault, Climate};
+use roost_sim::world::{BucketFault, Climate, Refuser, Requests};
 
-use crate::stage::{ROUND_TRIP, ROW, config, play, seconds};
+use crate::damage::{expect_damage, replace_the_node};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, play, seconds};
 
 /// Every write of the bad spell lands unheard, so a round later every condition is out of date.
 #[test]
@@ -88,6 +90,80 @@ fn a_write_that_ran_after_the_last_segment_stays_out_of_the_packs() {
             stage.grow(1).await;
         };
         futures::join!(stage.write(0, ROW), replace_the_owner);
+        stage.read_back(1).await;
+    });
+}
+
+/// The keys of the only log's segments, oldest first.
+fn segments(stage: &Stage) -> Vec<String> {
+    let mut keys = stage.bucket.keys("log/");
+    keys.sort_by_key(|key| match Label::of(&stage.bucket.bytes(key)) {
+        Ok(Label::Segment(_, slot)) => slot,
+        other => panic!("{other:?}"),
+    });
+    keys
+}
+
+async fn go_round(stage: &Stage) {
+    stage.write_all(4, Manner::DOGGED).await;
+    stage.until(|| stage.times(Moment::CellReused) > 8).await;
+}
+
+/// The oldest segments are in the cells that the owner would have used next.
+#[test]
+fn a_damaged_label_of_the_last_round_stops_nothing_when_its_owner_dies() {
+    for place in [0, 8] {
+        play(1, Config { ring: Ring::of(64), ..config() }, move |stage| async move {
+            go_round(&stage).await;
+            stage.write(0, ROW).await;
+            let flip = |mut bytes: Vec<u8>| {
+                bytes[place] ^= 1;
+                Some(bytes)
+            };
+            let harm =
+                || segments(&stage)[..20].iter().for_each(|it| stage.bucket.tamper(it, flip));
+            replace_the_node(&stage, harm).await;
+            stage.read_back(4).await;
+        });
+    }
+}
+
+#[test]
+fn a_logs_last_segments_are_missed_until_they_are_put_back() {
+    play(1, Config { ring: Ring::of(64), ..config() }, async |stage| {
+        go_round(&stage).await;
+        let _no_pack = stage.bucket.inject(Some(stage.owner(0)), BucketFault::StallUnder("packs/"));
+        stage.write(0, ROW).await;
+        let mut backups = Vec::new();
+        let remove_from_the_commit_on = || {
+            let has_no_commit =
+                |key: &String| Index::decode(&stage.bucket.bytes(key)).unwrap().runs.is_empty();
+            for key in segments(&stage).into_iter().skip(32).skip_while(has_no_commit) {
+                backups.push((key.clone(), stage.bucket.bytes(&key)));
+                stage.bucket.tamper(&key, |_| None);
+            }
+        };
+        replace_the_node(&stage, remove_from_the_commit_on).await;
+        expect_damage(&stage, "log/").await;
+        for (key, backup) in backups {
+            stage.bucket.tamper(&key, |_| Some(backup));
+        }
+        stage.sim.sleep(seconds(5)).await;
+        stage.read_back(4).await;
+    });
+}
+
+#[test]
+fn a_cell_whose_only_write_failed_is_not_missed() {
+    play(1, Config { ring: Ring::of(40), ..config() }, async |stage| {
+        let refused = BucketFault::Errors(Requests::Under("log/"), Refuser::Policy);
+        let refused = stage.bucket.inject(None, refused);
+        stage.sim.sleep(seconds(2)).await;
+        drop(refused);
+        stage.write(0, ROW).await;
+        stage.sim.sleep(seconds(15)).await;
+        assert_eq!(stage.times(Moment::CellReused), 0);
+        replace_the_node(&stage, || ()).await;
         stage.read_back(1).await;
     });
 }

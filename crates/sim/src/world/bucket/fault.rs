@@ -15,6 +15,10 @@ pub enum BucketFault {
     StallUnder(&'static str),
     /// These requests get no answer and have no effect, as in a black hole for large packets.
     Hang(Requests),
+    /// The same for so many in a hundred of them.
+    Swallows(Requests, u8),
+    /// The replies to these requests stop halfway for good, unless they are no longer than a label.
+    StopsHalfway(Requests),
     /// Requests take effect, and their replies are held.
     Deaf,
     Unreachable,
@@ -46,7 +50,8 @@ pub enum BucketFault {
     /// Every read under this prefix comes back with one bit flipped, as through a bad network card on
     /// a route with no TLS. It is the same bit each time, so reading again shows nothing.
     Garbles(&'static str),
-    /// A cache holds a copy of each object under this prefix with one bit flipped, and serves ranges from it.
+    /// A cache holds a copy of each object under this prefix with a bit flipped at its start and
+    /// another in its middle, and serves ranges from it.
     CachesBadCopies(&'static str),
 }
 
@@ -60,6 +65,9 @@ pub enum Requests {
     Writes,
     /// Of more than one packet.
     LargeWrites,
+    WritesOver {
+        bytes: usize,
+    },
     Deletes,
     Under(&'static str),
 }
@@ -72,6 +80,7 @@ impl Requests {
             Self::Listings => *verb == Verb::List,
             Self::Writes => *verb == Verb::Put,
             Self::LargeWrites => *bytes > SMALL_WRITE_BYTES,
+            Self::WritesOver { bytes: most } => *bytes > most,
             Self::Deletes => *verb == Verb::Delete,
             Self::Under(prefix) => key.starts_with(prefix),
         }

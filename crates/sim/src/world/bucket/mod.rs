@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use roost_format::bundle::Label;
 use roost_node::world::{self, Condition, HangUp, Object, Progress, Version};
 
 pub use self::fault::{BucketFault, Refuser, Requests};
@@ -339,7 +340,15 @@ impl Shared {
     ) -> Result<T, Mishap> {
         let (sim, dice, climate) = (&self.sim, self.sim.dice(), *self.climate.lock());
         let BucketRequest { from, verb, ref key, bytes } = request;
-        if self.has_fault(from, |it| matches!(it, BucketFault::Hang(on) if on.include(&request))) {
+        let swallows = |fault| match fault {
+            BucketFault::Hang(on) => on.include(&request),
+            BucketFault::Swallows(on, percent) => {
+                on.include(&request) && dice.chance(f64::from(percent) / 100.0)
+            }
+            _ => false,
+        };
+        if self.has_fault(from, swallows) {
+            sim.reach("bucket: a request was swallowed");
             let _ = hang_up.await;
             return Err(Mishap::Broken);
         }
@@ -396,6 +405,13 @@ impl Shared {
         let answer = effect(&self);
         sim.sleep(time - way_there).await;
         let bytes = answer.as_ref().map_or(0, |&(_, bytes)| bytes);
+        let stops = |fault| matches!(fault, BucketFault::StopsHalfway(on) if on.include(&request));
+        if bytes as u64 > Label::BYTES && self.has_fault(from, stops) {
+            sim.reach("bucket: a reply stopped halfway");
+            progress.advance(bytes as u64 / 2);
+            let _ = hang_up.await;
+            return Err(Mishap::Broken);
+        }
         self.transfer((from, Direction::Down), bytes, &mut hang_up, &progress).await?;
         self.hold_while(from, |fault| fault == BucketFault::Deaf).await;
         if dice.chance(climate.lost_replies) { Err(Mishap::Broken) } else { Ok(answer?.0) }

@@ -26,6 +26,7 @@ pub(super) enum Mishap {
     Stranger(Origin, u16),
 }
 
+const IN_A_LABEL: usize = 3;
 const STRANGERS_PAGE: &str = "<html><body><h1>This route is not available</h1></body></html>";
 
 impl From<Refuser> for Mishap {
@@ -90,10 +91,16 @@ impl Port {
     }
 }
 
-fn with_a_bit_flipped(bytes: &[u8]) -> Bytes {
+fn with_a_bit_flipped(bytes: &[u8], place: usize) -> Bytes {
     let mut flipped = bytes.to_vec();
-    flipped.get_mut(bytes.len() / 2).into_iter().for_each(|byte| *byte ^= 1);
+    flipped.get_mut(place).into_iter().for_each(|byte| *byte ^= 1);
     flipped.into()
+}
+
+/// Whether it is an overflow object, or a later part of a layer.
+fn may_begin_with_any_bytes(key: &str) -> bool {
+    let is_later_part = || key.rsplit('/').next().is_some_and(|last| last.contains('.'));
+    key.starts_with("overflow/") || key.starts_with("layers/") && is_later_part()
 }
 
 // A stranger's page is never `Done`. Where it would be, it is believed, as the real host would.
@@ -108,19 +115,25 @@ impl world::Bucket for Port {
         let (from, wanted) = (self.machine, key.to_owned());
         let sent = self.send(Verb::Get, key, 0, progress, move |bucket| {
             let cuts = |it| matches!(it, BucketFault::CutsObjects(at) if wanted.starts_with(at));
+            // The worst that a client's bytes can do to an object that begins with them.
+            if range.is_none() && may_begin_with_any_bytes(&wanted) {
+                bucket.get(&wanted, None)?;
+                return Err(Mishap::Stranger(Origin::Endpoint, 200));
+            }
             let is_cut = range.is_none() && bucket.has_fault(from, cuts);
             let caches =
                 |it| matches!(it, BucketFault::CachesBadCopies(at) if wanted.starts_with(at));
             let mut found = if bucket.has_fault(from, caches) {
                 let whole = bucket.get(&wanted, None)?;
-                Object { bytes: with_a_bit_flipped(&whole.bytes), ..whole }.cut(range)
+                let bad = with_a_bit_flipped(&whole.bytes, whole.bytes.len() / 2);
+                Object { bytes: with_a_bit_flipped(&bad, IN_A_LABEL), ..whole }.cut(range)
             } else {
                 bucket.get(&wanted, range)?
             };
             found.bytes.truncate(found.bytes.len() / if is_cut { 2 } else { 1 });
             let garbles = |it| matches!(it, BucketFault::Garbles(at) if wanted.starts_with(at));
             if bucket.has_fault(from, garbles) {
-                found.bytes = with_a_bit_flipped(&found.bytes);
+                found.bytes = with_a_bit_flipped(&found.bytes, found.bytes.len() / 2);
             }
             Ok((found.clone(), found.bytes.len()))
         });

@@ -1,0 +1,25 @@
+# last_segments: the removal of a dead node's last segments lost their commits without an error
+
+**Status:** fixed. **Kind:** lost data.
+
+**How it showed.** The last cells of a log that had gone round its ring were deleted between the kill and the seal. The successor served the database without an
+acknowledged row, and `verify` passed.
+
+**Cause.** A sealer took every empty cell for a free one. Only a later segment could show that one was missing, and the last ones have none.
+
+**Fix.** With each watermark the owner publishes which cells below it it does not know to have been written, which is nearly always none. Nothing of ours
+deletes a cell before the seal has ended, so any other cell that is empty was emptied from outside. The sealer records a loss, which ends when the segment is
+put back, and `verify` reports the same.
+
+Three things keep that safe. The loss arises only if a write on condition of absence wins, so a false "no such key" cannot cause one. That write is a seal which
+names its own slot, so a second sealer, who finds no empty cell, records the same loss. And the slot counts as used, so the 32 after it are sealed, as a mending
+assumes.
+
+**Test.** `a_logs_last_segments_are_missed_until_they_are_put_back`, `the_seal_of_a_removed_cell_is_a_loss_for_every_sealer_and_moves_the_end_of_the_seal`, and
+against false alarms `a_cell_whose_only_write_failed_is_not_missed`.
+
+**Cost.** Format: one list in the term's record. Availability: the removal of an old segment from one of the cells that a sealer takes, which used to be
+harmless, now stops the term's databases, since it looks exactly the same.
+
+In a log's first round the bucket holds no evidence: with its last segments removed it is, byte for byte, a bucket in which they were never sent. That stays in
+docs/guarantees.md. Writing all 512 cells before a node joins would close it, at 41,000 writes when 80 nodes restart, which P5 has no room for.
