@@ -282,9 +282,7 @@ impl Layer {
             return self.read_disk(chunk, place, verify).await;
         }
         // Damage to the disk must not get as far as memory, where it would be blamed on the bucket.
-        let mut positions =
-            chunk * CHUNK_PAGES..self.index.page_count().min((chunk + 1) * CHUNK_PAGES);
-        let verify = |span| positions.all(|at| self.page_in(&span, at).is_ok()).then_some(span);
+        let verify = |span| self.is_intact(&span, chunk).then_some(span);
         let span = self.chunk_from_disk(chunk, verify).await?;
         self.storage.caches.keep_block(BlockKey::Chunk(self.source, chunk), span.bytes.clone());
         self.page_in(&span, position).ok()
@@ -327,10 +325,19 @@ impl Layer {
             let Some(bytes) = self.part_of(span, self.place(chunk..chunk + 1)) else {
                 return false;
             };
+            // Nor must a garbled reply get as far as the disk, which would be blamed for it.
+            if !self.is_intact(span, chunk) {
+                continue;
+            }
             let Some(place) = self.storage.caches.disk.store(bytes).await else { return false };
             self.on_disk.lock()[chunk] = Some(place);
         }
         true
+    }
+
+    fn is_intact(&self, span: &Span, chunk: usize) -> bool {
+        let end = self.index.page_count().min((chunk + 1) * CHUNK_PAGES);
+        (chunk * CHUNK_PAGES..end).all(|position| self.page_in(span, position).is_ok())
     }
 
     pub(super) fn page_in(&self, span: &Span, position: usize) -> Result<PackedPage, Damaged> {

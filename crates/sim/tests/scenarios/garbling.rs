@@ -180,3 +180,20 @@ fn a_write_that_won_is_not_taken_for_lost_when_it_is_read_back_garbled() {
         expect_no_alarm(&stage);
     });
 }
+
+#[test]
+fn a_garbled_reply_is_not_kept_on_the_disk_and_then_blamed_on_it() {
+    play(1, Config { cache_bytes: 2 << 20, sleep_after: seconds(20), ..config() }, async |stage| {
+        stage.write(0, Effect::Blob { bytes: 4_000_000 }).await;
+        stage.until_asleep(0).await;
+        stage.write(0, ROW).await;
+        let garbling = stage.bucket.inject(None, Garbles("layers/"));
+        let heal = async {
+            stage.sim.sleep(seconds(5)).await;
+            drop(garbling);
+        };
+        join(stage.read_back(1), heal).await;
+        stage.read_back(1).await;
+        assert_eq!(stage.sim.times_reached("node: going on without the cache's disk"), 0);
+    });
+}
