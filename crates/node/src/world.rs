@@ -75,6 +75,9 @@ pub struct Usage {
 pub trait Bucket: Send + Sync {
     /// `None` if there is no such object. A range that passes the object's end is cut short.
     /// `progress` is advanced as the bytes arrive.
+    ///
+    /// With no range, a reply that begins as HTML, XML or JSON do is taken for a proxy's page. So an
+    /// object that may begin with any bytes must be read by a range.
     fn download(
         &self,
         runtime: Runtime,

@@ -34,8 +34,15 @@ pub const PAUSE: Duration = Duration::from_millis(1500);
 /// Where a single answer decides, as it does on a join or a pause, this many peers are asked. Faults
 /// come together, and a peer that is sick too would say that nothing is wrong.
 pub const PEERS_FOR_A_DECISION: usize = 3;
-/// A request may fail for its size, so its trial is as large, up to this.
-pub const MAX_TRIAL_BYTES: u64 = 2 << 20;
+/// A request may fail for its size, so its trial is as large. At first it is cut to this, since a
+/// link that is merely narrow must not be filled with trials.
+pub const CUT_TRIAL_BYTES: u64 = 2 << 20;
+/// A write that is still overdue when its cut trial has passed is tried at its full size, up to this.
+pub const MAX_TRIAL_BYTES: u64 = 40 << 20;
+/// A route that loses every second request passes every second trial, yet a wake is several requests
+/// in a row. So a trial that has passed is followed by this many small ones, and fails if any does.
+/// The peer makes as many, so a loss that both share still convicts nobody.
+pub const TRIAL_REPEATS: usize = 4;
 
 /// A link that is merely full fails a trial too, so a peer does better only if it can also move
 /// what this node has in flight, up to this much.
@@ -138,7 +145,7 @@ impl Health {
     /// full for everyone they would pile up, and starve the very requests that they were made for.
     pub fn gap(&self, trial_bytes: u64, transfer_time: Duration) -> Duration {
         let gap = if (1..LIMIT).contains(&self.sum) { ROUND } else { SETTLED_ROUND };
-        let gap = gap.mul_f64(1.0 + trial_bytes as f64 / MAX_TRIAL_BYTES as f64);
+        let gap = gap.mul_f64(1.0 + (trial_bytes as f64 / CUT_TRIAL_BYTES as f64).min(1.0));
         if self.is_clear() { gap.max(transfer_time) } else { gap }
     }
 }

@@ -22,6 +22,7 @@ pub mod rules;
 pub mod scan;
 pub mod scheduler;
 pub mod seal;
+pub mod seal_progress;
 pub mod shares;
 pub mod suspicion;
 mod time;

@@ -117,7 +117,7 @@ fn is_success(request: Request, Reply { status, body, .. }: Reply<'_>) -> bool {
     }
 }
 
-/// No object of ours starts as HTML, XML or JSON do. Random bytes may for one byte, but not for many.
+/// No object that is read whole starts as HTML, XML or JSON do: each has an envelope or a label first.
 fn is_page(body: &[u8]) -> bool {
     let start = body[..body.len().min(64)].trim_ascii_start();
     matches!(start, [b'<' | b'{', ..]) && start.is_ascii()

@@ -106,6 +106,7 @@ fn has_shut_its_gate(reason: Reason) -> bool {
 
 /// A second sealer rescues a seal that is stuck. But if the bucket is narrow or throttling, it takes
 /// half of what the first was getting, and a third and a fourth can keep the seal from ever ending.
+/// So the first asks to be left alone, for as long as its bytes move.
 async fn report_progress(failover: &Arc<Failover>, term: TermId) {
     loop {
         failover.tasks.sleep(SEAL_TIME * 2 / 3).await;

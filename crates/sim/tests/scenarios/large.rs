@@ -6,7 +6,7 @@ use futures::future::{join, join_all};
 use roost_protocol::scheduler::tuning::bucket::MOST_TAIL_BYTES;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::{BucketFault, Climate};
+use roost_sim::world::{BucketFault, Climate, Refuser, Requests};
 
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds};
 
@@ -117,5 +117,22 @@ fn a_seal_whose_reads_crowd_a_narrow_link_does_not_hedge_them() {
         let before = abandoned();
         stage.until(|| stage.times(Moment::SealFinished) > 0).await;
         assert!(abandoned() - before < 10, "{} copies were needless", abandoned() - before);
+    });
+}
+
+#[test]
+fn an_overflow_object_is_known_for_ours_after_a_lost_reply_whatever_it_begins_with() {
+    play(1, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let unheard = Refuser::ProxyAfterwards(502);
+        let unheard =
+            stage.bucket.inject(None, BucketFault::Errors(Requests::Under("overflow/"), unheard));
+        let heal = async {
+            stage.until(|| !stage.bucket.keys("overflow/").is_empty()).await;
+            drop(unheard);
+        };
+        let write = stage.sim.within(seconds(5), stage.write(0, commit_of(1 << 20)));
+        assert!(join(write, heal).await.0.is_some());
+        assert_eq!(stage.times(Moment::SealBegun), 0);
     });
 }

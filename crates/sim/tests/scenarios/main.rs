@@ -29,6 +29,7 @@ mod repeats;
 mod ring;
 mod scans;
 mod stage;
+mod stalls;
 mod successors;
 mod sweeps;
 mod tenants;

@@ -14,12 +14,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_breaks::broken;
-use roost_format::Damage;
+use roost_format::bundle::Label;
+use roost_format::{Damage, is_intact};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::bucket::{LinkState, Priority};
 use roost_protocol::scheduler::tuning::bucket::{
     DELETE_BATCH_S, LEAST_DELETE_BATCH, MOST_IN_FLIGHT, SEGMENTS_IN_FLIGHT,
 };
+use roost_protocol::seal_progress::SealProgress;
 
 pub(crate) use self::confirm::{Excerpt, Fingerprint, Witness};
 pub(crate) use self::layers::LayerWritten;
@@ -64,6 +66,7 @@ pub(crate) struct Store {
     own_account: Account,
     metrics: Arc<Metrics>,
     overdue: Overdue,
+    seals: Mutex<SealProgress>,
     /// Of any object. A trial needs one that the store takes for well formed.
     some_version: OnceLock<Version>,
     witness: OnceLock<Witness>,
@@ -86,6 +89,7 @@ impl Store {
             in_flight: Arc::default(),
             own_account: Account::own(&"roost".parse().expect("a valid name")),
             overdue: Overdue::default(),
+            seals: Mutex::default(),
             some_version: OnceLock::new(),
             witness: OnceLock::new(),
             damage_logged: Mutex::default(),
@@ -121,13 +125,14 @@ impl Store {
         self.in_flight.link.lock().state()
     }
 
-    /// Whether this node's seals are slow for a reason that another node's would be too.
+    /// Whether this node's seals are moving, and are slow for a reason that another node's would be too.
     pub fn is_busy_sealing(&self) -> bool {
+        let is_moving = self.seals.lock().is_moving(self.tasks.now());
         let is_throttled = self.is_throttled();
         let link = self.in_flight.link.lock();
         // The size of a read is not known beforehand, so on a full link even a few may take long.
         let enough = if link.is_congested() { 1 } else { MOST_IN_FLIGHT };
-        is_throttled || link.bytes_in_flight(Priority::Seal) >= enough
+        is_moving && (is_throttled || link.bytes_in_flight(Priority::Seal) >= enough)
     }
 
     /// Whether a client's request of this account is queued for a token.
@@ -281,13 +286,15 @@ impl Store {
             Put::Won(version) => Ok(Written::Won(version)),
             Put::TryAgain(_) if broken!(AConflictIsALoss) => Ok(Written::Lost(None)),
             Put::TryAgain(error) | Put::Unknown(error) => Err(error),
-            Put::Lost => match self.bucket.download(runtime, key, None, progress).await? {
-                Some(found) if found.bytes == bytes => Ok(Written::Won(found.version)),
-                found if when.holds_for(found.as_ref()) => {
-                    Err(BucketError::Failed("refused, though the condition holds".into()))
+            Put::Lost => {
+                match self.bucket.download(runtime, key, read_back(bytes), progress).await? {
+                    Some(found) if found.bytes == bytes => Ok(Written::Won(found.version)),
+                    found if when.holds_for(found.as_ref()) => {
+                        Err(BucketError::Failed("refused, though the condition holds".into()))
+                    }
+                    found => Ok(Written::Lost(found)),
                 }
-                found => Ok(Written::Lost(found)),
-            },
+            }
         }
     }
 
@@ -302,4 +309,14 @@ impl Store {
     async fn permit(&self, why: Purpose<'_>, bytes: u64) -> Permit {
         self.in_flight.enter(why.priority(), self.payer(why), bytes).await
     }
+}
+
+/// The range that tells whether an object is `ours`, or `None` if it can be read whole.
+///
+/// Overflow objects and the parts of a layer are cut at fixed offsets, so they begin with whatever a
+/// client stored, and read whole they could be taken for a proxy's page. One byte more than ours
+/// shows an object that only begins as ours does.
+fn read_back(ours: &[u8]) -> Option<Range<u64>> {
+    let has_our_start = ours.is_empty() || Label::of(ours).is_ok() || is_intact(ours);
+    (!has_our_start).then(|| 0..ours.len() as u64 + 1)
 }

@@ -4,10 +4,12 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{FuturesUnordered, select};
+use roost_format::bundle::Label;
 use roost_protocol::health::Wait;
 use roost_protocol::scheduler::bucket::Priority;
 use roost_protocol::scheduler::tuning::bucket::MOST_IN_FLIGHT;
+use roost_protocol::seal_progress::PROGRESS_BYTES;
 
 use super::Store;
 use super::queues::Permit;
@@ -18,9 +20,7 @@ use crate::world::{BucketError, Instant, Progress, Runtime};
 /// Copies of one request that may be in flight at once. A large one has one fewer, since its copies
 /// slow each other.
 const MAX_COPIES: usize = 3;
-/// A download that gains fewer bytes than this while we wait is taken to have stalled.
-const PROGRESS_BYTES: u64 = 16 << 10;
-/// One that has begun is judged over no less than this. Stalls mostly come before the first byte, and
+/// A download that has begun is judged over no less than this. Stalls mostly come before the first byte, and
 /// among the many reads of a seal on a narrow link, each gains little in a round trip.
 const PROGRESS_WINDOW: Duration = Duration::from_secs(1);
 /// While clients wait for tokens a copy takes another's turn, so only a stall gets one.
@@ -35,6 +35,9 @@ const UNHURRIED: Duration = Duration::from_millis(1500);
 /// packets for a moment can swallow every copy of a request, so this is how long a database may stay
 /// down after the route has healed. It must leave time for a wake within the 20 s that P5 allows.
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(10);
+/// The same for the first reply to a seal's read that stops halfway. When many do, they hold all of the
+/// seal's room, and so keep out their own copies.
+const STALLED_SEAL_READ_LIMIT: Duration = Duration::from_secs(3);
 /// An upload shows no progress until it ends, so it also has the time that it needs at this speed.
 /// That time doubles whenever it runs out. With a fixed limit, uploads that share a link too narrow
 /// for them would all be started over for ever.
@@ -58,6 +61,10 @@ impl Store {
     /// Sends a request again when it fails, and also when it makes no progress, without giving up on
     /// the first copy (a hedged request). A failover is ten round trips in a row, and one stall in
     /// any would be too many.
+    ///
+    /// A large upload may be crawling or lost, and nothing tells which. So its first copy is given the
+    /// time for the narrowest link, and its only other one, the `probe`, is started over ever less
+    /// often. That finds out soon that a route has healed.
     pub(super) async fn persist<T, F>(
         &self,
         why: Purpose<'_>,
@@ -76,8 +83,14 @@ impl Store {
         let send = |permit, cost| self.attempt(permit, cost, &progress, request(progress.clone()));
         let permit = self.permit(why, cost.bytes).await;
         let mut copies: FuturesUnordered<_> = [send(permit, cost)].into_iter().collect();
+        let (mut probe, mut probes_lost) = (FuturesUnordered::new(), 0);
         if self.is_worth_sending_twice(cost) {
-            copies.extend(self.permit_for_a_copy(why, cost).map(|permit| send(permit, cost)));
+            let twin = self.permit_for_a_copy(why, cost).map(|permit| send(permit, cost));
+            if cost.is_large_upload() { probe.extend(twin) } else { copies.extend(twin) }
+        }
+        if cost.is_large_upload() && cost.moves_a_seal() {
+            let transfer_time = self.transfer_time(cost.bytes);
+            self.seals.lock().handle_upload_begun(transfer_time, self.tasks.now());
         }
         let longest_pause = match why {
             Purpose::Lease | Purpose::Seal | Purpose::Recovery(_) if cost.is_read() => {
@@ -88,8 +101,14 @@ impl Store {
         let (mut pause, since) = (FIRST_PAUSE, self.tasks.now());
         let (mut error, mut _overdue) = (None, None);
         loop {
-            let patience = self.time_before_a_copy(why, cost) * copies.len() as u32;
-            match self.while_moving(&progress, patience, copies.next()).await {
+            let slow = self.time_before_a_copy(why, cost);
+            let patience = if probe.is_empty() {
+                slow * copies.len() as u32
+            } else {
+                (slow * (2 << probes_lost.min(MAX_DOUBLINGS))).min(ATTEMPT_LIMIT.max(slow * 2))
+            };
+            let mut answers = select(&mut copies, &mut probe);
+            match self.while_moving(&progress, patience, answers.next()).await {
                 Some(Some(Ok(answer))) => return answer,
                 Some(failed) => {
                     error = failed.and_then(Result::err);
@@ -97,7 +116,10 @@ impl Store {
                     self.tasks.sleep_about(pause).await;
                     pause = (pause * 2).min(longest_pause);
                 }
-                None => {}
+                None => {
+                    probes_lost += probe.len() as u32;
+                    probe.clear();
+                }
             }
             let wait = Wait { since, bytes: cost.bytes, has_failed: error.is_some() };
             let now = self.tasks.now();
@@ -107,18 +129,31 @@ impl Store {
             }
             let most_copies = MAX_COPIES - usize::from(cost.bytes >= MOST_IN_FLIGHT);
             if copies.is_empty() {
+                // Its answer would go unseen while we wait for room, which it may be holding itself.
+                probe.clear();
                 // At the back of a queue that is seconds long, each refusal would add the whole wait
                 // again. It does wait for room, or requests that time out together would for ever.
                 let permit = self.permit(why, cost.bytes).await;
                 rate.take_on_credit(why.priority(), cost.requests);
                 copies.push(send(permit, cost));
-            } else if copies.len() < most_copies && !cost.is_queued(&progress) {
+            } else if copies.len() + probe.len() < most_copies
+                && !self.is_queued(cost, &progress, since)
+            {
                 // Its time does not double. The first copy waits out a link that is narrow, and this one
                 // finds out soon that a route has healed, for all who queue behind the first as well.
                 let cost = Cost { timeouts: 0, ..cost };
-                copies.extend(self.permit_for_a_copy(why, cost).map(|permit| send(permit, cost)));
+                let copy = self.permit_for_a_copy(why, cost).map(|permit| send(permit, cost));
+                if cost.is_large_upload() { probe.extend(copy) } else { copies.extend(copy) }
             }
         }
+    }
+
+    /// A seal reads a hundred segments at once. One whose reply has begun and then pauses is waiting
+    /// behind the others, for as long as those move.
+    fn is_queued(&self, cost: Cost<'_>, progress: &Progress, since: Instant) -> bool {
+        cost.is_a_seals_read()
+            && progress.bytes() > 0
+            && self.seals.lock().has_kept_moving(since, self.tasks.now())
     }
 
     /// A later copy of a write mostly finds that the slow one has landed, and needs a read as well.
@@ -170,6 +205,40 @@ impl Store {
         }
     }
 
+    /// Gives an attempt up once its time has passed since its bytes last moved.
+    async fn unless_stalled<W: Future>(
+        &self,
+        cost: Cost<'_>,
+        progress: &Progress,
+        request: W,
+    ) -> Result<W::Output, BucketError> {
+        let mut request = std::pin::pin!(request);
+        let (mut moved_at, mut moved_to) = (self.tasks.now(), progress.bytes());
+        loop {
+            let before = progress.bytes();
+            if let Some(answer) = self.tasks.within(PROGRESS_WINDOW, &mut request).await {
+                return Ok(answer);
+            }
+            let (now, bytes) = (self.tasks.now(), progress.bytes());
+            if cost.moves_a_seal() {
+                self.seals.lock().handle_downloaded(bytes - before, now);
+            }
+            if bytes - moved_to >= if moved_to == 0 { 1 } else { PROGRESS_BYTES } {
+                (moved_at, moved_to) = (now, bytes);
+            }
+            let limit = if self.is_queued(cost, progress, moved_at) {
+                ATTEMPT_LIMIT * 3
+            } else if cost.is_a_seals_read() && bytes > 0 && cost.timeouts == 0 {
+                STALLED_SEAL_READ_LIMIT
+            } else {
+                ATTEMPT_LIMIT + cost.longest_upload()
+            };
+            if now - moved_at >= limit {
+                return Err(BucketError::TimedOut);
+            }
+        }
+    }
+
     pub(super) async fn attempt<T>(
         &self,
         _permit: Permit,
@@ -184,13 +253,10 @@ impl Store {
             sent: self.tasks.now(),
             answer: Answer::Abandoned,
         };
-        let limit = ATTEMPT_LIMIT + cost.longest_upload();
-        let mut request = std::pin::pin!(request);
-        let mut result = self.while_moving(progress, limit, &mut request).await;
-        if result.is_none() && cost.is_queued(progress) {
-            result = self.while_moving(progress, limit * 2, request).await;
+        let result = self.unless_stalled(cost, progress, request).await?;
+        if cost.moves_a_seal() && matches!(result, Ok(_) | Err(BucketError::Throttled)) {
+            self.seals.lock().handle_answer(self.tasks.now());
         }
-        let result = result.ok_or(BucketError::TimedOut)?;
         timing.answer = match &result {
             Ok(_) => Answer::Answered,
             Err(BucketError::Throttled) => {
@@ -244,10 +310,18 @@ impl<'a> Cost<'a> {
         self.verb() == Verb::Get
     }
 
-    /// A seal reads a hundred segments at once. One whose reply has begun and then pauses is waiting
-    /// behind the others. Should it really be lost, a second sealer steps in.
-    fn is_queued(&self, progress: &Progress) -> bool {
-        matches!(self.trip, Trip::For(Purpose::Seal, Verb::Get)) && progress.bytes() > 0
+    fn is_large_upload(&self) -> bool {
+        !self.is_read() && self.bytes >= MOST_IN_FLIGHT
+    }
+
+    /// A look at a label does not. Watchers make those all the time, whether or not a seal is stuck.
+    fn moves_a_seal(&self) -> bool {
+        let is_a_look = self.is_read() && self.bytes == Label::BYTES;
+        matches!(self.trip, Trip::For(Purpose::Seal, _)) && !is_a_look
+    }
+
+    fn is_a_seals_read(&self) -> bool {
+        self.moves_a_seal() && self.is_read()
     }
 
     fn longest_upload(&self) -> Duration {

@@ -6,9 +6,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use roost_format::{Cell, DatabaseName, TermId, bundle, keys};
-use roost_protocol::health::{Attempt, MAX_TRIAL_BYTES, Wait};
+use roost_protocol::health::{Attempt, CUT_TRIAL_BYTES, MAX_TRIAL_BYTES, TRIAL_REPEATS, Wait};
 use roost_protocol::scheduler::bucket::Priority;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,8 @@ pub(crate) struct Trial {
     bytes: u64,
     /// For a read whose replies were garbled. It is not enough that the trial gets one.
     expected: Option<Expected>,
+    /// Whether it must also pass [`TRIAL_REPEATS`] more times. That of an overdue request must.
+    is_repeated: bool,
 }
 
 /// How long a trial may take, for the node and for its peer alike.
@@ -71,27 +74,24 @@ impl Expected {
 }
 
 impl Trial {
+    fn once(is_write: bool, key: &str, bytes: u64) -> Self {
+        Self { is_write, key: key.to_owned(), bytes, expected: None, is_repeated: false }
+    }
+
     fn of_write(key: &str, wait: Wait) -> Self {
-        Self {
-            is_write: true,
-            key: key.to_owned(),
-            bytes: wait.bytes.min(MAX_TRIAL_BYTES),
-            expected: None,
-        }
+        Self { is_repeated: true, ..Self::once(true, key, wait.bytes.min(CUT_TRIAL_BYTES)) }
     }
 
     /// Like a wake's read, its claim, and a segment of `term`'s log.
     pub fn of_every_commit(term: TermId) -> Vec<Self> {
         let record = keys::database(&"trial".parse().expect("a valid name"));
         let requests = [(false, record.clone()), (true, record), (true, keys::cell(term, Cell(0)))];
-        requests
-            .map(|(is_write, key)| Self { is_write, key, bytes: USUAL_BYTES, expected: None })
-            .into()
+        requests.map(|(is_write, key)| Self::once(is_write, &key, USUAL_BYTES)).into()
     }
 
     fn of_read(key: &str, wait: Wait) -> Self {
-        let bytes = if wait.bytes == 0 { MAX_TRIAL_BYTES } else { wait.bytes.min(MAX_TRIAL_BYTES) };
-        Self { is_write: false, key: key.to_owned(), bytes, expected: None }
+        let bytes = if wait.bytes == 0 { CUT_TRIAL_BYTES } else { wait.bytes.min(CUT_TRIAL_BYTES) };
+        Self { is_repeated: true, ..Self::once(false, key, bytes) }
     }
 
     pub fn upload_bytes(&self) -> u64 {
@@ -100,7 +100,7 @@ impl Trial {
 
     /// A write of this size, beside the same key.
     pub fn with_upload(&self, bytes: u64) -> Self {
-        Self { is_write: true, key: self.key.clone(), bytes, expected: None }
+        Self::once(true, &self.key, bytes)
     }
 
     fn range(&self) -> Option<Range<u64>> {
@@ -124,7 +124,9 @@ pub(super) struct Overdue(Mutex<Entries>);
 struct Entries {
     next_id: u64,
     /// With no trial for a request that no database is waiting for.
-    requests: BTreeMap<u64, (Verb, Option<Trial>)>,
+    requests: BTreeMap<u64, (Verb, Wait, Option<Trial>)>,
+    /// When the latest upload of [`CUT_TRIAL_BYTES`] passed. It has measured the link's speed.
+    cut_trial_passed: Option<Instant>,
     logged: BTreeMap<Verb, Instant>,
     /// The log sends a new segment where others would retry, so its latest error is kept here.
     segment_error: Option<BucketError>,
@@ -135,7 +137,7 @@ pub(super) struct Entry<'a>(&'a Overdue, u64);
 
 impl Entry<'_> {
     pub fn expect(&self, expected: Expected) {
-        if let Some((_, Some(trial))) = self.0.0.lock().requests.get_mut(&self.1) {
+        if let Some((_, _, Some(trial))) = self.0.0.lock().requests.get_mut(&self.1) {
             trial.expected = Some(expected);
         }
     }
@@ -169,7 +171,7 @@ impl Overdue {
         self.log((verb, key), wait, error, now);
         let entries = &mut *self.0.lock();
         entries.next_id += 1;
-        entries.requests.insert(entries.next_id, (verb, trial));
+        entries.requests.insert(entries.next_id, (verb, wait, trial));
         Entry(self, entries.next_id)
     }
 
@@ -201,7 +203,20 @@ impl Overdue {
 impl Store {
     /// One for each overdue request that a database may be waiting for.
     pub fn trials(&self) -> Vec<Trial> {
-        self.overdue.0.lock().requests.values().filter_map(|(_, trial)| trial.clone()).collect()
+        let entries = self.overdue.0.lock();
+        let trials = entries.requests.values().filter_map(|(_, wait, trial)| {
+            Some(self.sized_for(*wait, trial.clone()?, entries.cut_trial_passed))
+        });
+        trials.collect()
+    }
+
+    /// Gives a write's trial its full size, if a cut one has passed since the write began, and the write
+    /// is overdue even at the speed that this showed.
+    fn sized_for(&self, wait: Wait, trial: Trial, cut_trial_passed: Option<Instant>) -> Trial {
+        if trial.is_write && cut_trial_passed > Some(wait.since) && self.is_overdue(wait) {
+            return Trial { bytes: wait.bytes.min(MAX_TRIAL_BYTES), ..trial };
+        }
+        trial
     }
 
     /// The trial for the log's oldest wait, if that is overdue. It is logged as any other request is.
@@ -209,7 +224,8 @@ impl Store {
         self.is_overdue(wait).then(|| {
             let error = self.overdue.0.lock().segment_error.clone().filter(|_| wait.has_failed);
             self.overdue.log((Verb::Put, key), wait, error.as_ref(), self.tasks.now());
-            Trial::of_write(key, wait)
+            let cut_trial_passed = self.overdue.0.lock().cut_trial_passed;
+            self.sized_for(wait, Trial::of_write(key, wait), cut_trial_passed)
         })
     }
 
@@ -218,7 +234,7 @@ impl Store {
     }
 
     pub fn is_failing_to_delete(&self) -> bool {
-        self.overdue.0.lock().requests.values().any(|(verb, _)| *verb == Verb::Delete)
+        self.overdue.0.lock().requests.values().any(|(verb, ..)| *verb == Verb::Delete)
     }
 
     pub fn is_overdue(&self, wait: Wait) -> bool {
@@ -234,9 +250,23 @@ impl Store {
         TimeLimit { round_trip, transfer: self.transfer_time(trial.bytes) }
     }
 
-    /// It passes if the store itself answers within the `limit`. It is made once, on the log's
-    /// runtime, which no load on the node can hold up.
+    /// It passes if the store itself answers each of its requests within the `limit`.
     pub async fn make_trial(&self, trial: &Trial, limit: TimeLimit) -> Attempt {
+        let first = self.try_once(trial, limit).await;
+        if first == Attempt::Passed && trial.upload_bytes() == CUT_TRIAL_BYTES {
+            self.overdue.0.lock().cut_trial_passed = Some(self.tasks.now());
+        }
+        if first != Attempt::Passed || !trial.is_repeated {
+            return first;
+        }
+        let small = Trial::once(trial.is_write, &trial.key, trial.bytes.min(USUAL_BYTES));
+        let repeats = join_all((0..TRIAL_REPEATS).map(|_| self.try_once(&small, limit))).await;
+        // They look for requests that are lost. One that is throttled was not.
+        if repeats.contains(&Attempt::Failed) { Attempt::Failed } else { Attempt::Passed }
+    }
+
+    /// On the log's runtime, which no load on the node can hold up.
+    async fn try_once(&self, trial: &Trial, limit: TimeLimit) -> Attempt {
         let Some(version) = self.some_version.get().filter(|_| trial.is_valid()) else {
             return Attempt::Failed;
         };

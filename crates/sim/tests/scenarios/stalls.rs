@@ -1,0 +1,164 @@
+//! Only progress counts as work. A transfer whose bytes have stopped is sent again, or taken over.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use roost_sim::check::Moment;
+use roost_sim::clients::{Effect, Manner};
+use roost_sim::world::BucketFault::{Hang, StallUnder, StopsHalfway, Swallows};
+use roost_sim::world::{BucketFault, Climate, Machine, Requests};
+
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, play, seconds, sleepy};
+
+const DATABASES: usize = 24;
+const LARGE_WRITES: Requests = Requests::WritesOver { bytes: 3 << 20 };
+/// A blob is written once, and then again with its copy.
+const FIVE_MEGABYTES: Effect = Effect::Blob { bytes: 5_000_000 / 3 };
+
+/// Kills the first database's owner with over 4 MB in its log's tail.
+async fn kill_with_a_long_tail(stage: &Stage) {
+    stage.write_all(DATABASES, Manner::DOGGED).await;
+    let owner = stage.owner(0);
+    let _no_packs = stage.bucket.inject(Some(owner), StallUnder("packs/"));
+    for _ in 0..80 {
+        stage.write(0, Effect::Blob { bytes: 55_000 }).await;
+    }
+    stage.crash(owner);
+}
+
+/// How long the first database waits for a write, up to a minute.
+async fn wait_for(stage: &Stage, effect: Effect) -> Duration {
+    stage.timed(stage.sim.within(seconds(60), stage.write(0, effect))).await.1
+}
+
+/// The same, if `fault` is on every route until a moment after it has first been `reached`.
+async fn wait_after_a_blip(
+    stage: &Stage,
+    fault: BucketFault,
+    reached: &str,
+    effect: Effect,
+    lasts: Duration,
+) -> Duration {
+    let in_force = stage.bucket.inject(None, fault);
+    let heal = async {
+        stage.until(|| stage.sim.times_reached(reached) > 0).await;
+        stage.sim.sleep(lasts).await;
+        drop(in_force);
+    };
+    join(wait_for(stage, effect), heal).await.0
+}
+
+const SWALLOWED: &str = "bucket: a request was swallowed";
+
+#[test]
+fn a_seal_whose_reads_stop_halfway_ends_in_time() {
+    for nodes in [2, 4] {
+        play(nodes, config(), async |stage| {
+            kill_with_a_long_tail(&stage).await;
+            let (fault, reached) =
+                (StopsHalfway(Requests::Under("log/")), "bucket: a reply stopped halfway");
+            let wait = wait_after_a_blip(&stage, fault, reached, ROW, ROUND_TRIP * 5).await;
+            assert!(wait < seconds(13), "{wait:?}");
+            stage.read_back(DATABASES).await;
+        });
+    }
+}
+
+#[test]
+fn a_seal_whose_last_pack_vanishes_with_its_copy_ends_in_time() {
+    for nodes in [2, 4] {
+        play(nodes, config(), async |stage| {
+            kill_with_a_long_tail(&stage).await;
+            let wait =
+                wait_after_a_blip(&stage, Hang(LARGE_WRITES), SWALLOWED, ROW, seconds(2)).await;
+            assert!(wait < seconds(12), "{wait:?}");
+            stage.read_back(DATABASES).await;
+        });
+    }
+}
+
+#[test]
+fn a_large_commit_that_vanishes_with_its_copy_is_sent_again() {
+    play(1, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let fault = Hang(LARGE_WRITES);
+        let wait = wait_after_a_blip(&stage, fault, SWALLOWED, FIVE_MEGABYTES, seconds(2)).await;
+        assert!(wait < seconds(8), "{wait:?}");
+    });
+}
+
+#[test]
+fn a_sealer_whose_route_swallows_its_pack_is_relieved() {
+    play(4, config(), async |stage| {
+        kill_with_a_long_tail(&stage).await;
+        let (killed, begun) = (stage.sim.now(), stage.audit.next(Moment::SealBegun));
+        let _fault = stage.bucket.inject(Some(begun.await), Hang(LARGE_WRITES));
+        stage.until(|| stage.times(Moment::SealFinished) > 0).await;
+        assert!(stage.sim.times_reached(SWALLOWED) > 0);
+        assert!(stage.sim.now() - killed < seconds(13), "{:?}", stage.sim.now() - killed);
+    });
+}
+
+#[test]
+fn a_sealer_whose_bytes_move_slowly_is_left_alone() {
+    play(4, config(), async |stage| {
+        kill_with_a_long_tail(&stage).await;
+        stage.bucket.set_climate(Climate { total_bytes_per_s: 2e6, ..Climate::steady(ROUND_TRIP) });
+        let sealed = stage.until(|| stage.times(Moment::SealFinished) > 0);
+        let mut requests = stage.bucket.requests_during(sealed).await;
+        requests.retain(|request| {
+            request.key.starts_with("packs/") && !request.key.ends_with("~trial")
+        });
+        requests.retain(|request| request.bytes > 1 << 20);
+        assert!(requests.iter().all(|request| request.from == requests[0].from), "{requests:?}");
+    });
+}
+
+#[test]
+fn a_node_whose_route_swallows_only_its_largest_writes_hands_over() {
+    play(3, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let owner = stage.owner(0);
+        let _fault = stage.bucket.inject(Some(owner), Hang(LARGE_WRITES));
+        let wait = wait_for(&stage, FIVE_MEGABYTES).await;
+        assert!(wait < seconds(20), "{wait:?}");
+        stage.sim.sleep(seconds(60)).await;
+        assert_eq!(stage.times(Moment::SealBegun), 1);
+        assert!(!stage.node(owner).unwrap().is_ready());
+    });
+}
+
+/// Wakes databases that have layers, again and again. Returns the longest wait.
+async fn keep_waking(stage: &Stage, on: Option<Machine>, fault: BucketFault) -> Duration {
+    join_all((0..DATABASES).map(|it| stage.write(it, Effect::Blob { bytes: 300_000 }))).await;
+    join_all((0..DATABASES).map(|it| stage.until_asleep(it))).await;
+    let (_fault, mut longest) = (stage.bucket.inject(on, fault), Duration::ZERO);
+    for _ in 0..4 {
+        let via_a_peer = Manner { via: Some(Machine(1)), ..Manner::DOGGED };
+        longest = longest.max(stage.write_all(DATABASES, via_a_peer).await);
+        stage.sim.sleep(seconds(5)).await;
+    }
+    longest
+}
+
+#[test]
+fn a_route_that_swallows_some_of_its_requests_keeps_no_database_waiting() {
+    for requests in [Requests::Reads, Requests::Writes] {
+        for percent in [40, 60] {
+            play(3, sleepy(), move |stage| async move {
+                let wait = keep_waking(&stage, Some(Machine(0)), Swallows(requests, percent)).await;
+                assert!(wait < seconds(20), "{requests:?}, {percent}%: {wait:?}");
+            });
+        }
+    }
+}
+
+#[test]
+fn reads_that_every_route_swallows_now_and_then_move_nothing() {
+    for percent in [5, 15, 30] {
+        play(3, sleepy(), move |stage| async move {
+            keep_waking(&stage, None, Swallows(Requests::Reads, percent)).await;
+            assert_eq!(stage.times(Moment::SealBegun), 0, "{percent}%");
+        });
+    }
+}
