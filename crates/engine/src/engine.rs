@@ -88,7 +88,7 @@ impl Engine {
         let name = &holder.account().database;
         let pipeline = Pipeline::parse(endpoint, body).map_err(|error| BadRequest {
             code: "BAD_REQUEST",
-            message: format!("the body is not a Hrana request: {error}"),
+            message: roost_hrana::abridged(format!("the body is not a Hrana request: {error}")),
         })?;
         let baton = match &pipeline.baton {
             Some(text) => self.0.baton_key.verify(name, caller, text)?,
@@ -133,6 +133,10 @@ pub struct Request {
 }
 
 impl Request {
+    pub fn caller(&self) -> Caller {
+        self.caller
+    }
+
     pub fn holder(&self) -> &Holder {
         &self.holder
     }

@@ -1,6 +1,7 @@
 //! Hrana, libSQL's protocol, in JSON: requests to read, and replies to write.
 //! It knows no SQL, and does no I/O.
 
+mod json;
 mod reply;
 mod request;
 pub mod socket;
@@ -9,7 +10,10 @@ mod value;
 
 use serde::{Deserialize, Serialize};
 
-pub use reply::{BatchReply, Column, Description, Effect, Error, Notice, Reply, Rows, TooLarge};
+pub use reply::{
+    BatchReply, Column, Description, Effect, Error, Notice, Reply, RowError, Rows, TooLarge,
+    abridged,
+};
 pub use request::{
     Batch, Condition, NamedArg, Pipeline, Sql, Statement, Step, StreamRequest, skim_baton,
 };

@@ -9,6 +9,13 @@ use crate::{Endpoint, ValueRef};
 /// A message can quote its statement, and a short request can run a long stored statement often.
 const MAX_MESSAGE_BYTES: usize = 1024;
 
+/// As much of a message as a client is sent.
+pub fn abridged(mut message: String) -> String {
+    message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
+    message.shrink_to_fit();
+    message
+}
+
 /// Why one request of a pipeline, or one step of a batch, failed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Error {
@@ -53,6 +60,13 @@ pub enum Notice {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TooLarge {
     pub max_bytes: usize,
+}
+
+/// Why a row was not added to a reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowError {
+    TooLarge(TooLarge),
+    NoMemory,
 }
 
 impl From<TooLarge> for Error {
@@ -216,7 +230,7 @@ impl Reply {
         match fields(out) {
             Ok(()) => out.push(b'}'),
             Err(error) => {
-                out.truncate(start);
+                take_back(out, start);
                 out.extend(br#"{"type":"error","error":"#);
                 error.write(out);
             }
@@ -248,7 +262,7 @@ impl BatchReply<'_> {
         let outcome = Rows { out: self.out, cursor_step, max_bytes: self.max_bytes }.fill(run);
         let succeeded = outcome.is_ok();
         if !succeeded {
-            self.out.truncate(start);
+            take_back(self.out, start);
             self.write_no_result(outcome.as_ref().err());
         }
         self.advance(outcome.err());
@@ -313,7 +327,19 @@ impl Rows<'_> {
         Ok(())
     }
 
-    pub fn row<'v>(&mut self, values: impl Iterator<Item = ValueRef<'v>>) -> Result<(), TooLarge> {
+    /// `hold` is told how long the reply is to be, and says whether there is memory for that. A text
+    /// may take six times its length, so it is asked before a long value is written.
+    pub fn row<'v>(
+        &mut self,
+        values: impl Iterator<Item = ValueRef<'v>>,
+        hold: impl Fn(usize) -> bool,
+    ) -> Result<(), RowError> {
+        let max_bytes = self.max_bytes;
+        let make_room = |bytes| match bytes {
+            _ if bytes > max_bytes => Err(RowError::TooLarge(TooLarge { max_bytes })),
+            _ if !hold(bytes) => Err(RowError::NoMemory),
+            _ => Ok(()),
+        };
         if self.cursor_step.is_some() {
             self.out.extend(br#"{"type":"row","row":"#);
         } else {
@@ -322,8 +348,11 @@ impl Rows<'_> {
         self.out.push(b'[');
         for value in values {
             separate(self.out);
+            if let more @ 1.. = value.written_at_least() {
+                make_room(self.out.len() + more)?;
+            }
             value.write(self.out);
-            self.check_size()?;
+            make_room(self.out.len())?;
         }
         self.out.push(b']');
         if self.cursor_step.is_some() {
@@ -365,6 +394,16 @@ fn check_size(out: &[u8], max_bytes: usize) -> Result<(), TooLarge> {
     if out.len() <= max_bytes { Ok(()) } else { Err(TooLarge { max_bytes }) }
 }
 
+/// Only a reply's length is charged for, so what is cut off must give its memory back.
+fn take_back(out: &mut Vec<u8>, start: usize) {
+    const WORTH_FREEING_BYTES: usize = 64 << 10;
+    let is_much = out.len() - start > WORTH_FREEING_BYTES;
+    out.truncate(start);
+    if is_much {
+        out.shrink_to_fit();
+    }
+}
+
 /// Comes before each element of an array.
 fn separate(out: &mut Vec<u8>) {
     if out.last() != Some(&b'[') {
@@ -397,5 +436,28 @@ fn write_optional_text(out: &mut Vec<u8>, text: Option<&[u8]>) {
     match text {
         Some(text) => write_text(out, text),
         None => out.extend(b"null"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::repeat_n;
+
+    use super::*;
+
+    #[test]
+    fn a_reply_holds_no_more_than_it_was_allowed_and_gives_back_what_a_failure_cuts_off() {
+        const MIB: usize = 1 << 20;
+        let nuls = vec![0; MIB];
+        for (max_bytes, allowed_bytes) in [(8 * MIB, 32 * MIB), (32 * MIB, 8 * MIB)] {
+            let mut reply = Reply::new(Endpoint::PipelineV3, max_bytes);
+            reply.execute(|rows| {
+                let values = repeat_n(ValueRef::Text(&nuls), 2);
+                assert!(rows.row(values, |bytes| bytes <= allowed_bytes).is_err());
+                assert!((6 * MIB..8 * MIB).contains(&rows.bytes()));
+                Err(Error::new("CODE", "message"))
+            });
+            assert!(reply.finish(None).capacity() < MIB);
+        }
     }
 }

@@ -5,7 +5,7 @@
 
 use serde::Deserialize;
 
-use crate::{Endpoint, Value};
+use crate::{Endpoint, Value, json};
 
 /// The body of a request to any endpoint. A cursor's is a pipeline of one batch.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -19,8 +19,7 @@ impl Pipeline {
     /// but an object of a few bytes becomes a struct, in a vector that may be half empty.
     pub fn bytes_at_most(body: &[u8]) -> usize {
         const SHORTEST_OBJECT: &str = r#"{"type":"ok"}"#;
-        let braces = body.iter().filter(|&&byte| byte == b'{').count();
-        let objects = braces.min(body.len() / SHORTEST_OBJECT.len());
+        let objects = json::count_containers(body).min(body.len() / SHORTEST_OBJECT.len());
         body.len() + objects * 2 * size_of::<StreamRequest>()
     }
 
@@ -28,9 +27,9 @@ impl Pipeline {
         // One check of the whole body is faster than one for each string in it.
         let body = str::from_utf8(body).map_err(serde::de::Error::custom)?;
         match endpoint {
-            Endpoint::PipelineV2 | Endpoint::PipelineV3 => serde_json::from_str(body),
+            Endpoint::PipelineV2 | Endpoint::PipelineV3 => json::parse(body),
             Endpoint::Cursor => {
-                let WireCursor { baton, batch } = serde_json::from_str(body)?;
+                let WireCursor { baton, batch } = json::parse(body)?;
                 Ok(Self { baton, requests: vec![StreamRequest::Batch(batch)] })
             }
         }
@@ -45,6 +44,10 @@ pub fn skim_baton(body: &[u8]) -> Option<&str> {
     }
     // Most requests have none, and an overloaded node skims thousands for each that it runs.
     if body.starts_with(br#"{"baton":null"#) || memchr::memmem::find(body, b"baton").is_none() {
+        return None;
+    }
+    // The error would quote all of it.
+    if body.trim_ascii_start().starts_with(b"\"") {
         return None;
     }
     serde_json::from_slice::<Skimmed<'_>>(body).ok()?.baton

@@ -43,6 +43,16 @@ pub(crate) fn write_text(out: &mut Vec<u8>, text: &[u8]) {
     }
 }
 
+/// How many bytes [`write_text`] adds.
+pub(crate) fn written_len(text: &[u8]) -> usize {
+    let spelt = |byte: u8| usize::from(SPELLINGS[usize::from(byte)][7]);
+    let chunks = text.utf8_chunks().map(|chunk| {
+        let replacement = usize::from(!chunk.invalid().is_empty()) * '\u{fffd}'.len_utf8();
+        chunk.valid().bytes().map(spelt).sum::<usize>() + replacement
+    });
+    chunks.sum::<usize>() + 2
+}
+
 fn write_string(out: &mut Vec<u8>, text: &str) {
     out.push(b'"');
     let (blocks, rest) = text.as_bytes().as_chunks::<BLOCK_BYTES>();
@@ -81,6 +91,7 @@ mod tests {
         for text in runs.chain([(0..=u8::MAX).collect(), "é\"語\n🐦".repeat(50).into_bytes()]) {
             let mut written = Vec::new();
             write_text(&mut written, &text);
+            assert_eq!(written.len(), written_len(&text));
             assert_eq!(written, serde_json::to_vec(&String::from_utf8_lossy(&text)).unwrap());
         }
     }

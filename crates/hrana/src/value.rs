@@ -7,7 +7,7 @@ use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use serde::Deserialize;
 use serde::de::{self, Deserializer, Visitor};
 
-use crate::text::write_text;
+use crate::text::{write_text, written_len};
 
 /// Clients disagree on padding, so we write it and do not ask for it.
 const BASE64: GeneralPurpose = GeneralPurpose::new(
@@ -37,7 +37,19 @@ pub enum ValueRef<'a> {
     Blob(&'a [u8]),
 }
 
+/// A text or a blob of up to this length is written first, and measured afterwards.
+const SHORT_BYTES: usize = 16 << 10;
+
 impl ValueRef<'_> {
+    /// No more than [`Self::write`] adds, and for a long value all but a few bytes of that.
+    pub(crate) fn written_at_least(self) -> usize {
+        match self {
+            Self::Text(text) if text.len() > SHORT_BYTES => written_len(text),
+            Self::Blob(blob) if blob.len() > SHORT_BYTES => blob.len().div_ceil(3) * 4,
+            _ => 0,
+        }
+    }
+
     pub(crate) fn write(self, out: &mut Vec<u8>) {
         match self {
             Self::Null => out.extend(br#"{"type":"null""#),

@@ -2,7 +2,7 @@
 
 use std::ffi::c_int;
 
-use roost_hrana::{Effect, Error, NamedArg, Rows, TooLarge, Value, ValueRef};
+use roost_hrana::{Effect, Error, NamedArg, RowError, Rows, TooLarge, Value, ValueRef};
 
 use super::errors::may_leave_a_trace;
 use super::kind::begins_read_only;
@@ -195,10 +195,12 @@ pub fn run(
             return Err(Failure::TooLarge(too_large));
         }
         while at_row && want_rows {
-            let added = rows.row(statement.row()).map_err(Failure::TooLarge);
-            if added.is_err() || !vfs::hold_reply(rows.bytes()) {
+            if let Err(error) = rows.row(statement.row(), vfs::hold_reply) {
                 statement.abort();
-                return Err(added.err().unwrap_or_else(|| stopped(codes::SQLITE_NOMEM)));
+                return Err(match error {
+                    RowError::TooLarge(too_large) => Failure::TooLarge(too_large),
+                    RowError::NoMemory => stopped(codes::SQLITE_NOMEM),
+                });
             }
             at_row = statement.step()?;
         }

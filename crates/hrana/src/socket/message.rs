@@ -15,7 +15,7 @@ pub enum ClientMessage {
 
 impl ClientMessage {
     pub fn parse(text: &str) -> Result<Self, serde_json::Error> {
-        serde_json::from_str(text)
+        crate::json::parse(text)
     }
 }
 
