@@ -6,11 +6,11 @@ use std::sync::Arc;
 use http::HeaderMap;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
-use roost_format::{DatabaseName, Rules, Sender, Tenant};
-use roost_node::{Account, Caller};
+use roost_format::{DatabaseName, Sender, Tenant};
+use roost_node::{Account, Admitted, Caller, Failure, Node, Subject};
 
 use crate::browser;
-use crate::token::{BadToken, Claims, Mode, Scope, UnixTime, Verifier};
+use crate::token::{BadToken, Claims, KeyId, Mode, Scope, UnixTime, Verifier};
 
 /// Turns tokens into [`Access`].
 pub enum Guard {
@@ -59,28 +59,41 @@ pub struct Access {
 }
 
 impl Access {
-    pub(crate) fn new(claims: &Claims, caller: Caller) -> Self {
-        let (scope, tenant) = (claims.scope.clone(), claims.effective_tenant());
-        Self { scope, mode: claims.mode, tenant, caller }
+    /// An admin token that names no tenant is never suspended, so that it can look into a tenant that is.
+    pub(crate) fn new(claims: &Claims, subject: Subject, sender: Sender, key: &KeyId) -> Self {
+        let (scope, mode, tenant) = (claims.scope.clone(), claims.mode, claims.effective_tenant());
+        let admitted = Some(Admitted {
+            signer: Some(key.signer()),
+            is_suspendable: tenant.is_some(),
+            pauses: 0,
+        });
+        let caller = Caller { subject, read_only: mode == Mode::ReadOnly, sender, admitted };
+        Self { scope, mode, tenant, caller }
     }
 
+    /// Nothing tells an operator from a client, so it is the database, as its own tenant, that is suspended.
     fn without_keys(client: IpAddr) -> Self {
-        let caller =
-            Caller { sender: Sender::Address(client.to_canonical()), ..Caller::ANY_WRITER };
+        let sender = Sender::Address(client.to_canonical());
+        let admitted = Some(Admitted { signer: None, is_suspendable: true, pauses: 0 });
+        let caller = Caller { sender, admitted, ..Caller::ANY_WRITER };
         Self { scope: Scope::Admin, mode: Mode::ReadWrite, tenant: None, caller }
     }
 
-    /// Fails if an operator has stopped the token or its tenant. An admin token that names no tenant
-    /// is never suspended, so that it can look into a tenant that is. Without keys nothing tells
-    /// an operator from a client, so there it is the `database` that is suspended.
-    pub fn obeys(&self, rules: &Rules, database: Option<&DatabaseName>) -> Result<(), Denied> {
-        let tenant = match self.caller.sender {
-            Sender::Token(id) if rules.revoked.contains_key(&id) => return Err(Denied::Revoked),
-            Sender::Token(_) => self.tenant.clone(),
-            Sender::Address(_) => database.cloned().map(Tenant::from),
-        };
-        let suspended = tenant.filter(|tenant| rules.suspended.contains(tenant));
-        suspended.map_or(Ok(()), |tenant| Err(Denied::Suspended(tenant)))
+    /// For a request that arrived after so many of the node's [pauses](Node::pauses).
+    pub fn after_pauses(mut self, pauses: u16) -> Self {
+        self.caller.admitted.iter_mut().for_each(|admitted| admitted.pauses = pauses);
+        self
+    }
+
+    /// Fails if an operator has stopped the token or its tenant, or removed its key.
+    pub fn stands(&self, node: &Node, database: Option<&DatabaseName>) -> Result<(), Failure> {
+        let tenant = self.tenant.clone().or_else(|| database.cloned().map(Tenant::from));
+        node.authorize(self.caller, tenant.as_ref())
+    }
+
+    /// `None` if each database is its own.
+    pub fn tenant(&self) -> Option<&Tenant> {
+        self.tenant.as_ref()
     }
 
     pub fn caller(&self) -> Caller {
@@ -147,14 +160,6 @@ pub enum Denied {
     ReadOnly,
     #[error("this token is for SQL alone, and may not delete, import or fork")]
     SqlOnly,
-    #[error(
-        "an operator has revoked this token, so this copy of the request was not executed; get another"
-    )]
-    Revoked,
-    #[error(
-        "an operator has suspended the tenant {0}, so this copy of the request was not executed"
-    )]
-    Suspended(Tenant),
     #[error("this path takes an admin token; `roost token create --admin` makes one")]
     NotAdmin,
     #[error(
@@ -168,16 +173,14 @@ pub enum Denied {
 impl Denied {
     /// Whether the token is missing or bad (401), and not just too weak (403).
     pub fn is_unknown(&self) -> bool {
-        matches!(self, Self::NoToken | Self::BadToken(_) | Self::Revoked)
+        matches!(self, Self::NoToken | Self::BadToken(_))
     }
 
     pub fn code(&self) -> &'static str {
         match self {
             Self::NoToken => "TOKEN_MISSING",
             Self::BadToken(BadToken::Expired) => "TOKEN_EXPIRED",
-            Self::BadToken(_) => "TOKEN_INVALID",
-            Self::Revoked => "TOKEN_REVOKED",
-            Self::Suspended(_) => "TENANT_SUSPENDED",
+            Self::BadToken(_) => Failure::TOKEN_INVALID,
             _ => "FORBIDDEN",
         }
     }

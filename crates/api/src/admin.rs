@@ -1,13 +1,40 @@
-//! `/fleet`, `/metrics` and `/quarantine`.
+//! The routes that are about the fleet, and no one database's contents.
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use http::Method;
 use prometheus::core::Collector;
 use prometheus::{IntCounterVec, Opts, TEXT_FORMAT, TextEncoder};
+use roost_format::DatabaseName;
 use serde_json::json;
 
-use crate::handler::{Handler, Reply, json_reply, reply};
+use crate::access::{Access, Denied};
+use crate::handler::{Body, Handler, Reply, json_reply, reply};
+use crate::listing;
 use crate::problem::Problem;
+use crate::rules::RuleRoute;
+
+#[derive(Debug, PartialEq)]
+pub enum FleetRoute {
+    List,
+    Record(DatabaseName),
+    Nodes,
+    Metrics,
+    Quarantine,
+    /// A crash's id, a sender, or `all`.
+    Lift(Box<str>),
+    Rules(RuleRoute),
+}
+
+impl FleetRoute {
+    pub fn check(&self, method: &Method, access: &Access) -> Result<(), Denied> {
+        match self {
+            Self::Metrics => access.metrics(),
+            _ if method.is_safe() => access.admin(),
+            _ => access.operate(),
+        }
+    }
+}
 
 /// Counts the replies that were errors, some of which the node never hears of.
 pub struct Errors(IntCounterVec);
@@ -32,26 +59,47 @@ impl Errors {
 }
 
 impl Handler {
-    pub fn metrics(&self) -> Reply {
+    pub async fn about_fleet(
+        &self,
+        access: &Access,
+        method: &Method,
+        route: FleetRoute,
+        query: &str,
+        body: &mut Body,
+    ) -> Result<Reply, Problem> {
+        self.confirm(access, None).await?;
+        match route {
+            FleetRoute::List => Ok(json_reply(&self.node.list(&listing::query(query)?).await?)),
+            FleetRoute::Record(name) => Ok(json_reply(&self.node.outline(&name).await?)),
+            FleetRoute::Nodes => self.nodes(query).await,
+            FleetRoute::Metrics => Ok(self.metrics()),
+            FleetRoute::Quarantine => Ok(self.quarantine()),
+            FleetRoute::Lift(which) => self.lift(&which, access).await,
+            FleetRoute::Rules(route) => self.rules(route, access, method, query, body).await,
+        }
+    }
+
+    fn metrics(&self) -> Reply {
         let mut text = self.node.metrics();
         let errors = self.errors.0.collect();
         TextEncoder::new().encode_utf8(&errors, &mut text).expect("the family is not empty");
         reply(TEXT_FORMAT, text.into())
     }
 
-    pub fn quarantine(&self) -> Reply {
+    fn quarantine(&self) -> Reply {
         let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         json_reply(&json!({ "quarantine": self.node.quarantine(), "now_ms": now_ms }))
     }
 
-    pub async fn lift(&self, which: &str) -> Result<Reply, Problem> {
-        let lifted = self.node.lift_quarantine(Some(which).filter(|&it| it != "all")).await?;
+    async fn lift(&self, which: &str, by: &Access) -> Result<Reply, Problem> {
+        let which = Some(which).filter(|&it| it != "all");
+        let lifted = self.node.lift_quarantine(which, by.caller(), by.tenant()).await?;
         Ok(json_reply(&json!({ "lifted": lifted })))
     }
 
-    pub async fn fleet(&self, query: Option<&str>) -> Result<Reply, Problem> {
+    async fn nodes(&self, query: &str) -> Result<Reply, Problem> {
         let (mut load, mut history_s) = (false, 0);
-        for parameter in query.unwrap_or_default().split_terminator('&') {
+        for parameter in query.split_terminator('&') {
             match parameter.split_once('=').unwrap_or((parameter, "")) {
                 ("load", _) => {}
                 ("history", seconds) => history_s = seconds.parse().or(Err(Problem::BadSurvey))?,

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream;
+use http::StatusCode;
 use http::header::CONTENT_LENGTH;
 use http_body_util::{BodyExt, Either, StreamBody};
 use hyper::body::{Body, Frame};
 use roost_node::Failure;
 use roost_protocol::scheduler::memory::{Charge, Holder, Use};
 use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, REQUEST_BYTES};
+use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -19,6 +21,7 @@ use crate::problem::Problem;
 
 pub const MAX_BODY_BYTES: usize = 32 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_JSON_BYTES: usize = 64 << 10;
 const MAX_DISCARDED_BYTES: usize = 4 * MAX_BODY_BYTES;
 
 /// A connection's buffer grows to twice its largest read while a body comes.
@@ -39,15 +42,29 @@ pub async fn read(holder: &Holder, body: &mut impl Chunks) -> Result<(Bytes, Cha
     if body.size_hint().lower() > MAX_BODY_BYTES as u64 {
         return Err(Problem::TooLarge);
     }
-    let mut charge = holder.try_charge(Use::Requests, REQUEST_BYTES).map_err(Failure::from)?;
+    let mut charge = holder.charge(Use::Requests, 0);
     let bytes = tokio::select! {
         biased;
         bytes = collect(body, &mut charge) => bytes?,
         () = sleep(BODY_TIMEOUT) => return Err(Problem::BodyTooSlow),
         () = until_hoarding(holder) => return Err(Problem::Hoarding),
     };
-    charge.resize(REQUEST_BYTES + bytes.len());
+    charge.resize(bytes.len());
     Ok((bytes, charge))
+}
+
+/// For the small bodies that are parsed here. An error can quote a whole body, at seven times its size.
+pub async fn read_json<T: DeserializeOwned>(
+    holder: &Holder,
+    body: &mut impl Chunks,
+) -> Result<Result<T, String>, Problem> {
+    let (json, _charge) = read(holder, body).await?;
+    if json.len() > MAX_JSON_BYTES {
+        return Ok(Err(format!("it is over {MAX_JSON_BYTES} bytes")));
+    }
+    // No body is the same as an empty object.
+    let json = if json.is_empty() { b"{}".as_slice() } else { &json };
+    Ok(serde_json::from_slice(json).map_err(|why| why.to_string()))
 }
 
 /// Charges a reply until its client has taken it, so clients that read slowly hold back later
@@ -119,13 +136,13 @@ async fn collect(body: &mut impl Chunks, charge: &mut Charge) -> Result<Bytes, P
             return Err(Problem::TooLarge);
         }
         if bytes.is_empty() && body.is_end_stream() {
-            // The usual case, a body in one piece, needs no copy.
-            charge.try_resize(REQUEST_BYTES + chunk.len()).map_err(Failure::from)?;
-            return Ok(chunk);
+            charge.try_resize(chunk.len()).map_err(Failure::from)?;
+            // A copy, or it would keep all of the buffer that it was read into.
+            return Ok(Bytes::copy_from_slice(&chunk));
         }
         bytes.extend_from_slice(&chunk);
         let held = bytes.capacity().min(MAX_BODY_BYTES) + READ_BUFFER_BYTES.min(2 * bytes.len());
-        charge.try_resize(REQUEST_BYTES + held).map_err(Failure::from)?;
+        charge.try_resize(held).map_err(Failure::from)?;
     }
     Ok(bytes.into())
 }
@@ -134,8 +151,12 @@ async fn collect(body: &mut impl Chunks, charge: &mut Charge) -> Result<Bytes, P
 /// broken connection, which hides both our advice and the fact that nothing was executed.
 ///
 /// One that was refused for want of memory is not given long, since its connection holds some too.
-pub async fn discard(body: &mut impl Chunks, problem: &Problem) {
-    let limit = if problem.is_overload() { Duration::from_secs(2) } else { BODY_TIMEOUT };
+pub async fn discard(body: &mut impl Chunks, refusal: StatusCode) {
+    let limit = if refusal == StatusCode::TOO_MANY_REQUESTS {
+        Duration::from_secs(2)
+    } else {
+        BODY_TIMEOUT
+    };
     let discard_all = async {
         let mut discarded = 0;
         while discarded + body.size_hint().lower().min(u32::MAX.into()) as usize
@@ -228,7 +249,7 @@ mod tests {
     async fn an_endless_body_is_cut_off() {
         let mut endless = streamed(stream::repeat(Bytes::from(vec![0; 1 << 20])));
         assert!(matches!(read(&holder(&ledger(), 0), &mut endless).await, Err(Problem::TooLarge)));
-        discard(&mut endless, &Problem::TooLarge).await;
+        discard(&mut endless, StatusCode::PAYLOAD_TOO_LARGE).await;
     }
 
     #[tokio::test(start_paused = true)]

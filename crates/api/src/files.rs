@@ -2,25 +2,24 @@
 
 use std::future::ready;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
-use http::{HeaderMap, HeaderName, HeaderValue, Response};
+use http::{HeaderName, HeaderValue, Response};
 use http_body_util::{BodyExt, Either, StreamBody};
-use hyper::body::{Body, Frame, Incoming};
-use roost_format::DatabaseName;
+use hyper::body::{Body as _, Frame};
 use roost_node::{Account, Caller, Failure};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{Instant, timeout_at};
 
-use crate::access::Denied;
 use crate::body;
-use crate::handler::{Handler, Reply, idempotency_key, json_reply};
+use crate::connections::Connection;
+use crate::handler::{Body, Handler, Pass, Reply, json_reply};
 use crate::problem::Problem;
-use crate::server::Activity;
 
 const SQLITE_FILE: HeaderValue = HeaderValue::from_static("application/vnd.sqlite3");
 static ROOST_TXID: HeaderName = HeaderName::from_static("roost-txid");
@@ -46,42 +45,44 @@ struct Fork {
 impl Handler {
     pub async fn whole(
         &self,
-        (operation, mut name): (Operation, DatabaseName),
-        headers: &HeaderMap,
-        body: &mut Incoming,
-        activity: &Activity,
+        Pass { access, holder }: Pass,
+        operation: Operation,
+        key: Option<&str>,
+        body: &mut Body,
+        connection: &Arc<Connection>,
     ) -> Result<Reply, Problem> {
-        let access = self.admit(headers, activity, Some(&name))?;
-        let account = match operation {
-            Operation::Export | Operation::Fork => access.read(&name)?,
-            Operation::Delete | Operation::Import => access.replace(&name)?,
+        let (account, caller) = (holder.account(), access.caller());
+        let mut name = account.database.clone();
+        let unread = (operation == Operation::Import).then(|| connection.leave_body_unread());
+        let read_target = async {
+            if operation != Operation::Fork {
+                return Ok(None);
+            }
+            let Fork { to } = body::read_json(&holder, body).await?.or(Err(Problem::BadFork))?;
+            Ok(Some(to.parse()?))
         };
-        let key = idempotency_key(headers, access.caller())?;
-        self.node.count_request(&account).await?;
+        let target = self.count_while(account, read_target).await?;
+        self.confirm(&access, Some(&name)).await?;
         // A transfer may go on for hours, so it is checked again with each piece.
         let (node, held, database) = (self.node.clone(), access.clone(), name.clone());
-        let is_allowed = move || held.obeys(&node.in_force().rules, Some(&database));
-        let transfer = activity.begin_transfer();
+        let is_allowed = move || held.stands(&node, Some(&database));
+        let transfer = connection.begin_transfer();
         match operation {
-            Operation::Delete => self.node.delete(&account, key.as_deref()).await?,
+            Operation::Delete => self.node.delete(account, caller, key).await?,
             Operation::Import => {
-                self.import(&account, access.caller(), key.as_deref(), body, is_allowed).await?
+                self.import(account, caller, key, body, unread, is_allowed).await?
             }
             Operation::Fork => {
-                let (body, _charge) =
-                    body::read(&self.node.memory().holder(&account), body).await?;
-                let Fork { to } = serde_json::from_slice(&body).or(Err(Problem::BadFork))?;
-                name = to.parse()?;
-                access.obeys(&self.node.in_force().rules, Some(&name))?;
-                self.node.fork(&account, &access.replace(&name)?, key.as_deref()).await?;
+                name = target.expect("a fork's has been read");
+                self.node.fork(account, &access.replace(&name)?, caller, key).await?;
             }
             Operation::Export => {
-                let file = self.node.export(&account).await?;
+                let file = self.node.export(account).await?;
                 drop(transfer);
                 // A client that has stopped reading does not count as using its connection.
-                let activity = activity.clone();
+                let connection = connection.clone();
                 let chunks = file.chunks.take_while(move |_| ready(is_allowed().is_ok()));
-                let frames = chunks.inspect(move |_| activity.note()).map_ok(Frame::data);
+                let frames = chunks.inspect(move |_| connection.note_use()).map_ok(Frame::data);
                 let frames = frames.inspect_err(|why| tracing::info!(%why, "an export broke off"));
                 let mut reply = Response::new(Either::Right(StreamBody::new(frames.boxed())));
                 reply.headers_mut().extend([
@@ -95,19 +96,22 @@ impl Handler {
         Ok(json_reply(&json!({ "name": name })))
     }
 
+    /// `unread` is dropped when the import has its turn, and begins to read.
     async fn import(
         &self,
         account: &Account,
         caller: Caller,
         key: Option<&str>,
-        body: &mut Incoming,
-        is_allowed: impl Fn() -> Result<(), Denied>,
+        body: &mut Body,
+        mut unread: Option<impl Send>,
+        is_allowed: impl Fn() -> Result<(), Failure>,
     ) -> Result<(), Problem> {
         if body.size_hint().lower() > self.node.max_file_bytes() {
             return Err(Failure::file_too_large(self.node.max_file_bytes()).into());
         }
+        let body = body.into_data_stream().inspect(move |_| drop(unread.take()));
         // With what is still owed for this step, and when the step ends.
-        let start = (body.into_data_stream(), 0usize, Instant::now());
+        let start = (body, 0usize, Instant::now());
         let chunks = stream::try_unfold(start, |(mut chunks, mut owed, mut due)| async move {
             if owed == 0 {
                 (owed, due) = (UPLOAD_STEP_BYTES, Instant::now() + UPLOAD_STEP);

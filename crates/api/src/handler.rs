@@ -1,28 +1,33 @@
-//! From one HTTP request to its reply.
+//! From one HTTP request to its reply, in two steps.
+//!
+//! [`Handler::receive`] never waits. It checks the token, takes what is needed out of the head and
+//! drops the rest, and charges the request to someone. So whatever waits, on any route, is paid for.
+//! [`Handler::answer`] does the work, and checks just before it that the token still stands.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join;
 use futures::stream::BoxStream;
 use http::header::{CONTENT_TYPE, EXPECT};
 use http::request::Parts;
-use http::{HeaderMap, HeaderName, HeaderValue, Response};
-use http_body_util::{Either, Full, StreamBody};
-use hyper::body::{Body, Frame, Incoming};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, Version};
+use http_body_util::{Either, Empty, Full, StreamBody};
+use hyper::body::{Body as _, Frame, Incoming};
 use roost_format::DatabaseName;
 use roost_hrana::Endpoint;
 use roost_node::{Account, Caller, Failure, Node, Request};
-use roost_protocol::scheduler::tuning::memory::max_streams;
+use roost_protocol::scheduler::memory::Holder;
 use serde::Serialize;
 use serde_json::json;
 
 use crate::access::{Access, Denied, Guard};
-use crate::admin::Errors;
-use crate::body;
-use crate::listing;
+use crate::admin::{Errors, FleetRoute};
+use crate::connections::{Connection, OpenRequest};
+use crate::files::Operation;
 use crate::problem::Problem;
 use crate::route::Route;
-use crate::server::Activity;
-use crate::socket;
-use crate::streams::NodeStreams;
+use crate::{body, http2, server, socket};
 
 pub const MAX_KEY_BYTES: usize = 128;
 
@@ -38,136 +43,222 @@ const JSON_LINES: &str = "application/x-ndjson";
 pub type Reply = Response<Either<Full<Bytes>, StreamBody<Frames>>>;
 type Frames = BoxStream<'static, Result<Frame<Bytes>, Failure>>;
 
+pub type Body = Either<Incoming, Empty<Bytes>>;
+
 pub struct Handler {
     pub node: Node,
     pub guard: Guard,
-    pub streams: NodeStreams,
     pub errors: Errors,
+}
+
+/// A request between its two steps.
+pub struct Received {
+    /// Or its refusal.
+    job: Result<Job, Box<Reply>>,
+    body: Body,
+    /// Its client sends no body until it is told to.
+    asked_first: bool,
+    open: OpenRequest,
+}
+
+/// All that is kept of a request's head.
+enum Job {
+    Answered(Reply),
+    Sql(Pass, SqlHead),
+    Describe(Pass),
+    /// With its idempotency key.
+    Whole(Pass, Operation, Option<String>),
+    /// With its query.
+    Fleet(Access, Method, FleetRoute, String),
+}
+
+/// A token's admission to one database.
+pub struct Pass {
+    pub access: Access,
+    pub holder: Holder,
+}
+
+struct SqlHead {
+    endpoint: Endpoint,
+    idempotency_key: Option<String>,
+    strict: bool,
+    wants_route: bool,
+}
+
+impl Job {
+    fn takes_a_body(&self) -> bool {
+        matches!(
+            self,
+            Self::Sql(..)
+                | Self::Whole(_, Operation::Import | Operation::Fork, _)
+                | Self::Fleet(_, Method::PUT, ..)
+        )
+    }
 }
 
 impl Handler {
     pub fn new(node: Node, guard: Guard) -> Self {
-        let streams = NodeStreams::new(max_streams(node.memory().capacity_bytes()));
-        Self { node, guard, streams, errors: Errors::default() }
-    }
-
-    pub async fn handle(&self, request: http::Request<Incoming>, activity: &Activity) -> Reply {
-        let (head, mut body) = request.into_parts();
-        let asked_first = head.headers.contains_key(EXPECT);
-        let problem = match self.answer(head, &mut body, activity).await {
-            Ok(reply) => return reply,
-            Err(problem) => problem,
-        };
-        if !(body.is_end_stream() || asked_first || matches!(problem, Problem::BodyTooSlow)) {
-            body::discard(&mut body, &problem).await;
+        if let Guard::Tokens(verifier) = &guard {
+            let verifier = verifier.clone();
+            node.follow_keys(move |signer| verifier.was_removed(signer));
         }
-        self.errors.count(problem.into_reply())
+        Self { node, guard, errors: Errors::default() }
     }
 
-    async fn answer(
+    pub fn receive(
         &self,
-        head: Parts,
-        body: &mut Incoming,
-        activity: &Activity,
-    ) -> Result<Reply, Problem> {
+        request: http::Request<Incoming>,
+        connection: &Arc<Connection>,
+    ) -> Received {
+        let (head, body) = request.into_parts();
+        let asked_first = head.headers.contains_key(EXPECT);
+        let mut open = connection.begin_request();
+        let job = self.admit(head, &body, &mut open);
+        open.hold(if let Ok(Job::Fleet(.., query)) = &job { query.len() } else { 0 });
+        let body = match &job {
+            // HTTP/2 would go on taking it in, for nobody.
+            Ok(job) if !job.takes_a_body() => Either::Right(Empty::new()),
+            _ => Either::Left(body),
+        };
+        // A problem may quote the whole head, and its reply does not.
+        let job = job.map_err(|problem| Box::new(problem.into_reply()));
+        Received { job, body, asked_first, open }
+    }
+
+    pub async fn answer(&self, Received { job, mut body, asked_first, open }: Received) -> Reply {
+        let (refusal, is_body_late) = match job {
+            Ok(job) => match self.run(job, &mut body, open.connection()).await {
+                Ok(reply) => return open.until_sent(reply),
+                Err(late @ Problem::BodyTooSlow) => (late.into_reply(), true),
+                Err(problem) => (problem.into_reply(), false),
+            },
+            Err(refusal) => (*refusal, false),
+        };
+        if !(body.is_end_stream() || asked_first || is_body_late) {
+            body::discard(&mut body, refusal.status()).await;
+        }
+        open.until_sent(self.errors.count(refusal))
+    }
+
+    fn admit(&self, head: Parts, body: &Incoming, open: &mut OpenRequest) -> Result<Job, Problem> {
         self.guard.check_sender(&head)?;
-        let access = || self.admit(&head.headers, activity, None);
-        self.node.until_rules_are_fresh().await;
-        match Route::find(&head.method, head.uri.path())? {
+        let (headers, connection) = (&head.headers, open.connection().clone());
+        let access = |database: Option<&DatabaseName>| {
+            let access = self.guard.admit_bearer(headers, connection.client())?;
+            access.stands(&self.node, database)?;
+            Ok::<_, Problem>(access.after_pauses(connection.pauses()))
+        };
+        type Needs = fn(&Access, &DatabaseName) -> Result<Account, Denied>;
+        let mut pass = |name: DatabaseName, needs: Needs, more_bytes| {
+            let access = access(Some(&name))?;
+            let holder = self.node.memory().holder(&needs(&access, &name)?);
+            open.charge_to(&holder, more_bytes).map_err(Failure::from)?;
+            Ok::<_, Problem>(Pass { access, holder })
+        };
+        Ok(match Route::find(&head.method, head.uri.path())? {
             Route::Hrana(name, endpoint) => {
-                self.hrana(name, endpoint, head.headers, body, activity).await
+                let pass = pass(name, Access::read, 0)?;
+                let sql = SqlHead {
+                    endpoint,
+                    idempotency_key: idempotency_key(headers, pass.access.caller())?,
+                    strict: is_strict(headers)?,
+                    wants_route: headers.contains_key(&ROOST_ROUTE),
+                };
+                Job::Sql(pass, sql)
             }
             Route::Describe(name) if socket::is_asked_for(&head) => {
-                socket::accept(name, head, activity)
+                Job::Answered(socket::accept(name, head, &connection)?)
             }
-            // Boxed, so that its size is not added to that of every request's task.
-            Route::Describe(name) => {
-                let account = self.admit(&head.headers, activity, Some(&name))?.read(&name)?;
-                Box::pin(self.describe(account)).await
-            }
+            Route::Describe(name) => Job::Describe(pass(name, Access::read, 0)?),
             Route::Whole(operation, name) => {
-                Box::pin(self.whole((operation, name), &head.headers, body, activity)).await
+                let pass = match operation {
+                    Operation::Export | Operation::Fork => pass(name, Access::read, 0),
+                    Operation::Delete => pass(name, Access::replace, 0),
+                    Operation::Import => pass(name, Access::replace, unread_bytes(&head, body)),
+                }?;
+                let key = idempotency_key(headers, pass.access.caller())?;
+                Job::Whole(pass, operation, key)
             }
-            Route::List => {
-                access()?.admin()?;
-                let query = listing::query(head.uri.query().unwrap_or_default())?;
-                Ok(json_reply(&Box::pin(self.node.list(&query)).await?))
+            Route::Fleet(route) => {
+                let access = access(None)?;
+                route.check(&head.method, &access)?;
+                let operators = DatabaseName::internal("operators").into();
+                connection.belongs_to(access.tenant().unwrap_or(&operators));
+                let query = head.uri.query().unwrap_or_default().to_owned();
+                Job::Fleet(access, head.method.clone(), route, query)
             }
-            Route::Record(name) => {
-                access()?.admin()?;
-                Ok(json_reply(&Box::pin(self.node.outline(&name)).await?))
+            Route::Console(file) => Job::Answered(file.reply()),
+            Route::Ready if !self.node.is_ready() => return Err(Problem::NotReady),
+            Route::Ready | Route::Health | Route::Version => {
+                Job::Answered(json_reply(&json!({ "ok": true })))
             }
-            Route::Fleet => {
-                access()?.admin()?;
-                Box::pin(self.fleet(head.uri.query())).await
+        })
+    }
+
+    async fn run(
+        &self,
+        job: Job,
+        body: &mut Body,
+        connection: &Arc<Connection>,
+    ) -> Result<Reply, Problem> {
+        match job {
+            Job::Answered(reply) => Ok(reply),
+            Job::Sql(pass, head) => self.hrana(pass, head, body).await,
+            // Boxed, so that its size is not added to that of every request's task.
+            Job::Describe(pass) => Box::pin(self.describe(pass)).await,
+            Job::Whole(pass, operation, key) => {
+                Box::pin(self.whole(pass, operation, key.as_deref(), body, connection)).await
             }
-            Route::Quarantine => {
-                access()?.admin()?;
-                Ok(self.quarantine())
+            Job::Fleet(access, method, route, query) => {
+                Box::pin(self.about_fleet(&access, &method, route, &query, body)).await
             }
-            Route::Lift(which) => {
-                access()?.operate()?;
-                Box::pin(self.lift(&which)).await
-            }
-            Route::Metrics => {
-                access()?.metrics()?;
-                Ok(self.metrics())
-            }
-            Route::Rules(route) => Box::pin(self.rules(route, access()?, &head, body)).await,
-            Route::Console(file) => Ok(file.reply()),
-            Route::Ready if !self.node.is_ready() => Err(Problem::NotReady),
-            Route::Ready | Route::Health | Route::Version => Ok(json_reply(&json!({ "ok": true }))),
         }
     }
 
-    /// Checks a request's token, and that no operator has stopped it.
-    pub fn admit(
+    /// Comes after a request's last wait for its client, which may have taken a minute.
+    pub async fn confirm(
         &self,
-        headers: &HeaderMap,
-        activity: &Activity,
+        access: &Access,
         database: Option<&DatabaseName>,
-    ) -> Result<Access, Denied> {
-        let access = self.guard.admit_bearer(headers, activity.client())?;
-        access.obeys(&self.node.in_force().rules, database)?;
-        Ok(access)
+    ) -> Result<(), Problem> {
+        self.node.until_rules_are_fresh().await;
+        Ok(access.stands(&self.node, database)?)
     }
 
-    async fn hrana(
+    /// Counts a request against its tenant's rate, while `read` reads its body.
+    pub async fn count_while<T>(
         &self,
-        name: DatabaseName,
-        endpoint: Endpoint,
-        headers: HeaderMap,
-        body: &mut Incoming,
-        activity: &Activity,
-    ) -> Result<Reply, Problem> {
-        let access = self.admit(&headers, activity, Some(&name))?;
-        let (caller, tenant) = access.sql(&name)?;
-        let (idempotency_key, strict) = (idempotency_key(&headers, caller)?, is_strict(&headers)?);
-        let wants_route = headers.contains_key(&ROOST_ROUTE);
-        // They can be large, and are not counted.
-        drop(headers);
-        let account = Account { tenant: tenant.clone(), database: name.clone() };
-        self.node.count_request(&account).await?;
-        let holder = self.node.memory().holder(&account);
-        let (body, _charge) = body::read(&holder, body).await?;
-        // The body may have taken a minute.
-        access.obeys(&self.node.in_force().rules, Some(&name))?;
+        account: &Account,
+        read: impl Future<Output = Result<T, Problem>>,
+    ) -> Result<T, Problem> {
+        let counted = async { Ok(self.node.count_request(account).await?) };
+        Ok(try_join(counted, read).await?.1)
+    }
+
+    async fn hrana(&self, pass: Pass, head: SqlHead, body: &mut Body) -> Result<Reply, Problem> {
+        let Pass { access, holder } = pass;
+        let SqlHead { endpoint, idempotency_key, strict, wants_route } = head;
+        let account @ Account { tenant, database: name } = holder.account();
+        let (body, _charge) = self.count_while(account, body::read(&holder, body)).await?;
+        self.confirm(&access, Some(name)).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
+        let (tenant, caller) = (tenant.clone(), access.caller());
         let request =
             Request { name: name.clone(), tenant, caller, endpoint, body, idempotency_key, strict };
         let answer = self.node.request(request).await?;
         let mut reply = reply(content_type, body::hold(&holder, answer)?);
-        if wants_route && let Some(nodes) = self.node.way_to(&name) {
+        if wants_route && let Some(nodes) = self.node.way_to(name) {
             reply.headers_mut().insert(&ROOST_ROUTE, route(nodes));
         }
         Ok(body::in_pieces(holder, reply))
     }
 
-    async fn describe(&self, account: Account) -> Result<Reply, Problem> {
-        self.node.count_request(&account).await?;
-        let found = self.node.describe(&account).await?;
-        let name = account.database;
-        let Some(found) = found else { return Err(Failure::no_database(&name).into()) };
+    async fn describe(&self, Pass { access, holder }: Pass) -> Result<Reply, Problem> {
+        let account @ Account { database: name, .. } = holder.account();
+        self.node.count_request(account).await?;
+        self.confirm(&access, Some(name)).await?;
+        let found = self.node.describe(account).await?;
+        let Some(found) = found else { return Err(Failure::no_database(name).into()) };
         Ok(json_reply(&json!({
             "name": name,
             "owner": found.owner,
@@ -178,8 +269,17 @@ impl Handler {
     }
 }
 
+/// What HTTP/2 takes in of a body that is not being read: a stream's window, and trailers.
+fn unread_bytes(head: &Parts, body: &Incoming) -> usize {
+    if head.version != Version::HTTP_2 {
+        return 0;
+    }
+    let window = u64::from(server::STREAM_WINDOW_BYTES);
+    body.size_hint().upper().unwrap_or(window).min(window) as usize + http2::HEAD_BYTES
+}
+
 /// Each caller has keys of its own, so guessing another's gets it no reply and spoils no request.
-pub fn idempotency_key(headers: &HeaderMap, caller: Caller) -> Result<Option<String>, Problem> {
+fn idempotency_key(headers: &HeaderMap, caller: Caller) -> Result<Option<String>, Problem> {
     let mut values = headers.get_all(&IDEMPOTENCY_KEY).iter();
     match (values.next().map(HeaderValue::to_str), values.next()) {
         (None, _) => Ok(None),

@@ -93,18 +93,18 @@ impl Problem {
         }
     }
 
-    pub fn is_overload(&self) -> bool {
-        self.status_and_code().0 == StatusCode::TOO_MANY_REQUESTS
+    fn message(&self) -> String {
+        roost_hrana::abridged(self.to_string())
     }
 
     /// As a socket reports it, with the same code.
     pub fn into_refusal(self) -> Refusal {
-        Refusal::new(self.status_and_code().1, self.to_string())
+        Refusal::new(self.status_and_code().1, self.message())
     }
 
     pub fn into_reply(self) -> Reply {
         let (status, code) = self.status_and_code();
-        let mut reply = json_reply(&json!({ "message": self.to_string(), "code": code }));
+        let mut reply = json_reply(&json!({ "message": self.message(), "code": code }));
         *reply.status_mut() = status;
         if matches!(status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS) {
             reply.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
@@ -123,9 +123,11 @@ fn status_of(code: &str) -> StatusCode {
     match code {
         Failure::NO_SUCH_DATABASE => StatusCode::NOT_FOUND,
         Failure::DATABASE_EXISTS => StatusCode::CONFLICT,
-        Failure::QUARANTINED | Failure::DATABASE_QUOTA | Failure::STORAGE_QUOTA => {
-            StatusCode::FORBIDDEN
-        }
+        Failure::TOKEN_INVALID | Failure::TOKEN_REVOKED => StatusCode::UNAUTHORIZED,
+        Failure::TENANT_SUSPENDED
+        | Failure::QUARANTINED
+        | Failure::DATABASE_QUOTA
+        | Failure::STORAGE_QUOTA => StatusCode::FORBIDDEN,
         Failure::RATE_LIMITED => StatusCode::TOO_MANY_REQUESTS,
         Failure::REPLY_DELETED => StatusCode::GONE,
         Failure::FILE_TOO_LARGE => StatusCode::PAYLOAD_TOO_LARGE,

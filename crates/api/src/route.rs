@@ -4,6 +4,7 @@ use http::Method;
 use roost_format::DatabaseName;
 use roost_hrana::Endpoint;
 
+use crate::admin::FleetRoute::{self, Lift, List, Metrics, Nodes, Quarantine, Record, Rules};
 use crate::console::{self, File};
 use crate::files::Operation;
 use crate::problem::Problem;
@@ -16,16 +17,9 @@ pub enum Route {
     Version,
     Describe(DatabaseName),
     Whole(Operation, DatabaseName),
-    List,
-    Record(DatabaseName),
     Health,
     Ready,
-    Fleet,
-    Metrics,
-    Quarantine,
-    /// A crash's id, a sender, or `all`.
-    Lift(Box<str>),
-    Rules(RuleRoute),
+    Fleet(FleetRoute),
     Console(&'static File),
 }
 
@@ -35,6 +29,7 @@ impl Route {
         let mut rest = path.split('/').filter(|segment| !segment.is_empty());
         let segments: [&str; 5] = std::array::from_fn(|_| rest.next().unwrap_or_default());
         let hrana = |name: &str, endpoint| Ok::<_, Problem>(Self::Hrana(name.parse()?, endpoint));
+        let rules = |route| Self::Fleet(Rules(route));
         let route = match segments {
             ["db", name, "v2", "pipeline", ""] => hrana(name, Endpoint::PipelineV2)?,
             ["db", name, "v3", "pipeline", ""] => hrana(name, Endpoint::PipelineV3)?,
@@ -45,28 +40,28 @@ impl Route {
             ["db", "v2" | "v3", "pipeline" | "cursor", "", ""]
             | ["v2" | "v3", "pipeline" | "cursor", "", "", ""] => return Err(Problem::NoName),
             ["db", name, "", "", ""] if !name.is_empty() => Self::Describe(name.parse()?),
-            ["db", "", "", "", ""] => Self::List,
-            ["db", name, "record", "", ""] => Self::Record(name.parse()?),
+            ["db", "", "", "", ""] => Self::Fleet(List),
+            ["db", name, "record", "", ""] => Self::Fleet(Record(name.parse()?)),
             ["db", name, "file", "", ""] => Self::Whole(Operation::Export, name.parse()?),
             ["db", name, "fork", "", ""] => Self::Whole(Operation::Fork, name.parse()?),
             ["health", "", "", "", ""] => Self::Health,
             ["ready", "", "", "", ""] => Self::Ready,
-            ["fleet", "", "", "", ""] => Self::Fleet,
-            ["metrics", "", "", "", ""] => Self::Metrics,
-            ["quarantine", "", "", "", ""] => Self::Quarantine,
-            ["quarantine", which, "", "", ""] => Self::Lift(which.into()),
-            ["tenants", "", "", "", ""] => Self::Rules(RuleRoute::Tenants),
-            ["tenants", name, what, "", ""] => Self::Rules(match what {
+            ["fleet", "", "", "", ""] => Self::Fleet(Nodes),
+            ["metrics", "", "", "", ""] => Self::Fleet(Metrics),
+            ["quarantine", "", "", "", ""] => Self::Fleet(Quarantine),
+            ["quarantine", which, "", "", ""] => Self::Fleet(Lift(which.into())),
+            ["tenants", "", "", "", ""] => rules(RuleRoute::Tenants),
+            ["tenants", name, what, "", ""] => rules(match what {
                 "" => RuleRoute::Tenant(name.parse()?),
                 "suspension" => RuleRoute::Suspension(name.parse()?),
                 "quota" => RuleRoute::Quota(name.parse()?),
                 "recount" => RuleRoute::Recount(name.parse()?),
                 _ => return Err(Problem::NoRoute),
             }),
-            ["revocations", "", "", "", ""] => Self::Rules(RuleRoute::Revocations),
+            ["revocations", "", "", "", ""] => rules(RuleRoute::Revocations),
             ["revocations", id, "", "", ""] => {
                 let id = id.parse().map_err(|why: &str| Problem::BadRule(why.into()))?;
-                Self::Rules(RuleRoute::Revocation(id))
+                rules(RuleRoute::Revocation(id))
             }
             ["", ..] => Self::Console(&console::PAGE),
             ["console", name, "", "", ""] => {
@@ -83,14 +78,14 @@ impl Route {
         let allowed = match (self, method) {
             (route @ (Self::Hrana(..) | Self::Whole(Fork, _)), &Method::POST) => return Ok(route),
             (Self::Hrana(..) | Self::Whole(Fork, _), _) => "POST",
-            (route @ Self::Lift(_), &Method::DELETE) => return Ok(route),
-            (Self::Lift(_), _) => "DELETE",
-            (Self::Rules(route), _)
+            (route @ Self::Fleet(Lift(_)), &Method::DELETE) => return Ok(route),
+            (Self::Fleet(Lift(_)), _) => "DELETE",
+            (Self::Fleet(Rules(route)), _)
                 if route.allowed_methods().split(", ").any(|it| it == method) =>
             {
-                return Ok(Self::Rules(route));
+                return Ok(Self::Fleet(Rules(route)));
             }
-            (Self::Rules(route), _) => route.allowed_methods(),
+            (Self::Fleet(Rules(route)), _) => route.allowed_methods(),
             (route, &Method::GET | &Method::HEAD) => return Ok(route),
             (Self::Describe(name), &Method::DELETE) => return Ok(Self::Whole(Delete, name)),
             (Self::Describe(_), _) => "GET, HEAD, DELETE",

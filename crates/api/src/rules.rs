@@ -4,8 +4,6 @@ use std::collections::BTreeSet;
 
 use futures::future::join;
 use http::Method;
-use http::request::Parts;
-use hyper::body::Incoming;
 use roost_format::{DatabaseName, Quota, Rules, Tenant, TokenId};
 use roost_node::{Account, Edit};
 use serde::Deserialize;
@@ -14,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::access::Access;
 use crate::body;
-use crate::handler::{Handler, Reply, json_reply};
+use crate::handler::{Body, Handler, Reply, json_reply};
 use crate::listing;
 use crate::problem::Problem;
 
@@ -59,16 +57,12 @@ impl Handler {
     pub async fn rules(
         &self,
         route: RuleRoute,
-        access: Access,
-        head: &Parts,
-        body: &mut Incoming,
+        access: &Access,
+        method: &Method,
+        query: &str,
+        body: &mut Body,
     ) -> Result<Reply, Problem> {
-        if head.method.is_safe() {
-            access.admin()?
-        } else {
-            access.operate()?
-        }
-        let is_put = head.method == Method::PUT;
+        let is_put = method == Method::PUT;
         let edit = match route {
             RuleRoute::Tenants => return Ok(tenants(&self.node.in_force().rules)),
             RuleRoute::Revocations => return Ok(revocations(&self.node.in_force().rules)),
@@ -80,7 +74,7 @@ impl Handler {
                 return Ok(json_reply(&shown));
             }
             RuleRoute::Recount(name) => {
-                let after = listing::query(head.uri.query().unwrap_or_default())?.after;
+                let after = listing::query(query)?.after;
                 return Ok(json_reply(&json!({ "next": self.node.recount(&name, after).await? })));
             }
             RuleRoute::Suspension(name) if is_put => Edit::Suspend(name),
@@ -96,17 +90,15 @@ impl Handler {
             }
             RuleRoute::Revocation(id) => Edit::Reinstate(id),
         };
-        self.node.edit_rules(&edit).await?;
+        // The node judges the token again, by the rules that it is about to change.
+        self.node.edit_rules(&edit, access.caller(), access.tenant()).await?;
         tracing::info!(?edit, by = %access.caller().sender, "an operator has changed the rules");
         Ok(json_reply(&json!({ "ok": true })))
     }
 
-    /// No body is the same as an empty object.
-    async fn read_json<T: DeserializeOwned>(&self, body: &mut Incoming) -> Result<T, Problem> {
+    async fn read_json<T: DeserializeOwned>(&self, body: &mut Body) -> Result<T, Problem> {
         let payer = self.node.memory().holder(&Account::own(&DatabaseName::internal("rules")));
-        let (body, _charge) = body::read(&payer, body).await?;
-        let json = if body.is_empty() { b"{}".as_slice() } else { &body };
-        serde_json::from_slice(json).map_err(|why| Problem::BadRule(why.to_string()))
+        body::read_json(&payer, body).await?.map_err(Problem::BadRule)
     }
 }
 

@@ -1,10 +1,8 @@
 //! Client connections: HTTP/1.1, or HTTP/2 for a client that starts with its preface.
 
 use std::convert::Infallible;
-use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use http::header::CONNECTION;
@@ -12,21 +10,21 @@ use http::{HeaderValue, Request, StatusCode, Version};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
-use parking_lot::Mutex;
 use roost_host::Listener;
 use roost_node::Node;
+use roost_protocol::pauses::LOOK_EVERY;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::access::Guard;
+use crate::connections::{Connection, Connections};
 use crate::cork::Corked;
 use crate::handler::Handler;
+use crate::http2::{Meter, Metered};
 use crate::read_buffer::{self, Counted, ReadBuffer};
-use crate::socket::Upgrade;
-use crate::streams::ConnectionStreams;
 use crate::tls::Tls;
 
 /// A connection that starts no request in one whole such period is closed. That one rule, with no
@@ -36,10 +34,15 @@ const IDLE_PERIOD: Duration = Duration::from_secs(90);
 /// How long the requests of a closing connection have to finish.
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// How long connections from before a pause stay open, so that the requests in them are told of it.
+const REFUSING_PERIOD: Duration = Duration::from_secs(1);
+
+/// What a client can make TLS hold before its handshake ends.
+const HANDSHAKE_BYTES: usize = 64 << 10;
 const MAX_HEAD_BYTES: u32 = 64 << 10;
 /// A proxy may put all its clients on one connection, and in a failover they all wait at once.
 const MAX_STREAMS: u32 = 1 << 17;
-const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+pub const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 
 /// A client's connection, plain or TLS.
@@ -49,48 +52,6 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Stream for T {}
 pub struct Server {
     closing: CancellationToken,
     tasks: TaskTracker,
-}
-
-/// Whose a connection is, and what keeps it from counting as idle.
-#[derive(Clone)]
-pub struct Activity(Arc<Signs>);
-
-struct Signs {
-    client: IpAddr,
-    was_used: AtomicBool,
-    /// Shared with each transfer that is under way.
-    transfers: Arc<()>,
-    /// What the connection is to become, once HTTP has finished with it.
-    upgrade: Mutex<Option<Upgrade>>,
-}
-
-impl Activity {
-    fn new(client: IpAddr) -> Self {
-        let (was_used, transfers, upgrade) = Default::default();
-        Self(Arc::new(Signs { client, was_used, transfers, upgrade }))
-    }
-
-    pub fn client(&self) -> IpAddr {
-        self.0.client
-    }
-
-    pub fn note(&self) {
-        self.0.was_used.store(true, Relaxed);
-    }
-
-    /// For work that may take many minutes, and has time limits of its own.
-    pub fn begin_transfer(&self) -> impl Send + use<> {
-        self.0.transfers.clone()
-    }
-
-    pub fn become_socket(&self, upgrade: Upgrade) {
-        *self.0.upgrade.lock() = Some(upgrade);
-    }
-
-    /// Whether there has been any since the last call.
-    fn take(&self) -> bool {
-        self.0.was_used.swap(false, Relaxed) || Arc::strong_count(&self.0.transfers) > 1
-    }
 }
 
 impl Server {
@@ -110,6 +71,16 @@ impl Server {
     }
 }
 
+/// The connections that were made between two of the node's long [pauses](roost_protocol::pauses).
+///
+/// After a pause nothing tells how old their bytes are, so the node refuses their requests, and they
+/// are closed. Those that waited in the listener's backlog are as old, so a new generation begins
+/// only once all of those have been taken.
+struct Generation {
+    pauses: u16,
+    closing: CancellationToken,
+}
+
 async fn accept(
     listener: Listener,
     tls: Option<Tls>,
@@ -117,106 +88,138 @@ async fn accept(
     closing: CancellationToken,
     tasks: TaskTracker,
 ) {
+    let memory = read_buffer::holder(handler.node.memory());
+    let connections = Connections::new(listener.max_connections(), memory);
+    let generation_after = |pauses| Generation { pauses, closing: closing.child_token() };
+    let mut generation = generation_after(handler.node.pauses());
+    let (mut last_pauses, mut taken_since) = (generation.pauses, 0);
+    let mut looks = interval(LOOK_EVERY);
+    looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        let (stream, permit) = listener.accept().await;
+        let pauses = handler.node.pauses();
+        if pauses != last_pauses {
+            tracing::warn!(
+                "this process was paused, so it refuses the requests that waited for it"
+            );
+            (last_pauses, taken_since) = (pauses, 0);
+        }
+        if pauses != generation.pauses
+            && (taken_since > Listener::MAX_BACKLOG || !listener.has_backlog())
+        {
+            let old = std::mem::replace(&mut generation, generation_after(pauses));
+            tokio::spawn(async move {
+                sleep(REFUSING_PERIOD).await;
+                old.closing.cancel();
+            });
+        }
+        let (stream, permit) = tokio::select! {
+            accepted = listener.accept() => accepted,
+            _ = looks.tick() => continue,
+        };
+        taken_since += 1;
         // This fails only if the client has gone already.
         let Ok(client) = stream.peer_addr().map(|address| address.ip()) else { continue };
-        // A token of its own, because every poll of a token takes that token's lock.
-        let (tls, handler, closing) = (tls.clone(), handler.clone(), closing.child_token());
+        let client = Client {
+            connection: connections.add(client, generation.pauses),
+            handler: handler.clone(),
+            // A token of its own, because every poll of a token takes that token's lock.
+            closing: generation.closing.child_token(),
+            draining: closing.clone(),
+        };
+        let tls = tls.clone();
         tasks.spawn(async move {
             match tls {
-                None => serve(stream, client, handler, closing).await,
+                None => client.serve(stream, false).await,
                 // Boxed, so that its size is not added to that of plain connections.
-                Some(tls) => Box::pin(serve_tls(&tls, stream, client, handler, closing)).await,
+                Some(tls) => Box::pin(client.serve_tls(&tls, stream)).await,
             }
             drop(permit);
         });
     }
 }
 
-async fn serve_tls(
-    tls: &Tls,
-    stream: TcpStream,
-    client: IpAddr,
+struct Client {
+    connection: Arc<Connection>,
     handler: Arc<Handler>,
+    /// Ends HTTP.
     closing: CancellationToken,
-) {
-    match closing.run_until_cancelled(tls.accept(stream)).await {
-        Some(Ok(stream)) => serve(stream, client, handler, closing).await,
-        Some(Err(error)) => tracing::debug!(%error, "a client's TLS handshake failed"),
-        None => {}
-    }
+    /// Ends a WebSocket. That has no idempotency keys, so a pause does it no harm.
+    draining: CancellationToken,
 }
 
-async fn serve(
-    stream: impl Stream,
-    client: IpAddr,
-    handler: Arc<Handler>,
-    closing: CancellationToken,
-) {
-    let activity = Activity::new(client);
-    serve_http(stream, &handler, &activity, &closing).await;
-    let upgrade = activity.0.upgrade.lock().take();
-    if let Some(upgrade) = upgrade {
-        Box::pin(upgrade.serve(&handler, &closing)).await;
+impl Client {
+    async fn serve_tls(&self, tls: &Tls, stream: TcpStream) {
+        let held = self.connection.hold(HANDSHAKE_BYTES);
+        let accepted = tokio::select! {
+            accepted = tls.accept(stream) => accepted,
+            () = self.closing.cancelled() => return,
+            () = self.connection.cut().cancelled() => return,
+        };
+        drop(held);
+        match accepted {
+            Ok(stream) => self.serve(stream, true).await,
+            Err(error) => tracing::debug!(%error, "a client's TLS handshake failed"),
+        }
     }
-}
 
-async fn serve_http(
-    stream: impl Stream,
-    handler: &Arc<Handler>,
-    activity: &Activity,
-    closing: &CancellationToken,
-) {
-    let streams = ConnectionStreams::new(handler.streams.clone());
-    let buffer = ReadBuffer::new(&read_buffer::holder(handler.node.memory()));
-    let socket = Corked::new(Counted(stream, buffer.clone()));
-    let service = service_fn(|request: Request<_>| {
-        activity.note();
-        buffer.end_head();
-        let stream = (request.version() == Version::HTTP_2).then(|| {
-            buffer.end();
-            socket.note_multiplexing();
-            streams.open()
-        });
-        let (handler, activity, buffer) = (handler.clone(), activity.clone(), buffer.clone());
-        async move {
-            let mut reply = handler.handle(request, &activity).await;
-            if reply.status() == StatusCode::SWITCHING_PROTOCOLS {
+    async fn serve(&self, stream: impl Stream, is_encrypted: bool) {
+        let Self { connection, handler, draining, .. } = self;
+        let meter = Meter::new(connection, is_encrypted);
+        let http = meter.drive(self.serve_http(Metered(stream, meter.clone())));
+        let served = connection.cut().run_until_cancelled(http).await;
+        let upgrade = connection.upgrade.lock().take();
+        if let (Some(()), Some(upgrade)) = (served, upgrade) {
+            Box::pin(upgrade.serve(handler, connection, &draining.child_token())).await;
+        }
+    }
+
+    async fn serve_http(&self, stream: impl Stream) {
+        let Self { connection, handler, closing, .. } = self;
+        let buffer = ReadBuffer::new(&read_buffer::holder(handler.node.memory()));
+        let socket = Corked::new(Counted(stream, buffer.clone()));
+        let service = service_fn(|request: Request<_>| {
+            buffer.end_head();
+            let is_http2 = request.version() == Version::HTTP_2;
+            if is_http2 {
                 buffer.end();
-            } else if stream.is_none() && !buffer.end_request() {
-                reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                socket.note_multiplexing();
             }
-            Ok::<_, Infallible>(match stream {
-                Some(stream) => stream.until_sent(reply),
-                None => reply,
-            })
-        }
-    });
-    let idle = async {
-        sleep(IDLE_PERIOD).await;
-        while activity.take() {
+            let received = handler.receive(request, connection);
+            let (handler, buffer) = (handler.clone(), buffer.clone());
+            async move {
+                let mut reply = handler.answer(received).await;
+                if reply.status() == StatusCode::SWITCHING_PROTOCOLS {
+                    buffer.end();
+                } else if !is_http2 && !buffer.end_request() {
+                    reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
+                Ok::<_, Infallible>(reply)
+            }
+        });
+        let idle = async {
             sleep(IDLE_PERIOD).await;
-        }
-    };
-
-    let protocols = protocols();
-    let mut connection =
-        pin!(protocols.serve_connection_with_upgrades(TokioIo::new(socket.clone()), service));
-    tokio::select! {
-        biased;
-        ended = socket.drive(&mut connection) => {
-            if let Err(error) = ended {
-                tracing::debug!(%error, "a client's connection failed");
+            while connection.take_use() {
+                sleep(IDLE_PERIOD).await;
             }
-            return;
+        };
+
+        let protocols = protocols();
+        let mut http =
+            pin!(protocols.serve_connection_with_upgrades(TokioIo::new(socket.clone()), service));
+        tokio::select! {
+            biased;
+            ended = socket.drive(&mut http) => {
+                if let Err(error) = ended {
+                    tracing::debug!(%error, "a client's connection failed");
+                }
+                return;
+            }
+            () = closing.cancelled() => {}
+            () = idle => {}
         }
-        () = streams.overflow() => return,
-        () = closing.cancelled() => {}
-        () = idle => {}
+        http.as_mut().graceful_shutdown();
+        timeout(CLOSING_TIMEOUT, socket.drive(http)).await.ok();
     }
-    connection.as_mut().graceful_shutdown();
-    timeout(CLOSING_TIMEOUT, socket.drive(connection)).await.ok();
 }
 
 fn protocols() -> Builder<TokioExecutor> {
@@ -229,8 +232,9 @@ fn protocols() -> Builder<TokioExecutor> {
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         // Clients that time out together reset their streams together. That is no attack, and
-        // closing the connection would fail all the others too.
+        // closing the connection would fail all the others too. The second count is for a
+        // connection's whole life. What either kind of reset holds is charged by the `Meter`.
         .max_pending_accept_reset_streams(MAX_STREAMS as usize)
-        .max_local_error_reset_streams(None);
+        .max_local_error_reset_streams(Some(MAX_STREAMS as usize));
     builder
 }

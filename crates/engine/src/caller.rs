@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use roost_format::{Activity, DatabaseName, Evidence, Sender};
+use roost_format::{Activity, DatabaseName, Evidence, Sender, Tenant};
 use serde::{Deserialize, Serialize};
 
 /// Callers that differ in subject or role share no baton and no idempotency key, so neither can take over the other's
@@ -14,9 +14,27 @@ pub struct Caller {
     pub read_only: bool,
     /// Who is quarantined if its SQL crashes a node. Batons and keys do not depend on it.
     pub sender: Sender,
+    /// `None` for the fleet's own requests, which nothing can take back.
+    pub admitted: Option<Admitted>,
 }
 
-/// A hash of the name of whoever holds a token. It outlasts the token, so that a request repeated
+/// What a node relied on when it let a client's request in. It is checked again before the request
+/// takes effect, which may be much later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admitted {
+    /// `None` in a fleet without keys.
+    pub signer: Option<Signer>,
+    /// Whether a suspension of the tenant that pays for it applies to it.
+    pub is_suspendable: bool,
+    /// How many long pauses of that node are known to have ended before the request arrived.
+    pub pauses: u16,
+}
+
+/// The start of the key that signed a token, which is enough to tell a fleet's few keys apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Signer(pub [u8; 4]);
+
+/// A hash of the names of whoever holds a token, and of its tenant. It outlasts the token, so that a request repeated
 /// with a renewed one is still known for a repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Subject([u8; 16]);
@@ -24,16 +42,29 @@ pub struct Subject([u8; 16]);
 impl Subject {
     pub const NOBODY: Self = Self([0; 16]);
 
-    pub fn named(name: &str) -> Self {
-        let hash = blake3::hash(name.as_bytes());
-        Self(*hash.as_bytes().first_chunk().expect("32 bytes"))
+    /// Each tenant names its own subjects, so the same name in another tenant is someone else.
+    pub fn of(tenant: Option<&Tenant>, name: Option<&str>) -> Self {
+        if tenant.is_none() && name.is_none() {
+            return Self::NOBODY;
+        }
+        // No tenant's name is empty or has a slash.
+        let mut hash = blake3::Hasher::new();
+        hash.update(tenant.map_or("", Tenant::as_str).as_bytes());
+        if let Some(name) = name {
+            hash.update(b"/").update(name.as_bytes());
+        }
+        Self(*hash.finalize().as_bytes().first_chunk().expect("32 bytes"))
     }
 }
 
 impl Caller {
     /// A client on this machine, in a fleet without keys.
-    pub const ANY_WRITER: Self =
-        Self { subject: Subject::NOBODY, read_only: false, sender: Sender::LOCALHOST };
+    pub const ANY_WRITER: Self = Self {
+        subject: Subject::NOBODY,
+        read_only: false,
+        sender: Sender::LOCALHOST,
+        admitted: None,
+    };
 
     pub fn evidence(self, database: DatabaseName, activity: Activity) -> Evidence {
         Evidence { sender: self.sender, read_only: self.read_only, database, activity }

@@ -28,7 +28,7 @@ mod stream;
 #[allow(unsafe_code)]
 mod vfs;
 
-pub use caller::{Caller, Subject};
+pub use caller::{Admitted, Caller, Signer, Subject};
 pub use database::Database;
 pub use engine::{Engine, Request};
 pub use error::{BadRequest, Closed, ExecuteError};

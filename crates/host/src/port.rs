@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -29,16 +30,30 @@ impl Port {
 
     pub fn listen(self, max_connections: usize) -> io::Result<Listener> {
         let room = Arc::new(Semaphore::new(max_connections));
-        Ok(Listener { socket: self.0.listen(BACKLOG)?, room })
+        Ok(Listener { socket: self.0.listen(BACKLOG)?, room, max_connections })
     }
 }
 
 pub struct Listener {
     socket: TcpListener,
     room: Arc<Semaphore>,
+    max_connections: usize,
 }
 
 impl Listener {
+    /// No more connections than this wait to be accepted, though kernels keep a few more than asked.
+    pub const MAX_BACKLOG: usize = 2 * BACKLOG as usize;
+
+    pub fn max_connections(&self) -> usize {
+        self.max_connections
+    }
+
+    /// Whether a connection may be waiting. It asks the kernel, since the runtime's news can be old.
+    pub fn has_backlog(&self) -> bool {
+        let mut socket = [PollFd::new(&self.socket, PollFlags::IN)];
+        poll(&mut socket, Some(&Timespec::default())) != Ok(0)
+    }
+
     /// The next connection, which counts towards the limit until its permit is dropped.
     /// Errors, such as running out of files, are waited out.
     pub async fn accept(&self) -> (TcpStream, OwnedSemaphorePermit) {

@@ -58,6 +58,9 @@ impl Failure {
     pub const RATE_LIMITED: &str = "RATE_LIMITED";
     pub const DATABASE_QUOTA: &str = "DATABASE_QUOTA_EXCEEDED";
     pub const STORAGE_QUOTA: &str = "STORAGE_QUOTA_EXCEEDED";
+    pub const TOKEN_INVALID: &str = "TOKEN_INVALID";
+    pub const TOKEN_REVOKED: &str = "TOKEN_REVOKED";
+    pub const TENANT_SUSPENDED: &str = "TENANT_SUSPENDED";
     pub const QUARANTINED: &str = roost_protocol::quarantine::Hold::CODE;
 
     pub(crate) fn is_quarantined(&self) -> bool {
@@ -88,7 +91,7 @@ impl Failure {
     /// request may be sent again with another, and a token that is refused must write nothing.
     pub(crate) fn is_final(&self) -> bool {
         matches!(self, Self::BadRequest { .. })
-            && !self.has_code(&["TOKEN_INVALID", "TOKEN_REVOKED", "TENANT_SUSPENDED"])
+            && !self.has_code(&[Self::TOKEN_INVALID, Self::TOKEN_REVOKED, Self::TENANT_SUSPENDED])
     }
 
     pub(crate) fn recorded_in(record: &IdempotencyRecord) -> Option<Self> {
@@ -138,6 +141,12 @@ impl Failure {
         let message =
             format!("The tenant {tenant} may make {per_s} requests a second. {SEND_AGAIN}");
         Self::bad_request(Self::RATE_LIMITED, message)
+    }
+
+    /// It says nothing of other copies, which may have had another token or have come in time.
+    pub(crate) fn stopped_by_operator(code: &str, what: &str) -> Self {
+        let message = format!("An operator has {what}. This copy of the request was not executed.");
+        Self::bad_request(code, message)
     }
 
     pub(crate) fn too_many_databases(tenant: &Tenant, most: u64) -> Self {

@@ -40,7 +40,11 @@ pub fn edited(rules: &Rules, edit: &Edit, wall_clock: Duration) -> Result<Rules,
     let forget_before = wall_clock.saturating_sub(KEPT_AFTER_EXPIRY).as_secs();
     next.revoked.retain(|_, expires| expires.is_none_or(|expires| expires >= forget_before));
     match edit.clone() {
-        Edit::Revoke(token, expires) => _ = next.revoked.insert(token, expires),
+        Edit::Revoke(token, expires) => {
+            // A second revocation never shortens the first. One with no expiry lasts for ever.
+            let kept = next.revoked.entry(token).or_insert(expires);
+            *kept = kept.zip(expires).map(|(first, second)| first.max(second));
+        }
         Edit::Reinstate(token) => _ = next.revoked.remove(&token),
         Edit::Suspend(tenant) => _ = next.suspended.insert(tenant),
         Edit::Resume(tenant) => _ = next.suspended.remove(&tenant),
@@ -153,6 +157,15 @@ mod tests {
         let rules = after(revoked.map(|(token, expires)| Edit::Revoke(token, expires))).unwrap();
         let rules = edited(&rules, &quota("a", "a."), Duration::from_secs(3 * DAY)).unwrap();
         assert!(rules.revoked.into_keys().eq([late, unknown]));
+    }
+
+    #[test]
+    fn a_second_revocation_never_shortens_the_first() {
+        let token = TokenId([1; 8]);
+        for first in [None, Some(DAY)] {
+            let rules = after([first, Some(0)].map(|expires| Edit::Revoke(token, expires)));
+            assert_eq!(rules.unwrap().revoked[&token], first);
+        }
     }
 
     #[test]

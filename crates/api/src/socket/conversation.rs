@@ -2,11 +2,14 @@
 
 use std::convert::Infallible;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
+use roost_format::Tenant;
 use roost_hrana::socket::{
-    ClientMessage, CloseCode, Farewell, Frame, MAX_MESSAGE_BYTES, hello_answer,
+    ClientMessage, CloseCode, Farewell, Frame, MAX_MESSAGE_BYTES, Request, hello_answer,
 };
+use roost_node::Caller;
 use roost_protocol::scheduler::memory::{Charge, Use};
 use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, SOCKET_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -15,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::wire::Wire;
 use super::work::Work;
+use crate::connections::{Connection, OpenRequest};
 use crate::problem::Problem;
 
 /// Shorter than load balancers' idle timeouts. Tokens and cursors are looked at this often too.
@@ -31,6 +35,10 @@ pub struct Conversation<'a, S> {
     work: Work<'a>,
     /// To the database, from the first hello that is admitted. Anyone can put its name in a URL.
     charge: Option<Charge>,
+    /// The handshake, which lasts as long as the socket. It pays until there is a `charge`.
+    handshake: OpenRequest,
+    /// By the latest hello.
+    admitted: Option<(Caller, Tenant)>,
     unanswered_pings: u32,
 }
 
@@ -47,12 +55,16 @@ impl From<Farewell> for Ending {
 }
 
 impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
-    pub fn new(wire: Wire<S>, work: Work<'a>) -> Self {
-        Self { wire, work, charge: None, unanswered_pings: 0 }
+    pub fn new(wire: Wire<S>, work: Work<'a>, connection: &Arc<Connection>) -> Self {
+        let mut handshake = connection.begin_request();
+        handshake.hold(SOCKET_BYTES + MAX_HELLO_BYTES);
+        Self { wire, work, charge: None, handshake, admitted: None, unanswered_pings: 0 }
     }
 
     pub async fn run(mut self, draining: &CancellationToken) {
-        let Err(ending) = self.converse(draining).await;
+        let cut = self.handshake.connection().cut().clone();
+        let ended = cut.run_until_cancelled(self.converse(draining)).await;
+        let Err(ending) = ended.unwrap_or(Err(Ending::Broken));
         self.work.session.abandon();
         let farewell = match ending {
             Ending::Broken => None,
@@ -65,7 +77,7 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         let part = async {
             let wire = self.wire;
             if let Some(farewell) = farewell {
-                wire.part(farewell).await;
+                cut.run_until_cancelled(wire.part(farewell)).await;
             }
         };
         tokio::join!(part, self.work.finish());
@@ -153,19 +165,29 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         match ClientMessage::parse(text).map_err(|error| CloseCode::Malformed.because(error))? {
             ClientMessage::Hello { token } => {
                 self.work.token = Some(token);
-                let admitted = self.work.caller().map(|(_, tenant)| tenant);
-                let admitted = admitted.map_err(|denied| Problem::from(denied).into_refusal());
+                let admitted = self.work.caller().map_err(Problem::into_refusal);
                 self.wire.send_message(&hello_answer(admitted.as_ref().map(drop)));
-                let tenant =
+                let (caller, tenant) =
                     admitted.map_err(|denied| CloseCode::Policy.because(denied.message))?;
-                let holder = self.work.memory_of(tenant);
+                self.handshake.connection().belongs_to(&tenant);
+                self.handshake.hold(0);
+                let holder = self.work.memory_of(tenant.clone());
+                self.admitted = Some((caller, tenant));
                 self.charge.get_or_insert_with(|| holder.charge(Use::Requests, 0)).move_to(&holder);
                 Ok(())
             }
             ClientMessage::Request(..) if self.work.token.is_none() => {
                 Err(CloseCode::Protocol.because("the first message must be a hello"))
             }
-            ClientMessage::Request(id, request) => self.work.session.handle_request(id, request),
+            ClientMessage::Request(id, request) => {
+                // A cursor's rows are here already, so no call would check the token.
+                if let (Request::FetchCursor { .. }, Some(admitted)) = (&request, &self.admitted) {
+                    self.work
+                        .check_stands(admitted)
+                        .map_err(|why| CloseCode::Policy.because(why))?;
+                }
+                self.work.session.handle_request(id, request)
+            }
         }
     }
 

@@ -4,7 +4,7 @@ mod conversation;
 mod wire;
 mod work;
 
-use std::net::IpAddr;
+use std::sync::Arc;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD;
@@ -25,27 +25,31 @@ use tokio_util::sync::CancellationToken;
 use self::conversation::Conversation;
 use self::wire::Wire;
 use self::work::Work;
+use crate::connections::Connection;
 use crate::handler::{Handler, IDEMPOTENCY_KEY, Reply, is_strict};
 use crate::problem::Problem;
-use crate::server::Activity;
 
 /// Fixed by RFC 6455.
 const KEY_SUFFIX: &str = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 
 /// A handshake that has been accepted.
 pub struct Upgrade {
-    connection: OnUpgrade,
+    stream: OnUpgrade,
     name: DatabaseName,
     strict: bool,
-    client: IpAddr,
 }
 
 impl Upgrade {
-    pub async fn serve(self, handler: &Handler, draining: &CancellationToken) {
-        let Ok(connection) = self.connection.await else { return };
-        let wire = Wire::new(TokioIo::new(connection));
-        let work = Work::new(handler, self.name, self.strict, self.client);
-        Conversation::new(wire, work).run(draining).await;
+    pub async fn serve(
+        self,
+        handler: &Handler,
+        connection: &Arc<Connection>,
+        draining: &CancellationToken,
+    ) {
+        let Ok(stream) = self.stream.await else { return };
+        let wire = Wire::new(TokioIo::new(stream));
+        let work = Work::new(handler, self.name, self.strict, connection.client());
+        Conversation::new(wire, work, connection).run(draining).await;
     }
 }
 
@@ -55,7 +59,11 @@ pub fn is_asked_for(head: &Parts) -> bool {
 }
 
 /// It needs no token, since a browser can send none here. Nothing is served before a hello that has one.
-pub fn accept(name: DatabaseName, mut head: Parts, activity: &Activity) -> Result<Reply, Problem> {
+pub fn accept(
+    name: DatabaseName,
+    mut head: Parts,
+    connection: &Connection,
+) -> Result<Reply, Problem> {
     let (headers, bad) = (&head.headers, Problem::BadHandshake);
     let key = headers.get(SEC_WEBSOCKET_KEY).ok_or(bad("it lacks a Sec-WebSocket-Key"))?;
     if !words(headers, &SEC_WEBSOCKET_VERSION).eq(["13"]) {
@@ -71,8 +79,8 @@ pub fn accept(name: DatabaseName, mut head: Parts, activity: &Activity) -> Resul
         return Err(bad("offer the subprotocol hrana3, hrana2 or hrana1"));
     }
     let strict = is_strict(headers)?;
-    let connection = head.extensions.remove().ok_or(bad("use HTTP/1.1"))?;
-    activity.become_socket(Upgrade { connection, name, strict, client: activity.client() });
+    let stream = head.extensions.remove().ok_or(bad("use HTTP/1.1"))?;
+    *connection.upgrade.lock() = Some(Upgrade { stream, name, strict });
 
     let proof = STANDARD.encode(Sha1::new_with_prefix(key).chain_update(KEY_SUFFIX).finalize());
     let mut reply = Response::new(Either::Left(Full::default()));

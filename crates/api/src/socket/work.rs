@@ -11,7 +11,6 @@ use roost_protocol::scheduler::memory::{Holder, Use};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::access::Denied;
 use crate::body;
 use crate::handler::Handler;
 use crate::problem::Problem;
@@ -51,11 +50,17 @@ impl<'a> Work<'a> {
     }
 
     /// Asked afresh for each call, since tokens expire and are revoked.
-    pub fn caller(&self) -> Result<(Caller, Tenant), Denied> {
+    pub fn caller(&self) -> Result<(Caller, Tenant), Problem> {
+        let node = &self.handler.node;
         let token = self.token.as_ref().and_then(Option::as_deref);
         let access = self.handler.guard.admit(token, self.client)?;
-        access.obeys(&self.handler.node.in_force().rules, Some(&self.name))?;
-        access.sql(&self.name)
+        access.stands(node, Some(&self.name))?;
+        Ok(access.after_pauses(node.pauses()).sql(&self.name)?)
+    }
+
+    /// Fails if an operator has stopped a caller that was admitted.
+    pub fn check_stands(&self, (caller, tenant): &(Caller, Tenant)) -> Result<(), Failure> {
+        self.handler.node.authorize(*caller, Some(tenant))
     }
 
     pub async fn until_rules_are_fresh(&self) {
@@ -69,6 +74,9 @@ impl<'a> Work<'a> {
     pub fn begin_calls(&mut self) {
         while let Some(Call { stream, endpoint, body, is_release }) = self.session.poll_call() {
             let holder = is_release.then(|| self.holders.remove(&stream)).flatten();
+            // Nothing that has happened since, such as a pause, keeps it from letting go.
+            let holder =
+                holder.map(|(caller, tenant)| (Caller { admitted: None, ..caller }, tenant));
             match holder.map_or_else(|| self.caller(), Ok) {
                 Ok((caller, tenant)) => {
                     let (node, name, strict) =
@@ -98,8 +106,7 @@ impl<'a> Work<'a> {
                     });
                 }
                 Err(denied) => {
-                    let refusal = Problem::from(denied).into_refusal();
-                    self.session.handle_outcome(stream, Err(refusal), |_| false);
+                    self.session.handle_outcome(stream, Err(denied.into_refusal()), |_| false);
                 }
             }
         }

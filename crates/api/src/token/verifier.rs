@@ -1,14 +1,15 @@
 //! Checking a token's signature once, and its key and its times on every use.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 use roost_format::{Sender, TokenId};
-use roost_node::{Caller, Subject};
+use roost_node::{Signer, Subject};
 
-use super::{BadToken, Claims, KeyId, Mode, PublicKeys, UnixTime};
+use super::{BadToken, Claims, KeyId, PublicKeys, UnixTime};
 use crate::access::Access;
 
 /// Any node may see all of a fleet's live tokens, and their successors while they are renewed.
@@ -16,6 +17,8 @@ const MAX_REMEMBERED: usize = 200_000;
 
 pub struct Verifier {
     keys: RwLock<Arc<PublicKeys>>,
+    /// The signers that it has had, and has no longer.
+    removed: RwLock<HashSet<Signer>>,
     max_life: Option<Duration>,
     /// By a hash, so that memory holds no token and a lookup's time tells nothing of one. Only
     /// signed tokens get in, so a stranger cannot push the others out.
@@ -38,12 +41,21 @@ pub fn id_of(token: &str) -> TokenId {
 
 impl Verifier {
     pub fn new(keys: PublicKeys, max_life: Option<Duration>) -> Self {
-        Self { keys: RwLock::new(Arc::new(keys)), max_life, signed: Cache::new(MAX_REMEMBERED) }
+        let (keys, removed) = (RwLock::new(Arc::new(keys)), RwLock::default());
+        Self { keys, removed, max_life, signed: Cache::new(MAX_REMEMBERED) }
     }
 
     /// The tokens of keys that stay are not verified again, so a rotation causes no rush.
     pub fn set_keys(&self, keys: PublicKeys) {
-        *self.keys.write() = Arc::new(keys);
+        let (mut current, mut removed) = (self.keys.write(), self.removed.write());
+        removed.extend(current.ids().iter().map(KeyId::signer));
+        removed.retain(|&signer| keys.ids().iter().all(|key| key.signer() != signer));
+        *current = Arc::new(keys);
+    }
+
+    /// A key that is merely unknown here may be a new one, which another node has been given first.
+    pub fn was_removed(&self, signer: Signer) -> bool {
+        self.removed.read().contains(&signer)
     }
 
     pub fn verify(&self, token: &str, now: UnixTime) -> Result<Access, BadToken> {
@@ -53,7 +65,7 @@ impl Verifier {
             None => {
                 let keys = self.keys.read().clone();
                 let (key, claims) = keys.verify(token)?;
-                let subject = claims.subject.as_deref().map_or(Subject::NOBODY, Subject::named);
+                let subject = Subject::of(claims.tenant.as_ref(), claims.subject.as_deref());
                 let signed =
                     Arc::new(Signed { key, claims, subject, sender: Sender::Token(id_of(token)) });
                 self.signed.insert(hash, signed.clone());
@@ -66,15 +78,14 @@ impl Verifier {
         }
         claims.check_time(now)?;
         self.max_life.iter().try_for_each(|&max_life| claims.check_life(max_life, now))?;
-        let caller = Caller { subject, read_only: claims.mode == Mode::ReadOnly, sender };
-        Ok(Access::new(claims, caller))
+        Ok(Access::new(claims, subject, sender, key))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::token::{Scope, SigningKey};
+    use crate::token::{Mode, Scope, SigningKey};
 
     #[test]
     fn a_remembered_token_still_expires_and_still_goes_with_its_key() {

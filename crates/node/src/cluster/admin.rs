@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use roost_engine::Caller;
 use roost_format::{DatabaseRecord, Epoch, LayerRef, PackedPage, PageNo, RequestKey};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,7 @@ pub(crate) enum AdminOp {
 /// A client's request for a replacement.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Replacement {
+    pub caller: Caller,
     pub key: RequestKey,
     pub kind: AdminKind,
     /// As in an idempotency record.
@@ -41,10 +43,10 @@ pub(crate) enum AdminKind {
 
 impl Replacement {
     /// `source` tells this request from another of its kind.
-    pub fn new(key: RequestKey, kind: AdminKind, source: &[u8]) -> Self {
+    pub fn new(caller: Caller, key: RequestKey, kind: AdminKind, source: &[u8]) -> Self {
         // The seeds of SQL requests count up from zero.
         let request = xxhash_rust::xxh3::xxh3_64_with_seed(source, !(kind as u64));
-        Self { key, kind, request }
+        Self { caller, key, kind, request }
     }
 }
 

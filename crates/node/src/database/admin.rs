@@ -139,8 +139,10 @@ async fn swap_in(
         _ => {}
     }
     ask_to_replace(&term.service, database, tenant, contents.page_count, deadline).await?;
-    let work = async move |term, lock| {
+    let tenant = tenant.clone();
+    let work = async move |term: Arc<Term>, lock| {
         let _key = key;
+        term.service.policy.authorize(replacement.caller, Some(&tenant))?;
         replace(&term, lock, &replacement, &contents, deadline).await
     };
     see_through(term, database, work).await?

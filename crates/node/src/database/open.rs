@@ -410,6 +410,8 @@ impl OpenDatabase {
             asking = Some(Box::pin(self.asking_quota.lock()).await);
             Box::pin(charge.ask(&term.service, self, &account.tenant, deadline)).await?;
         }
+        // It may have waited for seconds, for the writer's turn above all.
+        term.service.policy.authorize(request.caller(), Some(&account.tenant))?;
         let idempotency_record = first.record(executed.reply.clone());
         let room = Room { page_bytes: write.page_bytes(), holder: request.holder(), deadline };
         let txid = self.commit(term, idempotency_record, room, |log| write.publish(log))?;

@@ -118,7 +118,9 @@ async fn run(
                 }
                 term.service.cpu_meter.count_request(&account);
                 let cpu = &term.service.scheduler.cpu;
-                let work = in_use.execute(term, &first, &request, &account, call.deadline);
+                // Boxed, or every request that waits for its turn would have room for it.
+                let work =
+                    Box::pin(in_use.execute(term, &first, &request, &account, call.deadline));
                 let work = cpu.run(&account, turn, &mut feedback.used, work);
                 match unless(hang_up, work).await.ok_or_else(hung_up)? {
                     Ok(ungated) => Ok(ungated),

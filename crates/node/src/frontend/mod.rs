@@ -7,7 +7,10 @@ mod router;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
+use roost_engine::Caller;
 use roost_format::RequestKey;
+use roost_protocol::pauses::Pauses;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 
@@ -34,6 +37,7 @@ pub(crate) struct Frontend {
     transfers: Turns,
     /// The requests that are inside.
     clients: Admission,
+    pauses: Mutex<Pauses>,
 }
 
 impl Frontend {
@@ -48,6 +52,7 @@ impl Frontend {
             disk,
             transfers: Turns::default(),
             clients: Admission::default(),
+            pauses: Mutex::default(),
         });
         service.set_ledgers(Arc::downgrade(&frontend) as _);
         frontend
@@ -76,6 +81,7 @@ impl Frontend {
         request: &Request,
         arrived: Instant,
     ) -> Result<Outcome, Failure> {
+        self.check_not_paused(request.caller)?;
         let name = &request.name;
         let account = Account { tenant: request.tenant.clone(), database: name.clone() };
         // Its body is charged by whoever read it.
@@ -125,6 +131,20 @@ impl Frontend {
             }
             Err(failure) => Err(failure),
         }
+    }
+
+    pub fn pauses(&self) -> u16 {
+        self.pauses.lock().look(self.tasks.now())
+    }
+
+    /// For after a request has been dated. A pause that comes any later runs out its deadline.
+    fn check_not_paused(&self, caller: Caller) -> Result<(), Failure> {
+        if caller.admitted.is_some_and(|admitted| admitted.pauses != self.pauses()) {
+            return Err(Failure::retry(
+                "This node was paused, and cannot tell how old the request is",
+            ));
+        }
+        Ok(())
     }
 
     /// A request that comes without a key is given one, so that our own retries apply once.

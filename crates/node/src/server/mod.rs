@@ -12,7 +12,9 @@ use bytes::Bytes;
 use futures::Stream;
 use futures::future::join3;
 use roost_engine::{Caller, Engine};
-use roost_format::{Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, Reason};
+use roost_format::{
+    Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, Reason, Tenant,
+};
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Ledger;
 
@@ -125,8 +127,13 @@ impl Node {
         found.await.ok_or_else(|| Failure::retry("The bucket did not answer"))?
     }
 
-    pub async fn delete(&self, account: &Account, key: Option<&str>) -> Result<(), Failure> {
-        self.0.frontend.delete(account, key).await
+    pub async fn delete(
+        &self,
+        account: &Account,
+        caller: Caller,
+        key: Option<&str>,
+    ) -> Result<(), Failure> {
+        self.0.frontend.delete(account, caller, key).await
     }
 
     pub async fn export(&self, account: &Account) -> Result<Export, Failure> {
@@ -136,6 +143,12 @@ impl Node {
     /// Whatever is held for a client outside the node, such as a body, is to be charged here.
     pub fn memory(&self) -> &Arc<Ledger> {
         &self.0.service.memory
+    }
+
+    /// How many [long pauses](roost_protocol::pauses) this process has had. A host that admits clients
+    /// must ask every [`LOOK_EVERY`](roost_protocol::pauses::LOOK_EVERY), on the threads that read them.
+    pub fn pauses(&self) -> u16 {
+        self.0.frontend.pauses()
     }
 
     /// The most that a file may have.
@@ -159,9 +172,10 @@ impl Node {
         &self,
         from: &Account,
         to: &Account,
+        caller: Caller,
         key: Option<&str>,
     ) -> Result<(), Failure> {
-        self.0.frontend.fork(from, to, key).await
+        self.0.frontend.fork(from, to, caller, key).await
     }
 
     /// Stops the node for good, since its memory may be damaged: it logs no more commits and lets no
@@ -194,8 +208,13 @@ impl Node {
     }
 
     /// Lifts the crash with this id, or those of this sender, or with `None` all. Returns their ids.
-    pub async fn lift_quarantine(&self, which: Option<&str>) -> Result<Vec<String>, Failure> {
-        self.0.policy.lift(which).await
+    pub async fn lift_quarantine(
+        &self,
+        which: Option<&str>,
+        by: Caller,
+        tenant: Option<&Tenant>,
+    ) -> Result<Vec<String>, Failure> {
+        self.0.policy.lift(which, by, tenant).await
     }
 
     /// The names of this node and of the database's home, which most likely owns it.

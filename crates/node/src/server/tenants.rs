@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use roost_engine::{Caller, Signer};
 use roost_format::{DatabaseName, Tenant};
 use roost_protocol::rules::{Edit, InForce};
 use roost_protocol::scheduler::Account;
@@ -16,9 +17,19 @@ use crate::request::Failure;
 const RECOUNTED_PER_PAGE: usize = 500;
 
 impl Node {
-    /// Tokens end at the node that takes them, so it is for the host to refuse the revoked and suspended.
     pub fn in_force(&self) -> Arc<InForce> {
         self.0.policy.in_force()
+    }
+
+    /// Fails if an operator has stopped the caller. `tenant` is who pays, if anyone. The host asks
+    /// before a request begins, and the database's owner asks again before it changes anything.
+    pub fn authorize(&self, caller: Caller, tenant: Option<&Tenant>) -> Result<(), Failure> {
+        self.0.policy.authorize(caller, tenant)
+    }
+
+    /// Tells the node how to find whether a token's signer has been removed. It is told once.
+    pub fn follow_keys(&self, was_removed: impl Fn(Signer) -> bool + Send + Sync + 'static) {
+        assert!(self.0.policy.was_removed.set(Box::new(was_removed)).is_ok());
     }
 
     /// For before those are consulted. It waits only at a node that has been frozen or cut off.
@@ -31,8 +42,13 @@ impl Node {
     }
 
     /// Returns once the bucket has the change, and the peers that can be reached.
-    pub async fn edit_rules(&self, edit: &Edit) -> Result<(), Failure> {
-        self.0.policy.edit_rules(edit).await
+    pub async fn edit_rules(
+        &self,
+        edit: &Edit,
+        by: Caller,
+        tenant: Option<&Tenant>,
+    ) -> Result<(), Failure> {
+        self.0.policy.edit_rules(edit, by, tenant).await
     }
 
     /// Counts one request against the tenant's quota on its rate. It is called once, before the

@@ -7,6 +7,7 @@ mod blocked_log;
 mod client_commands;
 mod commands;
 mod doctor;
+mod door;
 mod failover;
 mod harness;
 mod hostile_sql;

@@ -32,8 +32,9 @@ async fn tell(stage: &Stage, rows: usize) {
 }
 
 async fn delete(stage: &Stage) {
-    let delete =
-        async |node: roost_node::Node| node.delete(&Account::own(&name(DOOMED)), None).await;
+    let delete = async |node: roost_node::Node| {
+        node.delete(&Account::own(&name(DOOMED)), roost_node::Caller::ANY_WRITER, None).await
+    };
     stage.call(stage.running()[0], delete).await.unwrap();
 }
 
@@ -130,8 +131,9 @@ fn deleted_data_goes_although_its_owner_dies_as_the_deletion_lands() {
             stage.bucket.inject(Some(stage.owner(DOOMED)), BucketFault::StallUnder("layers/"));
         let (replaced, other) =
             (stage.audit.next(Moment::Replaced), stage.all_but(stage.owner(DOOMED))[0]);
-        let delete =
-            async |node: roost_node::Node| node.delete(&Account::own(&name(DOOMED)), None).await;
+        let delete = async |node: roost_node::Node| {
+            node.delete(&Account::own(&name(DOOMED)), roost_node::Caller::ANY_WRITER, None).await
+        };
         let crash = async { stage.crash(replaced.await) };
         futures::future::join(stage.call(other, delete), crash).await.0.unwrap();
         expect_it_to_go(&stage).await;

@@ -83,7 +83,9 @@ impl Stage {
         let (requests_per_s, databases, prefix) = (None, None, "e".parse().unwrap());
         let quota = Quota { requests_per_s, databases, bytes: Some(bytes), prefix };
         let edit = Edit::SetQuota("acme".parse().unwrap(), quota);
-        let set = self.call(self.running()[0], async move |node| node.edit_rules(&edit).await);
+        let set = self.call(self.running()[0], async move |node| {
+            node.edit_rules(&edit, Caller::ANY_WRITER, None).await
+        });
         assert!(set.await.is_ok());
     }
 
@@ -93,7 +95,9 @@ impl Stage {
     }
 
     async fn fork_once(&self, from: usize, to: usize) -> Result<Value, Failure> {
-        let fork = async move |node: Node| node.fork(&account(from), &account(to), Some("k")).await;
+        let fork = async move |node: Node| {
+            node.fork(&account(from), &account(to), Caller::ANY_WRITER, Some("k")).await
+        };
         self.ask(fork).await.map(|()| Value::Null)
     }
 }
@@ -136,7 +140,10 @@ fn no_copy_of_a_write_or_an_import_that_a_quota_refused_applies() {
         both_are_refused().await;
         assert_eq!(stage.rows().await, "0");
         // An erased reply would say that its request was executed.
-        stage.ask(async |node| node.delete(&account(0), None).await).await.unwrap();
+        stage
+            .ask(async |node| node.delete(&account(0), Caller::ANY_WRITER, None).await)
+            .await
+            .unwrap();
         both_are_refused().await;
     });
 }
@@ -163,7 +170,10 @@ fn no_copy_of_a_refused_fork_applies() {
             assert_eq!(told(&stage.fork_once(2, 3).await), Failure::NO_SUCH_DATABASE);
         };
         both_are_refused().await;
-        stage.ask(async |node| node.delete(&account(1), None).await).await.unwrap();
+        stage
+            .ask(async |node| node.delete(&account(1), Caller::ANY_WRITER, None).await)
+            .await
+            .unwrap();
         stage.write(2, ROW).await;
         stage.replace_the_owner(3).await;
         both_are_refused().await;

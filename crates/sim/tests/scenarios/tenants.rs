@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use roost_format::{DatabaseName, Quota, Tenant, keys};
-use roost_node::{Account, Config, Edit, Failure, Node, Request, Stored};
+use roost_format::{DatabaseName, Quota, Sender, Tenant, TokenId, keys};
+use roost_node::{Account, Admitted, Caller, Config, Edit, Failure, Node, Request, Stored};
 use roost_protocol::quota::charge;
 use roost_sim::Unanswered;
 use roost_sim::world::{BucketFault, Cut, Machine, Verb};
@@ -33,7 +33,8 @@ fn quota(storage: Option<Stored>, requests_per_s: Option<u32>) -> Edit {
 
 impl Stage {
     pub async fn edit(&self, via: Machine, edit: Edit) {
-        assert!(self.call(via, async move |node: Node| node.edit_rules(&edit).await).await.is_ok());
+        let edit = async move |node: Node| node.edit_rules(&edit, Caller::ANY_WRITER, None).await;
+        assert!(self.call(via, edit).await.is_ok());
     }
 
     fn is_suspended_at(&self, machine: Machine) -> bool {
@@ -105,8 +106,9 @@ async fn churn(stage: &Stage, told: &Mutex<Told>, end: Duration) {
         stage.sim.sleep(dice.gap(2.0)).await;
         let database = dice.among(0..NAMES);
         if database % 2 == 1 && dice.chance(0.2) {
-            let delete =
-                async move |node: Node| node.delete(&Account::own(&name(database)), None).await;
+            let delete = async move |node: Node| {
+                node.delete(&Account::own(&name(database)), Caller::ANY_WRITER, None).await
+            };
             let deleted = stage.call(dice.pick(&stage.machines()), delete).await;
             assert!(!format!("{deleted:?}").contains("QUOTA"));
         } else if dice.chance(0.15) {
@@ -342,7 +344,9 @@ fn a_tenants_deletions_are_recounted_within_its_own_share_of_the_bucket() {
         let delete = async |database| {
             let account = Account { tenant: tenant(), database: name(database) };
             _ = stage
-                .call(Machine(0), async move |node: Node| node.delete(&account, None).await)
+                .call(Machine(0), async move |node: Node| {
+                    node.delete(&account, Caller::ANY_WRITER, None).await
+                })
                 .await;
         };
         let calm = async |number: usize| {
@@ -418,5 +422,39 @@ fn rules_that_grew_stale_during_a_slow_start_are_read_again_before_they_are_cons
             Ok(node.in_force().rules.suspended.len())
         };
         assert!(matches!(stage.call(newcomer, consult).await, Ok(1)));
+    });
+}
+
+#[test]
+fn a_write_that_waits_at_its_owner_does_not_commit_once_its_sender_is_stopped() {
+    play(2, config(), async |stage| {
+        let statements = |baton: &Value, sql: &str| {
+            let execute = json!({ "type": "execute", "stmt": { "sql": sql } });
+            pipeline(0, json!({ "baton": baton, "requests": [execute] }).to_string())
+        };
+        stage.sql(0, &[CREATE]).await.ok().unwrap();
+        let via = stage.all_but(stage.owner(0))[0];
+        let (stolen, unpaid) = (TokenId([1; 8]), TokenId([2; 8]));
+        for (token, edit, code) in [
+            (stolen, Edit::Revoke(stolen, None), Failure::TOKEN_REVOKED),
+            (unpaid, Edit::Suspend(tenant()), Failure::TENANT_SUSPENDED),
+        ] {
+            let begun = stage.request(via, statements(&Value::Null, "BEGIN IMMEDIATE")).await;
+            let begun: Value = serde_json::from_slice(&begun.ok().unwrap()).unwrap();
+            let pauses = stage.node(via).unwrap().pauses();
+            let admitted = Some(Admitted { signer: None, is_suspendable: true, pauses });
+            let caller = Caller { sender: Sender::Token(token), admitted, ..Caller::ANY_WRITER };
+            let write = statements(&Value::Null, "INSERT INTO rows VALUES (1, 1)");
+            let write = stage.request(via, Request { caller, tenant: tenant(), ..write });
+            let stop_and_make_way = async {
+                stage.sim.sleep(seconds(1)).await;
+                stage.edit(via, edit).await;
+                assert!(stage.request(via, statements(&begun["baton"], "ROLLBACK")).await.is_ok());
+            };
+            let refusal = join(write, stop_and_make_way).await.0.unwrap_err();
+            assert!(format!("{refusal:?}").contains(code), "{refusal:?}");
+        }
+        let counted = stage.sql(0, &["SELECT count(*) FROM rows"]).await.ok().unwrap();
+        assert_eq!(counted["response"]["result"]["rows"][0][0]["value"], "0");
     });
 }

@@ -56,7 +56,10 @@ async fn copy_around(stage: &Stage, via: Machine) -> Vec<u8> {
     let file = finish(begin_export(stage, via, 0).await).await.unwrap();
     assert!(import(stage, via, &file).await);
     let [from, to] = [1, 2].map(|database| Account::own(&name(database)));
-    stage.call(via, async move |node: Node| node.fork(&from, &to, None).await).await.unwrap();
+    stage
+        .call(via, async move |node: Node| node.fork(&from, &to, Caller::ANY_WRITER, None).await)
+        .await
+        .unwrap();
     finish(begin_export(stage, via, 2).await).await.unwrap()
 }
 
@@ -92,7 +95,9 @@ fn a_slow_export_keeps_its_layers_through_merges_and_breaks_off_at_a_deletion() 
 
         let doomed = begin_export(&stage, via, 0).await;
         stage
-            .call(via, async |node: Node| node.delete(&Account::own(&name(0)), None).await)
+            .call(via, async |node: Node| {
+                node.delete(&Account::own(&name(0)), Caller::ANY_WRITER, None).await
+            })
             .await
             .unwrap();
         stage.until(|| unnamed_layers(&stage, 0) == 0).await;

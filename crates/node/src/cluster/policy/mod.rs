@@ -15,13 +15,13 @@
 pub(crate) mod quarantine;
 mod rules;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use roost_engine::Engine;
+use roost_engine::{Engine, Signer};
 use roost_format::{Damage, PolicyRecord, Stored, keys};
 use roost_protocol::quarantine::{Crashes, Holds};
 use roost_protocol::rules::InForce;
@@ -54,6 +54,8 @@ pub(crate) struct Policy {
     changed: watch::Sender<()>,
     was_confirmed: Notify,
     pub permits: Permits,
+    /// Whether the key that a signer stands for has been taken from this node. Its host has the keys.
+    pub was_removed: OnceLock<Box<dyn Fn(Signer) -> bool + Send + Sync>>,
 }
 
 #[derive(Default)]
@@ -110,8 +112,8 @@ impl FirstRead {
 impl Policy {
     pub fn new(cluster: Arc<Cluster>, engine: Engine, first: FirstRead) -> Arc<Self> {
         let known = Mutex::new(Known { confirmed: first.asked, ..Known::default() });
-        let (changed, was_confirmed, permits) = Default::default();
-        let policy = Self { cluster, engine, known, changed, was_confirmed, permits };
+        let (changed, was_confirmed, permits, was_removed) = Default::default();
+        let policy = Self { cluster, engine, known, changed, was_confirmed, permits, was_removed };
         policy.learn_crashes(first.record.crashes);
         policy.learn_rules(first.record.rules);
         Arc::new(policy)

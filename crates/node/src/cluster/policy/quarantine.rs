@@ -7,7 +7,8 @@
 use std::sync::Arc;
 
 use futures::future::join;
-use roost_format::{Crash, CrashRecord, CrashState, DatabaseName};
+use roost_engine::Caller;
+use roost_format::{Crash, CrashRecord, CrashState, DatabaseName, Tenant};
 use roost_protocol::quarantine::{Hold, Holds, Scope};
 use serde::Serialize;
 
@@ -54,7 +55,12 @@ impl Policy {
     }
 
     /// Lifts the crash with this id, or those of this sender, or with `None` all. Returns their ids.
-    pub async fn lift(&self, which: Option<&str>) -> Result<Vec<String>, Failure> {
+    pub async fn lift(
+        &self,
+        which: Option<&str>,
+        by: Caller,
+        tenant: Option<&Tenant>,
+    ) -> Result<Vec<String>, Failure> {
         let is_chosen = |crash: &Crash| {
             which.is_none_or(|which| {
                 which == crash.id.to_string() || which == crash.evidence.sender.to_string()
@@ -62,13 +68,14 @@ impl Policy {
         };
         let lift = async {
             self.reconcile(&self.cluster.store).await;
+            self.authorize(by, tenant)?;
             let news = self.known.lock().crashes.lifting(is_chosen);
             let ids = news.iter().map(|crash| crash.id.to_string()).collect();
             self.publish_as_usual(news).await;
-            ids
+            Ok(ids)
         };
         let lifted = self.cluster.tasks.within(self.cluster.config.patience, lift).await;
-        lifted.ok_or_else(|| Failure::unknown("The bucket did not answer in time"))
+        lifted.ok_or_else(|| Failure::unknown("The bucket did not answer in time"))?
     }
 
     /// Ends the hold on a database that has just been deleted or replaced, if there is one.

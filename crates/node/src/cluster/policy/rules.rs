@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use roost_format::{Damage, PolicyRecord, Rules, Stored, Tenant, keys};
+use roost_engine::Caller;
+use roost_format::{Damage, PolicyRecord, Rules, Sender, Stored, Tenant, keys};
 use roost_protocol::rules::{Edit, InForce, edited};
 use tokio::sync::watch;
 
@@ -24,6 +25,33 @@ impl Policy {
         self.changed.subscribe()
     }
 
+    /// Fails if an operator has stopped the caller since it was admitted. `tenant` is who pays, if anyone.
+    ///
+    /// A token's expiry is judged on arrival alone, so that it cuts no long transfer short.
+    pub fn authorize(&self, caller: Caller, tenant: Option<&Tenant>) -> Result<(), Failure> {
+        self.authorize_by(&self.in_force().rules, caller, tenant)
+    }
+
+    fn authorize_by(
+        &self,
+        rules: &Rules,
+        caller: Caller,
+        tenant: Option<&Tenant>,
+    ) -> Result<(), Failure> {
+        let Some(admitted) = caller.admitted else { return Ok(()) };
+        let stopped = |code, what: &str| Err(Failure::stopped_by_operator(code, what));
+        if admitted.signer.zip(self.was_removed.get()).is_some_and(|(key, removed)| removed(key)) {
+            return stopped(Failure::TOKEN_INVALID, "removed the key that signed this token");
+        }
+        if matches!(caller.sender, Sender::Token(id) if rules.revoked.contains_key(&id)) {
+            return stopped(Failure::TOKEN_REVOKED, "revoked this token");
+        }
+        match tenant.filter(|&it| admitted.is_suspendable && rules.suspended.contains(it)) {
+            Some(it) => stopped(Failure::TENANT_SUSPENDED, &format!("suspended the tenant {it}")),
+            None => Ok(()),
+        }
+    }
+
     /// Counts one request against the tenant's quota on its rate, if it has one.
     pub async fn count_request(&self, tenant: &Tenant) -> Result<(), Failure> {
         let quota = self.in_force().rules.quotas.get(tenant).and_then(|it| it.requests_per_s);
@@ -34,9 +62,14 @@ impl Policy {
     }
 
     /// Returns once the bucket has the change, and the peers that can be reached.
-    pub async fn edit_rules(&self, edit: &Edit) -> Result<(), Failure> {
+    pub async fn edit_rules(
+        &self,
+        edit: &Edit,
+        by: Caller,
+        tenant: Option<&Tenant>,
+    ) -> Result<(), Failure> {
         let Cluster { tasks, config, network, .. } = &*self.cluster;
-        let stored = tasks.within(config.patience, self.store_edit(edit)).await;
+        let stored = tasks.within(config.patience, self.store_edit(edit, by, tenant)).await;
         let rules =
             stored.ok_or_else(|| Failure::unknown("The bucket did not answer in time"))??;
         self.learn_rules(rules.clone());
@@ -45,7 +78,16 @@ impl Policy {
     }
 
     /// Nobody hears of a revision before the bucket has it, so no two differ that have one number.
-    async fn store_edit(&self, edit: &Edit) -> Result<Rules, Failure> {
+    ///
+    /// The operator is judged by the very revision that the edit replaces. So no edit follows its
+    /// operator's revocation, even through a node that has not heard of that.
+    async fn store_edit(
+        &self,
+        edit: &Edit,
+        by: Caller,
+        tenant: Option<&Tenant>,
+    ) -> Result<Rules, Failure> {
+        let mut may_have_landed = false;
         let Cluster { tasks, store, .. } = &*self.cluster;
         loop {
             let found = read_stored(store).await;
@@ -53,6 +95,12 @@ impl Policy {
                 return Err(Failure::retry("A newer node has written the rules, so use that one"));
             }
             let PolicyRecord { crashes, rules } = self.known.lock().record();
+            match self.authorize_by(&rules, by, tenant) {
+                Err(_) if may_have_landed => {
+                    return Err(Failure::unknown("An operator has stopped this token meanwhile"));
+                }
+                allowed => allowed?,
+            }
             let rules = edited(&rules, edit, tasks.wall_clock())
                 .map_err(|bad| Failure::bad_request("BAD_REQUEST", format!("{bad}.")))?;
             let (record, when) = (PolicyRecord { crashes, rules }, Condition::of(found));
@@ -60,6 +108,7 @@ impl Policy {
             if let Written::Won(_) = written {
                 return Ok(record.rules);
             }
+            may_have_landed = true;
         }
     }
 

@@ -48,7 +48,7 @@ impl Frontend {
         }
         let hash = hash.finalize();
         let replacement =
-            Replacement::new(frontend.request_key(key), AdminKind::Import, hash.as_bytes());
+            Replacement::new(caller, frontend.request_key(key), AdminKind::Import, hash.as_bytes());
         let print =
             Fingerprint(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")));
         let evidence = caller.evidence(name.clone(), Activity::Import(print));
@@ -79,11 +79,13 @@ impl Frontend {
         self: &Arc<Self>,
         from: &Account,
         to: &Account,
+        caller: Caller,
         key: Option<&str>,
     ) -> Result<(), Failure> {
         let (frontend, from, target, to) = (self.clone(), from.clone(), to, to.clone());
         let turn = self.transfers.take(&self.tasks, &from).await?;
         let replacement = Replacement::new(
+            caller,
             frontend.request_key(key),
             AdminKind::Fork,
             from.database.as_str().as_bytes(),

@@ -12,6 +12,7 @@ mod stage;
 use std::sync::Arc;
 
 use futures::channel::oneshot;
+use roost_engine::Caller;
 use roost_format::DatabaseName;
 use roost_protocol::scheduler::Account;
 
@@ -29,9 +30,10 @@ impl Frontend {
     pub async fn delete(
         self: &Arc<Self>,
         account: &Account,
+        caller: Caller,
         key: Option<&str>,
     ) -> Result<(), Failure> {
-        let replacement = Replacement::new(self.request_key(key), AdminKind::Delete, b"");
+        let replacement = Replacement::new(caller, self.request_key(key), AdminKind::Delete, b"");
         let answer = ask(self, account, AdminOp::Replace(replacement, Arc::default())).await?;
         conclude(&account.database, &answer)?;
         self.policy.release_database(&account.database).await;
@@ -45,9 +47,16 @@ async fn ask(
     what: AdminOp,
 ) -> Result<Answer, Failure> {
     let changes = matches!(what, AdminOp::Replace(..));
-    let routed =
-        router::route(frontend, account.clone(), Work::Admin(Box::new(what)), frontend.tasks.now())
-            .await;
+    let now = frontend.tasks.now();
+    // An import or a fork may have been under way for a long time.
+    if let AdminOp::Prepare(replacement)
+    | AdminOp::Replace(replacement, _)
+    | AdminOp::Refuse(replacement, _) = &what
+    {
+        frontend.check_not_paused(replacement.caller)?;
+        frontend.policy.authorize(replacement.caller, Some(&account.tenant))?;
+    }
+    let routed = router::route(frontend, account.clone(), Work::Admin(Box::new(what)), now).await;
     if changes {
         let recounted = frontend.clone().recount_soon(&account.database);
         if routed.is_ok() {

@@ -164,6 +164,11 @@ impl Holder {
         self.0.parent.ledger.capacity_bytes
     }
 
+    /// Whether the process is near its limit, with more than its ledger and its margin explain.
+    pub fn is_process_overgrown(&self) -> bool {
+        self.0.parent.ledger.withheld_bytes.load(Relaxed) > 0
+    }
+
     pub fn account(&self) -> &Account {
         &self.0.key
     }

@@ -28,9 +28,9 @@ pub fn max_connections(process_bytes: u64) -> usize {
     (process_bytes >> 16) as usize
 }
 
-/// The same for an HTTP/2 stream that has been refused. This is more than are ever admitted.
-pub fn max_streams(ledger_bytes: usize) -> usize {
-    ledger_bytes / (3 * REQUEST_BYTES)
+/// What all connections together may hold beyond that, for which no tenant can be charged.
+pub fn connections_bytes(ledger_bytes: usize) -> usize {
+    ledger_bytes / 4
 }
 
 /// The part of the ledger that no other use can take. Reads need the most, since a reply is

@@ -80,9 +80,12 @@ impl Errand {
             Deed::Describe => drop(
                 node.describe(&Account::own(&name)).await?.ok_or(Failure::no_database(&name))?,
             ),
-            Deed::Delete => node.delete(&Account::own(&name), Some(&key)).await?,
+            Deed::Delete => {
+                node.delete(&Account::own(&name), Caller::ANY_WRITER, Some(&key)).await?
+            }
             Deed::Fork { to } => {
-                node.fork(&Account::own(&name), &Account::own(&to), Some(&key)).await?
+                node.fork(&Account::own(&name), &Account::own(&to), Caller::ANY_WRITER, Some(&key))
+                    .await?
             }
             Deed::Import(file) => {
                 let pieces: Vec<_> =

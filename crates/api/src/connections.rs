@@ -1,0 +1,426 @@
+//! A node's client connections, and which of them is cut when they run short of places or memory.
+//!
+//! A request that is admitted to a database is charged to its tenant. All else that a client makes
+//! the node hold is charged to its connection: heads that have not ended, requests that were refused
+//! and their unread replies, and what the libraries keep. The connections together have a bound.
+//!
+//! Some memory can only be *suspected*: a hostile client could be making a library hold it, and an
+//! honest one hardly does. That counts against strangers, and against all once the process is near its limit.
+//!
+//! Whoever filled it pays. A connection belongs to the last tenant that was admitted on it, and those
+//! that have shown no token all belong to one stranger. The largest holder loses its largest
+//! connection. It is cut, because a refusal would be one more reply for it to leave unread.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, HashMap};
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use http_body_util::{Either, Full, StreamBody};
+use parking_lot::Mutex;
+use roost_format::Tenant;
+use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
+use roost_protocol::scheduler::tuning::memory::{REQUEST_BYTES, connections_bytes};
+use tokio_util::sync::CancellationToken;
+
+use crate::handler::Reply;
+use crate::socket::Upgrade;
+
+/// What strangers hold counts this many times. It leaves them some, since every client begins as one.
+const STRANGER_WEIGHT: usize = 8;
+/// Choosing whom to cut visits every connection, so it frees one part in this many at a time.
+const FREED_AT_ONCE: usize = 64;
+/// What a request holds that has no tenant, besides its reply.
+const UNPAID_REQUEST_BYTES: usize = 4 << 10;
+
+pub struct Connections {
+    /// Those that have not been cut, oldest first.
+    open: Mutex<BTreeMap<u64, Arc<Place>>>,
+    next_id: AtomicU64,
+    max_connections: usize,
+    /// By those that are open.
+    held_bytes: AtomicUsize,
+    suspected_bytes: AtomicUsize,
+    max_bytes: usize,
+    memory: Holder,
+}
+
+/// What [`Connections`] knows of each.
+struct Place {
+    cut: CancellationToken,
+    requests: AtomicUsize,
+    standing: Mutex<Standing>,
+}
+
+struct Standing {
+    tenant: Option<Tenant>,
+    memory: Charge,
+    suspected_bytes: usize,
+    is_open: bool,
+}
+
+impl Connections {
+    pub fn new(max_connections: usize, memory: Holder) -> Arc<Self> {
+        let (open, next_id, held_bytes, suspected_bytes) = Default::default();
+        let max_bytes = connections_bytes(memory.ledger_bytes());
+        Arc::new(Self {
+            open,
+            next_id,
+            max_connections,
+            held_bytes,
+            suspected_bytes,
+            max_bytes,
+            memory,
+        })
+    }
+
+    /// Leaves a place free for the next. `pauses` is as [`Connection::pauses`] returns it.
+    pub fn add(self: &Arc<Self>, client: IpAddr, pauses: u16) -> Arc<Connection> {
+        let memory = self.memory.charge(Use::Requests, 0);
+        let standing =
+            Mutex::new(Standing { tenant: None, memory, suspected_bytes: 0, is_open: true });
+        let (cut, requests, was_used, transfers, unread_bodies, upgrade) = Default::default();
+        let place = Arc::new(Place { cut, requests, standing });
+        let (id, mut open) = (self.next_id.fetch_add(1, Relaxed), self.open.lock());
+        if open.len() + 1 >= self.max_connections {
+            self.shed(&mut open, 1 + self.max_connections / FREED_AT_ONCE, |_| 1);
+        }
+        open.insert(id, place.clone());
+        let all = self.clone();
+        Arc::new(Connection {
+            all,
+            id,
+            place,
+            client,
+            pauses,
+            was_used,
+            transfers,
+            unread_bodies,
+            upgrade,
+        })
+    }
+
+    fn make_room(&self) {
+        let suspicion = usize::from(self.memory.is_process_overgrown());
+        let bytes =
+            || self.held_bytes.load(Relaxed) + suspicion * self.suspected_bytes.load(Relaxed);
+        let is_full = || bytes() > self.max_bytes;
+        if is_full()
+            && let mut open = self.open.lock()
+            && is_full()
+        {
+            let kept = self.max_bytes - self.max_bytes / FREED_AT_ONCE;
+            let size_of = |it: &Standing| it.memory.bytes() + suspicion * it.suspected_bytes;
+            self.shed(&mut open, bytes().saturating_sub(kept), size_of);
+        }
+    }
+
+    /// Cuts connections until their sizes add up to `wanted`.
+    fn shed(
+        &self,
+        open: &mut BTreeMap<u64, Arc<Place>>,
+        mut wanted: usize,
+        size_of: impl Fn(&Standing) -> usize,
+    ) {
+        let mut holders = HashMap::<_, BinaryHeap<_>>::new();
+        for (&id, place) in &*open {
+            let standing = place.standing.lock();
+            // Cutting it leaves no write in doubt. An idle stranger may be a client that has just come.
+            let is_idle = standing.tenant.is_some() && place.requests.load(Relaxed) == 0;
+            let connections = holders.entry(standing.tenant.clone()).or_default();
+            connections.push((size_of(&standing), is_idle, Reverse(id)));
+        }
+        let (mut largest, mut holdings) = (BinaryHeap::new(), Vec::new());
+        for (tenant, connections) in holders {
+            let weight = if tenant.is_none() { STRANGER_WEIGHT } else { 1 };
+            let held: usize = connections.iter().map(|&(size, ..)| size).sum();
+            largest.push((held * weight, holdings.len()));
+            holdings.push((weight, connections));
+        }
+        while wanted > 0
+            && let Some((held @ 1.., holder)) = largest.pop()
+        {
+            let (weight, connections) = &mut holdings[holder];
+            let (size, _, Reverse(id)) = connections.pop().expect("it holds something");
+            self.remove(open, id);
+            wanted = wanted.saturating_sub(size);
+            largest.push((held - size * *weight, holder));
+        }
+    }
+
+    fn remove(&self, open: &mut BTreeMap<u64, Arc<Place>>, id: u64) {
+        let Some(place) = open.remove(&id) else { return };
+        let mut standing = place.standing.lock();
+        standing.is_open = false;
+        self.held_bytes.fetch_sub(standing.memory.bytes(), Relaxed);
+        self.suspected_bytes.fetch_sub(standing.suspected_bytes, Relaxed);
+        drop(standing);
+        place.cut.cancel();
+    }
+}
+
+pub struct Connection {
+    all: Arc<Connections>,
+    id: u64,
+    place: Arc<Place>,
+    client: IpAddr,
+    pauses: u16,
+    was_used: AtomicBool,
+    /// Shared with each transfer that is under way.
+    transfers: Arc<()>,
+    /// And with each body that is not being read.
+    unread_bodies: Arc<()>,
+    /// What it is to become, once HTTP has finished with it.
+    pub upgrade: Mutex<Option<Upgrade>>,
+}
+
+impl Connection {
+    pub fn client(&self) -> IpAddr {
+        self.client
+    }
+
+    /// How many of the node's long pauses had ended before its client connected. Whatever is read
+    /// from it may have lain there through any later one.
+    pub fn pauses(&self) -> u16 {
+        self.pauses
+    }
+
+    /// Cancelled when it must be closed at once.
+    pub fn cut(&self) -> &CancellationToken {
+        &self.place.cut
+    }
+
+    /// For memory that is in use already. It may get this or another connection cut.
+    pub fn hold(self: &Arc<Self>, bytes: usize) -> Held {
+        let mut held = Held { connection: self.clone(), bytes: 0 };
+        held.resize(bytes);
+        held
+    }
+
+    /// It may be holding this much besides what it is charged for.
+    pub fn suspect(&self, bytes: usize) {
+        let mut standing = self.place.standing.lock();
+        let before = std::mem::replace(&mut standing.suspected_bytes, bytes);
+        if standing.is_open && bytes != before {
+            self.all.suspected_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
+            drop(standing);
+            self.all.make_room();
+        }
+    }
+
+    pub fn is_strangers(&self) -> bool {
+        self.place.standing.lock().tenant.is_none()
+    }
+
+    /// A token has been admitted on it.
+    pub fn belongs_to(&self, tenant: &Tenant) {
+        let mut standing = self.place.standing.lock();
+        if standing.tenant.as_ref() != Some(tenant) {
+            standing.tenant = Some(tenant.clone());
+        }
+    }
+
+    pub fn begin_request(self: &Arc<Self>) -> OpenRequest {
+        self.note_use();
+        self.place.requests.fetch_add(1, Relaxed);
+        OpenRequest { unpaid: self.hold(0), paid: None }
+    }
+
+    /// Those whose replies have not been sent.
+    pub fn requests(&self) -> usize {
+        self.place.requests.load(Relaxed)
+    }
+
+    pub fn note_use(&self) {
+        self.was_used.store(true, Relaxed);
+    }
+
+    /// For work that may take many minutes, and has time limits of its own.
+    pub fn begin_transfer(&self) -> impl Send + use<> {
+        self.transfers.clone()
+    }
+
+    /// For a body that has to wait before it is read.
+    pub fn leave_body_unread(&self) -> impl Send + use<> {
+        self.unread_bodies.clone()
+    }
+
+    pub fn has_unread_body(&self) -> bool {
+        Arc::strong_count(&self.unread_bodies) > 1
+    }
+
+    /// Whether there has been any since the last call.
+    pub fn take_use(&self) -> bool {
+        self.was_used.swap(false, Relaxed) || Arc::strong_count(&self.transfers) > 1
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.all.remove(&mut self.all.open.lock(), self.id);
+    }
+}
+
+/// Bytes that are charged to a connection until this is dropped.
+pub struct Held {
+    connection: Arc<Connection>,
+    bytes: usize,
+}
+
+impl Held {
+    pub fn connection(&self) -> &Arc<Connection> {
+        &self.connection
+    }
+
+    pub fn resize(&mut self, bytes: usize) {
+        let before = std::mem::replace(&mut self.bytes, bytes);
+        if bytes == before {
+            return;
+        }
+        let Connection { all, place, .. } = &*self.connection;
+        let mut standing = place.standing.lock();
+        let total = standing.memory.bytes() + bytes - before;
+        standing.memory.resize(total);
+        if standing.is_open {
+            all.held_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
+        }
+        drop(standing);
+        if bytes > before {
+            all.make_room();
+        }
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}
+
+/// One request, from its head until its reply has been sent.
+pub struct OpenRequest {
+    unpaid: Held,
+    paid: Option<Charge>,
+}
+
+impl OpenRequest {
+    pub fn connection(&self) -> &Arc<Connection> {
+        self.unpaid.connection()
+    }
+
+    /// With `more_bytes` that it may come to hold unseen.
+    pub fn charge_to(&mut self, holder: &Holder, more_bytes: usize) -> Result<(), OverShare> {
+        self.connection().belongs_to(&holder.account().tenant);
+        self.paid = Some(holder.try_charge(Use::Requests, REQUEST_BYTES + more_bytes)?);
+        Ok(())
+    }
+
+    /// Charges its connection for it and for `more_bytes`, unless a tenant pays.
+    pub fn hold(&mut self, more_bytes: usize) {
+        if self.paid.is_none() {
+            self.unpaid.resize(UNPAID_REQUEST_BYTES + more_bytes);
+        }
+    }
+
+    pub fn until_sent(mut self, reply: Reply) -> Reply {
+        struct Unsent(Bytes, #[expect(dead_code, reason = "it is held")] OpenRequest);
+        impl AsRef<[u8]> for Unsent {
+            fn as_ref(&self) -> &[u8] {
+                &self.0
+            }
+        }
+
+        self.paid.iter_mut().for_each(|paid| paid.resize(REQUEST_BYTES));
+        reply.map(|body| match body {
+            Either::Left(whole) => {
+                let whole = whole.into_inner().unwrap_or_default();
+                self.hold(whole.len());
+                Either::Left(Full::new(Bytes::from_owner(Unsent(whole, self))))
+            }
+            Either::Right(pieces) => {
+                let pieces = pieces.inspect(move |_| _ = &self);
+                Either::Right(StreamBody::new(pieces.boxed()))
+            }
+        })
+    }
+}
+
+impl Drop for OpenRequest {
+    fn drop(&mut self) {
+        self.connection().place.requests.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use std::net::Ipv4Addr;
+
+    use roost_node::Account;
+    use roost_protocol::scheduler::memory::Ledger;
+
+    use super::*;
+    use crate::handler::reply;
+
+    fn holder(ledger: &Arc<Ledger>, name: &str) -> Holder {
+        ledger.holder(&Account::own(&name.parse().unwrap()))
+    }
+
+    pub fn connections(ledger: &Arc<Ledger>, most: usize) -> impl Fn() -> Arc<Connection> + use<> {
+        let all = Connections::new(most, holder(ledger, "connections"));
+        move || all.add(Ipv4Addr::LOCALHOST.into(), 0)
+    }
+
+    fn count_cut(connections: &[Arc<Connection>]) -> usize {
+        connections.iter().filter(|connection| connection.cut().is_cancelled()).count()
+    }
+
+    #[test]
+    fn a_stranger_who_leaves_replies_unread_is_cut_and_a_busier_proxy_is_not() {
+        let ledger = Ledger::new(256 << 20);
+        let connect = connections(&ledger, 1000);
+        let refuse = |connection: &Arc<Connection>| {
+            connection.begin_request().until_sent(reply("text/plain", Bytes::from_static(b"no")))
+        };
+        let (proxy, strangers) = (connect(), Vec::from_iter((0..500).map(|_| connect())));
+        let mut write = proxy.begin_request();
+        write.charge_to(&holder(&ledger, "tenant"), 0).unwrap();
+        let mut unsent = Vec::from_iter(strangers.iter().cycle().take(500 * 32).map(refuse));
+        assert_eq!(count_cut(&strangers), 0);
+        unsent.extend((0..5000).map(|_| refuse(&proxy)));
+        assert!(count_cut(&strangers) > 100 && !proxy.cut().is_cancelled());
+        drop((unsent, write));
+        assert_eq!(ledger.held_bytes(Use::Requests), 0);
+    }
+
+    #[test]
+    fn what_is_only_suspected_gets_a_connection_cut_once_the_process_is_near_its_limit() {
+        let ledger = Ledger::new(256 << 20);
+        let connect = connections(&ledger, 1000);
+        let [calm, greedy] = [(), ()].map(|()| connect());
+        greedy.suspect(1 << 30);
+        assert!(!greedy.cut().is_cancelled());
+        ledger.handle_resident(500 << 20, 512 << 20);
+        calm.suspect(2 << 20);
+        assert!(greedy.cut().is_cancelled() && !calm.cut().is_cancelled());
+    }
+
+    #[test]
+    fn places_are_taken_from_the_oldest_stranger_and_then_from_the_largest_tenants_idle() {
+        let connect = connections(&Ledger::new(1 << 30), 50);
+        let of = |tenant: &str, count| {
+            let admitted =
+                |connection: &Arc<Connection>| connection.belongs_to(&tenant.parse().unwrap());
+            Vec::from_iter((0..count).map(|_| connect()).inspect(admitted))
+        };
+        let (calm, busy) = (of("calm", 10), of("greedy", 5));
+        let _under_way = Vec::from_iter(busy.iter().map(Connection::begin_request));
+        let strangers = Vec::from_iter((0..100).map(|_| connect()));
+        assert_eq!((count_cut(&strangers[..60]), count_cut(&strangers[70..])), (60, 0));
+        let idle = of("greedy", 100);
+        assert_eq!((count_cut(&calm), count_cut(&busy)), (0, 0));
+        assert!(count_cut(&idle) > 60 && count_cut(&strangers) > 90);
+    }
+}

@@ -1,0 +1,291 @@
+//! Charging an HTTP/2 connection for what its library holds, as far as the frames that pass show that.
+//!
+//! The library bounds most things for each connection, but a node has thousands, and tells us of none.
+//! It reads all that it can before it hands over one request, so it is also made to stop for breath:
+//! each poll of the connection is a *round*, which reads only so much.
+
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::connections::{Connection, Held};
+
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const PUSH_PROMISE: u8 = 5;
+const CONTINUATION: u8 = 9;
+const END_HEADERS: u8 = 4;
+
+const ROUND_FRAMES: usize = 128;
+const ROUND_BYTES: usize = 256 << 10;
+
+/// Its buffers for frames and its tables of headers.
+const CONNECTION_BYTES: usize = 32 << 10;
+/// The largest head, decoded, with the frames that it came in. Two kilobytes can stand for it.
+pub const HEAD_BYTES: usize = 256 << 10;
+/// A stream's place in the library's tables, which never shrink.
+const STREAM_BYTES: usize = 1 << 10;
+/// It remembers up to so many streams that it has reset, each in half a place.
+const REMEMBERED_RESETS: usize = 1024;
+/// What it keeps of a frame is a slice of the buffer that this was read into, and keeps all of that.
+/// Its table of headers has room for over a hundred such slices. So has a body that is not being
+/// read, for thousands.
+const PINNED_BY_TABLE_BYTES: usize = 2 << 20;
+/// It queues up to so many frames of bodies, each in a quarter of a place.
+const QUEUED_FRAMES: usize = 32 << 10;
+/// What is gathered for a client that is not reading, by us or by TLS.
+const BLOCKED_BYTES: usize = 64 << 10;
+/// While a client reads slowly, an answer is taken to have left with each so many bytes.
+const ANSWER_BYTES: usize = 64;
+
+/// Clones are the same meter.
+#[derive(Clone)]
+pub struct Meter(Arc<Mutex<State>>);
+
+struct State {
+    held: Held,
+    is_encrypted: bool,
+    /// What has yet to come of it. `None` once something else has.
+    preface: Option<&'static [u8]>,
+    incoming: Frames,
+    outgoing: Frames,
+    round: Traffic,
+    read_bytes: usize,
+    /// Since a body has been left unread.
+    unread: Traffic,
+    is_in_head: bool,
+    is_blocked: bool,
+    /// Frames that may each have an answer waiting for the client to read it.
+    unanswered: usize,
+    most_places: usize,
+    resets: usize,
+}
+
+#[derive(Default)]
+struct Traffic {
+    frames: usize,
+    read_bytes: usize,
+    written_bytes: usize,
+}
+
+impl Meter {
+    pub fn new(connection: &Arc<Connection>, is_encrypted: bool) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            held: connection.hold(0),
+            is_encrypted,
+            preface: Some(PREFACE),
+            incoming: Frames::default(),
+            outgoing: Frames::default(),
+            round: Traffic::default(),
+            read_bytes: 0,
+            unread: Traffic::default(),
+            is_in_head: false,
+            is_blocked: false,
+            unanswered: 0,
+            most_places: 0,
+            resets: 0,
+        })))
+    }
+
+    /// Runs the user of the [`Metered`] stream.
+    pub async fn drive<T>(&self, user: impl Future<Output = T>) -> T {
+        let mut user = pin!(user);
+        poll_fn(|context| {
+            let polled = user.as_mut().poll(context);
+            self.0.lock().end_round();
+            polled
+        })
+        .await
+    }
+}
+
+impl State {
+    fn is_http2(&self) -> bool {
+        self.preface.is_some_and(<[u8]>::is_empty)
+    }
+
+    fn handle_read(&mut self, bytes: &[u8]) {
+        let Some(preface) = self.preface else { return };
+        let (start, rest) = bytes.split_at(preface.len().min(bytes.len()));
+        self.preface = preface.strip_prefix(start);
+        if !self.is_http2() {
+            return;
+        }
+        self.round.read_bytes += rest.len();
+        self.incoming.scan(rest, |kind, flags| {
+            self.round.frames += 1;
+            if matches!(kind, HEADERS | PUSH_PROMISE | CONTINUATION) {
+                self.is_in_head = flags & END_HEADERS == 0;
+            }
+        });
+    }
+
+    fn handle_write(&mut self, slices: &[IoSlice<'_>], written: &Poll<io::Result<usize>>) {
+        self.is_blocked = written.is_pending();
+        let (&Poll::Ready(Ok(mut left)), true) = (written, self.is_http2()) else { return };
+        self.round.written_bytes += left;
+        for slice in slices {
+            let sent = &slice[..left.min(slice.len())];
+            left -= sent.len();
+            self.outgoing.scan(sent, |kind, _| self.resets += usize::from(kind == RST_STREAM));
+        }
+    }
+
+    fn end_round(&mut self) {
+        let round = std::mem::take(&mut self.round);
+        let buffers = usize::from(self.is_http2()) + usize::from(self.is_encrypted);
+        let mut bytes = usize::from(self.is_blocked) * buffers * BLOCKED_BYTES;
+        if self.is_http2() {
+            let pinned_bytes = self.count_pinned(&round);
+            bytes += CONNECTION_BYTES + self.count_places(&round) * STREAM_BYTES;
+            bytes += usize::from(self.is_in_head) * HEAD_BYTES;
+            match self.held.connection() {
+                stranger if stranger.is_strangers() => bytes += pinned_bytes,
+                known => known.suspect(pinned_bytes),
+            }
+        }
+        self.held.resize(bytes);
+    }
+
+    /// The most bytes that slices could be keeping.
+    fn count_pinned(&mut self, round: &Traffic) -> usize {
+        self.read_bytes = PINNED_BY_TABLE_BYTES.min(self.read_bytes + round.read_bytes);
+        self.unread.frames += round.frames;
+        self.unread.read_bytes += round.read_bytes;
+        if !self.held.connection().has_unread_body() {
+            self.unread = Traffic::default();
+        }
+        self.read_bytes + self.unread.read_bytes
+    }
+
+    /// The most places that the library's tables have needed.
+    fn count_places(&mut self, round: &Traffic) -> usize {
+        let answered = round.written_bytes / ANSWER_BYTES;
+        let unanswered = (self.unanswered + round.frames).saturating_sub(answered);
+        self.unanswered = if self.is_blocked { unanswered } else { 0 };
+        let streams = self.held.connection().requests() + self.unanswered.max(round.frames / 2);
+        self.most_places =
+            self.most_places.max(streams + self.unread.frames.min(QUEUED_FRAMES) / 4);
+        self.most_places + self.resets.min(REMEMBERED_RESETS) / 2
+    }
+}
+
+/// Finds where frames end, in bytes that come in any pieces.
+#[derive(Default)]
+struct Frames {
+    header: [u8; 9],
+    /// Of the present frame, with its header.
+    seen_bytes: usize,
+}
+
+impl Frames {
+    /// `ended` is given the kind and the flags of each.
+    fn scan(&mut self, mut bytes: &[u8], mut ended: impl FnMut(u8, u8)) {
+        while !bytes.is_empty() {
+            if let Some(header) = self.header.get_mut(self.seen_bytes..) {
+                let len = header.len().min(bytes.len());
+                header[..len].copy_from_slice(&bytes[..len]);
+            }
+            // Until the header is whole this may be wrong, but is then more than has come.
+            let [high, middle, low, kind, flags, ..] = self.header;
+            let frame_bytes =
+                self.header.len() + u32::from_be_bytes([0, high, middle, low]) as usize;
+            let taken = (frame_bytes - self.seen_bytes).min(bytes.len());
+            (self.seen_bytes, bytes) = (self.seen_bytes + taken, &bytes[taken..]);
+            if self.seen_bytes == frame_bytes {
+                self.seen_bytes = 0;
+                ended(kind, flags);
+            }
+        }
+    }
+}
+
+/// A connection that tells its [`Meter`] what passes.
+pub struct Metered<S>(pub S, pub Meter);
+
+impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Self(stream, meter) = &mut *self;
+        let (mut state, before) = (meter.0.lock(), buffer.filled().len());
+        if state.round.frames >= ROUND_FRAMES || state.round.read_bytes >= ROUND_BYTES {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        ready!(Pin::new(stream).poll_read(context, buffer))?;
+        state.handle_read(&buffer.filled()[before..]);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.0).poll_write_vectored(context, slices);
+        self.1.0.lock().handle_write(slices, &written);
+        written
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.0.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_protocol::scheduler::memory::{Ledger, Use};
+
+    use super::*;
+    use crate::connections::tests::connections;
+
+    fn frame(kind: u8, flags: u8, len: u16) -> Vec<u8> {
+        let [high, low] = len.to_be_bytes();
+        [vec![0, high, low, kind, flags, 0, 0, 0, 1], vec![HEADERS; len.into()]].concat()
+    }
+
+    #[test]
+    fn a_head_is_charged_until_it_ends_however_its_bytes_are_cut() {
+        for piece in [1, 2, 8, 10, 1000] {
+            let ledger = Ledger::new(1 << 30);
+            let meter = Meter::new(&connections(&ledger, 10)(), false);
+            let is_charged_after = |bytes: &[u8]| {
+                bytes.chunks(piece).for_each(|piece| meter.0.lock().handle_read(piece));
+                meter.0.lock().end_round();
+                ledger.held_bytes(Use::Requests) > HEAD_BYTES
+            };
+            assert!(!is_charged_after(&[PREFACE, &frame(HEADERS, END_HEADERS, 300)].concat()));
+            assert!(is_charged_after(&[frame(0, 0, 0), frame(HEADERS, 0, 5)].concat()));
+            let last = frame(CONTINUATION, END_HEADERS, 20);
+            assert!(is_charged_after(&last[..28]));
+            assert!(!is_charged_after(&last[28..]));
+        }
+    }
+}

@@ -1,0 +1,13 @@
+# pinned_buffers: a byte that HTTP/2 kept held on to the whole buffer that it was read into
+
+**Status:** fixed. **Kind:** security, crash.
+
+**How it showed.** An attack on the first fix of [unfinished_heads](unfinished_heads.md) put filler between small frames. With entries for the table of headers, 600 connections took a node of 512 MB to 460 MiB. With one-byte pieces of imports that waited for a turn, three took it to 549.
+
+**Cause.** The library keeps slices of its read buffers, and nothing outside it can tell which are still kept.
+
+**Fix.** The meter works out the most that could be pinned. An honest connection that has carried much looks the same, so this counts in full only against strangers. Against others it counts once the process is in the last eighth of its memory.
+
+**Test.** `what_is_only_suspected_gets_a_connection_cut_once_the_process_is_near_its_limit`, and the script, in both variants.
+
+**Cost.** A node that is that near its limit may cut busy HTTP/2 connections, if it has over about seventy for each GiB or an import is waiting on one. A client with a token can take a node that near.

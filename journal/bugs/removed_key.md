@@ -1,0 +1,14 @@
+# removed_key: a token whose key was removed still finished an import and an export
+
+**Status:** fixed. **Kind:** security, lost data.
+
+**How it showed.** An upload that began under a stolen key replaced the database 35 s after the key had been removed.
+
+**Cause.** The checks that followed a request's arrival asked the rules, and not the keys.
+
+**Fix.** The check of [revoked_admin](revoked_admin.md) also asks whether the token's key has been removed. Expiry is still judged on arrival alone. An owner refuses only keys that it has had and lost, since one that it does not know may be new.
+A WebSocket is checked before it is given rows from a cursor, which needs no call.
+
+**Test.** `no_route_finishes_a_request_whose_key_was_removed_before_its_body_came`.
+
+**Cost.** A node whose file of keys is emptied by mistake now also refuses the writes that its peers forward to it.
