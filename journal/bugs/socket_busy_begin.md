@@ -10,4 +10,6 @@
 
 **Test.** `nothing_runs_behind_a_begin_that_found_no_turn` and `nothing_runs_behind_a_begin_that_found_the_reply_full` in the engine's `losses.rs`, seen to fail without the fix.
 
-**Cost.** A pipeline cannot fall back to another statement after its BEGIN has failed. On a socket the client needs a new stream.
+**Cost.** After its BEGIN has failed, a pipeline can fall back only to another BEGIN. On a socket the client needs a new stream.
+
+**What failed.** At first that second BEGIN was refused too, which broke a reader that tries BEGIN IMMEDIATE and then BEGIN. It may now run if nothing was refused between the two.

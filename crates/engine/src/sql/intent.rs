@@ -41,10 +41,10 @@ fn is_query(connection: &Connection, sql: &str) -> bool {
 /// Only a COMMIT, a ROLLBACK or a blank text compiles.
 fn try_denied(connection: &Connection, sql: &str) -> Result<(), SqliteError> {
     connection.context().sandbox.forget_asked();
-    connection.context().sandbox.only_endings = true;
+    connection.context().sandbox.only_controls = true;
     let compiled = connection.compile(sql).map(drop);
     let sandbox = &mut connection.context().sandbox;
-    sandbox.only_endings = false;
+    sandbox.only_controls = false;
     if compiled.as_ref().is_err_and(may_leave_a_trace) {
         sandbox.taint();
     }

@@ -105,8 +105,8 @@ pub struct Sandbox {
     /// SQL, or that same statement again.
     pub(super) compiling: bool,
     pub(super) asked: Asked,
-    /// Only COMMIT and ROLLBACK may be compiled, so that nothing else takes effect by being compiled.
-    pub only_endings: bool,
+    /// Only BEGIN, COMMIT and ROLLBACK may be compiled, so that nothing else takes effect by being compiled.
+    pub only_controls: bool,
     /// Why the latest action was denied.
     pub(super) denial: Option<String>,
     /// A pragma may have changed the stream's settings.
@@ -173,7 +173,7 @@ impl Sandbox {
             Action::Other(kind, _) => kind,
         };
         self.asked.kind = self.asked.kind.max(kind);
-        if self.only_endings && !kind.ends_transaction() {
+        if self.only_controls && !kind.controls_transaction() {
             return Verdict::Deny;
         }
         match action {

@@ -81,9 +81,9 @@ pub fn compile_afresh<'c>(connection: &'c Connection, sql: &str) -> Result<State
 
 /// Whether SQLite finds no statement in the text. Any that it does find has no effect.
 fn is_blank(connection: &Connection, sql: &str) -> Result<bool, SqliteError> {
-    let before = std::mem::replace(&mut connection.context().sandbox.only_endings, true);
+    let before = std::mem::replace(&mut connection.context().sandbox.only_controls, true);
     let compiled = connection.compile(sql);
-    connection.context().sandbox.only_endings = before;
+    connection.context().sandbox.only_controls = before;
     match compiled {
         Ok((statement, _)) => Ok(statement.is_none()),
         Err(error) if may_leave_a_trace(&error) => Err(error),

@@ -64,6 +64,8 @@ pub struct Runner<'a> {
     /// What every further statement of the pipeline fails with. The client sent them before it could
     /// know that they would not run where it meant them to: in a transaction, or on its TEMP tables.
     halted: Option<Error>,
+    /// It was halted by a failed BEGIN and has refused nothing yet, so another BEGIN can take that one's place.
+    may_begin_again: bool,
     /// The latest statement turned foreign keys off.
     turned_keys_off: bool,
     /// No statement comes between the present one, or the present script, and the stream's close.
@@ -98,6 +100,7 @@ impl<'a> Runner<'a> {
             came_lost: status == Status::LostTransaction,
             wrote_in_transaction: false,
             halted: None,
+            may_begin_again: false,
             turned_keys_off: false,
             is_last: false,
         }
@@ -312,15 +315,17 @@ impl<'a> Runner<'a> {
         let (was_autocommit, is_halting) = (self.is_autocommit(), self.is_halting());
         // Neither a full reply nor a lost transaction may keep a client from ending its transaction.
         let room = out.as_ref().map_or(Ok(()), |(rows, _)| rows.check_size());
-        let only_endings = room.is_err() || status != Status::Open || is_halting;
-        let (compiled, kind) = self.compile(compile, only_endings);
+        let only_controls = room.is_err() || status != Status::Open || is_halting;
+        let (compiled, kind) = self.compile(compile, only_controls);
         // The blank end of a script is no statement, and tells nobody anything.
         if let (Status::Open, Err(Failure::Invalid(error))) = (status, &compiled)
             && error.code == sql::NO_STATEMENT
         {
             return Err(error.clone());
         }
-        if is_halting {
+        if self.may_begin_again && matches!(kind, Kind::Begin { .. }) {
+            (self.halted, self.may_begin_again) = (None, false);
+        } else if is_halting {
             return Err(self.halt(kind));
         }
         let outcome = match room {
@@ -331,7 +336,7 @@ impl<'a> Runner<'a> {
         // Otherwise the transaction's statements would each commit by themselves.
         if let (Err(error), true) = (&outcome, was_autocommit && kind.begins_transaction()) {
             let message = format!("not executed, since its BEGIN failed: {}", error.message);
-            self.halted = Some(Error::new(error.code, message));
+            (self.halted, self.may_begin_again) = (Some(Error::new(error.code, message)), true);
         }
         self.turned_keys_off = outcome.is_ok()
             && was_autocommit
@@ -345,15 +350,15 @@ impl<'a> Runner<'a> {
     fn compile(
         &mut self,
         compile: impl FnOnce() -> Result<vfs::Statement<'a>, Failure>,
-        only_endings: bool,
+        only_controls: bool,
     ) -> (Result<vfs::Statement<'a>, Failure>, Kind) {
         let connection = self.connection;
         self.watch_transaction();
         connection.context().sandbox.forget_asked();
         let refreshed = if self.is_fresh { Ok(()) } else { sql::refresh_schema(connection) };
-        connection.context().sandbox.only_endings = only_endings;
+        connection.context().sandbox.only_controls = only_controls;
         let compiled = refreshed.map_err(Failure::from).and_then(|()| compile());
-        connection.context().sandbox.only_endings = false;
+        connection.context().sandbox.only_controls = false;
         let asked = connection.context().sandbox.latest_kind();
         let kind = compiled.as_ref().map_or(asked, vfs::Statement::kind);
         if !std::mem::take(&mut connection.context().transaction).is_rolled_back() {
@@ -562,6 +567,7 @@ impl<'a> Runner<'a> {
     /// same names. Many ignore the failure of a ROLLBACK, so that does not count as telling them.
     fn halt(&mut self, kind: Kind) -> Error {
         self.trace.lost_temp &= kind == Kind::Rollback;
+        self.may_begin_again = false;
         self.halted.get_or_insert_with(temp_lost).clone()
     }
 

@@ -70,11 +70,16 @@ struct Belief {
     may_lose: bool,
     /// In this burst, it was told something that it could not act on before it sent the rest.
     is_halted: bool,
+    /// That was the failure of the latest statement, a BEGIN, so another may take its place.
+    may_begin_again: bool,
 }
 
 impl Belief {
     fn follow(&mut self, sql: &str, outcome: &str) -> Result<(), String> {
         let is_limit = LIMITS.contains(&outcome);
+        if std::mem::take(&mut self.may_begin_again) && sql.starts_with("BEGIN") {
+            self.is_halted = false;
+        }
         if self.is_halted && !is_limit && ![EXPIRED, CLOSED].contains(&outcome) {
             return Err(format!("{sql} ran behind a refusal, and gave {outcome}"));
         }
@@ -86,7 +91,8 @@ impl Belief {
         match outcome {
             _ if is_limit => {
                 let begins = sql.starts_with("BEGIN") || sql.starts_with("SAVEPOINT");
-                self.is_halted |= begins && !self.stock.in_transaction();
+                self.may_begin_again = begins && !self.stock.in_transaction() && !self.is_halted;
+                self.is_halted |= self.may_begin_again;
             }
             CLOSED => self.is_halted = true,
             EXPIRED if self.stock.in_transaction() => return Err(format!("{sql} gave {outcome}")),
@@ -121,7 +127,7 @@ async fn run_seed(seed: u64) -> Result<(), String> {
     };
     let mut stock = Stock::new(AutoVacuum::None);
     StreamScript::SETUP.iter().try_for_each(|sql| stock.follow(sql, ""))?;
-    let mut belief = Belief { stock, may_lose: false, is_halted: false };
+    let mut belief = Belief { stock, may_lose: false, is_halted: false, may_begin_again: false };
 
     for burst in 0..BURSTS {
         let (db, is_between) = (stream.db().clone(), !belief.stock.in_transaction());

@@ -164,6 +164,15 @@ async fn nothing_runs_behind_a_begin_that_found_no_turn() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_begin_can_take_the_place_of_one_that_has_just_failed() {
+    let db = TestDatabase::with_table().await;
+    let (immediate, refused) = ("BEGIN IMMEDIATE", "SQLITE_READONLY");
+    assert_eq!(db.reader().all(&[immediate, "BEGIN", SUM]).await, [refused, "", "1"]);
+    assert_eq!(db.reader().all(&[immediate, SUM, "BEGIN", SUM]).await, [refused; 4]);
+    assert_eq!(db.reader().all(&[immediate, "SAVEPOINT s", SUM]).await, [refused; 3]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_runs_behind_a_begin_that_found_the_reply_full() {
     let db = database(&[], Limits { reply_bytes: 200, ..Limits::default() }).await;
     let long_error = format!("SELECT {}", "x".repeat(200));
