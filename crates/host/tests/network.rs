@@ -42,7 +42,7 @@ where
 {
     let (port, address) = port();
     (
-        PeerServer::start(PeerServer::listen(port).unwrap(), key(), move |message, _| {
+        PeerServer::start(PeerServer::listen(port).unwrap(), key(), 0, move |message, _| {
             answer(message)
         }),
         address,
@@ -113,7 +113,7 @@ async fn what_is_too_large_fails_alone() {
 async fn a_peer_refuses_until_it_listens() {
     let (network, (port, address)) = (network(), port());
     assert_eq!(network.call(&address, "hi".into()).await, Err(CallError::Refused));
-    PeerServer::start(PeerServer::listen(port).unwrap(), key(), async |message, _| message);
+    PeerServer::start(PeerServer::listen(port).unwrap(), key(), 0, async |message, _| message);
     assert_eq!(network.call(&address, "hi".into()).await.unwrap(), "hi");
 }
 
@@ -162,10 +162,11 @@ async fn a_slow_answer_outlives_a_silent_peer() {
 #[tokio::test]
 async fn a_peer_hears_when_a_call_is_dropped_and_when_its_connection_ends() {
     let ((port, address), (arrived, mut arrivals)) = (port(), mpsc::unbounded_channel());
-    let _server = PeerServer::start(PeerServer::listen(port).unwrap(), key(), move |_, hang_up| {
-        arrived.send(hang_up).unwrap();
-        pending()
-    });
+    let _server =
+        PeerServer::start(PeerServer::listen(port).unwrap(), key(), 0, move |_, hang_up| {
+            arrived.send(hang_up).unwrap();
+            pending()
+        });
     let (listener, proxy) = impostor().await;
     let link = tokio::spawn(async move {
         let (mut near, _) = listener.accept().await.unwrap();
@@ -246,6 +247,24 @@ async fn an_eavesdropper_can_neither_read_a_call_nor_play_it_again() {
 }
 
 #[tokio::test]
+async fn a_large_node_answers_while_it_holds_as_many_calls_as_its_ledger_could_admit() {
+    let ((port, address), (arrived, mut arrivals)) = (port(), mpsc::unbounded_channel());
+    let answer = move |message: Bytes, _| {
+        arrived.send(()).unwrap();
+        let is_ping = message.len() == 4;
+        async move { if is_ping { Bytes::from("pong") } else { pending().await } }
+    };
+    PeerServer::start(PeerServer::listen(port).unwrap(), key(), 8 << 30, answer);
+    // With their tasks they are 512 MiB exactly.
+    let (network, call) = (network(), Bytes::from(vec![0; (16 << 20) - (4 << 10)]));
+    for _ in 0..32 {
+        tokio::spawn(network.call(&address, call.clone()));
+        arrivals.recv().await;
+    }
+    assert_eq!(network.call(&address, "ping".into()).await.unwrap(), "pong");
+}
+
+#[tokio::test]
 async fn a_finishing_peer_declines_new_messages_and_waits_for_those_in_hand() {
     let (arrived, mut arrivals) = mpsc::unbounded_channel();
     let (server, address) = peer(move |_| {
@@ -271,7 +290,7 @@ fn an_answer_reaches_its_caller_though_the_peer_exits_as_soon_as_it_has_finished
     let (listening, is_listening) = std::sync::mpsc::channel();
     let serve = async move {
         let (arrived, mut arrivals) = mpsc::unbounded_channel();
-        let server = PeerServer::start(PeerServer::listen(port).unwrap(), key(), move |_, _| {
+        let server = PeerServer::start(PeerServer::listen(port).unwrap(), key(), 0, move |_, _| {
             arrived.send(()).unwrap();
             std::future::ready(answer.clone())
         });

@@ -74,11 +74,15 @@ fn exchange(dice: &mut Dice, vandal: Vandal) -> (Vec<Bytes>, Vec<Result<Bytes, C
     let exchange = async {
         let port = Port::bind(SocketAddr::from((host, 0))).unwrap();
         let (peer, received, key) = (port.address().unwrap(), received.clone(), PeerKey::new(SEED));
-        let _server =
-            PeerServer::start(PeerServer::listen(port).unwrap(), key.clone(), move |message, _| {
+        let _server = PeerServer::start(
+            PeerServer::listen(port).unwrap(),
+            key.clone(),
+            0,
+            move |message, _| {
                 received.lock().push(message.clone());
                 std::future::ready(message)
-            });
+            },
+        );
         let wire = TcpListener::bind((host, 0)).await.unwrap();
         let address = wire.local_addr().unwrap().to_string();
         let network = TcpNetwork::new(host.into(), &Handles::shared());

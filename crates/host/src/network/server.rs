@@ -24,16 +24,19 @@ const MAX_CONNECTIONS: usize = 4096;
 /// A connection is closed if it has not proved itself by the time that this many more have come.
 /// Strangers can hold no more sockets than this, and cannot keep a peer waiting for one.
 const MAX_UNPROVEN: usize = 512;
-/// For all messages that are being answered. Each counts as its size plus its task's.
-const MAX_BYTES_IN_HAND: u32 = 512 << 20;
-const TASK_BYTES: u32 = 4 << 10;
+/// Room for several of the largest messages, however small the node.
+const MIN_BYTES_IN_HAND: u64 = 512 << 20;
+/// A message that is being answered counts as its size plus this, for its task.
+const TASK_KIB: u32 = 4;
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
 
 type Callers = Arc<Mutex<Vec<Weak<Caller>>>>;
 
 /// Answers peers for as long as the runtime lives.
 pub struct PeerServer {
+    /// A permit for each KiB.
     room: Arc<Semaphore>,
+    room_kib: u32,
     callers: Callers,
 }
 
@@ -43,21 +46,26 @@ impl PeerServer {
     }
 
     /// Runs `answer` for each message in a task of its own, to its end even if the caller hangs up.
-    pub fn start<A, F>(listener: Listener, key: PeerKey, answer: A) -> Self
+    ///
+    /// Messages are declined once those in hand take half of the process's `memory_bytes`. The ledger
+    /// refuses a tenant's calls well before that, and by shares. So they cannot get a ping declined.
+    pub fn start<A, F>(listener: Listener, key: PeerKey, memory_bytes: u64, answer: A) -> Self
     where
         A: Fn(Bytes, HangUp) -> F + Send + Sync + 'static,
         F: Future<Output = Bytes> + Send + 'static,
     {
-        let room = Arc::new(Semaphore::new(MAX_BYTES_IN_HAND as usize));
+        let room_kib =
+            u32::try_from(MIN_BYTES_IN_HAND.max(memory_bytes / 2) >> 10).unwrap_or(u32::MAX);
+        let room = Arc::new(Semaphore::new(room_kib as usize));
         let callers = Callers::default();
         let answerer = Answerer { key, answer, room: room.clone(), callers: callers.clone() };
         tokio::spawn(Arc::new(answerer).accept(listener));
-        Self { room, callers }
+        Self { room, room_kib, callers }
     }
 
     /// Declines all further messages, and waits until the answers to those in hand are written.
     pub async fn finish(self) {
-        self.room.acquire_many(MAX_BYTES_IN_HAND).await.expect("it is never closed").forget();
+        self.room.acquire_many(self.room_kib).await.expect("it is never closed").forget();
         let callers: Vec<_> = self.callers.lock().iter().filter_map(Weak::upgrade).collect();
         for caller in callers {
             while caller.outbox.is_flushing() {
@@ -146,8 +154,8 @@ where
     }
 
     fn dispatch(&self, id: CallId, message: Bytes, caller: &Arc<Caller>) {
-        let bytes = message.len() as u32 + TASK_BYTES;
-        let Ok(permit) = self.room.clone().try_acquire_many_owned(bytes) else {
+        let kib = (message.len() >> 10) as u32 + TASK_KIB;
+        let Ok(permit) = self.room.clone().try_acquire_many_owned(kib) else {
             return signal(&caller.outbox, Kind::Declined, id);
         };
         let (line, hang_up) = Line::open();
