@@ -55,6 +55,8 @@ pub struct Limits {
     pub uncheckpointed_target_bytes: u64,
     /// How many databases may be sent to a node that has just joined, in this round.
     pub moves_per_home: usize,
+    /// Handovers are too few to relieve such a node. What is away from home then sleeps, and wakes there.
+    pub is_short_of_memory: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +80,10 @@ pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, 
         if database.since_swap < MIN_SWAP_GAP {
             continue;
         }
-        if database.idle >= limits.sleep_after && database.may_sleep {
+        let must_leave = limits.is_short_of_memory
+            && database.home_elsewhere.is_some()
+            && !is_worth_warming(database.request_gap);
+        if (database.idle >= limits.sleep_after || must_leave) && database.may_sleep {
             sleeps.push((index, Job::Sleep));
         } else {
             awake.push((index, database));
@@ -148,6 +153,7 @@ mod tests {
         checkpoint_at_bytes: 100,
         uncheckpointed_target_bytes: 150,
         moves_per_home: 2,
+        is_short_of_memory: false,
     };
 
     fn with_bytes(uncheckpointed_bytes: u64) -> Standing {
@@ -191,6 +197,14 @@ mod tests {
         let jobs = plan(&[7, 7, 7, 8].map(at_home_on), &LIMITS, 0);
         let [to_7, to_8] = [7, 8].map(|home| Job::MoveTo(TermId(home)));
         assert_eq!(jobs, [(0, to_7), (1, to_7), (3, to_8)]);
+    }
+
+    #[test]
+    fn a_node_that_is_short_of_memory_puts_to_sleep_all_but_the_busy_of_what_is_away_from_home() {
+        let with_gap = |ms| Standing { request_gap: Duration::from_millis(ms), ..at_home_on(7) };
+        let limits = Limits { is_short_of_memory: true, ..LIMITS };
+        let jobs = plan(&[900, 1, 5_000].map(with_gap), &limits, 0);
+        assert_eq!(jobs, [(0, Job::Sleep), (1, Job::MoveTo(TermId(7))), (2, Job::Sleep)]);
     }
 
     #[test]

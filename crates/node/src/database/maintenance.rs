@@ -100,6 +100,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
         checkpoint_at_bytes: config.checkpoint_at_bytes(),
         uncheckpointed_target_bytes: config.uncheckpointed_target_bytes(databases.len()),
         moves_per_home: moves_per_home(term, view.peers.len()),
+        is_short_of_memory: term.service.memory.is_short(),
     };
     let due = maintenance::plan(&standings, &limits, term.tasks.random()).into_iter();
     // When memory is short, an early renewal is worth its write.

@@ -21,6 +21,9 @@ const BYTES_PER_INLINE_PAGE: usize = 96;
 const INDEX_GROWTH: usize = 3;
 /// About what the checkpoint or the replay that is in the way takes.
 const ASK_AGAIN: Duration = Duration::from_millis(100);
+/// On a full node every database is near refusal. Checkpoints of them all would free next to
+/// nothing, and take the writes of the sleeps that would.
+const SMALLEST_EARLY_CHECKPOINT_BYTES: u64 = 256 << 10;
 
 pub(super) struct Charges {
     /// It is paid by whoever wrote last, or else by whoever woke the database.
@@ -151,8 +154,12 @@ pub(super) fn reclaim(
 /// commits wait only to save writes, so they are checkpointed before they can get it refused.
 fn early_checkpoints(databases: &[Arc<OpenDatabase>], standings: &[Standing]) -> Vec<(usize, Job)> {
     let is_due = |&index: &usize| {
-        let Standing { is_in_maintenance, since_swap, .. } = standings[index];
-        !is_in_maintenance && since_swap >= MIN_SWAP_GAP && databases[index].is_near_refusal()
+        let Standing { is_in_maintenance, since_swap, uncheckpointed_bytes, .. } = standings[index];
+        let is_worthwhile = uncheckpointed_bytes >= SMALLEST_EARLY_CHECKPOINT_BYTES;
+        is_worthwhile
+            && !is_in_maintenance
+            && since_swap >= MIN_SWAP_GAP
+            && databases[index].is_near_refusal()
     };
     (0..databases.len()).filter(is_due).map(|index| (index, Job::Checkpoint)).collect()
 }

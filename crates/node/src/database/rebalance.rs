@@ -8,6 +8,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use roost_format::PlacementRecord;
 use roost_protocol::rebalance::{Balancer, Loads, Offer, Outlook, Pool, READ_EVERY, Reading, Used};
+use roost_protocol::scheduler::memory::Use;
 
 use super::{Service, Term};
 use crate::cluster::placement::{ANSWER_LIMIT, publish};
@@ -69,7 +70,10 @@ fn read(service: &Service) -> Reading {
         time: [total.saturating_sub(offloaded), offloaded],
         requests,
     };
+    let (open_databases, free_bytes) = service.memory.holdings_for(Use::Databases);
     Reading {
+        open_databases,
+        free_bytes,
         at: service.tasks.now(),
         threads: usage.request_threads,
         busy: usage.request_threads_busy,

@@ -1,4 +1,4 @@
-//! How busy a node's threads are, and how much of that each database is to blame for.
+//! How busy a node's threads are and how full its memory is, and how much of that each database is to blame for.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,20 +8,22 @@ use serde::{Deserialize, Serialize};
 use crate::Instant;
 use crate::scheduler::Account;
 
-/// The two are balanced apart. Slow SQL has a lower priority, so a node that is full of it still has
+/// Each is balanced apart. Slow SQL has a lower priority, so a node that is full of it still has
 /// room for short requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pool {
     Requests,
     Offload,
+    /// What open databases hold. It is given in cores too, as the same part of the node's threads.
+    Memory,
 }
 
 impl Pool {
-    pub const ALL: [Self; 2] = [Self::Requests, Self::Offload];
+    pub const ALL: [Self; 3] = [Self::Requests, Self::Offload, Self::Memory];
 }
 
 /// By [`Pool`].
-pub type Loads = [Load; 2];
+pub type Loads = [Load; 3];
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Load {
@@ -53,11 +55,14 @@ pub struct Reading {
     pub received: u64,
     /// Requests that it ran as their owner.
     pub accounts: BTreeMap<Account, Used>,
+    /// The bytes that each open database holds, and those that more of them could.
+    pub open_databases: Vec<(Account, usize)>,
+    pub free_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Used {
-    /// By [`Pool`].
+    /// By [`Pool`] of threads.
     pub time: [Duration; 2],
     pub requests: u64,
 }
@@ -75,7 +80,7 @@ impl Window<'_> {
         let cores = match self.pool {
             Pool::Requests => self.cores(self.first.busy, self.last.busy),
             // All that runs there is metered.
-            Pool::Offload => self.metered().map(|(_, cores, _)| cores).sum(),
+            Pool::Offload | Pool::Memory => self.metered().map(|(_, cores, _)| cores).sum(),
         };
         Load { cores: cores.min(threads.into()), threads }
     }
@@ -96,13 +101,19 @@ impl Window<'_> {
     }
 
     /// Each account's cores and requests.
-    fn metered(&self) -> impl Iterator<Item = (&Account, f64, u64)> {
+    fn metered(&self) -> Box<dyn Iterator<Item = (&Account, f64, u64)> + '_> {
+        let Reading { threads, accounts, open_databases, free_bytes, .. } = self.last;
+        if self.pool == Pool::Memory {
+            let room = free_bytes + open_databases.iter().map(|(_, bytes)| bytes).sum::<usize>();
+            let cores = move |bytes: usize| f64::from(*threads) * bytes as f64 / room.max(1) as f64;
+            return Box::new(open_databases.iter().map(move |(it, bytes)| (it, cores(*bytes), 0)));
+        }
         let pool = self.pool as usize;
-        self.last.accounts.iter().map(move |(account, last)| {
+        Box::new(accounts.iter().map(move |(account, last)| {
             let first = self.first.accounts.get(account).copied().unwrap_or_default();
             let requests = last.requests.saturating_sub(first.requests);
             (account, self.cores(first.time[pool], last.time[pool]), requests)
-        })
+        }))
     }
 
     fn cores(&self, first: Duration, last: Duration) -> f64 {

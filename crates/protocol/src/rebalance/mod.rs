@@ -1,7 +1,7 @@
 //! Placement by load: when a node passes databases on, which ones, and to whom.
 //!
 //! Each node decides for its own databases, since only it knows what they cost. Once its threads
-//! have been busy for a few seconds it asks its peers how busy theirs are, and [chooses](choice) some
+//! have been busy, or its memory full, for a few seconds it asks its peers how busy theirs are, and [chooses](choice) some
 //! assignments. It publishes them by a compare-and-swap on the fleet's one [`PlacementRecord`].
 //!
 //! **No herding.** The swap puts all decisions in one order, and each rests on answers from peers that
@@ -141,7 +141,7 @@ impl Balancer {
         let may_move =
             |unit: &Unit| self.assignments.get(unit).is_none_or(|it| now - it.changed >= STAY);
         let mut moves = Vec::new();
-        // One pool at a time, since a move changes the load of both.
+        // One pool at a time, since a move changes the load of all.
         for (pool, (stock, room)) in Pool::ALL.into_iter().zip(&mut pools) {
             if moves.is_empty() && self.is_busy(pool) {
                 moves = choice::relieve(stock, room, may_move);
@@ -211,7 +211,7 @@ impl Balancer {
         }
     }
 
-    fn windows(&self) -> Option<[Window<'_>; 2]> {
+    fn windows(&self) -> Option<[Window<'_>; 3]> {
         let (first, last) = (self.readings.front()?, self.readings.get(STANDING_READINGS)?);
         Some(Pool::ALL.map(|pool| Window { first, last, pool }))
     }

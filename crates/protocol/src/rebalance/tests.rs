@@ -6,6 +6,8 @@ use super::*;
 use crate::scheduler::Account;
 use crate::scheduler::tuning::placement::{ABOVE_PEERS, FULL};
 
+const MEMORY_BYTES: usize = 1 << 30;
+
 struct Fleet {
     nodes: Vec<String>,
     balancers: BTreeMap<String, (Balancer, Reading)>,
@@ -83,11 +85,20 @@ impl Fleet {
     /// A node that cannot meet its demand gives each database the same fraction.
     fn work(&mut self, placement: &Placement) {
         let loads = self.loads(placement);
+        for (_, reading) in self.balancers.values_mut() {
+            (reading.open_databases, reading.free_bytes) = (Vec::new(), MEMORY_BYTES);
+        }
         for (account, cores) in &self.demands {
             let node = placement.home(&account.database).unwrap();
             let time = READ_EVERY.mul_f64(cores / loads[node].max(1.0));
             let (_, reading) = self.balancers.entry(self.nodes[node].clone()).or_default();
             (reading.at, reading.threads) = (self.now, 1);
+            if self.pool == Pool::Memory {
+                let bytes = (MEMORY_BYTES as f64 * time.as_secs_f64()) as usize;
+                reading.open_databases.push((account.clone(), bytes));
+                reading.free_bytes = reading.free_bytes.saturating_sub(bytes);
+                continue;
+            }
             reading.busy += if self.pool == Pool::Requests { time } else { Duration::ZERO };
             reading.accounts.entry(account.clone()).or_default().time[self.pool as usize] += time;
         }
@@ -121,6 +132,17 @@ fn heavy_databases_are_spread_before_their_node_is_in_trouble_and_then_stay() {
         fleet.add("hot", 0, 4, cores);
         fleet.run(200);
     }
+    assert_eq!(fleet.record, spread);
+}
+
+#[test]
+fn a_node_whose_memory_is_full_of_databases_passes_shards_on_and_does_not_take_them_back() {
+    let mut fleet = Fleet { pool: Pool::Memory, ..Fleet::new(4, 0.05) };
+    fleet.add("crowd", 0, 200, 1.5 / 200.0);
+    fleet.run(30);
+    assert!(fleet.busiest() < 0.7, "{}", fleet.busiest());
+    let spread = fleet.record.clone();
+    fleet.run(1000);
     assert_eq!(fleet.record, spread);
 }
 
@@ -271,6 +293,7 @@ fn time_outside_sql_is_blamed_on_requests_and_forwarding_stays_with_the_node() {
         busy: Duration::from_millis(900),
         received: 990,
         accounts: [(small, used(100, 4_000)), (scan, used(300, 10))].into(),
+        ..Reading::default()
     };
     let window = Window { first: &Reading::default(), last: &last, pool: Pool::Requests };
     let ms = window.cores_by_account().map(|(_, cores)| (cores * 1e3).round() as u64);

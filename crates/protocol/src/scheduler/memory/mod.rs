@@ -27,7 +27,8 @@ use self::books::{Balance, Directory, Entry, Totals};
 pub use self::reclaim::Reclaimable;
 use super::Account;
 use super::tuning::memory::{
-    DATABASE_WEIGHT, SMALL_TENANT, THRESHOLD_OF_FREE, reserved_bytes, withheld_of_ledger,
+    DATABASE_WEIGHT, LEFT_BY_WAKES, SMALL_TENANT, THRESHOLD_OF_FREE, reserved_bytes,
+    withheld_of_ledger,
 };
 
 /// What memory is held for.
@@ -138,6 +139,13 @@ impl Ledger {
         held.filter(|&(_, bytes)| bytes > 0).collect()
     }
 
+    /// What each account holds for one use, and how much more that use could have. It visits them all.
+    pub fn holdings_for(&self, purpose: Use) -> (Vec<(Account, usize)>, usize) {
+        let entries = self.databases.entries().into_iter();
+        let held = entries.map(|entry| (entry.key.clone(), entry.balance.read().of(purpose)));
+        (held.collect(), self.free_for(purpose, &self.node.read()))
+    }
+
     fn reserve(&self, purpose: Use) -> usize {
         reserved_bytes(purpose, self.capacity_bytes)
     }
@@ -149,7 +157,10 @@ impl Ledger {
             false => node.of(other).max(self.reserve(other)),
         };
         let taken: usize = Use::ALL.into_iter().map(taken).sum();
-        self.capacity_bytes.saturating_sub(taken + self.withheld_bytes.load(Relaxed))
+        let left_to_commits =
+            if purpose == Use::Databases { self.capacity_bytes / LEFT_BY_WAKES } else { 0 };
+        self.capacity_bytes
+            .saturating_sub(taken + left_to_commits + self.withheld_bytes.load(Relaxed))
     }
 }
 

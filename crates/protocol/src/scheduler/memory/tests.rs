@@ -62,6 +62,15 @@ fn the_largest_checkpoint_does_not_get_its_databases_writer_refused() {
 }
 
 #[test]
+fn wakes_leave_room_for_the_commits_of_databases_that_are_open() {
+    let ledger = Ledger::new(CAPACITY);
+    let holders = Vec::from_iter((0..1000).map(|n| holder(&ledger, n, n)));
+    let _commits = holder(&ledger, "t", "earlier").charge(Use::Writes, CAPACITY / 4);
+    let _open = fill(&holders, Use::Databases, 4 << 10);
+    assert_eq!(holders[0].check(Use::Writes, 4 * MIB), Ok(()));
+}
+
+#[test]
 fn charges_never_add_up_to_more_than_the_capacity_and_leave_no_trace() {
     let ledger = Ledger::new(CAPACITY);
     let holders = Vec::from_iter((0..300).map(|n| holder(&ledger, n % 100, n)));

@@ -55,7 +55,9 @@ pub const RECLAIM_AT_OF_FREE: usize = 6;
 /// Anyone gives memory back while less than one part in this many is free. That is enough for
 /// the commits and wakes of the seconds which it takes.
 pub const FREE_AT_LEAST: usize = 16;
-/// But only if databases and writes have over one part in this many, which is past their reserves.
+/// Wakes stop while one part in this many is still free, so that the databases which are open can commit.
+pub const LEFT_BY_WAKES: usize = 32;
+/// Memory is taken back only if databases and writes have over one part in this many, which is past their reserves.
 pub const CROWDED_WHEN_KEPT: usize = 3;
 
 /// How often a client that keeps the node waiting is looked at, while it holds memory.
