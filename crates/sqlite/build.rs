@@ -1,6 +1,6 @@
-//! Patches the SQLite source that `libsqlite3-sys` bundles, and compiles it.
+//! Patches the sources that `libsqlite3-sys` and `sqlite-vec` bundle, and compiles them.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 const PATCHES: &[&str] = &[
@@ -19,6 +19,7 @@ const PATCHES: &[&str] = &[
     "patches/shared-connection.patch",
     "patches/null-constraints.patch",
 ];
+const VECTOR_PATCHES: &[&str] = &["patches/sqlite-vec.patch"];
 
 /// Those that `libsqlite3-sys` gives its own copy, but for the origins of columns, which nobody asks
 /// for and each compiled query would keep. Nor are there extensions, or URIs as file names, by which
@@ -30,25 +31,39 @@ const BUNDLED_FLAGS: &str = "-DSQLITE_CORE -DSQLITE_DEFAULT_FOREIGN_KEYS=1 \
     -DHAVE_USLEEP=1 -DHAVE_ISNAN -DHAVE_LOCALTIME_R";
 
 fn main() {
-    let variable = |name| env::var(name).unwrap_or_else(|_| panic!("{name} is not set"));
-    let stock = PathBuf::from(variable("DEP_SQLITE3_INCLUDE")).join("sqlite3.c");
-    let mut source = fs::read_to_string(stock).expect("libsqlite3-sys bundles SQLite");
-    for path in PATCHES {
-        let text = fs::read_to_string(path).expect("the patch can be read");
-        let patch = diffy::Patch::from_str(&text).expect("the patch is a unified diff");
-        source = diffy::apply(&source, &patch)
-            .unwrap_or_else(|error| panic!("{path} does not fit this SQLite: {error}"));
-        println!("cargo::rerun-if-changed={path}");
-    }
-    let patched = PathBuf::from(variable("OUT_DIR")).join("sqlite3.c");
-    fs::write(&patched, source).expect("the build directory can be written");
+    let sqlite = directory("DEP_SQLITE3_INCLUDE");
+    // That crate does not say where it is. In Cargo's cache, or vendored, it lies beside the other.
+    let vectors = ["../../sqlite-vec-0.1.9", "../../sqlite-vec"].map(|name| sqlite.join(name));
+    let vectors = vectors.iter().find(|path| path.exists()).expect("sqlite-vec has been fetched");
 
     println!("cargo::rerun-if-env-changed=LIBSQLITE3_FLAGS");
     let flags = format!("{BUNDLED_FLAGS} {}", env::var("LIBSQLITE3_FLAGS").unwrap_or_default());
     cc::Build::new()
-        .file(patched)
+        .file(patched(&sqlite, "sqlite3.c", PATCHES))
+        .file(patched(vectors, "sqlite-vec.c", VECTOR_PATCHES))
+        .includes([&sqlite, vectors])
         .flags(flags.split_whitespace())
+        .define("SQLITE_VEC_OMIT_FS", None)
         .warnings(false)
         .link_lib_modifier("+whole-archive")
         .compile("roost_sqlite");
+}
+
+fn directory(variable: &str) -> PathBuf {
+    env::var(variable).unwrap_or_else(|_| panic!("{variable} is not set")).into()
+}
+
+/// Returns the path of a patched copy of the file.
+fn patched(stock: &Path, name: &str, patches: &[&str]) -> PathBuf {
+    let mut source = fs::read_to_string(stock.join(name)).expect("its crate bundles the source");
+    for path in patches {
+        let text = fs::read_to_string(path).expect("the patch can be read");
+        let patch = diffy::Patch::from_str(&text).expect("the patch is a unified diff");
+        source = diffy::apply(&source, &patch)
+            .unwrap_or_else(|error| panic!("{path} does not fit this {name}: {error}"));
+        println!("cargo::rerun-if-changed={path}");
+    }
+    let copy = directory("OUT_DIR").join(name);
+    fs::write(&copy, source).expect("the build directory can be written");
+    copy
 }

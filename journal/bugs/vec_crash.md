@@ -10,6 +10,11 @@ matched zero or the empty text.
 **Fix.** With `null-constraints.patch`, SQLite skips the search of any virtual table if a comparison has NULL on its other side, and leaves NULL out of the
 lists that it hands over.
 
-**Test.** `a_vector_search_that_compares_with_null_finds_nothing` in `crates/engine/tests/engine/sqlite.rs`, which crashed before the fix.
+`sqlite-vec` itself is now compiled by `roost-sqlite`, without its code for files, and with `sqlite-vec.patch`. That mends the two other crashes that [the audit](../security-audit.md)
+knew plain SQL to reach: a name read from beyond an array, and an uninitialised message that was freed. It also mends ranges over texts, which failed on one of exactly
+12 bytes and misjudged longer ones. Nobody has audited the rest, and it still trusts its own tables, so the flag remains only for SQL that is trusted.
+
+**Test.** `a_vector_search_that_compares_with_null_finds_nothing` in `crates/engine/tests/engine/sqlite.rs`, which crashed before the fix. The three tests
+at the end of that file fail without `sqlite-vec.patch`.
 
 **Cost.** One more instruction for each comparison that a virtual table takes.

@@ -2,7 +2,7 @@
 //! reach nothing outside its own. Each file in `patches/` says what it changes.
 //!
 //! A program that links this crate has the patched library in place of the stock one, under the same
-//! names, so `rusqlite` and `sqlite-vec` use it too. The linker takes all of ours, which comes first,
+//! names, so `rusqlite` uses it too, as does our copy of `sqlite-vec`. The linker takes all of ours, which comes first,
 //! and then has no use for the archive of `libsqlite3-sys`. Were it to take both, the link would fail.
 //!
 //! To change a patch, edit a copy of the `sqlite3.c` in this crate's build directory and run `diff -u`.
@@ -11,7 +11,7 @@
 
 use std::ffi::{c_char, c_int};
 
-use libsqlite3_sys::{sqlite3, sqlite3_stmt};
+use libsqlite3_sys::{sqlite3, sqlite3_api_routines, sqlite3_stmt};
 
 /// The answer by which a progress handler abandons a guarded call. It is heeded only in a counted loop,
 /// and elsewhere asks for a stop like any other but zero.
@@ -29,6 +29,13 @@ pub struct Guard {
 unsafe extern "C" {
     /// Whether the connection has a virtual table of the named module connected.
     pub fn sqlite3_module_in_use(db: *mut sqlite3, name: *const c_char) -> c_int;
+
+    /// Adds `sqlite-vec` to the connection. `routines` may be null.
+    pub fn sqlite3_vec_init(
+        db: *mut sqlite3,
+        message: *mut *mut c_char,
+        routines: *const sqlite3_api_routines,
+    ) -> c_int;
 
     /// Sets what `changes()` and `total_changes()` give.
     pub fn sqlite3_set_changes(db: *mut sqlite3, latest: i64, total: i64);

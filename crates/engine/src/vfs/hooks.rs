@@ -3,7 +3,7 @@
 
 use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int, c_void};
-use std::{iter, mem, ptr};
+use std::{iter, ptr};
 
 use roost_sqlite::SQLITE_PROGRESS_ABANDON;
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
@@ -25,13 +25,6 @@ const ADDITIONS: [c_int; 6] = [
 ];
 
 type Function = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
-
-/// What `sqlite-vec`'s entry point really is. Its crate declares it with no parameters.
-type Extension = unsafe extern "C" fn(
-    *mut ffi::sqlite3,
-    *mut *mut c_char,
-    *const ffi::sqlite3_api_routines,
-) -> c_int;
 
 /// The last two replace built-in functions, which would draw on the process's randomness.
 const FUNCTIONS: [(&CStr, c_int, Function); 4] = [
@@ -72,10 +65,9 @@ pub unsafe fn install(db: *mut ffi::sqlite3, context: *const RefCell<Context>) -
 /// `db` is open.
 pub unsafe fn install_vectors(db: *mut ffi::sqlite3) -> c_int {
     let mut message = ptr::null_mut();
-    // SAFETY: this is the entry point's true type, and it leaves null or SQLite's memory as its message.
+    // SAFETY: it leaves null or SQLite's memory as its message.
     unsafe {
-        let add = mem::transmute::<unsafe extern "C" fn(), Extension>(sqlite_vec::sqlite3_vec_init);
-        let added = add(db, &mut message, ptr::null());
+        let added = roost_sqlite::sqlite3_vec_init(db, &mut message, ptr::null());
         ffi::sqlite3_free(message.cast());
         added
     }

@@ -287,3 +287,50 @@ async fn a_seek_with_a_wide_key_of_long_texts_is_stopped() {
         );
     }
 }
+
+fn with_vectors(memory_bytes: usize) -> Client {
+    TestDatabase::with_limits(Limits { allows_vectors: true, memory_bytes, ..Limits::default() })
+        .client()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_vector_of_the_wrong_type_is_reported_under_its_own_column() {
+    let others = (0..16).map(|n| format!("m{n} integer, +x{n} integer, "));
+    let create =
+        format!("CREATE VIRTUAL TABLE v USING vec0({}a float[2])", String::from_iter(others));
+    let insert = execute("INSERT INTO v(a) VALUES (vec_int8('[1, 2]'))");
+    let results = with_vectors(16 << 20).send(&[execute(&create), insert]).await;
+    let message = results[1]["error"]["message"].as_str().unwrap();
+    assert!(message.contains("\"a\" column is expected to be of type float32"), "{message}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_vector_that_is_too_long_to_parse_fails_for_want_of_memory() {
+    // Two copies of the text fit, and the room that is set aside for its elements does not.
+    for function in ["vec_f32", "vec_int8"] {
+        let text = json!({"type": "text", "value": format!("[1{}]", " ".repeat(3_500_000))});
+        let statement = json!({"sql": format!("SELECT {function}(?)"), "args": [text]});
+        let request = json!({"type": "execute", "stmt": statement});
+        let results = with_vectors(8 << 20).send(&[request]).await;
+        assert!(results[0].to_string().contains("out of memory"), "{}", results[0]);
+    }
+}
+
+/// The first twelve bytes of a text are kept apart from the rest.
+#[tokio::test(start_paused = true)]
+async fn a_vector_search_compares_texts_of_every_length_as_sqlite_does() {
+    let mut client = with_vectors(64 << 20);
+    client.all_ok(&["CREATE VIRTUAL TABLE v USING vec0(a float[1], m text)"]).await;
+    let texts = [11, 12, 13, 14].map(|bytes| "a".repeat(bytes));
+    for (n, text) in texts.iter().enumerate() {
+        client.all_ok(&[&format!("INSERT INTO v(a, m) VALUES ('[{n}]', '{text}')")]).await;
+    }
+    for operator in [">", ">=", "<", "<=", "=", "!="] {
+        for text in &texts {
+            let filter = format!("m {operator} '{text}'");
+            let search = format!("SELECT m FROM v WHERE a MATCH '[0]' AND k = 4 AND {filter}");
+            let scan = format!("SELECT m FROM v WHERE +{filter}");
+            assert_eq!(client.sql(&search).await, client.sql(&scan).await, "{filter}");
+        }
+    }
+}
