@@ -10,6 +10,6 @@
 
 **Test.** `test_a_run_that_another_has_overtaken_is_refused`, for each durability, and the same for `update_state`. They fail without the fix. Another test replays, edits and copies every checkpoint of a graph with a subgraph, and the conformance suite still passes.
 
-**Cost.** A run raises where LangGraph's own savers let it through. Pending writes are not checked, because LangGraph may save them before or after their checkpoint. So with the beta `DeltaChannel`, which is rebuilt from pending writes, those of a refused run can still show in the other's state.
+**Cost.** A run raises where LangGraph's own savers let it through. One race of the beta `DeltaChannel` is left: see [delta_channel_race](delta_channel_race.md).
 
 **What failed.** Checking only checkpoints whose source is `loop` misses a run that is overtaken between its read and its first save, and an edit. It also refuses time travel under `durability="exit"`, whose only save has that source and an old parent. Both come from reading LangGraph's loop.

@@ -257,11 +257,12 @@ def test_an_edit_that_a_run_has_overtaken_is_refused(
 
 @pytest.mark.parametrize("durability", ["sync", "async", "exit"])
 @pytest.mark.parametrize("inner_saver", [None, True])
+@pytest.mark.parametrize("schema", [Turns, Logged])
 def test_every_earlier_checkpoint_can_be_replayed_edited_and_copied(
-    client: roost.Client, name: str, durability: Durability, inner_saver: bool | None
+    client: roost.Client, name: str, durability: Durability, inner_saver: bool | None, schema: Any
 ) -> None:
-    inner = StateGraph(Turns).add_node("model", lambda state: {"log": ["answer"]})
-    outer = StateGraph(Turns).add_node("in", inner.add_edge(START, "model").compile(inner_saver))
+    inner = StateGraph(schema).add_node("model", lambda state: {"log": ["answer"]})
+    outer = StateGraph(schema).add_node("in", inner.add_edge(START, "model").compile(inner_saver))
     graph: Any = outer.add_edge(START, "in").compile(RoostSaver(client))
     for _ in range(2):
         graph.invoke({"log": []}, thread(name), durability="sync")
@@ -295,3 +296,36 @@ def test_a_thread_that_is_larger_than_a_reply_is_read(client: roost.Client, name
         log += [os.urandom(4_000_000), "answer"]
         graph.invoke({"log": log[-2:-1]}, thread(name), durability="sync")
     assert turns(RoostSaver(client)).get_state(thread(name)).values == {"log": log}
+
+
+def logging(client: roost.Client, model: Callable[[Logged], Logged]) -> Any:
+    builder = StateGraph(Logged).add_node("model", lambda state: model(state))
+    return builder.add_edge(START, "model").compile(RoostSaver(client))
+
+
+def test_an_overtaken_run_adds_nothing_to_a_delta_channel(client: roost.Client, name: str) -> None:
+    fast, acknowledged = logging(client, lambda _: {"log": [2]}), []
+
+    def overtaken(_: Logged) -> Logged:
+        acknowledged.append(fast.invoke({"log": [1]}, thread(name), durability="sync"))
+        return {"log": [3]}
+
+    with pytest.raises(roost.Conflict):
+        logging(client, overtaken).invoke({"log": [0]}, thread(name), durability="sync")
+    assert [fast.get_state(thread(name)).values] == acknowledged
+
+
+@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
+def test_a_write_between_a_runs_read_and_its_first_save_stays_out_of_a_delta_channel(
+    client: roost.Client, name: str
+) -> None:
+    def model(state: Logged) -> Logged:
+        if state["log"]:
+            RoostSaver(client).put_writes(read, [("log", [9])], "a task of another run")
+        return {"log": [1]}
+
+    graph = logging(client, model)
+    graph.invoke({"log": []}, thread(name))
+    read = graph.get_state(thread(name)).config
+    acknowledged = graph.invoke({"log": []}, thread(name), durability="exit")
+    assert graph.get_state(thread(name)).values == acknowledged

@@ -45,6 +45,16 @@ PUT_WRITES = (
     "INSERT INTO writes VALUES{} ON CONFLICT DO UPDATE"
     " SET type=excluded.type,data=excluded.data WHERE idx<0"
 )
+# A DeltaChannel is rebuilt from its ancestors' writes, so a run saves those before the checkpoint
+# that follows. One that comes later is an overtaken run's, and would change another's state.
+# A checkpoint's `versions` lists such channels under this key, which is no channel's name.
+REBUILT = "__rebuilt__"
+# It takes a namespace, a checkpoint, and the channels that are written to.
+EXPECT_NO_CHILD = expect(
+    THREAD_CHANGED,
+    f"NOT EXISTS(SELECT 1 FROM checkpoints c,json_each(c.versions,'$.{REBUILT}') j"
+    " WHERE c.ns=?1 AND c.id>?2 AND c.parent=?2 AND j.value IN(SELECT value FROM json_each(?3)))",
+)
 
 # These four take a namespace, and a checkpoint's id or NULL for the latest.
 _ID = "coalesce(?2, (SELECT max(id) FROM checkpoints WHERE ns = ?1))"

@@ -58,9 +58,10 @@ class Thread:
     ) -> Plan[RunnableConfig]:
         ns, values = _namespace(config), checkpoint["channel_values"]
         versions = {name: str(version) for name, version in checkpoint["channel_versions"].items()}
+        rebuilt = [*(metadata.get("counters_since_delta_snapshot") or ())]
         row: list[Value] = [
             *(ns, checkpoint["id"], get_checkpoint_id(config)),
-            _json(versions),
+            _json({**versions, sql.REBUILT: rebuilt} if rebuilt else versions),
             *self._pack(get_serializable_checkpoint_metadata(config, metadata)),
             *self._pack({**checkpoint, "channel_values": {}}),
         ]
@@ -101,8 +102,10 @@ class Thread:
             for index, (channel, value) in enumerate(writes)
         ]
         shared = [_namespace(config), config["configurable"]["checkpoint_id"], task, path]
+        is_in_time = sql.EXPECT_NO_CHILD, [*shared[:2], _json([*{name for name, _ in writes}])]
+        batch = [*inserts(sql.PUT_WRITES, shared, rows), is_in_time]
         if rows:
-            yield from self._save(lambda *_: ([*inserts(sql.PUT_WRITES, shared, rows)], {}))
+            yield from self._save(lambda *_: (batch, {}))
 
     def _save(self, statements: Callable[[Tips, bool], tuple[list[Statement], Tips]]) -> Plan[None]:
         """One request, unless what it builds on has been deleted or pruned. Then it sends all."""
@@ -295,8 +298,8 @@ def _conflict() -> Conflict:
     return Conflict(sql.THREAD_CHANGED, "someone else has changed the thread since it was read")
 
 
-def _json(versions: Mapping[str, str]) -> str:
-    return json.dumps(versions, separators=(",", ":"))
+def _json(value: object) -> str:
+    return json.dumps(value, separators=(",", ":"))
 
 
 def _in_requests(rows: list[Row]) -> Iterator[list[Row]]:
