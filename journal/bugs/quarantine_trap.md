@@ -15,5 +15,5 @@ A stream with TEMP objects is blamed as before, since the view may be its own.
 **Cost.** Format: one more kind of evidence. A statement that crashes through a view or a `WITH` table can end three nodes, one for each database, where it used to end one.
 Its first crash holds all of its sender's SQL on that database, and not only that text.
 
-**What is left.** The authorizer is not asked about a `CHECK`, a default or a generated column, and knows nothing of rows. Traps in three databases still hold the victim, because a sender
+**What is left.** The authorizer is not asked about a `CHECK`, a default or a generated column, and knows nothing of rows; `a_crash_in_a_default_is_held_on_that_database_alone` is expected to fail. Traps in three databases still hold the victim, because a sender
 that lays them for itself looks the same, and must be stopped.

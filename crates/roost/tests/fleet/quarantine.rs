@@ -222,6 +222,19 @@ async fn a_crash_in_a_view_or_a_trigger_is_held_on_that_database_alone() {
     }
 }
 
+/// A known issue: SQLite's authorizer is not asked about a column's default.
+#[tokio::test]
+#[should_panic(expected = "held on another database")]
+async fn a_crash_in_a_default_is_held_on_that_database_alone() {
+    let mut fleet = Fleet::start(2).await;
+    let innocent = "INSERT INTO log (x) VALUES (1)";
+    fleet.db(0, "a").run(&["CREATE TABLE log (x, y DEFAULT (roost_crash('segv')))"]).await;
+    assert_held(&fleet.insist_on("", "a", &[innocent]).await, "roost quarantine lift");
+    fleet.expect_crashes(1).await;
+    let elsewhere = fleet.insist_on("", "b", &["CREATE TABLE log (x)", innocent]).await;
+    assert_eq!(elsewhere.status, 200, "held on another database");
+}
+
 #[tokio::test]
 async fn a_reader_gets_nothing_held_against_the_writer_nor_against_a_bystander() {
     let issuer = Issuer::new().await;
