@@ -1,0 +1,171 @@
+//! The bytes of a specimen of everything that is stored.
+//!
+//! Bodies have no field names, so a build that meets another layout under its own version may find
+//! sense in it, and write over it. A change here is therefore a change of the format's version.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_format::bundle::{self, Label, Segment};
+use roost_format::*;
+
+const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/layouts.txt");
+const TERM: TermId = TermId(101);
+const AGE: Age = Age(Duration::new(102, 103));
+
+fn name() -> DatabaseName {
+    "notes".parse().unwrap()
+}
+
+fn idempotency_record() -> IdempotencyRecord {
+    let step = Some(Step { stream: 1, sequence: 2 });
+    IdempotencyRecord { step, ..IdempotencyRecord::new(RequestKey([3; 16]), 4, "reply".into()) }
+}
+
+fn pages() -> Vec<(PageNo, PackedPage)> {
+    vec![(PageNo(1), PackedPage::pack(&empty_database()))]
+}
+
+fn blocks() -> Vec<IdempotencyBlock> {
+    vec![IdempotencyBlock::pack(&[idempotency_record()], AGE)]
+}
+
+fn layer() -> NewLayer {
+    NewLayer::new(LayerId { epoch: Epoch(1), number: 2 }, pages(), blocks())
+}
+
+fn database() -> DatabaseRecord {
+    DatabaseRecord {
+        epoch: Epoch(1),
+        owner: Some(TERM),
+        revision: 2,
+        has_marker: true,
+        txid: TxId(3),
+        replaced: TxId(4),
+        age: AGE,
+        page_count: 5,
+        serial: 6,
+        wakes: 7,
+        layers: vec![layer().reference],
+        pages: pages(),
+        idempotency_records: blocks(),
+        ..DatabaseRecord::unused(name())
+    }
+}
+
+fn log_record() -> LogRecord {
+    let mut changes = ChangesBuilder::new(2);
+    changes.whole(PageNo(1), &empty_database());
+    changes.ranges(PageNo(2), &[0; PAGE_BYTES], &empty_database());
+    let changes = changes.finish().as_bytes().clone();
+    let commit = Commit { age: AGE, idempotency_record: idempotency_record(), changes };
+    LogRecord::new(name(), Epoch(1), TxId(2), &commit)
+}
+
+fn pack_id() -> PackId {
+    PackId { term: TERM, writer: TermId(1), number: 2 }
+}
+
+fn term() -> TermRecord {
+    let member = Member { term: TERM, name: "node".into(), address: "host".into(), started_ms: 3 };
+    let mut superseded = Superseded::all_but([4, 9], 10);
+    superseded.add_swept(TERM, [(&name(), Epoch(1))].into_iter());
+    let note =
+        SealNote { reason: Reason::Unwell, by: "peer".into(), began_ms: 11, finished_ms: Some(12) };
+    TermRecord {
+        revision: 13,
+        state: TermState::Sealed,
+        packs: vec![PackRef { id: pack_id(), head_bytes: 14 }],
+        watermark: Slot(15),
+        gc_intents: vec![name()],
+        seals: vec![Slot(16)],
+        losses: vec![Loss { slot: Slot(17), database: Some(name()), version: Some("tag".into()) }],
+        superseded,
+        wakes: 18,
+        unwritten: vec![Cell(8)],
+        seal_note: Some(note),
+        ..TermRecord::open(member, Ring::of(19))
+    }
+}
+
+fn crashes() -> Vec<Crash> {
+    let sql = SqlPrint { text: Fingerprint(1), history: Fingerprint(2) };
+    let senders = [Sender::Token(TokenId([3; 8])), Sender::LOCALHOST].into_iter().cycle();
+    let states = [CrashState::Standing, CrashState::DatabaseGone, CrashState::Lifted];
+    let activities = [
+        Activity::Statement(sql),
+        Activity::Request(sql),
+        Activity::Import(Fingerprint(4)),
+        Activity::Opening,
+        Activity::Closing(SenderSet::of(Sender::LOCALHOST), Some(sql)),
+        Activity::Indirect(sql),
+    ];
+    let crash = |((activity, sender), state)| {
+        let evidence = Evidence { sender, read_only: true, database: name(), activity };
+        Crash { id: CrashId(5), node: "node".into(), at_ms: 6, evidence, state }
+    };
+    activities.into_iter().zip(senders).zip(states.into_iter().cycle()).map(crash).collect()
+}
+
+fn policy() -> PolicyRecord {
+    let quota =
+        Quota { requests_per_s: Some(1), databases: Some(2), bytes: Some(3), prefix: name() };
+    let rules = Rules {
+        revision: 4,
+        revoked: [(TokenId([5; 8]), Some(6))].into(),
+        suspended: [name().into()].into(),
+        quotas: [(name().into(), quota)].into(),
+    };
+    PolicyRecord { crashes: crashes(), rules }
+}
+
+fn placement() -> PlacementRecord {
+    let units = [Unit::Database(name()), Unit::Shard { of: "peer".into(), number: 1 }];
+    let assignments = units.map(|unit| Assignment { unit, node: "node".into(), revision: 2 });
+    PlacementRecord { revision: 3, assignments: assignments.into() }
+}
+
+fn specimens() -> Vec<(String, Bytes)> {
+    let (witnessed, records) = (vec![Slot(2)], vec![log_record()]);
+    let segment = Segment { slot: Slot(3), witnessed, read_lease_ms: 4, records };
+    let cell = |slot| keys::cell(TERM, Ring::of(19).cell(Slot(slot)));
+    let (pointer, mut overflow) = log_record().split(5);
+    let (part, layer) = layer().parts().next().unwrap();
+    vec![
+        (keys::FLEET.into(), FleetRecord { secret: [1; 32] }.encode()),
+        (keys::POLICY.into(), policy().encode()),
+        (keys::PLACEMENT.into(), placement().encode()),
+        (keys::term(TERM), term().encode()),
+        (keys::member(TERM), Bytes::new()),
+        (cell(3), segment.encode(TERM)),
+        (cell(4), bundle::seal()),
+        (keys::pack(pack_id()), bundle::encode(Label::Pack(pack_id()), [pointer].iter())),
+        (keys::overflow_object(TERM, 5), overflow.remove(0)),
+        (keys::database(&name()), database().encode()),
+        (keys::creation_marker(&name()), Bytes::new()),
+        (keys::part(&name(), part), layer),
+        ("crash".into(), CrashRecord { crashes: crashes() }.encode()),
+    ]
+}
+
+#[test]
+fn no_layout_changes_unnoticed() {
+    let mut found = String::new();
+    for (key, bytes) in specimens() {
+        writeln!(found, "{key}:{bytes:x}").unwrap();
+    }
+    if std::env::var_os("RENEW_LAYOUTS").is_some() {
+        std::fs::write(STORED, &found).unwrap();
+    }
+    let stored = std::fs::read_to_string(STORED).unwrap();
+    let changed = found.lines().filter(|line| !stored.lines().any(|it| it == *line));
+    let changed: Vec<_> = changed.filter_map(|line| line.split(':').next()).collect();
+    assert!(
+        changed.is_empty(),
+        "the bytes of {changed:?} have changed. Raise VERSION in src/envelope.rs, unless no build \
+         has been handed out since that was last raised, or only a compressor's output differs. \
+         Give any new field a value in this file, update docs/formats.md, and then run \
+         `RENEW_LAYOUTS=1 cargo test --workspace --test layouts`."
+    );
+}
