@@ -9,6 +9,9 @@
 **Fix.** With `shared-connection.patch` they do not look at that. `optimize` considers every table that has statistics, as if the stream had queried them all.
 `module_list` is sorted and leaves out the modules that register themselves at first use. `database_list` names `temp` only while it holds something.
 
+One thing remains, from reading and not shown by a run. ANALYZE does not change the schema's cookie, so a pooled connection keeps the statistics that it loaded, as a
+long-lived one of stock SQLite does. A new stream may then get an older plan, or an `optimize` that analyses a table once more. Its rows are the same.
+
 **Test.** `no_pragma_tells_what_another_stream_has_read` in `crates/engine/tests/engine/sqlite.rs`, which failed before the fix. The test of which connections
 are used again had `module_list` for its probe, and now looks at the pool's charge in the ledger.
 
