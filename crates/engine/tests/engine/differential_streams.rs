@@ -114,7 +114,7 @@ impl Belief {
 async fn run_seed(seed: u64) -> Result<(), String> {
     let (mut rng, mut script) = (StdRng::seed_from_u64(seed), StreamScript::new(seed));
     let tight = |rng: &mut StdRng| Limits {
-        transaction_bytes: rng.random_range(15..60) * PAGE_BYTES,
+        transaction_bytes: StreamScript::TRANSACTION_PAGES * PAGE_BYTES,
         statement_time: Duration::from_micros(rng.random_range(400..1200)),
         ..Limits::default()
     };
@@ -173,7 +173,12 @@ async fn run_seed(seed: u64) -> Result<(), String> {
             (is_open, _) => return Err(context(format!("in a transaction: {is_open:?}"))),
         }
         if !belief.stock.in_transaction() {
-            let outcomes = stream.db().client().all(&StreamScript::INSPECTION).await;
+            let mut inspector = stream.db().client();
+            let outcomes = inspector.all(&StreamScript::INSPECTION).await;
+            if rng.random() {
+                // Keeps its connection from the pool, so the stream must connect the virtual tables itself.
+                inspector.all_ok(&["PRAGMA foreign_keys = ON"]).await;
+            }
             belief.is_halted = false;
             for (sql, outcome) in StreamScript::INSPECTION.iter().zip(&outcomes) {
                 belief.follow(sql, outcome).map_err(context)?;
