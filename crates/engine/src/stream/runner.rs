@@ -656,6 +656,6 @@ fn stream_closed() -> Error {
 
 fn temp_lost() -> Error {
     let message = "the stream's TEMP objects were lost to a failover, to idleness, to a shortage \
-        of memory, or with a statement that would not stop; make them again";
+        of memory, or with a transaction or a statement that failed; make them again";
     Error::new("STREAM_EXPIRED", message)
 }
