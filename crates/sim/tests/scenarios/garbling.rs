@@ -3,6 +3,7 @@
 use futures::future::{join, join_all};
 use roost_format::{Ring, Stored, TermId, TermRecord, keys};
 use roost_node::Config;
+use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault::{
@@ -10,7 +11,7 @@ use roost_sim::world::BucketFault::{
 };
 use roost_sim::world::{Cut, Machine};
 
-use crate::stage::{ROW, Stage, config, name, play, seconds, sleepy};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds, sleepy};
 
 const DATABASES: usize = 6;
 const GARBLED: Machine = Machine(0);
@@ -183,17 +184,42 @@ fn a_write_that_won_is_not_taken_for_lost_when_it_is_read_back_garbled() {
 
 #[test]
 fn a_garbled_reply_is_not_kept_on_the_disk_and_then_blamed_on_it() {
-    play(1, Config { cache_bytes: 2 << 20, sleep_after: seconds(20), ..config() }, async |stage| {
-        stage.write(0, Effect::Blob { bytes: 4_000_000 }).await;
+    play(1, Config { cache_bytes: 8 << 20, sleep_after: seconds(20), ..config() }, async |stage| {
+        // Twice what memory holds, so that the second scan is of the disk.
+        for _ in 0..40 {
+            stage.write(0, Effect::Row { bytes: 400 << 10 }).await;
+        }
         stage.until_asleep(0).await;
-        stage.write(0, ROW).await;
-        let garbling = stage.bucket.inject(None, Garbles("layers/"));
-        let heal = async {
-            stage.sim.sleep(seconds(5)).await;
-            drop(garbling);
+        let blink = async {
+            for _ in 0..20 {
+                let garbling = stage.bucket.inject(None, Garbles("layers/"));
+                stage.sim.sleep(ROUND_TRIP * 2).await;
+                drop(garbling);
+                stage.sim.sleep(ROUND_TRIP * 2).await;
+            }
         };
-        join(stage.read_back(1), heal).await;
+        join(stage.read_back(1), blink).await;
         stage.read_back(1).await;
-        assert_eq!(stage.sim.times_reached("node: going on without the cache's disk"), 0);
+        let blamed = "node: going on without the cache's disk: it returns damaged data";
+        assert_eq!(stage.sim.times_reached(blamed), 0);
+    });
+}
+
+/// A deposed owner may have filled a lost slot just before it was read again, and so hold a read lease.
+#[test]
+fn no_loss_is_taken_back_within_a_read_lease_of_reading_its_slot() {
+    play(2, config(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let (owner, term) = (stage.owner(0), term_of_the_first(&stage));
+        let _nothing_is_packed = stage.bucket.inject(Some(owner), StallUnder("packs/"));
+        stage.keep_writing(DATABASES, seconds(2), Manner::DOGGED).await;
+        let garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
+        let sealed = stage.audit.next(Moment::SealFinished);
+        stage.crash(owner);
+        sealed.await;
+        drop(garbling);
+        let mended = stage.timed(stage.until(|| record_of(&stage, term).losses.is_empty()));
+        let (((), took), _) = join(mended, stage.write_all(DATABASES, Manner::DOGGED)).await;
+        assert!(took >= READ_LEASE_OUTLASTED, "{took:?}");
     });
 }

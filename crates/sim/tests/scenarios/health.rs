@@ -9,9 +9,9 @@ use roost_node::Config;
 use roost_node::world::Runtime;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::{BucketFault, InForce, Machine, Refuser, Requests};
+use roost_sim::world::{BucketFault, Cut, InForce, Machine, Refuser, Requests};
 
-use crate::stage::{Stage, config, name, play, seconds, sleepy};
+use crate::stage::{Stage, config, name, pipeline, play, seconds, sleepy};
 
 const DATABASES: usize = 12;
 const SICK: Machine = Machine(0);
@@ -145,5 +145,21 @@ fn denied_deletes_stop_nothing_and_the_garbage_goes_once_they_are_allowed() {
             || stage.bucket.keys("layers/").len() == (0..DATABASES).map(named).sum::<usize>();
         assert!(!is_tidy());
         stage.until(is_tidy).await;
+    });
+}
+
+/// Its log is sound, so it has a fresh read lease when it gives up, and nobody waits that out.
+#[test]
+fn a_node_that_has_given_up_answers_no_read_from_its_old_term() {
+    play(3, config(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let its = (0..DATABASES).find(|&it| stage.owner(it) == SICK).unwrap();
+        let _stuck = stage.host(SICK).unwrap().freeze(Some(Runtime::Background));
+        stage.audit.next(Moment::SealBegun).await;
+        let _unaware = ["log/", "terms/"]
+            .map(|prefix| stage.bucket.inject(Some(SICK), BucketFault::StallUnder(prefix)));
+        let _cut = stage.network.split(&[SICK], &stage.all_but(SICK), Cut::Refused);
+        let read = pipeline(its, r#"{"requests":[{"type":"execute","stmt":{"sql":"SELECT 1"}}]}"#);
+        assert!(stage.request(SICK, read).await.is_err());
     });
 }
