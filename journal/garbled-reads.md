@@ -47,7 +47,7 @@ One run of each scene, on a busy machine, with the `quick` profile. Every check 
 - A cache with a bad copy, through which both reads pass, is still reported as damage while it lasts.
 - `verify` has no peer. It confirms records and segments by its own second read, but not the packs and layers that it checks.
 - A node that is well but for garbled reads is found out only once it has read something for a database, so it may join first.
-- No test fails without the wait for a read lease in a mending. That rests on the argument alone.
+- A scenario holds a mending to its wait for a read lease, but none shows the stale read that the wait prevents.
 
 ## A read that we had overlooked
 
@@ -55,4 +55,4 @@ A refused write reads the object, to see whether an earlier copy of its own has 
 renewal back garbled, took it for another's, and ended its term. That cost a needless failover, and no data. The scene had passed before, since it takes a hedged copy that is answered first.
 Now a record's write is called lost only by bytes that pass their checksum, or that a second read confirms. A scenario with late writes reproduces it.
 
-In the same run a node went on without its cache's disk several times, saying that it returned damaged data. The disk was sound, so we take it that garbled replies had been cached. That false warning is not fixed.
+In the same run a node went on without its cache's disk several times, saying that it returned damaged data. The disk was sound, so we take it that garbled replies had been cached. That false warning [has since been fixed](bugs/garbled_chunks_cached.md).

@@ -10,6 +10,8 @@ dead node's databases down.
 **Fix.** A cut trial that passes has also measured the link. If the write is overdue even at that speed, it is tried at its full size, and the node stays out
 until that passes. A link that is only narrow does not get that far.
 
+What is left is [very_large_write_swallowed](very_large_write_swallowed.md).
+
 **Test.** `a_node_whose_route_swallows_only_its_largest_writes_hands_over`.
 
 **Cost.** Trials of up to 32 MB, for the node and a peer, while such a write hangs. The script's database is back in 14 s. A write and each trial are allowed a

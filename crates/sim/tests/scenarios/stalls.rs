@@ -162,3 +162,23 @@ fn reads_that_every_route_swallows_now_and_then_move_nothing() {
         });
     }
 }
+
+/// The successor's claim has the large commit in it, and is the only write that its route swallows.
+/// A known issue: it hands over, but only after about 30 s.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn a_successor_whose_route_swallows_only_a_very_large_claim_hands_over_in_time() {
+    for sick in 0..2 {
+        play(3, config(), move |stage| async move {
+            stage.write(0, ROW).await;
+            let owner = stage.owner(0);
+            let _no_checkpoint = stage.bucket.inject(Some(owner), StallUnder("layers/"));
+            stage.write(0, Effect::Blob { bytes: 4_500_000 }).await;
+            stage.crash(owner);
+            let fault = Hang(Requests::WritesOver { bytes: 8 << 20 });
+            let _fault = stage.bucket.inject(Some(stage.running()[sick]), fault);
+            let wait = wait_for(&stage, ROW).await;
+            assert!(wait < seconds(20), "too late for P5: {wait:?}");
+        });
+    }
+}
