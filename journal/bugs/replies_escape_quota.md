@@ -6,8 +6,8 @@
 
 **Cause.** No quota counts replies, they expire by waking time, and their database fell asleep.
 
-**Fix.** Under a quota, a database with over 160 KB of kept replies stays awake until they have expired, so its last checkpoint drops them. Meanwhile they are charged to the tenant's memory, which bounds them. Two small gaps are left: a database whose node stops in those ten minutes sleeps with its replies until it is next used or deleted, and expired replies in a layer that also has live pages stay, unreadable, until that layer is merged.
+**Fix.** Under a quota, a database with over 160 KB of kept replies stays awake until they have expired; a name that stands for no database does so from 8 KB. Meanwhile they are charged to the tenant's memory, which bounds them. The last checkpoint drops them, and merges a layer that is mostly expired replies. One gap is left: a database whose node stops in those ten minutes, or that has over 8 MB of pages in the same layer, sleeps with its replies until it is next used or deleted.
 
-**Test.** `large_replies_do_not_stay_in_the_bucket_under_a_quota`, in the simulator's `repeats.rs`.
+**Test.** `large_replies_do_not_stay_in_the_bucket_under_a_quota` and `expired_replies_do_not_stay_beside_pages_or_in_the_record_of_no_database`, in the simulator's `repeats.rs`.
 
-**Cost.** Such a database holds its memory for ten minutes, and cannot be put to sleep to make room.
+**Cost.** Such a database holds its memory for ten minutes, and cannot be put to sleep to make room. Expired replies now count as a layer's garbage, so some merges come sooner.

@@ -18,7 +18,7 @@ const LIFETIME: Duration = Duration::from_secs(630);
 const SMALL_REPLY_BYTES: usize = 256;
 
 /// Enough for replies to compress against each other, and little enough to keep for every database.
-const BLOCK_BYTES: usize = 8 << 10;
+pub const BLOCK_BYTES: usize = 8 << 10;
 
 /// Idempotency records gather in the open and are then compressed into blocks, which are numbered in order.
 #[derive(Debug, Default)]

@@ -15,7 +15,7 @@ use roost_protocol::scheduler::memory::Charge;
 use super::gc::GcIntent;
 use super::open::{Base, MaintenanceLock, OpenDatabase};
 use super::spill::Spill;
-use super::{Term, marker};
+use super::{Term, marker, quota};
 use crate::cluster::messages::Released;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
@@ -111,6 +111,11 @@ pub(super) async fn checkpoint(
     if then != Then::HandOver || Spill::is_needed(&record, &service.config) {
         layers.retain(|stock| stock.live_bytes(record.age) > 0);
         spilled = record.spill();
+        if quota::has_a_say(service, &record.name, &account.tenant)
+            && sheds_expired_replies(&layers, record.age, merge_budget)
+        {
+            spilled.get_or_insert_default();
+        }
     }
     let gc_intent = if spilled.is_some() || layers.len() < old.layers.len() {
         Some(GcIntent::begin(term, &record.name).await)
@@ -280,11 +285,21 @@ fn stored_bytes(pages: &[(PageNo, PackedPage)], idempotency_records: &[Idempoten
 /// The sizes of the layers above an import's slices.
 fn mergeable(layers: &[Stock], age: Age) -> Vec<LayerSize> {
     let size = |stock: &Stock| LayerSize {
-        stored_bytes: stock.layer.stored_bytes(),
+        stored_bytes: stock.layer.stored_bytes()
+            + u64::from(stock.layer.reference.idempotency_bytes),
         live_bytes: stock.live_bytes(age),
         has_idempotency_records: has_live_idempotency_records(&stock.layer.reference, age),
     };
     layers.iter().take_while(|stock| !stock.layer.reference.is_slice).map(size).collect()
+}
+
+/// Whether a merge is worth making for the expired replies that it would drop, which no quota counts.
+fn sheds_expired_replies(layers: &[Stock], age: Age, budget: u64) -> bool {
+    let merge = Merge::plan(0, &mergeable(layers, age), budget);
+    let absorbed = layers.iter().enumerate().filter(|&(rank, _)| merge.absorbs(rank));
+    let references = absorbed.map(|(_, stock)| &stock.layer.reference);
+    let expired = references.filter(|layer| !has_live_idempotency_records(layer, age));
+    expired.map(|layer| layer.idempotency_bytes as usize).sum::<usize>() > MAX_INLINE_BYTES
 }
 
 /// A merge can always be left for later, so it never waits for memory. It shrinks until there is room.

@@ -8,12 +8,14 @@ use std::sync::Arc;
 
 use roost_engine::Write;
 use roost_format::{DatabaseName, Epoch, MAX_INLINE_BYTES, PAGE_BYTES, Tenant, TxId};
+use roost_protocol::idempotency::BLOCK_BYTES;
 use roost_protocol::quota::{charge, limit_when_deleting};
 use roost_protocol::rules::StorageQuota;
 
 use super::Service;
 use super::open::OpenDatabase;
 use crate::request::Failure;
+use crate::storage::layer::has_live_idempotency_records;
 use crate::world::{BoxFuture, Instant};
 
 /// A ledger is a database, which may be on any node. So reaching it is a job for a layer above this one.
@@ -114,9 +116,17 @@ pub(super) fn has_a_say(service: &Service, name: &DatabaseName, tenant: &Tenant)
 
 /// No quota counts the replies that are kept for repeats, and they expire only while their database
 /// is awake. So under a quota, one that has more than fit in its record stays awake until they have.
+/// A name that stands for no database is not counted at all, and may sleep on next to nothing.
 pub(super) fn keeps_awake(service: &Service, database: &OpenDatabase) -> bool {
-    database.kept_reply_bytes() > MAX_INLINE_BYTES
-        && has_a_say(service, &database.name, &database.account.tenant)
+    if !has_a_say(service, &database.name, &database.account.tenant) {
+        return false;
+    }
+    let (image, age) = (database.image(), database.age(service.tasks.now()));
+    // A layer's replies all stay for as long as its newest.
+    let live = image.record.layers.iter().filter(|it| has_live_idempotency_records(it, age));
+    let in_layers = live.map(|layer| layer.idempotency_bytes as usize).sum();
+    let allowed = if database.exists() { MAX_INLINE_BYTES } else { BLOCK_BYTES };
+    database.kept_reply_bytes().max(in_layers) > allowed
 }
 
 /// A tenant that has a quota may store nothing where none counts it.

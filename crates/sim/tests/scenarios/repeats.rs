@@ -287,3 +287,28 @@ fn large_replies_do_not_stay_in_the_bucket_under_a_quota() {
         assert!(stage.bucket.bytes(&keys::database(&name(0))).len() < 1000);
     });
 }
+
+#[test]
+fn expired_replies_do_not_stay_beside_pages_or_in_the_record_of_no_database() {
+    for (bytes, write) in [(100_000, "DELETE FROM missing"), (2_000_000, "DELETE FROM t WHERE 0")] {
+        play(1, sleepy(), move |stage| async move {
+            stage.allow_bytes(1_000_000).await;
+            let rows_bytes = if write.contains("missing") { 0 } else { 120_000 };
+            if rows_bytes > 0 {
+                stage.must(&[CREATE, "INSERT INTO t VALUES (randomblob(120000))"]).await;
+            }
+            let stash = batch(Some("k"), NEW, &[&format!("SELECT randomblob({bytes})"), write]);
+            stage.send(&stash).await.unwrap();
+            // It makes a checkpoint, if there is a database.
+            let _ = stage.ask(async |node| node.export(&account(0)).await.map(drop)).await;
+            stage.sim.sleep(seconds(590)).await;
+            stage.until_asleep(0).await;
+            let stored_bytes = || -> usize {
+                let keys =
+                    stage.bucket.keys("layers/").into_iter().chain([keys::database(&name(0))]);
+                keys.map(|key| stage.bucket.bytes(&key).len()).sum()
+            };
+            stage.until(|| stored_bytes() < 2 * rows_bytes + 1000).await;
+        });
+    }
+}
