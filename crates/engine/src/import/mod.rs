@@ -8,6 +8,7 @@ mod header;
 mod schema;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_format::{Epoch, Evidence, PAGE_BYTES, Page, PageNo, TxId};
 use roost_hrana::ValueRef;
@@ -17,7 +18,7 @@ use roost_protocol::scheduler::tuning::memory::SQL_PIECE_BYTES;
 use self::header::Header;
 use crate::pages::View;
 use crate::sql::{self, Context, Settings};
-use crate::vfs::{self, Connection, SqliteError, codes, spools};
+use crate::vfs::{self, Connection, SqliteError, Statement, codes, spools};
 use crate::{Database, Engine, ExecuteError, Limits, Offload, PageReader, PageSource, Spool};
 
 /// Checking a file may take a statement's time for each so many of its bytes.
@@ -58,7 +59,7 @@ impl Engine {
     ) -> Result<Imported<S>, ImportError> {
         let header = Header::settle(&mut file).await?;
         let turns = 1 + (header.database_bytes() / BYTES_PER_STATEMENT_TIME) as u32;
-        let limits = &self.0.limits;
+        let (limits, time_to_open) = (&self.0.limits, self.0.limits.statement_time);
         let limits = Limits { statement_time: limits.statement_time * turns, ..limits.clone() };
         // An engine of its own, for those limits.
         let engine = Engine::new(self.0.env.clone(), &self.0.node, [0; 32], limits);
@@ -68,7 +69,7 @@ impl Engine {
         let work = move || {
             let _noted = vfs::note(evidence);
             vfs::offload();
-            let examined = examine(&engine, (&mut file, &mut spare), &header);
+            let examined = examine(&engine, (&mut file, &mut spare), &header, time_to_open);
             (vfs::refusal().map_or(examined, |refusal| Err(refusal.into())), file, spare)
         };
         let memory = holder.try_charge(Use::Requests, SQL_PIECE_BYTES)?;
@@ -91,6 +92,7 @@ fn examine(
     engine: &Engine,
     files: (&mut dyn Spool, &mut dyn Spool),
     header: &Header,
+    time_to_open: Duration,
 ) -> Result<bool, ImportError> {
     let name = "import".parse().expect("a valid name");
     let Database(empty) = &engine.open(name, Epoch(0), TxId(0), TxId(0), 0, Arc::new(NoPages));
@@ -100,7 +102,13 @@ fn examine(
         sql::run_own(file, "PRAGMA ignore_check_constraints = ON")?;
         sql::run_own(file, "PRAGMA cell_size_check = ON")?;
         sql::run_own(file, &format!("PRAGMA cache_size = -{CACHE_KIB}"))?;
-        schema::replay(file, &sql::connect(empty, &Settings::default(), false)?)?;
+        // That has parsed the schema, as every connection will have to in the time of one statement.
+        file.context().tick();
+        if file.context().pace.statement_spent() > time_to_open {
+            return Err(ImportError::too_slow());
+        }
+        file.mark_importing()?;
+        schema::replay(file, &sql::connect(empty, &Settings::default(), false)?, &engine.0.limits)?;
         #[cfg(feature = "deliberate-crashes")]
         vfs::deliberate::crash_if_table_exists(file, c"roost_crash_on_import");
         check_integrity(file, "1")?;
@@ -133,17 +141,21 @@ fn rows<const COLUMNS: usize>(
     connection: &Connection,
     query: &str,
 ) -> Result<Vec<[String; COLUMNS]>, SqliteError> {
-    let text = |value: ValueRef<'_>| match value {
-        ValueRef::Text(text) => String::from_utf8_lossy(text).into_owned(),
-        _ => String::new(),
-    };
     sql::with_own(connection, query, |mut statement| {
         let mut rows = Vec::new();
         while statement.step()? {
-            let mut row = statement.row().map(text);
-            rows.push(std::array::from_fn(|_| row.next().unwrap_or_default()));
+            rows.push(texts(&statement));
         }
         Ok(rows)
+    })
+}
+
+/// Those of the row that a statement is at. Any other value gives an empty one.
+fn texts<const COLUMNS: usize>(statement: &Statement<'_>) -> [String; COLUMNS] {
+    let mut row = statement.row();
+    std::array::from_fn(|_| match row.next() {
+        Some(ValueRef::Text(text)) => String::from_utf8_lossy(text).into_owned(),
+        _ => String::new(),
     })
 }
 

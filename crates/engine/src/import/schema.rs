@@ -1,87 +1,113 @@
 //! Holding a file's schema against the sandbox.
 //!
-//! A file can have anything at all in `sqlite_schema`. Rather than list what is dangerous, we run
-//! each of its statements on an empty database, as a client would have to. So an import can bring
+//! A file can have anything at all in `sqlite_schema`. Rather than list what is dangerous, we put
+//! each of its statements to an empty database, as a client would have to. So an import can bring
 //! in nothing that SQL could not, whatever the sandbox comes to forbid.
+//!
+//! Nor may it refuse what SQL can make, or an export would be no backup. SQL can drop or rename what an
+//! object refers to, so there may be no order in which all could be made again. Each table or view is
+//! therefore judged alone, with its indexes and triggers. What the body of a view or a trigger does is
+//! judged when it runs, as it is for one that a client has made.
 
-use super::{ImportError, rows};
-use crate::sql::{self, Failure, Kind};
+use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use super::{ImportError, rows, texts};
+use crate::Limits;
+use crate::sql::{self, Kind};
 use crate::vfs::Connection;
 
-/// Each takes time in proportion to the number before it.
-const MAX_OBJECTS: i64 = 10_000;
-const MAX_SQL_BYTES: i64 = 16 << 20;
+/// Each table or view, and then what belongs to it. SQLite's own tables and indexes are left to the
+/// integrity check. SQLite has held the names and types against the statements, as far as their first NUL.
+const OBJECTS: &str = "WITH named AS (SELECT rowid AS id, lower(format('%s', type)) AS kind, \
+            lower(format('%s', tbl_name)) AS owner FROM sqlite_schema \
+        WHERE sql IS NOT NULL AND \
+            NOT (type = 'table' AND (name = 'sqlite_sequence' OR name GLOB 'sqlite_stat[1-4]'))), \
+    ordered AS MATERIALIZED (SELECT * FROM named ORDER BY owner, kind IN ('index', 'trigger')) \
+    SELECT kind, owner, name, sql FROM ordered CROSS JOIN sqlite_schema ON sqlite_schema.rowid = id";
 
-/// In an order in which they can be made, each with whether it may belong to a virtual table.
-/// SQLite's own tables and indexes are left to the integrity check.
-const OBJECTS: &str = "WITH modules AS MATERIALIZED \
-        (SELECT name || '_' AS prefix FROM sqlite_schema WHERE type = 'table' AND NOT rootpage) \
-    SELECT name, sql, iif(type = 'table' AND rootpage AND EXISTS \
-        (SELECT 1 FROM modules WHERE instr(name, prefix) = 1), 'shadow', '') AS shadow \
-    FROM sqlite_schema \
-    WHERE sql IS NOT NULL AND \
-        NOT (type = 'table' AND (name = 'sqlite_sequence' OR name GLOB 'sqlite_stat[1-4]')) \
-    ORDER BY CASE WHEN shadow != '' THEN 3 WHEN type = 'table' THEN iif(rootpage, 0, 2) \
-        WHEN type = 'view' THEN 1 ELSE 4 END, rowid";
+/// The tables that one statement has made, each with whether it is virtual.
+const MADE: &str = "SELECT lower(name), iif(rootpage, '', 'virtual') FROM sqlite_schema \
+    WHERE type = 'table' AND name != 'sqlite_sequence'";
 
-/// For each view and trigger, statements that make SQLite compile its body.
-const USES: &str = "WITH fired AS (SELECT DISTINCT tbl_name FROM sqlite_schema WHERE type = 'trigger') \
-    SELECT name, format('SELECT * FROM \"%w\"', name) FROM sqlite_schema WHERE type = 'view' \
-    UNION ALL SELECT tbl_name, format('DELETE FROM \"%w\"', tbl_name) FROM fired \
-    UNION ALL SELECT tbl_name, format('INSERT INTO \"%w\" DEFAULT VALUES', tbl_name) FROM fired \
-    UNION ALL SELECT tbl_name, format('UPDATE \"%w\" SET %s', tbl_name, \
-        (SELECT group_concat(format('\"%w\" = NULL', name)) FROM pragma_table_info(tbl_name))) FROM fired";
-
-pub(super) fn replay(file: &Connection, empty: &Connection) -> Result<(), ImportError> {
-    let objects = sql::run_own(file, "SELECT count(*) FROM sqlite_schema")?;
-    let bytes = sql::run_own(file, "SELECT sum(octet_length(sql)) FROM sqlite_schema")?;
-    if objects > Some(MAX_OBJECTS) || bytes > Some(MAX_SQL_BYTES) {
-        let most = format!("{MAX_OBJECTS} objects or {} MiB", MAX_SQL_BYTES >> 20);
-        return Err(ImportError::BadFile(format!("its schema has over {most}")));
-    }
-    // All the statements of each pass share one statement's time.
-    let judge = |name: &str, verdict: Result<(), String>| {
-        if !empty.context().tick() {
-            return Err(ImportError::too_slow());
+pub(super) fn replay(
+    file: &Connection,
+    empty: &Connection,
+    limits: &Limits,
+) -> Result<(), ImportError> {
+    empty.mark_importing()?;
+    sql::run_own(empty, "SAVEPOINT empty")?;
+    // All the objects share this one statement's time.
+    sql::with_own(file, OBJECTS, |mut objects| {
+        if file.schema_bytes() > limits.schema_bytes() {
+            let most = limits.schema_bytes();
+            return Ok(Err(ImportError::BadFile(format!("its schema takes over {most} bytes"))));
         }
-        let refusal = |why| format!("its schema is not allowed, at {name:?}: {why}");
-        verdict.map_err(refusal).map_err(ImportError::BadFile)
-    };
-    sql::run_own(empty, "BEGIN")?;
-    for [name, text, shadow] in rows(file, OBJECTS)? {
-        // A virtual table has made its own tables already, or else keeps their names for itself.
-        let is_the_modules =
-            |why: &str| why.ends_with("already exists") || why.contains("reserved");
-        match create(empty, &text) {
-            Err(why) if !shadow.is_empty() && is_the_modules(&why) => {}
-            verdict => judge(&name, verdict)?,
+        let mut replay = Replay { empty, inner: BTreeSet::new(), irregular: BTreeSet::new() };
+        while objects.step()? {
+            let [kind, owner, name, text] = texts(&objects);
+            let verdict = replay.judge(&kind, &owner, &text);
+            if !file.context().tick() {
+                return Ok(Err(ImportError::too_slow()));
+            }
+            if let Err(why) = verdict {
+                let why = format!("its schema is not allowed, at {name:?}: {why}");
+                return Ok(Err(ImportError::BadFile(why)));
+            }
         }
-    }
-    for [name, text] in rows(empty, USES)? {
-        judge(&name, stays_inside(empty, &text))?;
-    }
-    Ok(())
+        Ok(Ok(()))
+    })?
 }
 
-fn create(empty: &Connection, text: &str) -> Result<(), String> {
-    let explain = |failure| sql::explain(empty, failure).message;
-    let statement = sql::compile_afresh(empty, text).map_err(explain)?;
-    if statement.kind() != Kind::Schema {
-        return Err("it is not a CREATE statement".into());
-    }
-    sql::run(empty, statement, None).map_err(explain)?;
-    if empty.context().sandbox.used_temp() { Err("it is a TEMP object".into()) } else { Ok(()) }
+/// A virtual table keeps its data in plain tables of its own making, and trusts them. So no name may
+/// be in both sets. They hold hashes, since a name may be as long as a statement.
+struct Replay<'a> {
+    empty: &'a Connection,
+    /// The tables that modules make.
+    inner: BTreeSet<u64>,
+    /// Views, virtual tables, and tables that have triggers.
+    irregular: BTreeSet<u64>,
 }
 
-/// A body that fails for another reason, such as an application's own function, is merely of no use.
-fn stays_inside(empty: &Connection, text: &str) -> Result<(), String> {
-    match sql::compile_afresh(empty, text) {
-        Err(Failure::Sqlite(error))
-            if error.message.starts_with("unsafe use of")
-                || error.message.starts_with("not authorized") =>
-        {
-            Err(error.message)
+impl Replay<'_> {
+    /// `owner` is the table or view that the object is, or belongs to.
+    fn judge(&mut self, kind: &str, owner: &str, text: &str) -> Result<(), String> {
+        let (empty, stands_alone) = (self.empty, !matches!(kind, "index" | "trigger"));
+        let explain = |failure| sql::explain(empty, failure).message;
+        if stands_alone {
+            sql::run_own(empty, "ROLLBACK TO empty").map_err(|error| error.message)?;
         }
-        _ => Ok(()),
+        let statement = sql::compile_afresh(empty, text).map_err(explain)?;
+        if statement.kind() != Kind::Schema {
+            return Err("it is not a CREATE statement".into());
+        }
+        // Nothing needs the others to be there, and each would make the next slower.
+        if stands_alone {
+            sql::run(empty, statement, None).map_err(explain)?;
+        }
+        if empty.context().sandbox.used_temp() {
+            return Err("it is a TEMP object".into());
+        }
+        if matches!(kind, "view" | "trigger") {
+            self.note(owner, false)?;
+        } else if stands_alone {
+            for [name, is_virtual] in rows(empty, MADE).map_err(|error| error.message)? {
+                if name != owner || !is_virtual.is_empty() {
+                    self.note(&name, is_virtual.is_empty())?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, name: &str, is_inner: bool) -> Result<(), String> {
+        let mut hasher = DefaultHasher::new();
+        name.hash(&mut hasher);
+        let hash = hasher.finish();
+        if is_inner { &mut self.inner } else { &mut self.irregular }.insert(hash);
+        if self.inner.contains(&hash) && self.irregular.contains(&hash) {
+            return Err(format!("{name} is reserved for a virtual table's own data"));
+        }
+        Ok(())
     }
 }

@@ -11,6 +11,7 @@ use roost_engine::{ImportError, Limits, Spool};
 use roost_format::{PAGE_BYTES, empty_database};
 use rusqlite::types::Value;
 use rusqlite::{Connection, MAIN_DB};
+use serde_json::json;
 
 use crate::harness::{TestDatabase, holder, name, offload};
 
@@ -183,6 +184,10 @@ async fn a_schema_that_no_client_could_have_made_is_refused() {
         (table("CREATE TABLE x (a); ATTACH 'other' AS other"), "malformed"),
         (table("CREATE TABLE x AS SELECT 1"), "malformed"),
         (table("CREATE TABLE x (a CHECK (load_extension('evil')))"), "load_extension"),
+        (
+            table("CREATE TABLE x (a, b AS (sqlite_rename_test(a, a, a, a, a, a, a)))"),
+            "sqlite_rename",
+        ),
         (forged("table", "sqlite_x", "sqlite_x", 3, "CREATE TABLE sqlite_x (a)"), "reserved"),
         (forged("table", "x", "x", 0, "CREATE VIRTUAL TABLE x USING fsdir('/')"), "no such module"),
         (trigger("CREATE TEMP TRIGGER x AFTER INSERT ON t BEGIN SELECT 1; END"), "TEMP"),
@@ -210,19 +215,115 @@ async fn an_imported_view_or_trigger_finds_no_function_that_reaches_outside() {
     }
 }
 
-#[tokio::test]
-async fn a_schema_that_takes_for_ever_to_compile_is_refused() {
-    let double = |n: usize| {
-        format!("CREATE VIEW v{} AS SELECT * FROM v{n} UNION SELECT * FROM v{n};", n + 1)
-    };
-    let views = format!("CREATE VIEW v0 AS SELECT 1; {}", String::from_iter((0..2000).map(double)));
-    let limits = Limits {
-        memory_bytes: 16 << 20,
-        statement_time: Duration::from_millis(500),
-        ..Limits::default()
-    };
+#[tokio::test(start_paused = true)]
+async fn a_schema_that_takes_too_long_to_check_is_refused() {
+    let views = String::from_iter((0..2000).map(|n| format!("CREATE VIEW v{n} AS SELECT 1;")));
+    let limits = Limits { statement_time: Duration::from_millis(1), ..Limits::default() };
     let refusal = import_within(limits, file(&views)).await.map(drop);
     assert_eq!(refusal, Err(ImportError::BadFile("checking it takes too long".into())));
+}
+
+#[tokio::test]
+async fn a_virtual_tables_own_data_cannot_be_a_view_or_have_a_trigger() {
+    let forged = |change: &str| {
+        file(&format!(
+            "CREATE VIRTUAL TABLE f USING fts5(a); PRAGMA writable_schema = ON; {change}"
+        ))
+    };
+    let trigger = "INSERT INTO sqlite_schema VALUES ('trigger', 'g', 'F_data' || char(0, 65), 0, \
+        'CREATE TRIGGER g AFTER INSERT ON f_data BEGIN SELECT 1; END'); \
+        UPDATE sqlite_schema SET rowid = 100 WHERE name = 'f'";
+    let view = "UPDATE sqlite_schema SET type = 'view', rootpage = 0, \
+        sql = 'CREATE VIEW f_docsize AS SELECT 1 AS id, 2 AS sz' WHERE name = 'f_docsize'";
+    for change in [trigger, view] {
+        assert_refused(forged(change), "reserved").await;
+    }
+}
+
+async fn export_of(script: &str) -> Vec<u8> {
+    let db = TestDatabase::new();
+    let made = db.client().send(&[json!({ "type": "sequence", "sql": script })]).await;
+    assert_eq!(made[0]["type"], "ok", "{made:?}");
+    Vec::from_iter(db.recover().values().flat_map(|page| page.to_vec()))
+}
+
+#[tokio::test]
+async fn whatever_sql_can_build_can_be_imported() {
+    let many = |each: fn(usize) -> String, count| String::from_iter((0..count).map(each));
+    let mut refusals = Vec::new();
+    for script in [
+        "CREATE TABLE t (x); CREATE VIRTUAL TABLE f USING fts4(x, content=t); \
+         INSERT INTO t VALUES ('a'), ('b'); INSERT INTO f (docid, x) VALUES (1, 'a')",
+        "CREATE TABLE t (x, y); CREATE VIRTUAL TABLE f USING fts4(content=t, notindexed=y); \
+         INSERT INTO f (docid, x) VALUES (1, 'a'); DROP TABLE t",
+        "CREATE TABLE t (x); CREATE VIRTUAL TABLE f USING fts5(x, content=t); \
+         INSERT INTO f (rowid, x) VALUES (1, 'a'); DROP TABLE t",
+        "CREATE TABLE docs_source (body); CREATE VIRTUAL TABLE docs USING fts4(content=docs_source)",
+        "CREATE TABLE f_content (x); CREATE TRIGGER g AFTER INSERT ON f_content BEGIN SELECT 1; END; \
+         CREATE VIRTUAL TABLE f USING fts4(content=f_content)",
+        "CREATE VIRTUAL TABLE f USING fts5(x); CREATE VIRTUAL TABLE v USING fts5vocab(f, row); \
+         ALTER TABLE f RENAME TO g",
+        "CREATE TABLE t (x); CREATE VIEW v AS SELECT * FROM t; \
+         CREATE TRIGGER g INSTEAD OF INSERT ON V BEGIN SELECT 1; END; DROP TABLE t",
+        "CREATE VIEW v AS SELECT name, sum(pgsize) FROM dbstat GROUP BY name",
+        "CREATE TABLE t (x); ALTER TABLE t ADD COLUMN y AS (no_such_function(x))",
+        "CREATE TABLE t (x); ALTER TABLE t ADD COLUMN y DEFAULT (no_such_function())",
+        "CREATE TABLE t (x); CREATE INDEX i ON t (x); CREATE VIEW v AS SELECT 1; \
+         INSERT INTO t VALUES (1); ALTER TABLE t ADD COLUMN y INT AS (no_such_function(x))",
+        "CREATE TABLE t (x); INSERT INTO t VALUES ('not JSON'); CREATE VIEW v AS SELECT 1; \
+         ALTER TABLE t ADD COLUMN y INT AS (x ->> 'y')",
+        "CREATE TABLE t (x); INSERT INTO t VALUES (1); ALTER TABLE t ADD COLUMN y TEXT DEFAULT 5; \
+         ALTER TABLE t ADD COLUMN z INT DEFAULT '5'",
+        "CREATE TABLE t (x UNIQUE CHECK (x > 0)); PRAGMA ignore_check_constraints = ON; \
+         INSERT INTO t VALUES (0); CREATE VIEW v AS SELECT load_extension('evil')",
+        "CREATE VIRTUAL TABLE f USING fts5(x, content=''); INSERT INTO f (rowid, x) VALUES (1, 'a'); \
+         INSERT INTO f (f, rowid, x) VALUES ('delete', 1, 'b'); INSERT INTO f (rowid, x) VALUES (1, 'a')",
+        "CREATE TABLE t (x); ALTER TABLE t ADD COLUMN y CHECK (y < random())",
+        "CREATE TABLE t (x); ALTER TABLE t ADD COLUMN y AS (x COLLATE no_such_collation)",
+        &many(|n| format!("CREATE TABLE t{n} (id TEXT PRIMARY KEY, x UNIQUE);"), 3400),
+        // No view is compiled, and the last of these would take for ever.
+        &many(
+            |n| format!("CREATE VIEW v{} AS SELECT * FROM v{n} UNION SELECT * FROM v{n};", n + 1),
+            2000,
+        ),
+    ] {
+        if let Err(refusal) = import(export_of(script).await).await {
+            refusals.push(format!("{}: {refusal}", &script[..script.len().min(90)]));
+        }
+    }
+    assert_eq!(refusals, [""; 0]);
+}
+
+/// A known issue. As in stock SQLite, the index really is wrong under any one setting of the pragma.
+#[tokio::test]
+#[should_panic(expected = "missing from index")]
+async fn an_index_on_like_can_be_imported_whatever_its_writers_case_sensitivity() {
+    let script = "CREATE TABLE t (x); CREATE INDEX i ON t (x LIKE 'a'); PRAGMA case_sensitive_like = ON; \
+         INSERT INTO t VALUES ('A')";
+    import(export_of(script).await).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_search_index_is_held_against_its_own_content() {
+    for module in ["fts4", "fts5"] {
+        let made = format!("CREATE VIRTUAL TABLE f USING {module}(x); INSERT INTO f VALUES ('a')");
+        assert_refused(file(&format!("{made}; DELETE FROM f_content")), "integrity check").await;
+    }
+}
+
+#[tokio::test]
+async fn the_triggers_of_a_wide_table_are_checked_in_little_memory() {
+    let columns = Vec::from_iter((0..1000).map(|n| format!("c{n}{}", "x".repeat(900))));
+    let trigger = |n: usize| {
+        let spell = |(at, letter): (usize, char)| {
+            if n >> at & 1 == 1 { letter.to_ascii_uppercase() } else { letter }
+        };
+        let table = String::from_iter("abcdefghijklmn".chars().enumerate().map(spell));
+        format!("CREATE TRIGGER g{n} AFTER INSERT ON {table} BEGIN SELECT 1; END;")
+    };
+    let triggers = String::from_iter((0..2000).map(trigger));
+    let given = file(&format!("CREATE TABLE abcdefghijklmn ({}); {triggers}", columns.join(",")));
+    import_within(Limits { memory_bytes: 32 << 20, ..Limits::default() }, given).await.unwrap();
 }
 
 #[tokio::test]
@@ -248,8 +349,11 @@ async fn a_damaged_file_is_refused_or_else_is_intact_to_stock_sqlite() {
                 let mut stock = stock();
                 stock.deserialize_read_exact(MAIN_DB, &imported[..], imported.len(), true).unwrap();
                 stock.execute_batch("PRAGMA ignore_check_constraints = ON").unwrap();
-                let verdict = stock.query_row("PRAGMA integrity_check", [], |row| row.get(0));
-                assert_eq!(verdict, Ok("ok".to_owned()), "round {round}");
+                // SQL too can put an index out of step with its external content, so that alone may be.
+                let out_of_step = "malformed inverted index for FTS4 table main.old_words";
+                let findings = "SELECT group_concat(integrity_check) FROM pragma_integrity_check";
+                let verdict: String = stock.query_row(findings, [], |row| row.get(0)).unwrap();
+                assert!(verdict == "ok" || verdict == out_of_step, "round {round}: {verdict}");
             }
             Err(ImportError::BadFile(_)) => refused += 1,
             Err(other) => panic!("round {round}: {other}"),
