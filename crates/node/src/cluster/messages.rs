@@ -71,6 +71,8 @@ pub(crate) enum Message {
     Warm(Box<Wanted>),
     /// I have released this database, whose upkeep this tenant pays. Answered with whether you are claiming it.
     Claim(Tenant, Box<Released>),
+    /// The record of this database cannot be read. Answered with whether you hold it.
+    Holds(DatabaseName),
 }
 
 /// A record that has just been written, and its version in the bucket.

@@ -15,7 +15,7 @@ use super::quota::ask_to_replace;
 use super::replace::{recall, replace};
 use super::serve::{admit, pass_gate};
 use super::table::{Absent, IfUnused};
-use super::{Term, marker, repeats};
+use super::{Term, marker, repeats, salvage};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Pin, Replacement};
 use crate::cluster::messages::Call;
 use crate::request::Failure;
@@ -29,7 +29,7 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
     // Beside the time that any of these takes, it costs nothing to trust no clock.
     let read_lease = term.wal.log.need_read_lease(true);
     // A claim would count as the name's first use.
-    if term.databases.open_database(&call.name).is_none() && is_unused(term, &account).await? {
+    if term.databases.open_database(&call.name).is_none() && is_unused(term, &account).await {
         match what {
             AdminOp::Snapshot => {
                 marker::confirm_unused(&term.service, &account).await?;
@@ -38,7 +38,13 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
             _ => reserve(term, &account).await,
         }
     }
-    let database = term.databases.enter(term, &account, call.addressee, IfUnused::Refuse).await?;
+    let entered = term.databases.enter(term, &account, call.addressee, IfUnused::Refuse).await;
+    let database = match entered {
+        Err(Absent::Failed(damage @ Failure::Damaged(_))) => {
+            return Ok(Box::pin(salvage::serve(term, call, what, damage)).await?);
+        }
+        entered => entered?,
+    };
     let answer = match what {
         AdminOp::Snapshot if !database.exists() => Answer::Missing,
         AdminOp::Snapshot => Answer::Snapshot(snapshot(term, &database).await?),
@@ -49,7 +55,7 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
         }
         AdminOp::Stay(pin) => Answer::Ready(*pin),
         AdminOp::Announce(pin) => {
-            let gc_intent = GcIntent::begin(term, &call.name).await;
+            let gc_intent = GcIntent::begin_upload(term, &account).await?;
             database.pins().expect_layers(gc_intent, term.tasks.now());
             Answer::Ready(*pin)
         }
@@ -76,8 +82,9 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
     Ok(answer)
 }
 
-async fn is_unused(term: &Term, account: &Account) -> Result<bool, Failure> {
-    Ok(marker::find_record(term, account, false).await?.1 == Condition::Absent)
+/// Damage is left for the wake to find.
+async fn is_unused(term: &Term, account: &Account) -> bool {
+    matches!(marker::find_record(term, account, false).await, Ok((_, Condition::Absent)))
 }
 
 /// Gives a name a record that stands for no database. If someone else is first, theirs will do.
@@ -126,7 +133,7 @@ fn check_target(database: &OpenDatabase, replacement: &Replacement) -> Result<()
 /// `key` is held until the swap has ended, even if the call ends first.
 async fn swap_in(
     term: &Arc<Term>,
-    &Call { ref tenant, deadline, .. }: &Call,
+    call: &Call,
     database: &Arc<OpenDatabase>,
     replacement: Replacement,
     contents: Arc<Contents>,
@@ -138,8 +145,9 @@ async fn swap_in(
         Some(epoch) if epoch > database.epoch => return Err(moving()),
         _ => {}
     }
-    ask_to_replace(&term.service, database, tenant, contents.page_count, deadline).await?;
-    let tenant = tenant.clone();
+    let deadline = call.deadline;
+    ask_to_replace(&term.service, &call.account(), database.epoch, &contents, deadline).await?;
+    let tenant = call.tenant.clone();
     let work = async move |term: Arc<Term>, lock| {
         let _key = key;
         term.service.policy.authorize(replacement.caller, Some(&tenant))?;

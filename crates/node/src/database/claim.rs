@@ -300,7 +300,7 @@ async fn swap(
 /// many commits it took.
 ///
 /// All the work is done while the sealer waits out the last read lease, so only the swap is left after that.
-async fn inherit(
+pub(super) async fn inherit(
     service: &Service,
     why: Purpose<'_>,
     dead: TermId,

@@ -9,15 +9,17 @@
 //! list before their layers have gone, and only this term's memory knows of those.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use parking_lot::Mutex;
 use roost_breaks::broken;
-use roost_format::{DatabaseName, LayerRef, NewLayer, PartId, keys};
+use roost_format::{DatabaseName, LayerRef, NewLayer, PartId, Tenant, keys};
+use roost_protocol::scheduler::Account;
 
 use super::{Term, orphans};
+use crate::request::Failure;
 use crate::runtime::purpose::Purpose;
 use crate::storage::layer::Layer;
 use crate::storage::store::LATE_WRITES;
@@ -29,6 +31,8 @@ const MAX_UNLISTED: usize = 50_000;
 const EXPECTED_WITHIN: Duration = Duration::from_secs(8);
 const ROUND: Duration = Duration::from_secs(1);
 const SEARCHES_PER_ROUND: usize = 16;
+/// A tenant's uploads may have one place in the list for each so many that are left for uploads.
+const FREE_PER_UPLOAD: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct GarbageCollector(Mutex<BTreeMap<DatabaseName, GcIntent>>);
@@ -42,6 +46,8 @@ struct Listing {
     /// The first of the term's record that has it.
     revision: u64,
     left: Mutex<LeftToDo>,
+    /// The first tenant to upload layers under it.
+    uploader: OnceLock<Tenant>,
 }
 
 #[derive(Default)]
@@ -55,7 +61,8 @@ impl GcIntent {
     /// Waits for a renewal, unless the database [is listed](Self::expect) already.
     pub async fn begin(term: &Term, name: &DatabaseName) -> Self {
         loop {
-            if let Some(gc_intent) = Self::list(term, name) {
+            let listed = Self::list(term, &mut term.garbage_collector.0.lock(), name);
+            if let Some(gc_intent) = listed {
                 if !broken!(AGcIntentIsNotPublished) {
                     term.wal.lease.hasten(gc_intent.0.revision).await;
                 }
@@ -65,19 +72,44 @@ impl GcIntent {
         }
     }
 
+    /// The same for an import or a fork. One that is refused or abandoned keeps its place for minutes, at
+    /// no cost to its sender. So uploads have half of the list, and those who hold most of that are refused.
+    pub async fn begin_upload(term: &Term, account: &Account) -> Result<Self, Failure> {
+        let gc_intent = {
+            let mut gc_intents = term.garbage_collector.0.lock();
+            let uploaders = || gc_intents.values().filter_map(|it| it.0.uploader.get());
+            let free = (term.service.config.max_gc_intents / 2).saturating_sub(uploaders().count());
+            let own = uploaders().filter(|&tenant| *tenant == account.tenant).count();
+            let has_a_place =
+                gc_intents.get(&account.database).is_some_and(|it| it.0.uploader.get().is_some());
+            (has_a_place || own * FREE_PER_UPLOAD < free)
+                .then(|| Self::list(term, &mut gc_intents, &account.database))
+                .flatten()
+                .inspect(|it| _ = it.0.uploader.get_or_init(|| account.tenant.clone()))
+        };
+        let why = "Too many of this tenant's imports and forks have not been cleared up yet";
+        let _listed = gc_intent.ok_or_else(|| Failure::overloaded(why))?;
+        Ok(Self::begin(term, &account.database).await)
+    }
+
     /// Has the database listed by the next ordinary renewal, and tells whether it is by now.
     pub fn expect(term: &Term, name: &DatabaseName) -> bool {
-        Self::list(term, name).is_some_and(|gc_intent| {
+        let listed = Self::list(term, &mut term.garbage_collector.0.lock(), name);
+        listed.is_some_and(|gc_intent| {
             gc_intent.0.left.lock().expected_until = Some(term.tasks.now() + EXPECTED_WITHIN);
             term.wal.lease.has_published(gc_intent.0.revision) || broken!(AGcIntentIsNotPublished)
         })
     }
 
-    fn list(term: &Term, name: &DatabaseName) -> Option<Self> {
-        let mut gc_intents = term.garbage_collector.0.lock();
+    fn list(
+        term: &Term,
+        gc_intents: &mut BTreeMap<DatabaseName, Self>,
+        name: &DatabaseName,
+    ) -> Option<Self> {
         if !gc_intents.contains_key(name) && gc_intents.len() < term.service.config.max_gc_intents {
             let revision = term.wal.lease.amend(|record| record.gc_intents.push(name.clone()));
-            let listing = Listing { name: name.clone(), revision, left: Mutex::default() };
+            let (left, uploader) = Default::default();
+            let listing = Listing { name: name.clone(), revision, left, uploader };
             gc_intents.insert(name.clone(), Self(Arc::new(listing)));
         }
         gc_intents.get(name).cloned()
@@ -129,7 +161,8 @@ impl GcIntent {
 pub(crate) async fn collect_layers(term: Arc<Term>) {
     // The keys of layers whose databases have left the list.
     let unlisted = Mutex::default();
-    join(delete_and_search(&term, &unlisted), shorten_list(&term, &unlisted)).await;
+    let revisit = orphans::revisit_the_deleted(&term.service);
+    join3(delete_and_search(&term, &unlisted), shorten_list(&term, &unlisted), revisit).await;
 }
 
 async fn delete_and_search(term: &Term, unlisted: &Mutex<Vec<String>>) {

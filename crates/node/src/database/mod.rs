@@ -17,6 +17,7 @@ pub(crate) mod quota;
 mod rebalance;
 mod repeats;
 mod replace;
+pub(crate) mod salvage;
 mod serve;
 mod spill;
 mod split_charge;
@@ -33,6 +34,7 @@ use roost_protocol::scheduler::memory::Ledger;
 
 use self::marker::FleetSighting;
 pub(crate) use self::memory::image_bytes;
+use self::orphans::Revisits;
 use self::quota::Ledgers;
 pub(crate) use self::serve::Origin;
 use crate::cluster::Cluster;
@@ -65,6 +67,7 @@ pub(crate) struct Service {
     pub memory: Arc<Ledger>,
     pub recovery_logs: RecoveryLogs,
     fleet_sighting: FleetSighting,
+    revisits: Revisits,
     ledgers: OnceLock<Weak<dyn Ledgers>>,
     term: Mutex<Option<Arc<Term>>>,
 }
@@ -87,6 +90,7 @@ impl Service {
             memory: Ledger::new(cluster.config.ledger_bytes()),
             recovery_logs: RecoveryLogs::default(),
             fleet_sighting: FleetSighting::default(),
+            revisits: Revisits::default(),
             ledgers: OnceLock::new(),
             term: Mutex::default(),
             storage,

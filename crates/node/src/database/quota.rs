@@ -11,9 +11,11 @@ use roost_format::{DatabaseName, Epoch, MAX_INLINE_BYTES, PAGE_BYTES, Tenant, Tx
 use roost_protocol::idempotency::BLOCK_BYTES;
 use roost_protocol::quota::{charge, limit_when_deleting};
 use roost_protocol::rules::StorageQuota;
+use roost_protocol::scheduler::Account;
 
 use super::Service;
 use super::open::OpenDatabase;
+use crate::cluster::admin::Contents;
 use crate::request::Failure;
 use crate::storage::layer::has_live_idempotency_records;
 use crate::world::{BoxFuture, Instant};
@@ -79,7 +81,8 @@ impl Change {
                 .map(|it| if self.only_deletes { limit_when_deleting(it) } else { it }),
             ..quota
         };
-        raise(service, quota, entry(database, self.to, database.engine.txid().next()), deadline)
+        let (name, txid) = (database.name.clone(), database.engine.txid().next());
+        raise(service, quota, Entry { name, bytes: self.to, epoch: database.epoch, txid }, deadline)
             .await
     }
 
@@ -97,16 +100,17 @@ impl Change {
 /// so the ledger is asked even if the database is larger now.
 pub(super) async fn ask_to_replace(
     service: &Service,
-    database: &OpenDatabase,
-    tenant: &Tenant,
-    page_count: u32,
+    Account { tenant, database: name }: &Account,
+    epoch: Epoch,
+    &Contents { page_count, .. }: &Contents,
     deadline: Instant,
 ) -> Result<(), Failure> {
     if page_count == 0 {
         return Ok(());
     }
-    let Some(quota) = quota_for(service, &database.name, tenant)? else { return Ok(()) };
-    raise(service, quota, entry(database, charge_for(page_count), Entry::LAST), deadline).await
+    let Some(quota) = quota_for(service, name, tenant)? else { return Ok(()) };
+    let (name, bytes) = (name.clone(), charge_for(page_count));
+    raise(service, quota, Entry { name, bytes, epoch, txid: Entry::LAST }, deadline).await
 }
 
 /// Whether some quota may refuse what `tenant` writes to this database.
@@ -153,10 +157,6 @@ async fn raise(
     // Given up in good time, while the request can still be said not to have run.
     let wait = (deadline - service.tasks.now()) / 2;
     service.tasks.within(wait, raised).await.ok_or_else(unreachable)?
-}
-
-fn entry(database: &OpenDatabase, bytes: u64, txid: TxId) -> Entry {
-    Entry { name: database.name.clone(), bytes, epoch: database.epoch, txid }
 }
 
 fn charge_for(page_count: u32) -> u64 {

@@ -144,7 +144,17 @@ pub(super) async fn find(
     holder: &Holder,
     key: RequestKey,
 ) -> Result<Option<IdempotencyRecord>, Failure> {
-    match database.look_up(key) {
+    read(term, holder, database.look_up(key), key).await
+}
+
+/// The record for `key`, from where it is kept.
+pub(super) async fn read(
+    term: &Term,
+    holder: &Holder,
+    kept: Option<Kept>,
+    key: RequestKey,
+) -> Result<Option<IdempotencyRecord>, Failure> {
+    match kept {
         None => Ok(None),
         Some(Kept::Open(record)) => Ok(Some(record)),
         Some(Kept::Packed(block)) if block.plain_bytes() <= UNPACKED_IN_PLACE_BYTES => {

@@ -55,38 +55,21 @@ pub(super) async fn replace(
     else {
         return Err(Failure::database_exists(&database.name));
     };
-    // Deleting nothing binds its key too, or a late copy could delete what is made afterwards.
-    let reply = if existed || replacement.kind != AdminKind::Delete { DONE } else { WAS_MISSING };
-    let idempotency_record =
-        IdempotencyRecord::new(replacement.key, replacement.request, Bytes::from(reply));
+    let idempotency_record = own_record(replacement, existed);
     let mut is_certain = false;
     let release = async {
         let (cut, end_block, _, base) = database.cut();
         if !broken!(NoGateOnReplacements) {
             database.gate.pass(cut.txid).await;
         }
-        let mut idempotency_records = database.idempotency_blocks(0..end_block);
-        if replacement.kind == AdminKind::Delete {
-            erase_replies(term, &mut idempotency_records).await;
-            idempotency_records.retain(|_| !broken!(KeysDroppedAtADeletion));
-        }
-        let (old, age) = (&base.image.record, database.age(term.tasks.now()));
-        idempotency_records
-            .push(IdempotencyBlock::pack(std::slice::from_ref(&idempotency_record), age));
-        let mut record = DatabaseRecord {
-            owner: None,
-            revision: old.revision + 1,
-            txid: cut.txid.next(),
-            replaced: cut.txid.next(),
-            age,
-            is_void_if_empty: true,
-            page_count: contents.page_count,
-            layers: contents.layers.clone(),
-            pages: contents.pages.clone(),
-            idempotency_records,
+        let old = &base.image.record;
+        let last = DatabaseRecord {
+            txid: cut.txid,
+            age: database.age(term.tasks.now()),
+            idempotency_records: database.idempotency_blocks(0..end_block),
             ..old.clone()
         };
-        marker::make_sure(&term.service, &mut record).await;
+        let mut record = replaced(term, last, replacement, &idempotency_record, contents).await;
         let why = Purpose::Client(&database.account);
         let spill = Spill::write(term, why, &mut record).await;
         if let Written::Lost(found) = swap(term, why, &record, base.version).await {
@@ -115,6 +98,43 @@ pub(super) async fn replace(
     is_certain
         .then(|| recall(replacement, &idempotency_record))
         .ok_or_else(|| Failure::unknown("The database moved"))
+}
+
+/// The idempotency record that a replacement leaves.
+pub(super) fn own_record(replacement: &Replacement, existed: bool) -> IdempotencyRecord {
+    // Deleting nothing binds its key too, or a late copy could delete what is made afterwards.
+    let reply = if existed || replacement.kind != AdminKind::Delete { DONE } else { WAS_MISSING };
+    IdempotencyRecord::new(replacement.key, replacement.request, Bytes::from(reply))
+}
+
+/// The release that puts `contents` in the place of a database's `last` state.
+pub(super) async fn replaced(
+    term: &Term,
+    mut last: DatabaseRecord,
+    replacement: &Replacement,
+    own: &IdempotencyRecord,
+    contents: &Contents,
+) -> DatabaseRecord {
+    if replacement.kind == AdminKind::Delete {
+        if own.reply == DONE {
+            term.service.revisits.begin(&last.name, term.tasks.now());
+        }
+        erase_replies(term, &mut last.idempotency_records).await;
+        last.idempotency_records.retain(|_| !broken!(KeysDroppedAtADeletion));
+    }
+    last.idempotency_records.push(IdempotencyBlock::pack(std::slice::from_ref(own), last.age));
+    marker::make_sure(&term.service, &mut last).await;
+    DatabaseRecord {
+        owner: None,
+        revision: last.revision + 1,
+        txid: last.txid.next(),
+        replaced: last.txid.next(),
+        is_void_if_empty: true,
+        page_count: contents.page_count,
+        layers: contents.layers.clone(),
+        pages: contents.pages.clone(),
+        ..last
+    }
 }
 
 /// The keys stay, so that a repeat of a request from before the deletion applies nothing.

@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 
 use super::claim::Lead;
 use super::open::OpenDatabase;
+use super::salvage::Wreck;
 use super::{Term, claim};
 use crate::cluster::messages::{Addressee, Released};
 use crate::request::{Damaged, Failure};
@@ -37,6 +38,8 @@ struct Seats {
     /// Databases that were last seen with another term, or were handed to one.
     elsewhere: FxHashMap<DatabaseName, TermId>,
     wakes: FxHashMap<DatabaseName, Demand>,
+    /// Those whose seats are kept by a wake that found damage.
+    wrecks: FxHashMap<DatabaseName, Arc<Wreck>>,
 }
 
 /// What the callers of a wake want of it.
@@ -266,6 +269,18 @@ impl Table {
             || table.spawn_wake(term, account, Lead::HandedOver(Box::new(released))).is_ok()
     }
 
+    pub(super) fn wreck(&self, name: &DatabaseName) -> Option<Arc<Wreck>> {
+        self.0.lock().wrecks.get(name).cloned()
+    }
+
+    /// After a wake that failed.
+    pub(super) fn free_seat(&self, name: &DatabaseName) {
+        let mut table = self.0.lock();
+        table.seats.remove(name);
+        table.wakes.remove(name);
+        table.wrecks.remove(name);
+    }
+
     fn finish_wake(
         &self,
         name: DatabaseName,
@@ -355,12 +370,19 @@ impl Seats {
             if woken.is_ok() {
                 owner.service.metrics.wakes.observe((owner.tasks.now() - began).as_secs_f64());
             }
-            if let Err(failed @ Absent::Failed(_)) = &woken {
-                let _ = done.send(Err(failed.clone()));
-                owner.tasks.sleep(FAILURE_KEPT).await;
-                let _ = owner.databases.finish_wake(name, woken);
-            } else {
-                let _ = done.send(owner.databases.finish_wake(name, woken));
+            match woken {
+                Err(damaged @ Absent::Failed(Failure::Damaged(_))) => {
+                    let wreck = Wreck::new(owner.tasks.now() + FAILURE_KEPT);
+                    owner.databases.0.lock().wrecks.insert(name.clone(), wreck.clone());
+                    let _ = done.send(Err(damaged));
+                    wreck.expire(&owner, &name).await;
+                }
+                Err(failed @ Absent::Failed(_)) => {
+                    let _ = done.send(Err(failed));
+                    owner.tasks.sleep(FAILURE_KEPT).await;
+                    owner.databases.free_seat(&name);
+                }
+                _ => drop(done.send(owner.databases.finish_wake(name, woken))),
             }
         });
         Ok(change)

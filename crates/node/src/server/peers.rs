@@ -96,6 +96,7 @@ impl Node {
             Message::Claim(tenant, released) => {
                 Reply::of(&handover::handle_claim(&server.service, to, tenant, *released))
             }
+            Message::Holds(name) => Reply::of(&database::salvage::is_held(&server.service, &name)),
             Message::Relay { address, envelope } => {
                 let answer =
                     unless(hang_up, envelope::relay(&server.cluster, &address, envelope)).await;

@@ -13,7 +13,7 @@ use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 
 type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
 
-const FLIP_FIRST: Harm = |bytes| flip(bytes, 9);
+pub const FLIP_FIRST: Harm = |bytes| flip(bytes, 9);
 const FLIP_MIDDLE: Harm = |bytes| flip(bytes.clone(), bytes.len() / 2);
 /// Of a segment. Either says what the other does.
 const FLIP_LABEL_AND_INDEX: Harm = |bytes| {
@@ -21,7 +21,7 @@ const FLIP_LABEL_AND_INDEX: Harm = |bytes| {
     flip(flip(bytes, 9)?, index.start)
 };
 const TRUNCATE: Harm = |bytes| Some(bytes[..bytes.len() / 2].to_vec());
-const REMOVE: Harm = |_| None;
+pub const REMOVE: Harm = |_| None;
 
 fn flip(mut bytes: Vec<u8>, place: usize) -> Option<Vec<u8>> {
     bytes[place] ^= 1;

@@ -139,3 +139,38 @@ fn deleted_data_goes_although_its_owner_dies_as_the_deletion_lands() {
         expect_it_to_go(&stage).await;
     });
 }
+
+/// Deletes the database, and has a copy of its layer's write land so long afterwards.
+async fn delete_before_a_late_copy(stage: &Stage, late: Duration) {
+    tell(stage, 300).await;
+    stage.until(|| stage.times(Moment::Checkpointed) > 0).await;
+    let layer = stage.bucket.keys("layers/").remove(0);
+    let bytes = stage.bucket.bytes(&layer);
+    delete(stage).await;
+    stage.sim.sleep(late).await;
+    stage.bucket.land_late(&layer, bytes);
+}
+
+#[test]
+fn a_deleted_layer_goes_again_when_a_copy_of_its_write_lands_very_late() {
+    for late in [450, 1500] {
+        play(1, wakeful(), move |stage| async move {
+            delete_before_a_late_copy(&stage, seconds(late)).await;
+            stage.sim.sleep(seconds(late)).await;
+            assert_eq!(stage.bucket.keys("layers/"), [""; 0]);
+        });
+    }
+}
+
+/// A known issue: only the memory of the node that deleted the database knows to look again.
+#[test]
+#[should_panic(expected = "the late layer stays")]
+fn a_deleted_layer_goes_again_although_the_node_that_deleted_it_has_ended() {
+    play(1, wakeful(), async |stage| {
+        delete_before_a_late_copy(&stage, seconds(450)).await;
+        stage.crash(stage.running()[0]);
+        stage.grow(1).await;
+        stage.sim.sleep(GONE_WITHIN).await;
+        assert!(stage.bucket.keys("layers/").is_empty(), "the late layer stays");
+    });
+}

@@ -27,6 +27,7 @@ mod quarantine;
 mod rebalancing;
 mod repeats;
 mod ring;
+mod salvage;
 mod scans;
 mod stage;
 mod stalls;

@@ -9,6 +9,7 @@ use roost_format::{DatabaseName, Quota, Sender, Tenant, TokenId, keys};
 use roost_node::{Account, Admitted, Caller, Config, Edit, Failure, Node, Request, Stored};
 use roost_protocol::quota::charge;
 use roost_sim::Unanswered;
+use roost_sim::clients::Effect;
 use roost_sim::world::{BucketFault, Cut, Machine, Verb};
 use serde_json::{Value, json};
 
@@ -456,5 +457,23 @@ fn a_write_that_waits_at_its_owner_does_not_commit_once_its_sender_is_stopped() 
         }
         let counted = stage.sql(0, &["SELECT count(*) FROM rows"]).await.ok().unwrap();
         assert_eq!(counted["response"]["result"]["rows"][0][0]["value"], "0");
+    });
+}
+
+#[test]
+fn imports_that_a_quota_refuses_leave_no_layers_and_stop_no_other_tenant() {
+    play(1, Config { max_gc_intents: 16, ..config() }, async |stage| {
+        stage.write(0, Effect::Blob { bytes: 200_000 }).await;
+        let file = stage.export(0).await.unwrap();
+        let layers = stage.bucket.keys("layers/");
+        stage.edit(Machine(0), quota(Some(Stored { databases: 0, bytes: 0 }), None)).await;
+        for database in 1..20 {
+            let account = Account { tenant: tenant(), database: name(database) };
+            stage.import(account, "refused", &file).await.unwrap_err();
+        }
+        stage.sim.sleep(seconds(5)).await;
+        assert_eq!(stage.bucket.keys("layers/"), layers);
+        stage.import(Account::own(&"calm".parse().unwrap()), "calm", &file).await.unwrap();
+        stage.delete(0).await.unwrap();
     });
 }

@@ -60,8 +60,13 @@ pub(super) async fn replace<F: Future<Output = Result<Stretches, Failure>>>(
         };
         // From here on the layers may be named, and are not this node's to delete.
         let written = std::mem::take(&mut stage.unoffered);
-        match ask(frontend, account, AdminOp::Replace(replacement, contents.into())).await? {
-            Answer::EpochOver => stage.unoffered = written,
+        let answer = ask(frontend, account, AdminOp::Replace(replacement, contents.into())).await;
+        // Any other ending says that no attempt has been applied, or ever can be.
+        if !matches!(answer, Ok(Answer::Done) | Err(Failure::OutcomeUnknown(_))) {
+            stage.unoffered = written;
+        }
+        match answer? {
+            Answer::EpochOver => {}
             ended => return conclude(name, &ended),
         }
     }

@@ -171,6 +171,12 @@ impl Bucket {
         self.0.objects.lock().insert(key.to_owned(), object(bytes.into()));
     }
 
+    /// A copy of an earlier write that creates an object lands now.
+    pub fn land_late(&self, key: &str, bytes: Vec<u8>) {
+        self.0.audit.stop();
+        self.0.objects.lock().entry(key.to_owned()).or_insert_with(|| object(bytes.into()));
+    }
+
     pub(crate) fn port(&self, machine: Machine) -> Arc<dyn world::Bucket> {
         Arc::new(Port { bucket: self.0.clone(), machine })
     }

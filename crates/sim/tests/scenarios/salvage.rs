@@ -1,0 +1,178 @@
+//! A database that is too damaged to wake can be deleted, or replaced by its backup.
+
+use bytes::Bytes;
+use futures::future::join;
+use futures::{TryStreamExt, stream};
+use roost_format::{Quota, keys};
+use roost_node::{Account, Caller, Config, Description, Edit, Failure, Node};
+use roost_sim::Unanswered;
+use roost_sim::clients::{Effect, Manner};
+use roost_sim::world::BucketFault;
+
+use crate::damage::{FLIP_FIRST, REMOVE, expect_damage, replace_the_node};
+use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds};
+
+const CHECK: &str = r#"{"requests":[{"type":"execute","stmt":{"sql":"PRAGMA integrity_check"}}]}"#;
+
+impl Stage {
+    pub async fn export(&self, database: usize) -> Result<Bytes, Unanswered> {
+        let export = async move |node: Node| {
+            let chunks = node.export(&Account::own(&name(database))).await?.chunks;
+            Ok(chunks.try_collect::<Vec<_>>().await?.concat().into())
+        };
+        self.call(self.running()[0], export).await
+    }
+
+    pub async fn import(
+        &self,
+        to: Account,
+        key: &'static str,
+        file: &Bytes,
+    ) -> Result<(), Unanswered> {
+        let file = stream::iter([Ok::<_, Failure>(file.clone())]);
+        let import =
+            async move |node: Node| node.import(&to, Caller::ANY_WRITER, Some(key), file).await;
+        self.call(self.running()[0], import).await
+    }
+
+    pub async fn delete(&self, database: usize) -> Result<(), Unanswered> {
+        let delete =
+            async move |node: Node| node.delete(&Account::own(&name(database)), None).await;
+        self.call(self.running()[0], delete).await
+    }
+
+    async fn describe(&self) -> Option<Description> {
+        let describe = async |node: Node| node.describe(&own()).await;
+        self.call(self.running()[0], describe).await.unwrap()
+    }
+}
+
+fn own() -> Account {
+    Account::own(&name(0))
+}
+
+fn sliced() -> Config {
+    Config { slice_bytes: 128 << 10, ..config() }
+}
+
+/// Leaves the first database with a layer, and with a commit that only a pack has. Returns a backup.
+async fn fill(stage: &Stage) -> Bytes {
+    stage.write(0, Effect::Blob { bytes: 500_000 }).await;
+    let backup = stage.export(0).await.unwrap();
+    stage.write(0, ROW).await;
+    stage.sim.sleep(seconds(10)).await;
+    backup
+}
+
+#[test]
+fn a_database_is_deleted_or_restored_whichever_of_its_objects_is_damaged() {
+    for kind in ["layers/", "packs/", "terms/", "entities/"] {
+        for (harm, is_restored) in
+            [(FLIP_FIRST, true), (REMOVE, true), (FLIP_FIRST, false), (REMOVE, false)]
+        {
+            play(1, sliced(), move |stage| async move {
+                let backup = fill(&stage).await;
+                let (before, old_layers) =
+                    (stage.describe().await.unwrap(), stage.bucket.keys("layers/"));
+                let harm_all = || {
+                    stage.bucket.keys(kind).iter().for_each(|key| stage.bucket.tamper(key, harm))
+                };
+                replace_the_node(&stage, harm_all).await;
+                expect_damage(&stage, kind).await;
+                if is_restored {
+                    // Clients that go on asking must not keep it from ever finishing.
+                    let ask = async {
+                        for _ in 0..100 {
+                            _ = stage.request(stage.running()[0], pipeline(0, CHECK)).await;
+                            stage.sim.sleep(seconds(1) / 10).await;
+                        }
+                    };
+                    join(stage.import(own(), "restore", &backup), ask).await.0.unwrap();
+                    assert!(stage.export(0).await.unwrap() == backup, "{kind}");
+                    let after = stage.describe().await.unwrap();
+                    assert!(after.epoch > before.epoch && after.txid > before.txid, "{after:?}");
+                } else {
+                    stage.delete(0).await.unwrap();
+                    assert!(stage.describe().await.is_none());
+                }
+                stage
+                    .until(|| {
+                        stage.bucket.keys("layers/").iter().all(|key| !old_layers.contains(key))
+                    })
+                    .await;
+                stage.sim.sleep(seconds(400)).await;
+                assert_eq!(stage.export(0).await.ok(), is_restored.then_some(backup), "{kind}");
+            });
+        }
+    }
+}
+
+#[test]
+fn an_import_that_is_refused_leaves_the_damage_to_be_repaired() {
+    play(1, sliced(), async |stage| {
+        let backup = fill(&stage).await;
+        let pack = stage.bucket.keys("packs/").remove(0);
+        let intact = stage.bucket.bytes(&pack);
+        replace_the_node(&stage, || stage.bucket.tamper(&pack, FLIP_FIRST)).await;
+        let prefix = "e".parse().unwrap();
+        let quota = Quota { requests_per_s: None, databases: None, bytes: Some(1), prefix };
+        let tenant = || "acme".parse().unwrap();
+        stage.edit(stage.running()[0], Edit::SetQuota(tenant(), quota)).await;
+        assert!(stage.import(own(), "restore", &backup).await.is_err());
+        stage.edit(stage.running()[0], Edit::RemoveQuota(tenant())).await;
+        stage.bucket.tamper(&pack, |_| Some(intact));
+        stage.sim.sleep(seconds(45)).await;
+        stage.read_back(1).await;
+    });
+}
+
+#[test]
+fn a_repeat_does_not_replace_a_damaged_database_again() {
+    play(1, sliced(), async |stage| {
+        let backup = fill(&stage).await;
+        stage.import(Account::own(&name(1)), "first", &backup).await.unwrap();
+        let layer = stage.bucket.keys(&keys::layers(&name(1))).remove(0);
+        stage.bucket.tamper(&layer, FLIP_FIRST);
+        stage.import(Account::own(&name(1)), "first", &backup).await.unwrap();
+        assert!(stage.export(1).await.is_err());
+    });
+}
+
+#[test]
+fn an_object_that_the_bucket_denies_but_lists_is_not_given_up() {
+    for kind in ["layers/", "packs/", "entities/"] {
+        play(1, config(), move |stage| async move {
+            fill(&stage).await;
+            let lying = stage.bucket.inject(None, BucketFault::DeniesKeys(kind));
+            replace_the_node(&stage, || ()).await;
+            assert!(stage.delete(0).await.is_err(), "{kind}");
+            drop(lying);
+            stage.sim.sleep(seconds(5)).await;
+            stage.read_back(1).await;
+        });
+    }
+}
+
+#[test]
+fn a_database_whose_record_is_damaged_is_not_deleted_behind_its_owners_back() {
+    play(3, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let home = stage.owner(0);
+        stage.crash(home);
+        stage.write(0, ROW).await;
+        let owner = stage.owner(0);
+        // An open transaction keeps it from moving home.
+        let (database, manner) =
+            (name(0), Manner { accepts_damage: true, ..Manner::once_via(owner) });
+        let transaction = stage.timed(stage.clients.transact(&database, ROW, seconds(12), manner));
+        let delete = async {
+            stage.sim.sleep(seconds(1)).await;
+            stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
+            stage.start(home);
+            stage.sim.sleep(seconds(4)).await;
+            stage.timed(stage.delete(0)).await
+        };
+        let ((committed, _), (deleted, took)) = join(transaction, delete).await;
+        assert!(committed.is_none() || deleted.is_err() || took > seconds(6), "{took:?}");
+    });
+}

@@ -1,0 +1,24 @@
+# damaged_cannot_be_deleted: a damaged database could be neither deleted nor restored
+
+**Status:** fixed. **Kind:** hang.
+
+**How it showed.** With one layer damaged or missing, a deletion and an import both got `DAMAGED` for good. So they did for a damaged pack, term's
+record or database's record.
+
+**Cause.** Both began with a wake, which needs all of those.
+
+**Fix.** `database/salvage.rs`. A wake that finds damage keeps its seat as a wreck, and a deletion or an import then replaces the record in one swap
+that claims and releases at once. Nothing is given up before that swap, so an import that is refused or abandoned leaves the damage to be repaired. It
+carries over the idempotency records that can be read. It never goes on without an object of a newer format, or one that the store denies but lists.
+If the record is unreadable, every peer is first asked whether it holds the database; if its owner's term is, it waits for a lease. A search for
+orphans then removes the old layers.
+
+**Test.** The simulator's `salvage.rs`: each kind of object, flipped or removed, under a deletion and an import. They were not run without the fix;
+the script fails without it.
+
+**Cost.** A new message between peers. Keys that only the damaged object held are lost with it, so a repeat of such a request can apply again. Where
+commits are lost, `epoch` and `txid` jump to values from the wall clock, so that they never start again. After a lost record `verify` asks for
+`--lost-wakes`. A quota's refusal of such an import is reported as `DAMAGED`, since no key can be bound to it.
+
+**What failed.** Claiming the database without what cannot be read was rejected: a claim ends the dead owner's epoch, so an import that then failed
+would have lost commits that a repair could have brought back.

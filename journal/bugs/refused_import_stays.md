@@ -1,0 +1,13 @@
+# refused_import_stays: the layers of a refused import stayed in the bucket
+
+**Status:** fixed. **Kind:** a quota that leaks.
+
+**How it showed.** A tenant with a quota of 1 MiB kept 120 MB in the bucket through refused imports and forks.
+
+**Cause.** The writer gave its layers up when it offered them, and took them back on one answer only.
+
+**Fix.** It deletes them after every ending but success and an unknown outcome. The router passes a refusal on only when no attempt can still apply.
+
+**Test.** `imports_that_a_quota_refuses_leave_no_layers_and_stop_no_other_tenant`.
+
+**Cost.** None.
