@@ -203,6 +203,8 @@ fn integrity(file: &Path) -> rusqlite::Result<Option<String>> {
     let sqlite = Connection::open(file)?;
     // A client can have rows that break a CHECK.
     sqlite.execute_batch("PRAGMA ignore_check_constraints = ON; PRAGMA cell_size_check = ON")?;
+    // Or an index that is out of step with its external content, or a virtual column that fails.
+    sqlite.execute_batch("PRAGMA importing = ON")?;
     // If the first table is a view or a virtual one, only the second check looks at the free pages.
     for scope in ["1", "sqlite_schema"] {
         let verdict: String =

@@ -107,7 +107,7 @@ fn examine(
         if file.context().pace.statement_spent() > time_to_open {
             return Err(ImportError::too_slow());
         }
-        file.mark_importing()?;
+        sql::run_own(file, "PRAGMA importing = ON")?;
         schema::replay(file, &sql::connect(empty, &Settings::default(), false)?, &engine.0.limits)?;
         #[cfg(feature = "deliberate-crashes")]
         vfs::deliberate::crash_if_table_exists(file, c"roost_crash_on_import");

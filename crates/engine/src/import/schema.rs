@@ -35,7 +35,7 @@ pub(super) fn replay(
     empty: &Connection,
     limits: &Limits,
 ) -> Result<(), ImportError> {
-    empty.mark_importing()?;
+    sql::run_own(empty, "PRAGMA importing = ON")?;
     sql::run_own(empty, "SAVEPOINT empty")?;
     // All the objects share this one statement's time.
     sql::with_own(file, OBJECTS, |mut objects| {

@@ -125,15 +125,6 @@ impl Connection {
         is_on != 0
     }
 
-    /// For the connections that judge a file. See `importing.patch`.
-    pub fn mark_importing(&self) -> Result<(), SqliteError> {
-        let _entered = self.arena.enter();
-        // SAFETY: the connection is open, the name is a string, and nothing follows the pointer.
-        self.check(unsafe {
-            ffi::sqlite3_set_clientdata(self.db, c"importing".as_ptr(), ptr::dangling_mut(), None)
-        })
-    }
-
     pub fn has_vector_table(&self) -> bool {
         // SAFETY: the connection is open, and the name is a string.
         unsafe { roost_sqlite::sqlite3_module_in_use(self.db, hooks::VECTOR_MODULE.as_ptr()) != 0 }

@@ -292,6 +292,8 @@ async fn whatever_sql_can_build_can_be_imported() {
         }
     }
     assert_eq!(refusals, [""; 0]);
+    let by_a_client = [crate::harness::execute("PRAGMA importing = ON")];
+    assert_eq!(TestDatabase::new().client().send(&by_a_client).await[0]["type"], "error");
 }
 
 /// A known issue. As in stock SQLite, the index really is wrong under any one setting of the pragma.

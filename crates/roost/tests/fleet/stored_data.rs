@@ -230,6 +230,14 @@ async fn verify_finds_a_database_that_only_sqlite_can_tell_is_damaged() {
 }
 
 #[tokio::test]
+async fn verify_finds_no_damage_in_a_search_index_that_covers_only_some_rows() {
+    let fleet = Fleet::start(1).await;
+    let index = "CREATE VIRTUAL TABLE f USING fts4(x, content=t)";
+    fleet.db(0, "a").run(&["CREATE TABLE t (x)", index, "INSERT INTO t VALUES ('a')"]).await;
+    fleet.roost(&["verify", "a"]).await.ok();
+}
+
+#[tokio::test]
 async fn doctor_passes_a_sound_bucket_and_leaves_nothing_in_it() {
     let fleet = Fleet::start(0).await;
     let report = fleet.roost(&["doctor", "--samples=20", "--races=24", "--json"]).await.json();

@@ -36,8 +36,9 @@ impl Stage {
     }
 
     pub async fn delete(&self, database: usize) -> Result<(), Unanswered> {
-        let delete =
-            async move |node: Node| node.delete(&Account::own(&name(database)), None).await;
+        let delete = async move |node: Node| {
+            node.delete(&Account::own(&name(database)), Caller::ANY_WRITER, None).await
+        };
         self.call(self.running()[0], delete).await
     }
 
