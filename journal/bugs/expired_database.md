@@ -9,6 +9,7 @@ and nothing was logged.
 
 **Fix.** `marker::find_record` looks for `fleet` beside the marker. While it is missing, a name with no record gets `DAMAGED`, which is logged. A rule
 that covers `entities/` and `births/` and spares `fleet` leaves a node no evidence, and only `verify` can tell.
+Nor does a node that starts make a new `fleet` while any term's record is left.
 
 **Test.** `no_name_is_unused_while_the_fleets_record_has_expired`. `a_node_does_not_start_without_its_fleets_secret` now creates its database before
 it removes `fleet`, and still writes to it afterwards.

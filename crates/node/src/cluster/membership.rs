@@ -207,8 +207,11 @@ pub(crate) async fn fleet_record(store: &Store, tasks: &Tasks) -> Result<FleetRe
             return Err(Damaged::at(keys::FLEET)(Damage::Missing));
         }
         // With a second secret, the members and this node would refuse each other's batons.
-        let members = store.list(Purpose::Lease, keys::MEMBERS, None).await;
-        must_exist = members.iter().any(|key| keys::term_of_member(key).is_some());
+        // And a rule that expires old objects takes the members too, before the terms' records.
+        let list = |prefix| store.list_page(Purpose::Lease, prefix, None);
+        let (members, terms) = join(list(keys::MEMBERS), list(keys::TERMS)).await;
+        must_exist = members.iter().any(|key| keys::term_of_member(key).is_some())
+            || terms.iter().any(|key| keys::term_of(key).is_some());
         if must_exist {
             continue;
         }

@@ -234,6 +234,11 @@ fn no_name_is_unused_while_the_fleets_record_has_expired() {
         let described = stage.call(Machine(0), describe).await;
         assert!(matches!(described, Err(Unanswered::Failed(Failure::Damaged(_)))));
         assert!(damage_reports(&stage, Machine(0)) > 0);
+
+        stage.crash(Machine(0));
+        remove_all(&stage, &[keys::MEMBERS, keys::POLICY]);
+        let refusal = stage.refusal_to_start().await.unwrap().to_string();
+        assert!(refusal.contains("object fleet"), "{refusal}");
     });
 }
 
