@@ -8,6 +8,6 @@
 
 **Fix.** It never begins again. A cell is reused only below the watermark, and the packs of the term's record, which is read again afterwards, hold all that is below it. So what was found in such slots is ignored. One pass goes at most once round the ring. The loop that follows a database from owner to owner has 20 tries, and then ends with an error that says to try again.
 
-**Test.** The simulator's `a_log_that_outruns_its_reader_is_read_all_the_same`. The script was seen to fail without the fix; this test was not run without it.
+**Test.** The simulator's `a_log_that_outruns_its_reader_is_read_all_the_same`. It fails without the fix.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A key names a term only if it is spelt as Roost spells it. Terms are listed as databases are, passing over pages that hold nothing of ours.
 
-**Test.** `stray_keys_hinder_neither_a_first_start_nor_verify`. The script was seen to fail without the fix; this test was not run without it.
+**Test.** `stray_keys_hinder_neither_a_first_start_nor_verify`. It fails without the fix.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The version is 2. An older envelope is `Damage::Obsolete`, whose message names both versions and says to export and import. A node stops at such a `fleet` before it writes anything but its probe, and `verify` calls such objects unchecked, not damaged.
 
-**Test.** `a_node_does_not_start_in_a_fleet_of_another_format`, and the envelope's unit test. The script was seen to fail without the fix; this test was not run without it.
+**Test.** `a_node_does_not_start_in_a_fleet_of_another_format`, and the envelope's unit test. It fails without the fix.
 
 **Cost.** Format: no bucket of version 1 can be read. Its databases must be exported by the build that wrote them.

@@ -8,6 +8,6 @@
 
 **Fix.** The first node creates `policy` before `fleet`. A starting node that finds `fleet` and no intact `policy` logs an error and reads again each second. `verify` reports it too. docs/operating.md says how to restore it, or to start afresh.
 
-**Test.** The simulator's `rules_that_are_lost_while_no_node_runs_are_not_taken_for_none`, and `verify_names_each_object_that_is_damaged_or_missing`. The script was seen to fail without the fix; this test was not run without it.
+**Test.** The simulator's `rules_that_are_lost_while_no_node_runs_are_not_taken_for_none`, and `verify_names_each_object_that_is_damaged_or_missing`. It fails without the fix.
 
 **Cost.** Availability: a fleet with no node running stays down until an operator puts the object back. Format: the object always exists. A fleet's first start takes two more round trips. An older copy that is put back is still believed, since nothing in the bucket contradicts it.

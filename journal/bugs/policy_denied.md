@@ -8,6 +8,6 @@
 
 **Fix.** A `Policy` is made only from a `FirstRead`, which is an intact copy of the object, and `Node::start` waits for one. So no node exists that does not know the rules, and no caller has to ask whether it does. Running nodes keep their rules and write a lost object again, now also when it is empty. The rules count as fresh from when that read was sent, not from the end of the start, which may be much later.
 
-**Test.** The simulator's `a_node_that_cannot_read_the_rules_does_not_serve_until_it_can`, and its two neighbours in `tenants.rs` on a slow start and on an empty policy. The script was seen to fail without the fix; this test was not run without it.
+**Test.** The simulator's `a_node_that_cannot_read_the_rules_does_not_serve_until_it_can`, and its two neighbours in `tenants.rs` on a slow start and on an empty policy. The first two fail without the fix.
 
 **Cost.** Availability: a node to which the store denies that one object does not start, even if a peer could tell it the rules. It answers no `/health` meanwhile. Asking peers would need a node that is half started, with a check at every door.

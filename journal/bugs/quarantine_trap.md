@@ -10,7 +10,7 @@
 It holds that sender on that database alone, and counts as one database towards the three that hold a sender. So a sender still ends at most four nodes.
 A stream with TEMP objects is blamed as before, since the view may be its own.
 
-**Test.** `a_crash_in_a_view_or_a_trigger_is_held_on_that_database_alone` on real nodes, and `a_trap_holds_its_victim_on_that_database_alone_until_there_are_three`. Neither was run without the fix.
+**Test.** `a_crash_in_a_view_or_a_trigger_is_held_on_that_database_alone` on real nodes, and `a_trap_holds_its_victim_on_that_database_alone_until_there_are_three`. The first fails without the fix.
 
 **Cost.** Format: one more kind of evidence. A statement that crashes through a view or a `WITH` table can end three nodes, one for each database, where it used to end one.
 Its first crash holds all of its sender's SQL on that database, and not only that text.

@@ -8,6 +8,6 @@
 
 **Fix.** Once an attempt may have applied, every later one is broken off 8 minutes after that attempt began, by the steady clock or the wall clock, and the command exits with 6. This holds for every request, and for a command that was stopped or suspended meanwhile.
 
-**Test.** `no_repeat_is_under_way_when_its_key_may_have_expired`, on a paused clock. The script was seen to fail without the fix; this test was not run without it.
+**Test.** `no_repeat_is_under_way_when_its_key_may_have_expired`, on a paused clock. It fails without the fix.
 
 **Cost.** An import whose upload takes over four minutes, and is broken late, may end with 6 where a repeat would have succeeded.

@@ -8,6 +8,6 @@
 
 **Fix.** The node looks at the settings beside its probe, and exits if a rule expires or archives the fleet's objects, unless it has `--allow-expiry`. Versioning and Object Lock lose nothing, and are still only logged.
 
-**Test.** `a_node_does_not_start_on_a_bucket_with_an_expiry_unless_told_to`. It was not run without the fix; the older test beside it showed a node serving there.
+**Test.** `a_node_does_not_start_on_a_bucket_with_an_expiry_unless_told_to`. It fails without the fix.
 
 **Cost.** Availability: after such a rule is added, nodes that restart stay down until it is removed or the flag is given. A start waits up to 3 s for a store that is slow to tell its settings. A rule that the store does not show in that time, or that is added later, is still not refused.

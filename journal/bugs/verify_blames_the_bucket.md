@@ -8,6 +8,6 @@
 
 **Fix.** All three go through the store's checked reads, which report damage only when a second, different read gives the same bytes.
 
-**Test.** The simulator's `a_garbled_reply_is_not_reported_as_damage`. The script was seen to fail without the fix; this test was not run without it.
+**Test.** The simulator's `a_garbled_reply_is_not_reported_as_damage`. It fails without the fix.
 
 **Cost.** One more read of whatever fails its checksum.
