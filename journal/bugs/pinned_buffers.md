@@ -6,7 +6,7 @@
 
 **Cause.** The library keeps slices of its read buffers, and nothing outside it can tell which are still kept.
 
-**Fix.** The meter works out the most that could be pinned. An honest connection that has carried much looks the same, so this counts in full only against strangers. Against others it counts once the process is in the last eighth of its memory.
+**Fix.** The meter works out the most that could be pinned. An honest connection that has carried much looks the same, so this counts in full only against strangers. Against others it counts once the process has thirteen sixteenths of its memory resident.
 
 **Test.** `what_is_only_suspected_gets_a_connection_cut_once_the_process_is_near_its_limit`, and the script, in both variants.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A token was judged when its request arrived, and each route had to remember to judge it again. A second revocation also replaced the first one's expiry.
 
-**Fix.** A `Caller` carries what it was admitted on, and one function, `Policy::authorize`, judges that. The HTTP layer asks after a request's body. A database's owner asks just before it publishes a commit or replaces
+**Fix.** A `Caller` carries what it was admitted on, and one function, `Policy::authorize`, judges that. The HTTP layer asks after a request's body. A database's owner asks before it runs a request, and just before it publishes a commit or replaces
 the database, so a write that waited for the writer's turn is stopped too. An edit of the rules is judged by the revision that its compare-and-swap replaces, which leaves no race. A second revocation keeps the later expiry.
 
 **Test.** `a_revoked_admin_changes_no_rule_with_a_body_that_it_held_back`, `a_second_revocation_never_shortens_the_first`, and the simulator's `a_write_that_waits_at_its_owner_does_not_commit_once_its_sender_is_stopped`.

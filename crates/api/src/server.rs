@@ -57,6 +57,7 @@ pub struct Server {
 impl Server {
     pub fn start(listener: Listener, node: Node, guard: Guard, tls: Option<Tls>) -> Self {
         let (closing, tasks) = (CancellationToken::new(), TaskTracker::new());
+        tokio::spawn(look_for_pauses(node.clone()));
         let handler = Arc::new(Handler::new(node, guard));
         let accept = accept(listener, tls, handler, closing.clone(), tasks.clone());
         tasks.spawn(closing.clone().run_until_cancelled_owned(accept));
@@ -68,6 +69,14 @@ impl Server {
         self.closing.cancel();
         self.tasks.close();
         self.tasks.wait().await;
+    }
+}
+
+/// It outlasts the listener, or the requests that a stopping node finishes would seem to follow a pause.
+async fn look_for_pauses(node: Node) {
+    loop {
+        node.pauses();
+        sleep(LOOK_EVERY).await;
     }
 }
 

@@ -396,6 +396,8 @@ impl OpenDatabase {
         account: &Account,
         deadline: Instant,
     ) -> Result<Ungated, Failure> {
+        let authorize = || term.service.policy.authorize(request.caller(), Some(&account.tenant));
+        authorize()?;
         let _executing = self.begin_executing(request)?;
         let key = u128::from_le_bytes(first.key().0);
         let offload = term.service.scheduler.offload.of(account);
@@ -411,7 +413,7 @@ impl OpenDatabase {
             Box::pin(charge.ask(&term.service, self, &account.tenant, deadline)).await?;
         }
         // It may have waited for seconds, for the writer's turn above all.
-        term.service.policy.authorize(request.caller(), Some(&account.tenant))?;
+        authorize()?;
         let idempotency_record = first.record(executed.reply.clone());
         let room = Room { page_bytes: write.page_bytes(), holder: request.holder(), deadline };
         let txid = self.commit(term, idempotency_record, room, |log| write.publish(log))?;

@@ -18,7 +18,7 @@ mod tests;
 
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use roost_format::Tenant;
@@ -27,8 +27,8 @@ use self::books::{Balance, Directory, Entry, Totals};
 pub use self::reclaim::Reclaimable;
 use super::Account;
 use super::tuning::memory::{
-    DATABASE_WEIGHT, LEFT_BY_WAKES, SMALL_TENANT, THRESHOLD_OF_FREE, reserved_bytes,
-    withheld_of_ledger,
+    DATABASE_WEIGHT, LEFT_BY_WAKES, SMALL_TENANT, THRESHOLD_OF_FREE, overgrown_above_bytes,
+    reserved_bytes, withheld_of_ledger,
 };
 
 /// What memory is held for.
@@ -84,6 +84,7 @@ pub struct Ledger {
     capacity_bytes: usize,
     /// The part of that which is not given out, because the process has outgrown its margin.
     withheld_bytes: AtomicUsize,
+    is_overgrown: AtomicBool,
     node: Balance,
     tenants: Arc<Directory<Tenant, ()>>,
     databases: Arc<Directory<Account, Above>>,
@@ -108,8 +109,8 @@ pub struct Charge {
 
 impl Ledger {
     pub fn new(capacity_bytes: usize) -> Arc<Self> {
-        let (withheld_bytes, node, tenants, databases) = Default::default();
-        Arc::new(Self { capacity_bytes, withheld_bytes, node, tenants, databases })
+        let (withheld_bytes, is_overgrown, node, tenants, databases) = Default::default();
+        Arc::new(Self { capacity_bytes, withheld_bytes, is_overgrown, node, tenants, databases })
     }
 
     pub fn holder(self: &Arc<Self>, account: &Account) -> Holder {
@@ -122,6 +123,7 @@ impl Ledger {
     pub fn handle_resident(&self, resident_bytes: u64, process_bytes: u64) {
         let bytes = self.capacity_bytes as f64 * withheld_of_ledger(resident_bytes, process_bytes);
         self.withheld_bytes.store(bytes as usize, Relaxed);
+        self.is_overgrown.store(resident_bytes > overgrown_above_bytes(process_bytes), Relaxed);
     }
 
     pub fn capacity_bytes(&self) -> usize {
@@ -175,9 +177,9 @@ impl Holder {
         self.0.parent.ledger.capacity_bytes
     }
 
-    /// Whether the process is near its limit, with more than its ledger and its margin explain.
+    /// Whether the process is near its limit, whatever the ledger says.
     pub fn is_process_overgrown(&self) -> bool {
-        self.0.parent.ledger.withheld_bytes.load(Relaxed) > 0
+        self.0.parent.ledger.is_overgrown.load(Relaxed)
     }
 
     pub fn account(&self) -> &Account {

@@ -18,6 +18,12 @@ pub fn purge_above_bytes(process_bytes: u64) -> u64 {
     process_bytes / 4 * 3
 }
 
+/// From here on, connections are cut for memory that they are only suspected of holding. The rest
+/// must last from one measurement of the process to the next, at the speed of the network.
+pub fn overgrown_above_bytes(process_bytes: u64) -> u64 {
+    process_bytes / 16 * 13
+}
+
 /// Over the last eighth of the process's memory the ledger shrinks, by up to what is not reserved.
 pub fn withheld_of_ledger(resident_bytes: u64, process_bytes: u64) -> f64 {
     (resident_bytes as f64 / process_bytes as f64 * 8.0 - 7.0).clamp(0.0, 1.0) * 3.0 / 8.0
