@@ -8,6 +8,6 @@
 
 **Fix.** It counts both, outside strings.
 
-**Test.** `a_body_is_charged_for_its_objects_and_arrays_and_not_for_the_json_in_its_values`.
+**Test.** `a_body_is_charged_for_its_objects_and_arrays_and_not_for_the_json_in_its_values`. It was not run without the fix.
 
 **Cost.** The scan stops at each escape, so it is slower for text that has many.
