@@ -13,8 +13,7 @@ carries over the idempotency records that can be read. It never goes on without 
 If the record is unreadable, every peer is first asked whether it holds the database; if its owner's term is, it waits for a lease. A search for
 orphans then removes the old layers.
 
-**Test.** The simulator's `salvage.rs`: each kind of object, flipped or removed, under a deletion and an import. They were not run without the fix;
-the script fails without it.
+**Test.** The simulator's `salvage.rs`: each kind of object, flipped or removed, under a deletion and an import. That and the test of a repeat fail without the fix. The other three pin what it must not do.
 
 **Cost.** A new message between peers. Keys that only the damaged object held are lost with it, so a repeat of such a request can apply again. Where
 commits are lost, `epoch` and `txid` jump to values from the wall clock, so that they never start again. After a lost record `verify` asks for
