@@ -13,7 +13,7 @@ use crate::allowance::Allowance;
 use crate::engine::Common;
 use crate::pages::History;
 use crate::pool::Pool;
-use crate::stream::{self, StreamId, Streams, Ticket};
+use crate::stream::{self, RequestId, StreamId, Streams, Ticket};
 use crate::{Closed, Cut, ExecuteError, Executed, Offload, PageSource, Request, vfs};
 
 /// Dropping it closes it.
@@ -101,6 +101,13 @@ impl Database {
                     .or(Err(ExecuteError::Busy))?
             }
         }
+    }
+
+    /// The first reply, if the request is a retry of one whose stream waits for its next step. It
+    /// takes no turn of any kind, since all other requests may be waiting for that stream.
+    pub fn answer_again(&self, request: &Request, key: u128) -> Option<Executed> {
+        let (id, now) = (RequestId { key, body_hash: request.body_hash }, self.0.engine.env.now());
+        self.0.state.lock().streams.answer_again(id, now).map(Executed::from)
     }
 
     /// Publishes a transaction that changes nothing, as [`Write::publish`](crate::Write::publish)

@@ -106,6 +106,9 @@ impl Streams {
             repeats.push(sender);
             return Ok(Found::InFlight(receiver));
         }
+        if let Some(answer) = self.answer_again(request, now) {
+            return Ok(Found::Answered(answer));
+        }
         let found = match stream {
             Some((id, sequence)) => self.resume(request, id, sequence, now, limits)?,
             None => self.start(request)?,
@@ -114,6 +117,14 @@ impl Streams {
             self.in_flight.insert(request, Vec::new());
         }
         Ok(found)
+    }
+
+    /// For a repeat of a held stream's latest request. Its client may only now get the baton, so
+    /// the stream's idle time begins anew.
+    pub fn answer_again(&mut self, request: RequestId, now: Duration) -> Option<Answer> {
+        let latest = &mut self.held.values_mut().find(|it| it.latest.request == request)?.latest;
+        latest.ended = now;
+        Some(latest.answer.clone())
     }
 
     /// With no answer, one of the request's repeats runs in its place.
@@ -241,16 +252,10 @@ impl Streams {
         self.held.extract_if(.., |_, held| doomed(held)).map(|(_, held)| held).collect()
     }
 
-    /// A BEGIN whose reply was lost is found here. Run again, it would wait for its own orphan.
     fn start(&self, request: RequestId) -> Result<Found, ExecuteError> {
-        match self.held.values().find(|held| held.opened_by == request) {
-            Some(held) if held.latest.request == request => {
-                Ok(Found::Answered(held.latest.answer.clone()))
-            }
-            // The client has had its reply and gone on, so nobody waits for this late copy.
-            Some(_) => Err(ExecuteError::Busy),
-            None => Ok(Found::New(None)),
-        }
+        // The client has had its reply and gone on, so nobody waits for this late copy.
+        let is_late = self.held.values().any(|held| held.opened_by == request);
+        if is_late { Err(ExecuteError::Busy) } else { Ok(Found::New(None)) }
     }
 
     fn resume(

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use roost_breaks::broken;
-use roost_engine::{Offload, Request};
+use roost_engine::{Executed, Offload, Request};
 use roost_format::{IdempotencyBlock, IdempotencyRecord, RequestKey, Step};
 use roost_protocol::idempotency::{Kept, has_expired};
 use roost_protocol::scheduler::memory::{Holder, Use};
@@ -113,6 +113,13 @@ pub(super) async fn recall(
             }
             None => {}
         }
+    }
+    // In line for its first turn, a BEGIN whose reply was lost would be behind those who wait for it.
+    if request.may_open_transaction()
+        && let Some(Executed { reply, saw, .. }) =
+            database.engine.answer_again(request, u128::from_le_bytes(key.0))
+    {
+        return Ok(Recalled::Repeat(Ungated { reply, needs: saw, committed: false }));
     }
     Ok(Recalled::First(Box::new(FirstCopy { key, hash, step, _held: held })))
 }

@@ -8,6 +8,7 @@ use futures::stream;
 use roost_format::{Quota, keys};
 use roost_node::{Account, Caller, Config, Edit, Failure, Node, Request};
 use roost_protocol::scheduler::memory::Use;
+use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
 use roost_sim::Unanswered;
 use roost_sim::world::{BucketFault, Machine};
 use serde_json::{Value, json};
@@ -26,7 +27,8 @@ fn batch(key: Option<&str>, baton: &Value, statements: &[&str]) -> Request {
     };
     let steps = Vec::from_iter(statements.iter().enumerate().map(step));
     let mut requests = vec![json!({"type": "batch", "batch": {"steps": steps}})];
-    requests.extend((statements[0] != "BEGIN").then(|| json!({"type": "close"})));
+    let stays_open = ["BEGIN", "SAVEPOINT"].iter().any(|word| statements[0].starts_with(word));
+    requests.extend((!stays_open).then(|| json!({"type": "close"})));
     let body = json!({"baton": baton, "requests": requests}).to_string();
     Request { idempotency_key: key.map(String::from), ..pipeline(0, body) }
 }
@@ -248,6 +250,32 @@ fn a_keyed_write_runs_on_when_its_client_hangs_up_on_the_owner() {
         stage.send(&batch(None, &baton, &["ROLLBACK"])).await.unwrap();
         stage.sim.sleep(seconds(1)).await;
         assert_eq!(stage.rows().await, "1");
+    });
+}
+
+#[test]
+fn a_repeated_begin_passes_the_writers_that_wait_for_it_and_has_its_idle_time_anew() {
+    play(1, config(), async |stage| {
+        stage.must(&[CREATE]).await;
+        let begin = batch(Some("k"), NEW, &["BEGIN IMMEDIATE"]);
+        let lost_reply = stage.send(&begin).await;
+        let write = batch(None, NEW, &[INSERT]);
+        let crowd = join_all((0..2 * RUNNING_PER_DATABASE).map(|_| stage.send(&write)));
+        let transaction = async {
+            stage.sim.sleep(seconds(4)).await;
+            let begun = stage.sim.within(seconds(1) / 2, stage.send(&begin)).await;
+            assert_eq!(begun.as_ref(), Some(&lost_reply));
+            let step = batch(Some("i"), &lost_reply.as_ref().unwrap()["baton"], &["SAVEPOINT s"]);
+            let mut stepped = Value::Null;
+            for _copy in 0..2 {
+                stage.sim.sleep(seconds(3)).await;
+                stepped = stage.send(&step).await.unwrap();
+            }
+            stage.sim.sleep(seconds(3)).await;
+            let commit = batch(None, &stepped["baton"], &[INSERT, "COMMIT"]);
+            assert_eq!(told(&stage.send(&commit).await), "ok");
+        };
+        join(crowd, transaction).await;
     });
 }
 

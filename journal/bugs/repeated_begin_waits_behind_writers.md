@@ -1,0 +1,13 @@
+# repeated_begin_waits_behind_writers: a repeated BEGIN waited behind the writers that waited for it, and its transaction was lost
+
+**Status:** fixed. **Kind:** broken promise.
+
+**How it showed.** The check of the promises once saw a calm transaction on a hot database lost, 30 s after the last fault. The simulator shows a way to that with no fault at all. That it is the way which that run took is likely, and not proven.
+
+**Cause.** A copy of `BEGIN IMMEDIATE` whose client had given up on it took the writer's turn. Its repeat was found only by the engine, so it first needed one of the database's places for running requests, and waiting writers had them all. Meanwhile the transaction counted as idle. The whole database stood still for up to 5 s, and a repeat that got through just before that was handed a transaction with no time left.
+
+**Fix.** `recall` asks the engine for the reply before the request gets in line. Any repeat of a held stream's latest request begins its idle time anew. The five minutes of a transaction still count from its BEGIN.
+
+**Test.** `a_repeated_begin_passes_the_writers_that_wait_for_it_and_has_its_idle_time_anew`, in the simulator's `repeats.rs`. Without the fix the repeat gets no answer in time.
+
+**Cost.** A request that may open a transaction takes the database's lock once more.
