@@ -11,3 +11,5 @@
 **Test.** `test_a_save_is_whole_though_a_channel_that_it_did_not_change_has_gone`. It fails without the fix. The prune's check has no test.
 
 **Cost.** One more statement in a save, and no more requests.
+
+**Attacked.** The prune's check for a new branch had no test. `test_a_prune_is_refused_if_a_branch_has_begun_from_what_it_would_drop` fails without it.

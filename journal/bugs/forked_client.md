@@ -11,3 +11,5 @@
 **Test.** `test_a_forked_process_has_connections_of_its_own` compares the sockets, and so needs no race. It uses the new accessor, so only the script shows the old code failing.
 
 **Cost.** One `getpid` for each request.
+
+**Attacked.** Its test was seen to fail with the check of the process id taken out. By reading, nothing was found.

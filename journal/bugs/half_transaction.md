@@ -11,3 +11,5 @@
 **Test.** `test_a_transaction_that_a_statement_rolled_back_runs_no_more`. It fails without the fix.
 
 **Cost.** A few bytes in each request.
+
+**Attacked.** By reading only; nothing was found.

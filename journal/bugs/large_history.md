@@ -11,3 +11,5 @@
 **Test.** `test_a_history_that_is_larger_than_a_reply_is_read_and_compacted` and `test_a_thread_that_is_larger_than_a_reply_is_read`. Both fail without the fix.
 
 **Cost.** Such a read takes several requests, of which some are wasted on pages that are too large. Smaller histories still take one.
+
+**Attacked.** By reading only; nothing was found.

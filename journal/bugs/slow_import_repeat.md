@@ -11,3 +11,5 @@
 **Test.** `no_repeat_is_under_way_when_its_key_may_have_expired`, on a paused clock. It fails without the fix.
 
 **Cost.** An import whose upload takes over four minutes, and is broken late, may end with 6 where a repeat would have succeeded.
+
+**Attacked.** By reading only; nothing was found.

@@ -10,6 +10,8 @@
 
 **Test.** `test_a_run_that_another_has_overtaken_is_refused`, for each durability, and the same for `update_state`. They fail without the fix. Another test replays, edits and copies every checkpoint of a graph with a subgraph, and the conformance suite still passes.
 
-**Cost.** A run raises where LangGraph's own savers let it through. One race of the beta `DeltaChannel` is left: see [delta_channel_race](delta_channel_race.md).
+**Cost.** A run raises where LangGraph's own savers let it through. The beta `DeltaChannel` needed more: see [delta_channel_race](delta_channel_race.md).
 
 **What failed.** Checking only checkpoints whose source is `loop` misses a run that is overtaken between its read and its first save, and an edit. It also refuses time travel under `durability="exit"`, whose only save has that source and an old parent. Both come from reading LangGraph's loop.
+
+**Attacked.** A run that ends in an interrupt escaped the check: see [overtaken_interrupt](overtaken_interrupt.md). One worker then played 234 random histories of ten steps here and on LangGraph's `InMemorySaver`: nested subgraphs, the functional API, interrupts, retries, edits and time travel, under each durability. They differ only by a `Conflict` in two cases. One is a `Command` to an earlier checkpoint beside a `DeltaChannel`. The other is parallel calls of one subgraph that has `checkpointer=True`, which are two runs on one namespace, so that one would hide the other.

@@ -315,7 +315,6 @@ def test_an_overtaken_run_adds_nothing_to_a_delta_channel(client: roost.Client, 
     assert [fast.get_state(thread(name)).values] == acknowledged
 
 
-@pytest.mark.xfail(reason="a known issue", raises=AssertionError, strict=True)
 def test_a_write_between_a_runs_read_and_its_first_save_stays_out_of_a_delta_channel(
     client: roost.Client, name: str
 ) -> None:
@@ -325,7 +324,100 @@ def test_a_write_between_a_runs_read_and_its_first_save_stays_out_of_a_delta_cha
         return {"log": [1]}
 
     graph = logging(client, model)
-    graph.invoke({"log": []}, thread(name))
+    acknowledged = graph.invoke({"log": []}, thread(name))
     read = graph.get_state(thread(name)).config
-    acknowledged = graph.invoke({"log": []}, thread(name), durability="exit")
+    with contextlib.suppress(roost.Conflict):
+        acknowledged = graph.invoke({"log": []}, thread(name), durability="exit")
     assert graph.get_state(thread(name)).values == acknowledged
+
+
+class Dying(RoostSaver):
+    """Its worker dies after it has stored its writes, and before it saves a checkpoint."""
+
+    def put(self, *_: Any, **__: Any) -> Any:
+        raise InterruptedError
+
+
+@pytest.mark.parametrize("durability", ["sync", "exit"])
+def test_a_delta_channel_holds_what_was_acknowledged_whenever_another_worker_stores_a_write(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str, durability: Durability
+) -> None:
+    graph, witness = (logging(it, lambda _: {"log": [2]}) for it in (proxied, client))
+    rival = witness.copy({"checkpointer": Dying(client)})
+
+    def run_with_a_rival_after(requests: int) -> bool:
+        """Whether the rival came before the run had ended."""
+        config = thread(f"{name}-{requests}")
+
+        def interfere() -> None:
+            if len(proxy.seen) == requests:
+                with contextlib.suppress(InterruptedError, roost.Conflict):
+                    rival.update_state(config, {"log": [9]}, as_node="model")
+
+        witness.invoke({"log": [0]}, config)
+        proxy.seen.clear()
+        proxy.after_each = interfere
+        with contextlib.suppress(roost.Conflict):
+            assert graph.invoke({"log": [1]}, config, durability=durability)["log"] == [0, 2, 1, 2]
+            assert witness.get_state(config).values == {"log": [0, 2, 1, 2]}
+        assert 9 not in witness.invoke({"log": []}, config)["log"]
+        assert 9 not in witness.get_state(config).values["log"]
+        return len(proxy.seen) >= requests
+
+    requests = 1
+    while run_with_a_rival_after(requests):
+        requests += 1
+    assert requests > 3
+
+
+def asking(client: roost.Client, schema: Any, meanwhile: Callable[[], object] = int) -> Any:
+    def ask(state: Any) -> Any:
+        meanwhile()
+        return {"log": [interrupt("first?"), interrupt("second?")]}
+
+    return StateGraph(schema).add_node(ask).add_edge(START, "ask").compile(RoostSaver(client))
+
+
+def test_an_earlier_interrupt_can_be_answered_anew_beside_a_delta_channel(
+    client: roost.Client, name: str
+) -> None:
+    graph = asking(client, Logged)
+    graph.invoke({"log": [0]}, thread(name))
+    graph.invoke(Command(resume=1), thread(name))
+    asked = graph.get_state(thread(name)).config
+    first = graph.invoke(Command(resume=2), thread(name))
+    answered = graph.get_state(thread(name)).config
+    assert graph.invoke(Command(resume=3), asked) == graph.get_state(thread(name)).values
+    assert graph.get_state(answered).values == first
+
+
+@pytest.mark.parametrize("durability", ["sync", "async", "exit"])
+@pytest.mark.parametrize("rivals_step", [Command(resume="fast"), {"log": ["fast"]}])
+def test_an_overtaken_run_is_refused_though_it_ends_in_an_interrupt_and_saves_no_checkpoint(
+    client: roost.Client, name: str, durability: Durability, rivals_step: object
+) -> None:
+    fast = asking(client, Turns)
+    slow = asking(client, Turns, lambda: fast.invoke(rivals_step, thread(name)))
+    fast.invoke({"log": []}, thread(name))
+    with pytest.raises(roost.Conflict):
+        slow.invoke(Command(resume="slow"), thread(name), durability=durability)
+    assert "slow" not in fast.invoke(Command(resume="last"), thread(name))["log"]
+
+
+def test_a_prune_is_refused_if_a_branch_has_begun_from_what_it_would_drop(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    graph, acknowledged = turns(RoostSaver(client)), []
+    graph.invoke({"log": ["first"]}, thread(name))
+    earlier = graph.get_state(thread(name)).config
+    graph.invoke({"log": ["second"]}, thread(name))
+
+    def branch() -> None:
+        if len(proxy.seen) == 1:
+            graph.invoke({"log": ["branch"]}, earlier)
+            acknowledged.extend(graph.get_state_history(thread(name)))
+
+    proxy.after_each = branch
+    with pytest.raises(roost.Conflict):
+        RoostSaver(proxied).prune([name])
+    assert [*graph.get_state_history(thread(name))] == acknowledged

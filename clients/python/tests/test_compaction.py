@@ -146,7 +146,18 @@ async def test_a_death_during_the_compaction_of_a_subclass_leaves_the_old_histor
     assert await session.get_items() == SUMMARY
 
 
-@pytest.mark.parametrize("kind", [RoostSession, Subclass])
+class ReadsTwice(RoostSession):
+    async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
+        is_empty = not await super().get_items(1)
+        return [] if is_empty else await super().get_items(limit)
+
+
+class ReadsInATask(RoostSession):
+    async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
+        return await asyncio.create_task(super().get_items(limit))
+
+
+@pytest.mark.parametrize("kind", [RoostSession, Subclass, ReadsTwice, ReadsInATask])
 @pytest.mark.parametrize("is_encrypted", [False, True])
 async def test_a_requested_compaction_keeps_a_turn_that_is_added_at_any_moment(
     client: roost.Client,

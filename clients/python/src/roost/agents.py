@@ -1,14 +1,15 @@
 """A session for the OpenAI Agents SDK."""
 
+import functools
 import inspect
 import json
 import secrets
 import traceback
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from itertools import takewhile
-from typing import Any
+from typing import Any, ParamSpec, TypeAlias
 
 from agents import TResponseInputItem
 from agents.memory import (
@@ -23,6 +24,7 @@ from ._async import AsyncClient
 from ._databases import Databases, Query, expect, inserts, or_empty, read
 from ._errors import Conflict, Rejected, SqlError
 from ._hrana import Row, Statement
+from ._plan import T
 from ._sync import Client
 
 __all__ = ["RoostSession"]
@@ -49,10 +51,35 @@ class _Replacement:
     items: list[TResponseInputItem] = field(default_factory=list)
 
 
+_P = ParamSpec("_P")
+_Seen: TypeAlias = set[tuple[str, int | None]]
+"""Each database that a call of `get_items` read, with its newest id."""
+
 # These belong to a task, since others may use the same session meanwhile.
 _replacement: ContextVar[_Replacement | None] = ContextVar("replacement", default=None)
-_last_reads: ContextVar[tuple[tuple[str, int | None], ...]] = ContextVar("last_reads", default=())
-"""The database and its newest id, at each of the last two calls of `get_items`."""
+_this_read: ContextVar[_Seen | None] = ContextVar("this_read", default=None)
+_last_reads: ContextVar[tuple[_Seen, ...]] = ContextVar("last_reads", default=())
+"""What the last two calls of `get_items` saw."""
+
+
+def _as_one_read(get_items: Callable[_P, Awaitable[T]]) -> Callable[_P, Coroutine[Any, Any, T]]:
+    """A subclass may read any number of times in one call, and from tasks of its own."""
+
+    @functools.wraps(get_items)
+    async def remembering(*args: _P.args, **kwargs: _P.kwargs) -> T:
+        if _this_read.get() is not None:
+            return await get_items(*args, **kwargs)
+        seen: _Seen = set()
+        token = _this_read.set(seen)
+        try:
+            items = await get_items(*args, **kwargs)
+        finally:
+            _this_read.reset(token)
+        if seen:
+            _last_reads.set((*_last_reads.get()[-1:], seen))
+        return items
+
+    return remembering
 
 
 @dataclass(frozen=True)
@@ -92,10 +119,17 @@ class RoostSession(SessionABC):
         self._database = self._databases.database(session_id)
         self.database_name = self._database.name
 
+    def __init_subclass__(cls, **options: Any) -> None:
+        super().__init_subclass__(**options)
+        if cls.get_items is not RoostSession.get_items:
+            cls.get_items = _as_one_read(cls.get_items)  # type: ignore[method-assign]
+
+    @_as_one_read
     async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
         limit = resolve_session_limit(limit, self.session_settings)
         rows = await self._rows((_NEWEST, [-1 if limit is None else max(limit, 0)]))
-        _last_reads.set((*_last_reads.get()[-1:], (self.database_name, _newest_id(rows))))
+        if (seen := _this_read.get()) is not None:
+            seen.add((self.database_name, _newest_id(rows)))
         return [json.loads(item) for _, item in reversed(rows)]
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
@@ -118,7 +152,7 @@ class RoostSession(SessionABC):
             return
         _refuse_to_refill()
         await await_session_mutation(self._databases.arun(self._database.delete()))
-        _last_reads.set(((self.database_name, None),))
+        _last_reads.set(({(self.database_name, None)},))
 
     # The SDK's compaction looks for the next two by name. Without them it clears the session and
     # then refills it, and a worker that dies in between has lost the whole conversation.
@@ -129,7 +163,8 @@ class RoostSession(SessionABC):
         The SDK has read the history before it had it summarised, and again afterwards. If it has
         changed since either, this raises: after a False the SDK would clear the session.
         """
-        newest = {newest for name, newest in _last_reads.get() if name == self.database_name}
+        seen = _Seen().union(*_last_reads.get())
+        newest = {newest for name, newest in seen if name == self.database_name}
         if len(newest) != 1:
             raise _conflict()
         replacement = _Replacement(self.database_name)

@@ -2,6 +2,9 @@
 
 from .._databases import expect
 
+# Which run made a write, unless that was the run that made its checkpoint. A copy needs none.
+WRITERS = """CREATE TABLE IF NOT EXISTS writers (ns TEXT, checkpoint TEXT, task TEXT, idx INTEGER,
+  run TEXT, PRIMARY KEY (ns, checkpoint, task, idx)) WITHOUT ROWID"""
 SCHEMA = [
     """CREATE TABLE IF NOT EXISTS checkpoints (ns TEXT, id TEXT, parent TEXT, versions TEXT,
   metadata_type TEXT, metadata BLOB, type TEXT, data BLOB, PRIMARY KEY (ns, id))""",
@@ -11,6 +14,7 @@ SCHEMA = [
   size INTEGER NOT NULL, data BLOB)""",
     """CREATE TABLE IF NOT EXISTS writes (ns TEXT, checkpoint TEXT, task TEXT, path TEXT,
   idx INTEGER, channel TEXT, type TEXT, data BLOB, PRIMARY KEY (ns, checkpoint, task, idx))""",
+    WRITERS,
 ]
 
 TABLES = ["checkpoints", "channels", "pieces", "writes"]
@@ -49,11 +53,32 @@ PUT_WRITES = (
 # that follows. One that comes later is an overtaken run's, and would change another's state.
 # A checkpoint's `versions` lists such channels under this key, which is no channel's name.
 REBUILT = "__rebuilt__"
-# It takes a namespace, a checkpoint, and the channels that are written to.
+# The next two precede PUT_WRITES. They take a namespace, a checkpoint, a task, and the channel of
+# each of its results by index. A task that is replayed adds none, since its first results stand.
+_ADDED = """FROM json_each(?4) w WHERE NOT EXISTS(
+  SELECT 1 FROM writes WHERE ns=?1 AND checkpoint=?2 AND task=?3 AND idx=w.key)"""
+PUT_WRITERS = f"REPLACE INTO writers SELECT ?1,?2,?3,w.key,?5 {_ADDED}"
 EXPECT_NO_CHILD = expect(
     THREAD_CHANGED,
     f"NOT EXISTS(SELECT 1 FROM checkpoints c,json_each(c.versions,'$.{REBUILT}') j"
-    " WHERE c.ns=?1 AND c.id>?2 AND c.parent=?2 AND j.value IN(SELECT value FROM json_each(?3)))",
+    f" WHERE c.ns=?1 AND c.id>?2 AND c.parent=?2 AND j.value IN(SELECT w.value {_ADDED}))",
+)
+# And one that came earlier must be known to the run that saves the child. It takes a namespace, the
+# parent, the rebuilt channels, the run, and how many writes to those channels the run had read.
+EXPECT_KNOWN_WRITES = expect(
+    THREAD_CHANGED,
+    "(SELECT count(*) FROM writes LEFT JOIN writers USING(ns,checkpoint,task,idx) WHERE ns=?1"
+    " AND checkpoint=?2 AND channel IN(SELECT value FROM json_each(?3)) AND run IS NOT ?4)=?5",
+)
+# A run that ends in an interrupt saves no checkpoint after it, so these two precede that write.
+EXPECT_NONE_LATER = expect(
+    THREAD_CHANGED, "NOT EXISTS(SELECT 1 FROM checkpoints WHERE ns=?1 AND id>?2)"
+)
+# It takes a namespace, a checkpoint, a task, the index of its answers, and those that were read.
+EXPECT_ANSWERS = expect(
+    THREAD_CHANGED,
+    "EXISTS(SELECT 1 FROM checkpoints WHERE ns=?1 AND id=?2) AND"
+    " (SELECT data FROM writes WHERE ns=?1 AND checkpoint=?2 AND task=?3 AND idx=?4) IS ?5",
 )
 
 # These four take a namespace, and a checkpoint's id or NULL for the latest.
@@ -84,6 +109,7 @@ DELTA_ORIGIN = """WITH RECURSIVE line(id) AS (
 DROP_BEFORE = [
     "DELETE FROM checkpoints WHERE ns = ? AND id < ?",
     "DELETE FROM writes WHERE ns = ? AND checkpoint < ?",
+    "DELETE FROM writers WHERE ns = ? AND checkpoint < ?",
 ]
 # It takes a namespace and its latest checkpoint. A new branch may need other ancestors.
 EXPECT_NO_BRANCH = expect(

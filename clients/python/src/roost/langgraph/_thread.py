@@ -1,6 +1,7 @@
 """What can be asked of one LangGraph thread, as plans."""
 
 import json
+import secrets
 import zlib
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
@@ -16,6 +17,7 @@ from langgraph.checkpoint.base import (
     get_serializable_checkpoint_metadata,
 )
 from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import INTERRUPT, RESUME
 
 from .._databases import inserts, lacks_table, or_empty, read
 from .._errors import Conflict, Error, Rejected, SqlError
@@ -31,13 +33,19 @@ _REQUEST_BYTES = 4 << 20
 
 
 class _ReadId(str):
-    """A checkpoint's id as a read gave it, which knows what the latest checkpoint was then.
+    """A checkpoint's id as a read gave it, which knows what else that read saw.
 
-    LangGraph hands it back as the parent of a run's first save. Nothing else tells a run that set
-    out from an older checkpoint on purpose from one that another worker has overtaken.
+    LangGraph hands it back with a run's first writes, and as the parent of its first save. Nothing
+    else tells which run those are of, nor a run that set out from an older checkpoint on purpose
+    from one that another worker has overtaken.
     """
 
+    run: str
     latest: str
+    written: list[str]
+    """The channel of each pending write."""
+    answers: dict[str, bytes]
+    """What each task's interrupts had been answered with."""
 
 
 class Thread:
@@ -66,6 +74,8 @@ class Thread:
             *self._pack({**checkpoint, "channel_values": {}}),
         ]
         expectations = _expect_no_rival(config, checkpoint["id"], metadata)
+        if expectations and rebuilt:
+            expectations.append(_expect_known_writes(config, rebuilt))
         held = {name: version for name, version in versions.items() if name in values}
         changed = {name: str(version) for name, version in new_versions.items() if name in values}
 
@@ -101,9 +111,16 @@ class Thread:
             [WRITES_IDX_MAP.get(channel, index), channel, *self._pack(value)]
             for index, (channel, value) in enumerate(writes)
         ]
-        shared = [_namespace(config), config["configurable"]["checkpoint_id"], task, path]
-        is_in_time = sql.EXPECT_NO_CHILD, [*shared[:2], _json([*{name for name, _ in writes}])]
-        batch = [*inserts(sql.PUT_WRITES, shared, rows), is_in_time]
+        ns, checkpoint_id = _namespace(config), config["configurable"]["checkpoint_id"]
+        batch: list[Statement] = []
+        if results := {index: name for index, name, *_ in rows if name not in WRITES_IDX_MAP}:
+            added = [ns, checkpoint_id, task, _json(results)]
+            batch.append((sql.EXPECT_NO_CHILD, added))
+            if isinstance(checkpoint_id, _ReadId):
+                batch.append((sql.PUT_WRITERS, [*added, checkpoint_id.run]))
+        if _is_of_a_run(config) and any(name == INTERRUPT for name, _ in writes):
+            batch += _expect_no_rival_at_interrupt(ns, checkpoint_id, task)
+        batch += inserts(sql.PUT_WRITES, [ns, checkpoint_id, task, path], rows)
         if rows:
             yield from self._save(lambda *_: (batch, {}))
 
@@ -139,8 +156,11 @@ class Thread:
         [found], channels, pieces, writes = results
         found_id, parent, metadata_type, metadata, checkpoint_type, packed, latest = found
         checkpoint_id = _ReadId(found_id)
-        checkpoint_id.latest = latest
+        checkpoint_id.run, checkpoint_id.latest = secrets.token_hex(8), latest
+        checkpoint_id.written = [name for _, name, *_ in writes]
+        checkpoint_id.answers = {task: data for task, name, _, data in writes if name == RESUME}
         checkpoint = self._unpack(checkpoint_type, packed)
+        checkpoint["id"] = checkpoint_id
         checkpoint["channel_values"] = self._values(ns, channels, pieces)
         return CheckpointTuple(
             config=self._config(ns, checkpoint_id),
@@ -241,7 +261,7 @@ class Thread:
             drops += [(sql.EXPECT_NO_BRANCH, [ns, latest])]
         try:
             if drops:
-                yield from or_empty(self._database.batch([*drops, *sql.SWEEP]), [])
+                yield from or_empty(self._database.batch([sql.WRITERS, *drops, *sql.SWEEP]), [])
         except SqlError as error:
             if sql.THREAD_CHANGED in error.message:
                 raise _conflict() from None
@@ -267,6 +287,10 @@ def _namespace(config: RunnableConfig) -> str:
     return config["configurable"].get("checkpoint_ns") or ""
 
 
+def _is_of_a_run(config: RunnableConfig) -> bool:
+    return any(key.startswith("__pregel_") for key in config["configurable"])
+
+
 def _expect_no_rival(
     config: RunnableConfig, checkpoint_id: str, metadata: CheckpointMetadata
 ) -> list[Statement]:
@@ -275,13 +299,14 @@ def _expect_no_rival(
     A checkpoint that was made by hand rests on no read, and is stored as it is.
     """
     ns, parent, source = _namespace(config), get_checkpoint_id(config), metadata.get("source")
-    is_of_a_run = any(key.startswith("__pregel_") for key in config["configurable"])
     latest: str | None
     if isinstance(parent, _ReadId):
         latest = parent.latest
     elif parent and source == "loop":
         latest = parent
-    elif not parent and not ns and source != "fork" and (is_of_a_run or source == "update"):
+    elif (
+        not parent and not ns and source != "fork" and (_is_of_a_run(config) or source == "update")
+    ):
         # It found the thread empty. A subgraph may start afresh in a namespace that is not.
         latest = None
     else:
@@ -292,6 +317,25 @@ def _expect_no_rival(
         )
         raise Conflict(sql.THREAD_CHANGED, message)
     return [(sql.EXPECT_LATEST, [ns, checkpoint_id, latest, parent or None])]
+
+
+def _expect_known_writes(config: RunnableConfig, rebuilt: list[str]) -> Statement:
+    """The parent's writes to these channels are the run's own, or were there when it read."""
+    parent = get_checkpoint_id(config)
+    run, seen = (parent.run, parent.written) if isinstance(parent, _ReadId) else (None, [])
+    count = sum(name in rebuilt for name in seen)
+    return sql.EXPECT_KNOWN_WRITES, [_namespace(config), parent, _json(rebuilt), run, count]
+
+
+def _expect_no_rival_at_interrupt(ns: str, checkpoint_id: str, task: str) -> list[Statement]:
+    """Nobody else has moved the thread on, nor answered the task, since the run read or saved."""
+    if not isinstance(checkpoint_id, _ReadId):
+        return [(sql.EXPECT_NONE_LATER, [ns, checkpoint_id])]
+    answers = [WRITES_IDX_MAP[RESUME], checkpoint_id.answers.get(task)]
+    return [
+        (sql.EXPECT_NONE_LATER, [ns, checkpoint_id.latest]),
+        (sql.EXPECT_ANSWERS, [ns, checkpoint_id, task, *answers]),
+    ]
 
 
 def _conflict() -> Conflict:
