@@ -11,3 +11,5 @@
 **Test.** The engine's test of that bug, and this script.
 
 **Cost.** None beyond that fix's.
+
+**Attacked.** With [failed_batch_applies](failed_batch_applies.md), whose hole it shared. By reading: the router turns any refusal of a keyless request into a 504 while an attempt of its own could commit.

@@ -515,6 +515,8 @@ impl<'a> Runner<'a> {
     fn is_up_to_the_data(&self, error: &Error) -> bool {
         match error.code {
             "SQLITE_ERROR" | "SQLITE_CONSTRAINT" | "RESPONSE_TOO_LARGE" => true,
+            // Compiling a view or connecting a virtual table can end so.
+            "SQLITE_NOMEM" | "SQLITE_INTERRUPT" | "SQLITE_CORRUPT" => true,
             "TRANSACTION_LOST" => !self.came_lost,
             "STREAM_EXPIRED" => false,
             _ => self.halted.is_some(),

@@ -329,3 +329,21 @@ async fn a_request_that_failed_is_a_write_if_another_copy_of_it_could_commit() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_a_view_keeps_from_compiling_is_still_a_write() {
+    let db = TestDatabase::with_table().await;
+    let mut client = db.client();
+    client.all_ok(&[&format!("CREATE VIEW v0 AS SELECT '{}' AS y", "y".repeat(50_000))]).await;
+    for n in 1..=14 {
+        let twice = format!("SELECT y FROM v{0} UNION SELECT y FROM v{0}", n - 1);
+        client.all_ok(&[&format!("CREATE VIEW v{n} AS {twice}")]).await;
+    }
+    for (sql, writes) in
+        [("UPDATE t SET x = abs(x) + (SELECT y FROM v14)", true), ("SELECT y FROM v14", false)]
+    {
+        let before = db.opened.txid();
+        assert_eq!(client.sql(sql).await, "SQLITE_NOMEM");
+        assert_eq!(db.opened.txid() > before, writes, "{sql}");
+    }
+}
