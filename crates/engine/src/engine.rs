@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_format::{Age, DatabaseName, Epoch, Step, TxId};
-use roost_hrana::{Endpoint, Pipeline, Sql, StreamRequest};
+use roost_hrana::{Endpoint, Pipeline, Sql, Statement, StreamRequest};
 use roost_protocol::quarantine::Holds;
 use roost_protocol::scheduler::memory::{Holder, Use};
 
@@ -156,13 +156,32 @@ impl Request {
     /// There is no database yet whose SQLite could be asked, so this is a guess, fit only for
     /// prefetching. A wrong one costs its sender a round trip, or the bucket one read.
     pub fn looks_like_a_creation(&self) -> bool {
-        let creates = |word: &str| word.eq_ignore_ascii_case("CREATE");
-        let does = |sql: &Sql| matches!(sql, Sql::Text(text) if text.trim_start().get(..6).is_some_and(creates));
+        let does = |sql| begins_with(sql, "CREATE");
         self.requests.iter().any(|request| match request {
             StreamRequest::Execute(statement) => does(&statement.sql),
             StreamRequest::Batch(batch) => batch.steps.iter().any(|step| does(&step.statement.sql)),
             StreamRequest::Sequence(sql) => does(sql),
             _ => false,
+        })
+    }
+
+    /// Whether no copy of it could commit, for a request that was refused before SQLite could say.
+    /// It goes by each statement's first word, and so misses some reads, such as those after a WITH.
+    pub fn is_plainly_a_read(&self) -> bool {
+        let reads = |statement: &Statement| {
+            let is = |word| begins_with(&statement.sql, word);
+            ["SELECT", "VALUES", "BEGIN", "ROLLBACK"].into_iter().any(is)
+                || is("COMMIT") && !self.in_transaction()
+        };
+        self.requests.iter().all(|request| match request {
+            StreamRequest::Execute(statement) => reads(statement),
+            StreamRequest::Batch(batch) => batch.steps.iter().all(|step| reads(&step.statement)),
+            StreamRequest::Sequence(_) => false,
+            StreamRequest::Describe(_)
+            | StreamRequest::StoreSql { .. }
+            | StreamRequest::CloseSql { .. }
+            | StreamRequest::GetAutocommit
+            | StreamRequest::Close => true,
         })
     }
 
@@ -177,4 +196,9 @@ impl Request {
     pub fn date_next_baton(&mut self, now: Age) {
         self.baton.issued = now;
     }
+}
+
+fn begins_with(sql: &Sql, word: &str) -> bool {
+    let Sql::Text(text) = sql else { return false };
+    text.trim_start().get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word))
 }

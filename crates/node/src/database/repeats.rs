@@ -58,16 +58,19 @@ impl FirstCopy {
         &self,
         term: &Term,
         database: &OpenDatabase,
-        (sql, holder): (&Sql, &Holder),
+        (sql, request): (&Sql, &Request),
         failure: Failure,
         deadline: Instant,
     ) -> Failure {
-        let binds = sql.key_is_clients && !sql.caller.read_only && !broken!(ARefusalBindsNoKey);
+        let could_write = !sql.caller.read_only && !request.is_plainly_a_read();
+        let binds = sql.key_is_clients && could_write && !broken!(ARefusalBindsNoKey);
         // It takes no step: the transaction is lost, and its client still has to roll it back.
         match failure.record(self.key, self.hash).filter(|_| binds) {
-            Some(record) => {
-                database.bind_key(term, record, holder, deadline).await.err().unwrap_or(failure)
-            }
+            Some(record) => database
+                .bind_key(term, record, request.holder(), deadline)
+                .await
+                .err()
+                .unwrap_or(failure),
             None => failure,
         }
     }

@@ -2,10 +2,11 @@
 
 use futures::FutureExt;
 use roost_format::{Activity, Crash, CrashId, CrashRecord, CrashState, PolicyRecord, Stored, keys};
-use roost_node::{Caller, Node};
+use roost_node::{Account, Caller, Node, Request};
 use roost_sim::world::Machine;
+use serde_json::json;
 
-use crate::stage::{Stage, config, name, pipeline, play, seconds};
+use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds};
 
 const SELECT: &str = r#"{"requests": [{"type": "execute", "stmt": {"sql": "SELECT 1"}}]}"#;
 
@@ -50,6 +51,32 @@ fn the_loss_of_the_buckets_object_lifts_nothing_and_is_made_good() {
             stage.sim.sleep(seconds(10)).await;
             assert!(stage.is_held(Machine(1), 0).await);
             assert_eq!(stage.bucket.bytes(keys::POLICY), stored);
+        }
+    });
+}
+
+#[test]
+fn the_refusal_of_a_keyed_request_costs_a_commit_only_if_it_could_have_written() {
+    play(1, config(), async |stage| {
+        stage.write(0, ROW).await;
+        stage.report(Machine(0), opening_crashed(0)).await;
+        let txid = async || {
+            let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
+            stage.call(Machine(0), describe).await.unwrap().unwrap().txid
+        };
+        for (kind, sql, could_write) in [
+            ("execute", "\n select 1", false),
+            ("execute", "BEGIN", false),
+            ("execute", "WITH c AS (SELECT 1) DELETE FROM t", true),
+            ("sequence", "SELECT 1; DELETE FROM t", true),
+        ] {
+            let body = json!({"requests": [{"type": kind, "sql": sql, "stmt": {"sql": sql}}]});
+            let request =
+                Request { idempotency_key: Some(sql.into()), ..pipeline(0, body.to_string()) };
+            let before = txid().await;
+            let answer = stage.request(Machine(0), request).await;
+            assert!(format!("{answer:?}").contains("QUARANTINED"), "{answer:?}");
+            assert_eq!(txid().await > before, could_write, "{sql}");
         }
     });
 }
