@@ -8,6 +8,8 @@
 
 **Fix.** `recall` asks the engine for the reply before the request gets in line. Any repeat of a held stream's latest request begins its idle time anew. The five minutes of a transaction still count from its BEGIN.
 
-**Test.** `a_repeated_begin_passes_the_writers_that_wait_for_it_and_has_its_idle_time_anew`, in the simulator's `repeats.rs`. Without the fix the repeat gets no answer in time.
+A second cause could keep such a stall going. A copy that came after its transaction had committed began another, which nobody would continue, and so stopped all writers for 5 s and made more clients give up. The engine now remembers which requests opened its last 32 committed transactions, for 30 s, and refuses their copies as it did while they were open.
 
-**Cost.** A request that may open a transaction takes the database's lock once more.
+**Test.** `a_repeated_begin_passes_the_writers_that_wait_for_it_and_has_its_idle_time_anew`, in the simulator's `repeats.rs`. Without the fix the repeat gets no answer in time. Without the second, a writer waits 5 s in `a_late_copy_of_the_begin_of_a_committed_transaction_holds_up_no_writer`.
+
+**Cost.** A request that may open a transaction takes the database's lock once more. A client that begins a new transaction with the key and the body of one that has just committed gets 429 for up to 30 s.

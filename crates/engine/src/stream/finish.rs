@@ -170,7 +170,7 @@ pub fn run(
 }
 
 fn finish(
-    ticket: Ticket,
+    mut ticket: Ticket,
     caller: Caller,
     connection: Connection,
     trace: Trace,
@@ -190,7 +190,8 @@ fn finish(
     }
     let settings = Settings::read(&connection);
     connection.context().view.end_request();
-    let writes = trace.tried_to_write || connection.context().view.has_commits();
+    ticket.commits = connection.context().view.has_commits();
+    let writes = trace.tried_to_write || ticket.commits;
     let can_publish = !writes || connection.context().view.take_turn().is_ok();
     if let Some(failure) = connection.context().view.failure() {
         return Err(failure.clone());

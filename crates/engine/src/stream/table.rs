@@ -86,6 +86,8 @@ pub struct Streams {
     in_flight: BTreeMap<RequestId, Vec<oneshot::Sender<Answer>>>,
     held: BTreeMap<StreamId, Held>,
     ended: VecDeque<(StreamId, Latest, Charge)>,
+    /// The requests that opened the latest streams to end with a commit, and when those ended.
+    committed: VecDeque<(RequestId, Duration)>,
     /// The latest that were ended for their memory, so that their clients can be told why.
     reclaimed: VecDeque<StreamId>,
 }
@@ -184,6 +186,12 @@ impl Streams {
         self.ended.push_back((id, latest, memory));
     }
 
+    /// For a stream that has ended with a commit. Any other may be begun again under the same key.
+    pub fn note_commit(&mut self, opened_by: RequestId, now: Duration) {
+        self.committed.truncate(MAX_ENDED - 1);
+        self.committed.push_front((opened_by, now));
+    }
+
     pub fn idle(&self, now: Duration) -> Vec<(StreamId, Reclaimable)> {
         let offer = |(&id, held): (&StreamId, &Held)| {
             let context = held.connection.as_ref()?.context();
@@ -217,6 +225,7 @@ impl Streams {
     /// Returns what expired, to be closed outside the database's lock.
     pub fn expire(&mut self, now: Duration, limits: &Limits) -> Vec<Held> {
         self.ended.retain(|(_, latest, _)| now < latest.ended + limits.transaction_idle);
+        self.committed.retain(|&(_, ended)| now < ended + limits.transaction_idle);
         self.remove_where(|held| held.has_expired(now, limits))
     }
 
@@ -253,8 +262,10 @@ impl Streams {
     }
 
     fn start(&self, request: RequestId) -> Result<Found, ExecuteError> {
-        // The client has had its reply and gone on, so nobody waits for this late copy.
-        let is_late = self.held.values().any(|held| held.opened_by == request);
+        // The client has had its reply and gone on, so nobody waits for this late copy. If it ran,
+        // it could keep the writer's turn until it was evicted.
+        let is_late = self.held.values().any(|held| held.opened_by == request)
+            || self.committed.iter().any(|&(opened_by, _)| opened_by == request);
         if is_late { Err(ExecuteError::Busy) } else { Ok(Found::New(None)) }
     }
 

@@ -23,6 +23,7 @@ pub struct Ticket {
     request: RequestId,
     /// The held stream that the request continues.
     resumed: Option<StreamId>,
+    pub commits: bool,
     settled: bool,
 }
 
@@ -70,7 +71,14 @@ impl Ticket {
                 Found::New(connection) => {
                     let resumed = stream.filter(|_| connection.is_some());
                     let (shared, holder) = (shared.clone(), request.holder.clone());
-                    let ticket = Self { shared, holder, request: id, resumed, settled: false };
+                    let ticket = Self {
+                        shared,
+                        holder,
+                        request: id,
+                        resumed,
+                        commits: false,
+                        settled: false,
+                    };
                     return Ok(Admitted::Run(ticket, connection));
                 }
             }
@@ -126,6 +134,9 @@ impl Ticket {
             };
             state.streams.hold(id, held);
             return None;
+        }
+        if let Some(before) = before.filter(|_| self.commits) {
+            state.streams.note_commit(before.opened_by, now);
         }
         if let Some(id) = self.resumed {
             state.streams.remember(id, latest, &self.holder);

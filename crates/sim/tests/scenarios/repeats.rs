@@ -280,6 +280,40 @@ fn a_repeated_begin_passes_the_writers_that_wait_for_it_and_has_its_idle_time_an
 }
 
 #[test]
+fn a_late_copy_of_the_begin_of_a_committed_transaction_holds_up_no_writer() {
+    play(1, config(), async |stage| {
+        stage.must(&[CREATE]).await;
+        let begin = batch(Some("k"), NEW, &["BEGIN IMMEDIATE"]);
+        // One that did not commit may be begun again under the same key.
+        for end in ["ROLLBACK", "COMMIT"] {
+            let baton = stage.send(&begin).await.unwrap()["baton"].take();
+            assert_eq!(told(&stage.send(&batch(None, &baton, &[INSERT, end])).await), "ok");
+        }
+        let _unheard = stage.send(&begin).await;
+        let (_, time) = stage.timed(stage.must(&[INSERT])).await;
+        assert!(time < seconds(1), "{time:?}");
+    });
+}
+
+#[test]
+fn the_record_of_a_refusal_overtakes_no_open_transaction() {
+    play(3, config(), async |stage| {
+        stage.must(&[CREATE]).await;
+        stage.write(1, ROW).await;
+        for begin in ["SELECT * FROM t", INSERT] {
+            let baton = stage.must(&["BEGIN", begin]).await["baton"].take();
+            let fork = async move |node: Node| {
+                node.fork(&account(1), &account(0), Caller::ANY_WRITER, Some(begin)).await
+            };
+            assert!(stage.ask(fork).await.is_err());
+            assert_eq!(told(&stage.send(&batch(None, &baton, &[INSERT, "COMMIT"])).await), "ok");
+        }
+        stage.replace_the_owner(0).await;
+        assert_eq!(stage.rows().await, "3");
+    });
+}
+
+#[test]
 fn a_crowd_of_repeats_is_charged_before_their_reply_is_unpacked_off_the_request_threads() {
     play(1, Config { memory_bytes: 256 << 20, cache_bytes: 8 << 20, ..config() }, async |stage| {
         stage.must(&[CREATE]).await;
@@ -339,4 +373,19 @@ fn expired_replies_do_not_stay_beside_pages_or_in_the_record_of_no_database() {
             stage.until(|| stored_bytes() < 2 * rows_bytes + 1000).await;
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "expired replies are still in the bucket")]
+fn large_replies_do_not_stay_under_a_quota_when_their_owner_dies() {
+    play(3, sleepy(), async |stage| {
+        stage.allow_bytes(100_000).await;
+        let stash = batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
+        stage.send(&stash).await.unwrap();
+        stage.replace_the_owner(0).await;
+        stage.sim.sleep(seconds(900)).await;
+        let keys = stage.bucket.keys("").into_iter();
+        let stored_bytes: usize = keys.map(|key| stage.bucket.bytes(&key).len()).sum();
+        assert!(stored_bytes < 400_000, "expired replies are still in the bucket");
+    });
 }
