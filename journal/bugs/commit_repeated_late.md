@@ -11,3 +11,5 @@
 **Test.** `a_commit_that_outlives_its_record_is_not_called_lost`, in the simulator's `repeats.rs`.
 
 **Cost.** Batons are a few bytes longer. A transaction that was merely left for ten waking minutes also gets the new code, and its client must open a new stream.
+
+**Attacked.** By reading: records and batons expire by the same rule and the same age. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `a_transaction_that_committed_is_not_called_lost_under_any_key_or_baton`, in the simulator's `repeats.rs`.
 
 **Cost.** The format: a byte more in each idempotency record, and about 20 in a step's.
+
+**Attacked.** By reading: a step's record keeps its step through a deletion and through the trimming of replies, and a refused COMMIT leaves no stream for a late copy to commit. Nothing was found.

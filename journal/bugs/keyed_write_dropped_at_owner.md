@@ -11,3 +11,5 @@
 **Test.** `a_keyed_write_runs_on_when_its_client_hangs_up_on_the_owner`, in the simulator's `repeats.rs`.
 
 **Cost.** One more allocation for a local call. A keyed request that has begun uses its tenant's CPU until it ends, as a forwarded one always did.
+
+**Attacked.** By reading: a keyed BEGIN that still waits is dropped when its client hangs up, as a peer's is. One that has already run led to [repeated_begin_waits_behind_writers](repeated_begin_waits_behind_writers.md).

@@ -11,3 +11,5 @@
 **Test.** `no_copy_of_a_refused_fork_applies`, in the simulator's `repeats.rs`. In seeded runs the pair's client now abandons forks, deletes beside them, and delivers late copies of those that were refused; the break `ARefusalBindsNoKey` undoes the fix.
 
 **Cost.** A keyed fork or import that is refused wakes its target and uses up a `txid` there. An unused name gets a record that stands for no database. Peers have one more message.
+
+**Attacked.** By reading. A copy that waits for the key while another is swapped in finds no record in the old epoch, but can neither bind a refusal nor get a pin there, since that is closed. A damaged target answers `DAMAGED`, which claims nothing for other copies. The record of a refusal on an unused name is as small as that of a deletion there, which any writer could make before. `FILE_TOO_LARGE` during an upload binds nothing, which is sound while all nodes have one limit.

@@ -11,3 +11,5 @@
 **Test.** `a_node_that_cannot_look_for_an_earlier_copy_speaks_only_of_this_one`, in the simulator's `repeats.rs`.
 
 **Cost.** None.
+
+**Attacked.** Only by its script, which holds.

@@ -1,6 +1,6 @@
 # replies_escape_quota: a tenant could keep any amount in the bucket for good, as the replies of failed writes
 
-**Status:** fixed. **Kind:** broken promise.
+**Status:** open. **Kind:** broken promise.
 
 **How it showed.** A tenant with a quota of 1 MiB kept 100 MB under names that stood for no database.
 
@@ -11,3 +11,5 @@
 **Test.** `large_replies_do_not_stay_in_the_bucket_under_a_quota` and `expired_replies_do_not_stay_beside_pages_or_in_the_record_of_no_database`, in the simulator's `repeats.rs`.
 
 **Cost.** Such a database holds its memory for ten minutes, and cannot be put to sleep to make room. Expired replies now count as a layer's garbage, so some merges come sooner.
+
+**Attacked.** The gap is real: `large_replies_do_not_stay_under_a_quota_when_their_owner_dies` shows it for an owner that dies, as an expected failure. No mend was tried, and the gap beside 8 MB of pages has no test.
