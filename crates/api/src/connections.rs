@@ -7,9 +7,10 @@
 //! Some memory can only be *suspected*: a hostile client could be making a library hold it, and an
 //! honest one hardly does. That counts against strangers, and against all once the process is near its limit.
 //!
-//! Whoever filled it pays. A connection belongs to the last tenant that was admitted on it, and those
+//! Whoever filled it pays. A connection belongs to the first tenant that was admitted on it, and those
 //! that have shown no token all belong to one stranger. The largest holder loses its largest
-//! connection. It is cut, because a refusal would be one more reply for it to leave unread.
+//! connection, but last of all one that others have used too, as a proxy's. It is cut, because a
+//! refusal would be one more reply for it to leave unread.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashMap};
@@ -57,6 +58,8 @@ struct Place {
 
 struct Standing {
     tenant: Option<Tenant>,
+    /// Another tenant has been admitted on it too.
+    is_shared: bool,
     memory: Charge,
     suspected_bytes: usize,
     is_open: bool,
@@ -80,8 +83,13 @@ impl Connections {
     /// Leaves a place free for the next. `pauses` is as [`Connection::pauses`] returns it.
     pub fn add(self: &Arc<Self>, client: IpAddr, pauses: u16) -> Arc<Connection> {
         let memory = self.memory.charge(Use::Requests, 0);
-        let standing =
-            Mutex::new(Standing { tenant: None, memory, suspected_bytes: 0, is_open: true });
+        let standing = Mutex::new(Standing {
+            tenant: None,
+            is_shared: false,
+            memory,
+            suspected_bytes: 0,
+            is_open: true,
+        });
         let (cut, requests, was_used, transfers, unread_bodies, upgrade) = Default::default();
         let place = Arc::new(Place { cut, requests, standing });
         let (id, mut open) = (self.next_id.fetch_add(1, Relaxed), self.open.lock());
@@ -128,15 +136,16 @@ impl Connections {
         let mut holders = HashMap::<_, BinaryHeap<_>>::new();
         for (&id, place) in &*open {
             let standing = place.standing.lock();
+            let size @ 1.. = size_of(&standing) else { continue };
             // Cutting it leaves no write in doubt. An idle stranger may be a client that has just come.
             let is_idle = standing.tenant.is_some() && place.requests.load(Relaxed) == 0;
             let connections = holders.entry(standing.tenant.clone()).or_default();
-            connections.push((size_of(&standing), is_idle, Reverse(id)));
+            connections.push((!standing.is_shared, size, is_idle, Reverse(id)));
         }
         let (mut largest, mut holdings) = (BinaryHeap::new(), Vec::new());
         for (tenant, connections) in holders {
             let weight = if tenant.is_none() { STRANGER_WEIGHT } else { 1 };
-            let held: usize = connections.iter().map(|&(size, ..)| size).sum();
+            let held: usize = connections.iter().map(|&(_, size, ..)| size).sum();
             largest.push((held * weight, holdings.len()));
             holdings.push((weight, connections));
         }
@@ -144,7 +153,7 @@ impl Connections {
             && let Some((held @ 1.., holder)) = largest.pop()
         {
             let (weight, connections) = &mut holdings[holder];
-            let (size, _, Reverse(id)) = connections.pop().expect("it holds something");
+            let (_, size, _, Reverse(id)) = connections.pop().expect("it holds something");
             self.remove(open, id);
             wanted = wanted.saturating_sub(size);
             largest.push((held - size * *weight, holder));
@@ -218,9 +227,7 @@ impl Connection {
     /// A token has been admitted on it.
     pub fn belongs_to(&self, tenant: &Tenant) {
         let mut standing = self.place.standing.lock();
-        if standing.tenant.as_ref() != Some(tenant) {
-            standing.tenant = Some(tenant.clone());
-        }
+        standing.is_shared |= standing.tenant.get_or_insert_with(|| tenant.clone()) != tenant;
     }
 
     pub fn begin_request(self: &Arc<Self>) -> OpenRequest {
@@ -422,5 +429,18 @@ pub mod tests {
         let idle = of("greedy", 100);
         assert_eq!((count_cut(&calm), count_cut(&busy)), (0, 0));
         assert!(count_cut(&idle) > 60 && count_cut(&strangers) > 90);
+    }
+
+    #[test]
+    fn a_tenant_that_fills_the_node_does_not_get_a_proxy_cut_by_using_it() {
+        let connect = connections(&Ledger::new(1 << 30), 50);
+        let busy = |tenants: &[&str]| {
+            let connection = connect();
+            tenants.iter().for_each(|tenant| connection.belongs_to(&tenant.parse().unwrap()));
+            connection.begin_request()
+        };
+        let proxies = [busy(&["calm", "greedy"]), busy(&["greedy", "calm", "greedy"])];
+        let _own = Vec::from_iter((0..100).map(|_| busy(&["greedy"])));
+        assert!(proxies.iter().all(|proxy| !proxy.connection().cut().is_cancelled()));
     }
 }
