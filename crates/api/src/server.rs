@@ -133,7 +133,6 @@ async fn accept(
             handler: handler.clone(),
             // A token of its own, because every poll of a token takes that token's lock.
             closing: generation.closing.child_token(),
-            draining: closing.clone(),
         };
         let tls = tls.clone();
         tasks.spawn(async move {
@@ -150,10 +149,7 @@ async fn accept(
 struct Client {
     connection: Arc<Connection>,
     handler: Arc<Handler>,
-    /// Ends HTTP.
     closing: CancellationToken,
-    /// Ends a WebSocket. That has no idempotency keys, so a pause does it no harm.
-    draining: CancellationToken,
 }
 
 impl Client {
@@ -172,13 +168,13 @@ impl Client {
     }
 
     async fn serve(&self, stream: impl Stream, is_encrypted: bool) {
-        let Self { connection, handler, draining, .. } = self;
+        let Self { connection, handler, closing } = self;
         let meter = Meter::new(connection, is_encrypted);
         let http = meter.drive(self.serve_http(Metered(stream, meter.clone())));
         let served = connection.cut().run_until_cancelled(http).await;
         let upgrade = connection.upgrade.lock().take();
         if let (Some(()), Some(upgrade)) = (served, upgrade) {
-            Box::pin(upgrade.serve(handler, connection, &draining.child_token())).await;
+            Box::pin(upgrade.serve(handler, connection, closing)).await;
         }
     }
 

@@ -88,7 +88,8 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut looks = interval_at(Instant::now() + LOOK_AT_CLIENTS_EVERY, LOOK_AT_CLIENTS_EVERY);
         looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let going_away = || CloseCode::GoingAway.because("this node is stopping; use another");
+        let going_away =
+            || CloseCode::GoingAway.because("this node is stopping, or was paused; use another");
         let (mut drain_began, mut grace) = (pin!(draining.cancelled()), pin!(sleep(DRAIN_GRACE)));
         let (mut is_draining, mut rule_changes) = (false, self.work.rule_changes());
         loop {

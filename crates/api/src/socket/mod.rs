@@ -48,7 +48,7 @@ impl Upgrade {
     ) {
         let Ok(stream) = self.stream.await else { return };
         let wire = Wire::new(TokioIo::new(stream));
-        let work = Work::new(handler, self.name, self.strict, connection.client());
+        let work = Work::new(handler, self.name, self.strict, connection.clone());
         Conversation::new(wire, work, connection).run(draining).await;
     }
 }

@@ -1,7 +1,7 @@
 //! A socket's calls to the node. They outlast its connection, to let go of its transactions.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_format::{DatabaseName, Tenant};
@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::body;
+use crate::connections::Connection;
 use crate::handler::Handler;
 use crate::problem::Problem;
 
@@ -19,7 +20,7 @@ pub struct Work<'a> {
     handler: &'a Handler,
     name: DatabaseName,
     strict: bool,
-    client: IpAddr,
+    connection: Arc<Connection>,
     /// From the latest hello, once there has been one.
     pub token: Option<Option<String>>,
     pub session: Session,
@@ -36,9 +37,14 @@ struct Ended {
 }
 
 impl<'a> Work<'a> {
-    pub fn new(handler: &'a Handler, name: DatabaseName, strict: bool, client: IpAddr) -> Self {
+    pub fn new(
+        handler: &'a Handler,
+        name: DatabaseName,
+        strict: bool,
+        connection: Arc<Connection>,
+    ) -> Self {
         let (session, calls, holders) = Default::default();
-        Self { handler, name, strict, client, token: None, session, calls, holders }
+        Self { handler, name, strict, connection, token: None, session, calls, holders }
     }
 
     pub fn memory_of(&self, tenant: Tenant) -> Holder {
@@ -53,9 +59,9 @@ impl<'a> Work<'a> {
     pub fn caller(&self) -> Result<(Caller, Tenant), Problem> {
         let node = &self.handler.node;
         let token = self.token.as_ref().and_then(Option::as_deref);
-        let access = self.handler.guard.admit(token, self.client)?;
+        let access = self.handler.guard.admit(token, self.connection.client())?;
         access.stands(node, Some(&self.name))?;
-        Ok(access.after_pauses(node.pauses()).sql(&self.name)?)
+        Ok(access.after_pauses(self.connection.pauses()).sql(&self.name)?)
     }
 
     /// Fails if an operator has stopped a caller that was admitted.

@@ -24,6 +24,16 @@ pub(crate) enum AdminOp {
     Refuse(Replacement, Failure),
 }
 
+impl AdminOp {
+    /// Whose replacement it is a step of, if of any.
+    pub fn caller(&self) -> Option<Caller> {
+        match self {
+            Self::Prepare(it) | Self::Replace(it, _) | Self::Refuse(it, _) => Some(it.caller),
+            Self::Snapshot | Self::Announce(_) | Self::Stay(_) => None,
+        }
+    }
+}
+
 /// A client's request for a replacement.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Replacement {

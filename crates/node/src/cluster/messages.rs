@@ -132,6 +132,17 @@ pub(crate) enum Work {
     Admin(Box<AdminOp>),
 }
 
+impl Work {
+    /// Whose it is, if it could change anything.
+    pub fn caller(&self) -> Option<Caller> {
+        match self {
+            Self::Sql(sql) => Some(sql.caller),
+            Self::Describe => None,
+            Self::Admin(what) => what.caller(),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sql {
     pub caller: Caller,

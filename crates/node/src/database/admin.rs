@@ -150,8 +150,7 @@ async fn swap_in(
     let tenant = call.tenant.clone();
     let work = async move |term: Arc<Term>, lock| {
         let _key = key;
-        term.service.policy.authorize(replacement.caller, Some(&tenant))?;
-        replace(&term, lock, &replacement, &contents, deadline).await
+        replace(&term, lock, &replacement, &tenant, &contents, deadline).await
     };
     see_through(term, database, work).await?
 }

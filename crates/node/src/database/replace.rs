@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_breaks::broken;
-use roost_format::{DatabaseRecord, IdempotencyBlock, IdempotencyRecord, Stored};
+use roost_format::{DatabaseRecord, IdempotencyBlock, IdempotencyRecord, Stored, Tenant};
 use roost_protocol::ownership::LostSwap;
 
 use super::checkpoint::swap;
@@ -41,6 +41,7 @@ pub(super) async fn replace(
     term: &Arc<Term>,
     database: MaintenanceLock,
     replacement: &Replacement,
+    payer: &Tenant,
     contents: &Contents,
     deadline: Instant,
 ) -> Result<Answer, Failure> {
@@ -50,6 +51,7 @@ pub(super) async fn replace(
     if term.tasks.now() >= deadline {
         return Err(Failure::retry("The request ran out of time"));
     }
+    term.service.policy.authorize(replacement.caller, Some(payer))?;
     let Some(existed) =
         database.close_unless(|exists| exists && replacement.kind == AdminKind::Fork)
     else {

@@ -138,7 +138,7 @@ impl Frontend {
     }
 
     /// For after a request has been dated. A pause that comes any later runs out its deadline.
-    fn check_not_paused(&self, caller: Caller) -> Result<(), Failure> {
+    pub fn check_not_paused(&self, caller: Caller) -> Result<(), Failure> {
         if caller.admitted.is_some_and(|admitted| admitted.pauses != self.pauses()) {
             return Err(Failure::retry(
                 "This node was paused, and cannot tell how old the request is",

@@ -127,6 +127,10 @@ impl Journey<'_> {
                     return Err(Failure::retry("This node cannot dial its peers, so use another"));
                 }
                 let place = self.wait_if_throttled(&peer).await?;
+                // An owner that has started since a key was removed cannot tell it from a new one.
+                if let Some(caller) = self.work.caller() {
+                    self.frontend.policy.authorize(caller, Some(&self.account.tenant))?;
+                }
                 let is_doubt_fenced = self.in_doubt.iter().all(|&term| self.is_fenced(term));
                 let outcome = self.attempt(&peer, place).await;
                 if let Outcome::SentBack = outcome {

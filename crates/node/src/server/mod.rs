@@ -214,6 +214,7 @@ impl Node {
         by: Caller,
         tenant: Option<&Tenant>,
     ) -> Result<Vec<String>, Failure> {
+        self.0.frontend.check_not_paused(by)?;
         self.0.policy.lift(which, by, tenant).await
     }
 

@@ -48,6 +48,7 @@ impl Node {
         by: Caller,
         tenant: Option<&Tenant>,
     ) -> Result<(), Failure> {
+        self.0.frontend.check_not_paused(by)?;
         self.0.policy.edit_rules(edit, by, tenant).await
     }
 

@@ -4,6 +4,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures::SinkExt;
 use reqwest::Method;
 use rustix::process::Signal;
 use serde_json::json;
@@ -11,7 +12,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Call, Fleet, Issuer, PATIENCE, until};
+use crate::harness::{Call, Fleet, Issuer, PATIENCE, Socket, execute, until};
 
 /// An HTTP/1 connection, on which a request can be sent in parts.
 struct Plain(BufReader<TcpStream>);
@@ -104,6 +105,28 @@ async fn two_tenants_of_one_database_have_keys_of_their_own() {
 }
 
 #[tokio::test]
+async fn tenants_that_only_their_scopes_tell_apart_have_keys_of_their_own() {
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys(1, &issuer).await;
+    let (db, admin) = (fleet.db(0, "a.b"), issuer.token("--admin").await);
+    db.call(&["CREATE TABLE notes (body)"]).token(&admin).executed().await.column();
+    // The last two are one holder, whose token was renewed with a wider scope.
+    for (holder, rows) in [
+        ("--db a.b", "1"),
+        ("--db a.b --expires-in 2h", "1"),
+        ("--prefix a.", "2"),
+        ("--admin", "3"),
+        ("--db a.b --subject ann", "4"),
+        ("--prefix a. --subject ann", "4"),
+    ] {
+        let write = db.call(&["INSERT INTO notes VALUES ('x')"]).key("turn-1");
+        write.token(&issuer.token(holder).await).executed().await.column();
+        let count = db.call(&["SELECT count(*) FROM notes"]).token(&admin);
+        assert_eq!(count.executed().await.column(), [rows], "{holder}");
+    }
+}
+
+#[tokio::test]
 async fn requests_that_waited_for_a_node_through_a_long_pause_are_not_run() {
     let fleet = Fleet::start(1).await;
     fleet.db(0, "a").create_notes().await;
@@ -127,6 +150,48 @@ async fn requests_that_waited_for_a_node_through_a_long_pause_are_not_run() {
         assert_eq!(waited.status().await, None);
     }
     assert!(fleet.db(0, "a").notes().await.is_empty());
+}
+
+#[tokio::test]
+async fn a_sockets_write_that_waited_through_a_long_pause_is_not_run() {
+    let fleet = Fleet::start(1).await;
+    fleet.db(0, "a").create_notes().await;
+    let mut socket = Socket::open(fleet.address(0), "a").await;
+
+    fleet.freeze(0);
+    let write = socket.send(execute(0, "INSERT INTO notes VALUES ('x')")).await;
+    socket.wire.flush().await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    fleet.signal(0, Signal::CONT);
+
+    let refusal = socket.response(write).await.unwrap_err();
+    if refusal != "1001" {
+        assert_eq!((&*refusal, socket.next().await), ("RETRY", Err(1001)));
+    }
+    assert!(fleet.db(0, "a").notes().await.is_empty());
+}
+
+#[tokio::test]
+async fn an_operators_order_that_waited_through_a_long_pause_is_not_carried_out() {
+    let fleet = Fleet::start(1).await;
+    fleet.operate("tenant suspend a").await.ok();
+
+    fleet.freeze(0);
+    let mut orders = Vec::new();
+    for path in ["/tenants/a/suspension", "/quarantine/all"] {
+        let mut order = Plain::connect(fleet.address(0)).await;
+        order.send(format!("DELETE {path} HTTP/1.1\r\n\r\n")).await;
+        orders.push(order);
+    }
+    sleep(Duration::from_secs(10)).await;
+    fleet.signal(0, Signal::CONT);
+
+    for mut order in orders {
+        let status = order.status().await;
+        assert!(matches!(status, Some(503) | None), "{status:?}");
+        assert_eq!(order.status().await, None);
+    }
+    assert_eq!(fleet.get(0, "/tenants").await.json()["tenants"][0]["suspended"], true);
 }
 
 #[tokio::test]

@@ -1,12 +1,14 @@
 //! Operators' rules and tenants' quotas, while nodes fail.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use roost_format::{DatabaseName, Quota, Sender, Tenant, TokenId, keys};
-use roost_node::{Account, Admitted, Caller, Config, Edit, Failure, Node, Request, Stored};
+use roost_node::{Account, Admitted, Caller, Config, Edit, Failure, Node, Request, Signer, Stored};
 use roost_protocol::quota::charge;
 use roost_sim::Unanswered;
 use roost_sim::clients::Effect;
@@ -475,5 +477,71 @@ fn imports_that_a_quota_refuses_leave_no_layers_and_stop_no_other_tenant() {
         assert_eq!(stage.bucket.keys("layers/"), layers);
         stage.import(Account::own(&"calm".parse().unwrap()), "calm", &file).await.unwrap();
         stage.delete(0).await.unwrap();
+    });
+}
+
+#[test]
+fn a_write_that_waits_out_a_failover_does_not_commit_once_its_key_is_removed() {
+    play(3, config(), async |stage| {
+        stage.sql(0, &[CREATE]).await.ok().unwrap();
+        let (owner, is_removed) = (stage.owner(0), Arc::new(AtomicBool::new(false)));
+        let via = stage.all_but(owner)[0];
+        // Its next owner has started since, and so cannot tell the key from a new one.
+        let (front, was_removed) = (stage.node(via).unwrap(), is_removed.clone());
+        front.follow_keys(move |_| was_removed.load(Relaxed));
+        let (signer, pauses) = (Some(Signer([1; 4])), front.pauses());
+        let admitted = Some(Admitted { signer, is_suspendable: true, pauses });
+        let caller = Caller { admitted, ..Caller::ANY_WRITER };
+        let insert =
+            json!({ "type": "execute", "stmt": { "sql": "INSERT INTO rows VALUES (1, 1)" } });
+        let write = pipeline(0, json!({ "requests": [insert] }).to_string());
+        stage.crash(owner);
+        let remove = async {
+            stage.sim.sleep(ROUND_TRIP).await;
+            is_removed.store(true, Relaxed);
+        };
+        assert!(join(stage.request(via, Request { caller, ..write }), remove).await.0.is_err());
+        let counted = stage.sql(0, &["SELECT count(*) FROM rows"]).await.ok().unwrap();
+        assert_eq!(counted["response"]["result"]["rows"][0][0]["value"], "0");
+    });
+}
+
+#[test]
+fn a_commit_that_a_revocation_stopped_is_not_acknowledged_to_a_new_token() {
+    play(2, config(), async |stage| {
+        let statements = |baton: &Value, sql: &[&str]| {
+            let execute = |sql| json!({ "type": "execute", "stmt": { "sql": sql } });
+            let requests = Vec::from_iter(sql.iter().map(execute));
+            pipeline(0, json!({ "baton": baton, "requests": requests }).to_string())
+        };
+        stage.sql(0, &[CREATE]).await.ok().unwrap();
+        let via = stage.all_but(stage.owner(0))[0];
+        let begin = async |sql| {
+            let begun = stage.request(via, statements(&Value::Null, &[sql])).await;
+            serde_json::from_slice::<Value>(&begun.ok().unwrap()).unwrap()["baton"].take()
+        };
+        let (ahead, behind) = (begin("BEGIN IMMEDIATE").await, begin("BEGIN").await);
+        let commit = |caller| Request {
+            caller,
+            idempotency_key: Some("k".into()),
+            ..statements(&behind, &["INSERT INTO rows VALUES (1, 1)", "COMMIT"])
+        };
+        let (stolen, pauses) = (TokenId([1; 8]), stage.node(via).unwrap().pauses());
+        let admitted = Some(Admitted { signer: None, is_suspendable: true, pauses });
+        let caller = Caller { sender: Sender::Token(stolen), admitted, ..Caller::ANY_WRITER };
+        let stop_and_make_way = async {
+            stage.sim.sleep(seconds(1)).await;
+            stage.edit(via, Edit::Revoke(stolen, None)).await;
+            assert!(stage.request(via, statements(&ahead, &["ROLLBACK"])).await.is_ok());
+        };
+        let refusal = join(stage.request(via, commit(caller)), stop_and_make_way).await.0;
+        assert!(format!("{refusal:?}").contains(Failure::TOKEN_REVOKED), "{refusal:?}");
+
+        let repeated = stage.request(via, commit(Caller::ANY_WRITER)).await;
+        let is_acknowledged = repeated.is_ok_and(|reply| {
+            serde_json::from_slice::<Value>(&reply).unwrap()["results"][1]["type"] == "ok"
+        });
+        let counted = stage.sql(0, &["SELECT count(*) FROM rows"]).await.ok().unwrap();
+        assert_eq!(counted["response"]["result"]["rows"][0][0]["value"] == "1", is_acknowledged);
     });
 }

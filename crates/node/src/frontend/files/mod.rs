@@ -49,12 +49,8 @@ async fn ask(
     let changes = matches!(what, AdminOp::Replace(..));
     let now = frontend.tasks.now();
     // An import or a fork may have been under way for a long time.
-    if let AdminOp::Prepare(replacement)
-    | AdminOp::Replace(replacement, _)
-    | AdminOp::Refuse(replacement, _) = &what
-    {
-        frontend.check_not_paused(replacement.caller)?;
-        frontend.policy.authorize(replacement.caller, Some(&account.tenant))?;
+    if let Some(caller) = what.caller() {
+        frontend.check_not_paused(caller)?;
     }
     let routed = router::route(frontend, account.clone(), Work::Admin(Box::new(what)), now).await;
     if changes {
