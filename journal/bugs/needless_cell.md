@@ -24,3 +24,6 @@ then shows that it held no acknowledged commit.
 
 **What failed.** Going by the slots that the old index witnessed needs no change of format, and is unsound. They are the last slots that had commits, which
 after a long idle spell are a round old in a brand new segment.
+
+**Attacked.** By reading only: a label and an index that disagree are damage, a head of 64 bytes is believed only with a whole index, and an owner never writes over a damaged seal. Nothing
+was found. The changed scenarios are as strict as before, since one damaged label is now no loss and has tests of its own.

@@ -39,7 +39,7 @@ pub struct Args {
     connection: Connection,
     #[command(flatten)]
     direct: Direct,
-    /// With --bucket: if the database's record is known to be an older copy, export the older state that it holds
+    /// With --bucket: if the database's record is known to be an older copy, or its log has lost a segment, export the latest state that is left
     #[arg(long)]
     allow_older: bool,
 }

@@ -197,6 +197,8 @@ pub(crate) async fn resign(failover: &Arc<Failover>, term: &Term, reason: Reason
         let (look, remembered) = term.wal.log.recall(record.watermark);
         // What is remembered leaves out the commits that were checkpointed since the last renewal.
         term.wal.serials.lock().publish_in(&mut record);
+        // Nothing in those slots was acknowledged, so no sealer need miss a cell of theirs.
+        record.unwritten = look.free.keys().map(|&slot| record.ring.cell(slot)).collect();
         (leads.record, leads.look, leads.remembered) =
             (Some((record, version)), Some(look), remembered);
     }

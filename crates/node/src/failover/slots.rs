@@ -55,7 +55,8 @@ pub(super) async fn fence(
         last_pack =
             pack_for_successors(failover, term, &tail.records().cloned().collect::<Vec<_>>()).await;
     }
-    let mut record = TermRecord { seals: tail.seals(), losses: tail.losses(), ..sealing };
+    let (seals, losses) = (tail.seals(), tail.losses());
+    let mut record = TermRecord { seals, losses, unwritten: Vec::new(), ..sealing };
     for loss in &mut record.losses {
         // Otherwise it is known to have held a segment, and no seal there can ever make up for that.
         let may_be_free = loss.database.is_none() && !tail.has_witnessed(loss.slot);

@@ -41,6 +41,12 @@ impl Log {
         Self { record, tail }
     }
 
+    /// A database's commits in it are still followed only up to the first that is missing.
+    pub fn despite_losses(&self) -> Self {
+        let record = TermRecord { losses: Vec::new(), ..self.record.clone() };
+        Self { record, tail: self.tail.clone() }
+    }
+
     /// The segments that are damaged or gone.
     pub fn damage(&self) -> BTreeMap<Slot, Damage> {
         let lost = if self.tail.is_some() { Damage::Missing } else { Damage::Checksum };

@@ -91,7 +91,7 @@ impl Inspector {
 
     /// `None` if the name has never been used.
     pub async fn state(&self, name: &DatabaseName) -> Result<Option<StoredState>, Damaged> {
-        match self.state_however_old(name).await? {
+        match self.replayed(name, |log| log).await? {
             Some(state) if state.is_superseded => {
                 Err(Damaged::at(&keys::database(name))(Damage::Older))
             }
@@ -99,10 +99,19 @@ impl Inspector {
         }
     }
 
-    /// The same, but if the record is known to be an older copy, the state that the database once had.
+    /// The same, but if the record is known to be an older copy, or its log may have lost commits, a
+    /// state that the database once had.
     pub async fn state_however_old(
         &self,
         name: &DatabaseName,
+    ) -> Result<Option<StoredState>, Damaged> {
+        self.replayed(name, |log| Arc::new(log.despite_losses())).await
+    }
+
+    async fn replayed(
+        &self,
+        name: &DatabaseName,
+        as_read: fn(Arc<Log>) -> Arc<Log>,
     ) -> Result<Option<StoredState>, Damaged> {
         // A log drops what a checkpoint has taken, so the record must be the newer of the two.
         let mut older_log: Option<Arc<Log>> = None;
@@ -125,7 +134,7 @@ impl Inspector {
                     is_superseded,
                 }));
             }
-            older_log = Some(self.log(owner).await?);
+            older_log = Some(as_read(self.log(owner).await?));
         }
         Err(Damaged::at(&keys::database(name))(Damage::Changing))
     }

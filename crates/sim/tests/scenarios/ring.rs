@@ -1,14 +1,16 @@
 //! What can go wrong because a log's slots take each other's places.
 
+use bytes::Bytes;
+use futures::TryStreamExt;
 use roost_format::Ring;
 use roost_format::bundle::{Index, Label};
-use roost_node::Config;
+use roost_node::{Account, Config, Inspector};
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
-use roost_sim::world::{BucketFault, Climate, Refuser, Requests};
+use roost_sim::world::{BucketFault, Climate, Machine, Refuser, Requests};
 
-use crate::damage::{expect_damage, replace_the_node};
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, play, seconds};
+use crate::damage::{REMOVE, expect_damage, replace_the_node};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds};
 
 /// Every write of the bad spell lands unheard, so a round later every condition is out of date.
 #[test]
@@ -164,6 +166,46 @@ fn a_cell_whose_only_write_failed_is_not_missed() {
         stage.sim.sleep(seconds(15)).await;
         assert_eq!(stage.times(Moment::CellReused), 0);
         replace_the_node(&stage, || ()).await;
+        stage.read_back(1).await;
+    });
+}
+
+fn remove_the_oldest_segments(stage: &Stage) {
+    segments(stage)[..20].iter().for_each(|key| stage.bucket.tamper(key, REMOVE));
+}
+
+/// A peer cannot tell their cells from those of new segments, but the owner can.
+#[test]
+fn needless_segments_that_were_removed_are_not_missed_when_their_owner_shuts_down() {
+    play(1, Config { ring: Ring::of(64), ..config() }, async |stage| {
+        go_round(&stage).await;
+        stage.write(0, ROW).await;
+        let owner = stage.owner(0);
+        remove_the_oldest_segments(&stage);
+        stage.drain(owner).await;
+        stage.crash(owner);
+        stage.grow(1).await;
+        stage.export(0).await.unwrap();
+        stage.read_back(4).await;
+    });
+}
+
+/// No segment can be put back, since the slots that are called lost never had one.
+#[test]
+fn a_database_that_a_loss_stops_for_good_can_be_saved_from_the_bucket() {
+    play(1, Config { ring: Ring::of(64), ..config() }, async |stage| {
+        go_round(&stage).await;
+        stage.write(0, ROW).await;
+        replace_the_node(&stage, || remove_the_oldest_segments(&stage)).await;
+        expect_damage(&stage, "log/").await;
+        let export = |inspector: Inspector| async move {
+            assert!(inspector.state(&name(0)).await.is_err());
+            let state = inspector.state_however_old(&name(0)).await.unwrap().unwrap();
+            let chunks: Vec<_> = inspector.file(&state).await.unwrap().try_collect().await.unwrap();
+            Bytes::from(chunks.concat())
+        };
+        let file = stage.inspect(Machine(9), 1000.0, export).await;
+        stage.import(Account::own(&name(0)), "restore", &file).await.unwrap();
         stage.read_back(1).await;
     });
 }
