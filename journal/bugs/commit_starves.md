@@ -18,3 +18,5 @@ so only the script was seen to fail without it.
 
 **What failed.** Letting a commit in once all that was ahead of it had been packed passed the script, but in 13.8 s: that is two packs, and on a full link each
 takes many seconds.
+
+**Attacked.** By reading only: a database's order, the tail's limit and a greedy tenant's turn all hold.

@@ -11,3 +11,5 @@
 **Test.** `a_garbled_reply_is_not_kept_on_the_disk_and_then_blamed_on_it`.
 
 **Cost.** One CRC-32 of what is cached, mostly on background threads.
+
+**Attacked.** By reading only. A chunk that is truly damaged is skipped once by a prefetch, which does not loop on it.

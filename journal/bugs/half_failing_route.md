@@ -15,3 +15,5 @@ repeats is ignored, so throttling is judged as before.
 
 **Cost.** Four more requests of up to 16 KB for each trial that passes, only while something is overdue. A node with a lossy route now hands over where it used
 to be slow.
+
+**Attacked.** Five simulated nodes for ten minutes each, with 5, 13 and 25% of all reads, or of all writes, swallowed on every route: no handover in twelve runs, and no wait over 15 s.

@@ -16,3 +16,5 @@ What is left is [very_large_write_swallowed](very_large_write_swallowed.md).
 
 **Cost.** Trials of up to 32 MB, for the node and a peer, while such a write hangs. The script's database is back in 14 s. A write and each trial are allowed a
 second for every 4 MB, so by our reckoning a route that swallows only writes of over about 8 MB is found out, but after more than 20 s.
+
+**Attacked.** Commits of 12 MB over sound links of 1 to 8 MB/s. The trials [convicted a healthy node](trials_fill_the_link.md), which is mended.

@@ -17,3 +17,6 @@ None of this bears on safety. Any number of nodes may seal a term at once, and e
 
 **Cost.** A few more requests while large uploads hang, and never more than two in flight. A sealer whose upload takes over twice as long as its link has lately
 needed gets a rival.
+
+**Attacked.** Six nodes on a bucket of 0.6 to 2 MB/s, with a link whose speed nobody had measured. Below 2 MB/s the rivals [kept the seal from ending](rival_sealers.md), which is
+mended. The restarted copy was only read: it has the same bytes and condition, and is counted as a repeat.

@@ -21,3 +21,5 @@ other side.
 
 **What failed.** Copies alone took 17 s: a hundred stalled reads hold all of the seal's room, and the first copy to succeed made the rest look queued again.
 Lending them the room for hedges took 14 s.
+
+**Attacked.** By reading, and by seals on buckets of 0.6 to 2 MB/s, whose slow reads ended and brought in no second sealer.

@@ -15,3 +15,5 @@ is one byte longer than what we wrote, so a longer object is not taken for ours.
 reaches it. `an_overflow_object_is_known_for_ours_after_a_lost_reply_whatever_it_begins_with` loses the reply.
 
 **Cost.** None.
+
+**Attacked.** By reading only. Overflow objects and parts are read by ranges everywhere that was looked at: by a successor, a merge, a trial and a second opinion.

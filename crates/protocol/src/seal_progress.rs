@@ -6,6 +6,7 @@
 //!
 //! Nothing here bears on safety, since any number of nodes may seal a term at once.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::Instant;
@@ -23,6 +24,8 @@ pub struct SealProgress {
     moving_until: Instant,
     /// When the latest pause began.
     paused_at: Instant,
+    /// When it ended.
+    resumed_at: Instant,
     /// By all downloads together, since the last sign of progress.
     gained_bytes: u64,
 }
@@ -41,9 +44,16 @@ impl SealProgress {
         }
     }
 
-    /// For the first copy of a write alone. To send it again is no progress.
-    pub fn handle_upload_begun(&mut self, transfer_time: Duration, now: Instant) {
-        self.move_for(transfer_time.max(LEAST_UPLOAD_TIME), now);
+    /// For the first copy of a write alone. To send it again is no progress. `times` are what it
+    /// needs at the link's measured speed, and on the narrowest link.
+    ///
+    /// A seal uploads what it has just read, in segments too small to have measured the link. So the
+    /// time that those took is the best guess, twice over since the upload shares the link with its
+    /// copy. Were it believed for less, every node would step in, and together they would never finish.
+    pub fn handle_upload_begun(&mut self, times: RangeInclusive<Duration>, now: Instant) {
+        let reading = if self.is_moving(now) { now - self.resumed_at } else { Duration::ZERO };
+        let believed = (reading * 2).min(*times.end()).max(*times.start());
+        self.move_for(believed.max(LEAST_UPLOAD_TIME), now);
     }
 
     pub fn is_moving(&self, now: Instant) -> bool {
@@ -57,7 +67,7 @@ impl SealProgress {
 
     fn move_for(&mut self, time: Duration, now: Instant) {
         if !self.is_moving(now) {
-            self.paused_at = self.moving_until;
+            (self.paused_at, self.resumed_at) = (self.moving_until, now);
         }
         self.moving_until = self.moving_until.max(now + time);
     }
@@ -75,7 +85,7 @@ mod tests {
         assert!(!progress.is_moving(at(0)));
         progress.handle_downloaded(1, at(1));
         assert!(progress.is_moving(at(2)) && !progress.is_moving(at(3)));
-        progress.handle_upload_begun(Duration::from_secs(6), at(3));
+        progress.handle_upload_begun(Duration::from_secs(6)..=Duration::from_secs(60), at(3));
         progress.handle_answer(at(4));
         assert!(progress.is_moving(at(8)) && !progress.is_moving(at(9)));
         assert!(!progress.has_kept_moving(at(2), at(8)) && progress.has_kept_moving(at(3), at(8)));

@@ -128,7 +128,9 @@ pub(crate) async fn monitor(failover: Arc<Failover>) {
         };
         let bytes = trial.upload_bytes();
         let transfer_time = failover.store.transfer_time(bytes);
-        if since_last_round >= failover.health.state.lock().health.gap(bytes, transfer_time) {
+        let gap = failover.health.state.lock().health.gap(bytes, transfer_time);
+        // Sent faster than the link carries them, trials would fail each other, and convict a sound node.
+        if since_last_round >= gap.max(failover.store.measured_time(bytes)) {
             last_round = now;
             let player = failover.clone();
             failover.tasks.spawn(Runtime::Log, async move {

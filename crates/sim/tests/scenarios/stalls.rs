@@ -114,6 +114,18 @@ fn a_sealer_whose_bytes_move_slowly_is_left_alone() {
     });
 }
 
+/// Its segments are too small to have measured the link, so only the time that they took can tell it
+/// how long its pack will need.
+#[test]
+fn a_sealer_on_a_very_narrow_bucket_is_not_crowded_out_by_rescuers() {
+    play(6, config(), async |stage| {
+        kill_with_a_long_tail(&stage).await;
+        stage.bucket.set_climate(Climate { total_bytes_per_s: 1e6, ..Climate::steady(ROUND_TRIP) });
+        let ((), took) = stage.timed(stage.until(|| stage.times(Moment::SealFinished) > 0)).await;
+        assert!(took < seconds(35), "{took:?}");
+    });
+}
+
 #[test]
 fn a_node_whose_route_swallows_only_its_largest_writes_hands_over() {
     play(3, config(), async |stage| {
@@ -125,6 +137,20 @@ fn a_node_whose_route_swallows_only_its_largest_writes_hands_over() {
         stage.sim.sleep(seconds(60)).await;
         assert_eq!(stage.times(Moment::SealBegun), 1);
         assert!(!stage.node(owner).unwrap().is_ready());
+    });
+}
+
+/// Its own link is full, and each of its peers' is idle.
+#[test]
+fn a_node_whose_link_is_only_narrow_does_not_convict_itself_with_trials() {
+    play(6, config(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        stage.bucket.set_climate(Climate { link_bytes_per_s: 3e6, ..Climate::steady(ROUND_TRIP) });
+        for _ in 0..2 {
+            stage.write(0, Effect::Blob { bytes: 4_000_000 }).await;
+        }
+        stage.sim.sleep(seconds(30)).await;
+        assert_eq!(stage.times(Moment::SealBegun), 0);
     });
 }
 

@@ -89,8 +89,8 @@ impl Store {
             if cost.is_large_upload() { probe.extend(twin) } else { copies.extend(twin) }
         }
         if cost.is_large_upload() && cost.moves_a_seal() {
-            let transfer_time = self.transfer_time(cost.bytes);
-            self.seals.lock().handle_upload_begun(transfer_time, self.tasks.now());
+            let times = self.transfer_time(cost.bytes)..=ATTEMPT_LIMIT + cost.longest_upload();
+            self.seals.lock().handle_upload_begun(times, self.tasks.now());
         }
         let longest_pause = match why {
             Purpose::Lease | Purpose::Seal | Purpose::Recovery(_) if cost.is_read() => {

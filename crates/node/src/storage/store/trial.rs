@@ -246,6 +246,10 @@ impl Store {
         self.in_flight.link.lock().transfer_time(bytes)
     }
 
+    pub fn measured_time(&self, bytes: u64) -> Duration {
+        self.in_flight.link.lock().measured_time(bytes)
+    }
+
     pub fn time_limit(&self, trial: &Trial, round_trip: Duration) -> TimeLimit {
         TimeLimit { round_trip, transfer: self.transfer_time(trial.bytes) }
     }

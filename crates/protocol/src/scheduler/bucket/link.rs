@@ -157,6 +157,11 @@ impl<T> Link<T> {
         Duration::from_secs_f64(bytes as f64 / measured.min(TOLERABLE_BYTES_PER_S))
     }
 
+    /// What so many bytes have taken lately. Zero until there has been a large transfer.
+    pub fn measured_time(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(self.bytes_per_s.map_or(0.0, |rate| bytes as f64 / rate))
+    }
+
     pub fn bytes_in_flight(&self, priority: Priority) -> u64 {
         self.queues[priority as usize].iter().map(|queue| queue.bytes_in_flight).sum()
     }
