@@ -34,6 +34,9 @@ use crate::socket::Upgrade;
 const STRANGER_WEIGHT: usize = 8;
 /// Choosing whom to cut visits every connection, so it frees one part in this many at a time.
 const FREED_AT_ONCE: usize = 64;
+/// Connections are told apart by size only in such steps, and within one by age. Or a client that
+/// is still shaking hands would be cut before a crowd that holds a little less each.
+const SIZE_STEP_BYTES: usize = 256 << 10;
 /// What a request holds that has no tenant, besides its reply.
 const UNPAID_REQUEST_BYTES: usize = 4 << 10;
 
@@ -140,12 +143,13 @@ impl Connections {
             // Cutting it leaves no write in doubt. An idle stranger may be a client that has just come.
             let is_idle = standing.tenant.is_some() && place.requests.load(Relaxed) == 0;
             let connections = holders.entry(standing.tenant.clone()).or_default();
-            connections.push((!standing.is_shared, size, is_idle, Reverse(id)));
+            let rank = (!standing.is_shared, size / SIZE_STEP_BYTES, is_idle);
+            connections.push((rank, Reverse(id), size));
         }
         let (mut largest, mut holdings) = (BinaryHeap::new(), Vec::new());
         for (tenant, connections) in holders {
             let weight = if tenant.is_none() { STRANGER_WEIGHT } else { 1 };
-            let held: usize = connections.iter().map(|&(_, size, ..)| size).sum();
+            let held: usize = connections.iter().map(|&(.., size)| size).sum();
             largest.push((held * weight, holdings.len()));
             holdings.push((weight, connections));
         }
@@ -153,7 +157,7 @@ impl Connections {
             && let Some((held @ 1.., holder)) = largest.pop()
         {
             let (weight, connections) = &mut holdings[holder];
-            let (_, size, _, Reverse(id)) = connections.pop().expect("it holds something");
+            let (_, Reverse(id), size) = connections.pop().expect("it holds something");
             self.remove(open, id);
             wanted = wanted.saturating_sub(size);
             largest.push((held - size * *weight, holder));
@@ -442,5 +446,16 @@ pub mod tests {
         let proxies = [busy(&["calm", "greedy"]), busy(&["greedy", "calm", "greedy"])];
         let _own = Vec::from_iter((0..100).map(|_| busy(&["greedy"])));
         assert!(proxies.iter().all(|proxy| !proxy.connection().cut().is_cancelled()));
+    }
+
+    #[test]
+    fn a_newcomers_handshake_outlasts_older_strangers_that_each_hold_less() {
+        let connect = connections(&Ledger::new(64 << 20), 10_000);
+        let mut idle = Vec::new();
+        for _ in 0..1000 {
+            idle.push(connect().hold(32 << 10));
+            assert!(!connect().hold(64 << 10).connection().cut().is_cancelled());
+        }
+        assert!(idle[0].connection().cut().is_cancelled());
     }
 }

@@ -27,6 +27,8 @@ const ROUND_BYTES: usize = 256 << 10;
 
 /// Its buffers for frames and its tables of headers.
 const CONNECTION_BYTES: usize = 32 << 10;
+/// The keys of TLS, and its buffer with a record that has not ended.
+const TLS_BYTES: usize = 48 << 10;
 /// The largest head, decoded, with the frames that it came in. Two kilobytes can stand for it.
 pub const HEAD_BYTES: usize = 256 << 10;
 /// A stream's place in the library's tables, which never shrink.
@@ -141,14 +143,16 @@ impl State {
         let round = std::mem::take(&mut self.round);
         let buffers = usize::from(self.is_http2()) + usize::from(self.is_encrypted);
         let mut bytes = usize::from(self.is_blocked) * buffers * BLOCKED_BYTES;
+        let mut suspected_bytes = usize::from(self.is_encrypted) * TLS_BYTES;
         if self.is_http2() {
-            let pinned_bytes = self.count_pinned(&round);
+            suspected_bytes += self.count_pinned(&round);
             bytes += CONNECTION_BYTES + self.count_places(&round) * STREAM_BYTES;
             bytes += usize::from(self.is_in_head) * HEAD_BYTES;
-            match self.held.connection() {
-                stranger if stranger.is_strangers() => bytes += pinned_bytes,
-                known => known.suspect(pinned_bytes),
-            }
+        }
+        match self.held.connection() {
+            _ if suspected_bytes == 0 => {}
+            stranger if stranger.is_strangers() => bytes += suspected_bytes,
+            known => known.suspect(suspected_bytes),
         }
         self.held.resize(bytes);
     }
@@ -287,5 +291,35 @@ mod tests {
             assert!(is_charged_after(&last[..28]));
             assert!(!is_charged_after(&last[28..]));
         }
+    }
+
+    #[test]
+    fn frames_are_charged_while_their_answers_cannot_be_written() {
+        let held_after = |written: Poll<io::Result<usize>>| {
+            let ledger = Ledger::new(1 << 30);
+            let meter = Meter::new(&connections(&ledger, 10)(), false);
+            let mut state = meter.0.lock();
+            state.handle_read(PREFACE);
+            for _ in 0..100 {
+                state.handle_read(&frame(HEADERS, END_HEADERS, 0).repeat(100));
+                state.handle_write(&[], &written);
+                state.end_round();
+            }
+            ledger.held_bytes(Use::Requests)
+        };
+        assert!(held_after(Poll::Ready(Ok(0))) < 1000 * STREAM_BYTES);
+        assert!(held_after(Poll::Pending) > 10_000 * STREAM_BYTES);
+    }
+
+    #[test]
+    fn an_encrypted_connection_is_charged_for_its_buffers_until_it_shows_a_token() {
+        let ledger = Ledger::new(1 << 30);
+        let connection = connections(&ledger, 10)();
+        let meter = Meter::new(&connection, true);
+        meter.0.lock().end_round();
+        assert_eq!(ledger.held_bytes(Use::Requests), TLS_BYTES);
+        connection.belongs_to(&"tenant".parse().unwrap());
+        meter.0.lock().end_round();
+        assert_eq!(ledger.held_bytes(Use::Requests), 0);
     }
 }

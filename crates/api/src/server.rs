@@ -37,8 +37,6 @@ const CLOSING_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long connections from before a pause stay open, so that the requests in them are told of it.
 const REFUSING_PERIOD: Duration = Duration::from_secs(1);
 
-/// What a client can make TLS hold before its handshake ends.
-const HANDSHAKE_BYTES: usize = 64 << 10;
 const MAX_HEAD_BYTES: u32 = 64 << 10;
 /// A proxy may put all its clients on one connection, and in a failover they all wait at once.
 const MAX_STREAMS: u32 = 1 << 17;
@@ -46,7 +44,7 @@ pub const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 
 /// A client's connection, plain or TLS.
-trait Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Stream for T {}
 
 pub struct Server {
@@ -154,13 +152,11 @@ struct Client {
 
 impl Client {
     async fn serve_tls(&self, tls: &Tls, stream: TcpStream) {
-        let held = self.connection.hold(HANDSHAKE_BYTES);
         let accepted = tokio::select! {
-            accepted = tls.accept(stream) => accepted,
+            accepted = tls.accept(stream, &self.connection) => accepted,
             () = self.closing.cancelled() => return,
             () = self.connection.cut().cancelled() => return,
         };
-        drop(held);
         match accepted {
             Ok(stream) => self.serve(stream, true).await,
             Err(error) => tracing::debug!(%error, "a client's TLS handshake failed"),
@@ -174,7 +170,7 @@ impl Client {
         let served = connection.cut().run_until_cancelled(http).await;
         let upgrade = connection.upgrade.lock().take();
         if let (Some(()), Some(upgrade)) = (served, upgrade) {
-            Box::pin(upgrade.serve(handler, connection, closing)).await;
+            meter.drive(Box::pin(upgrade.serve(handler, connection, closing))).await;
         }
     }
 
