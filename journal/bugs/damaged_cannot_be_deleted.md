@@ -10,7 +10,7 @@ record or database's record.
 **Fix.** `database/salvage.rs`. A wake that finds damage keeps its seat as a wreck, and a deletion or an import then replaces the record in one swap
 that claims and releases at once. Nothing is given up before that swap, so an import that is refused or abandoned leaves the damage to be repaired. It
 carries over the idempotency records that can be read. It never goes on without an object of a newer format, or one that the store denies but lists.
-If the record is unreadable, every peer is first asked whether it holds the database; if its owner's term is, it waits for a lease. A search for
+If the record is unreadable, every peer is first asked whether it holds the database; if its owner's term is, that log is fenced and a lease is waited out. A search for
 orphans then removes the old layers.
 
 **Test.** The simulator's `salvage.rs`: each kind of object, flipped or removed, under a deletion and an import. That and the test of a repeat fail without the fix. The other three pin what it must not do.
@@ -21,3 +21,8 @@ commits are lost, `epoch` and `txid` jump to values from the wall clock, so that
 
 **What failed.** Claiming the database without what cannot be read was rejected: a claim ends the dead owner's epoch, so an import that then failed
 would have lost commits that a repair could have brought back.
+
+**Attacked.** An owner that was frozen when its term's record was lost broke it: see [unfenced_owner](unfenced_owner.md). A lost segment under a
+deletion, a fork onto a damaged target and two imports at once all held, and are now tests. By reading: a newer format is never written off, and a read is
+confirmed before it counts as damage, within the known gap of a bad cache. The epoch could go back only if a record were lost twice within the difference
+between two nodes' clocks.

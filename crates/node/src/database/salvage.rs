@@ -3,7 +3,7 @@
 //! The damage may yet be repaired, and the import may yet be refused. So nothing is given up before the
 //! one swap that replaces the database, which is a claim and a release at once. It is conditional on the
 //! version of the record that was judged, and is sent only when no owner can be serving: the record names
-//! none, or a sealed term, or this one, whose seat the [`Wreck`] holds. An import's layers bear the
+//! none, or a term whose log has been ended, or this one, whose seat the [`Wreck`] holds. An import's layers bear the
 //! epoch that the swap ends, and are safe from a search for orphans just as a [spill](super::spill) is.
 //!
 //! The idempotency records that can still be read are carried over.
@@ -31,8 +31,10 @@ use super::spill::Spill;
 use super::{Service, Term, repeats};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Pin, Replacement};
 use crate::cluster::envelope::ask;
+use crate::cluster::membership;
 use crate::cluster::messages::{Call, Message};
 use crate::cluster::roster::Peer;
+use crate::failover::fence_without_record;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
@@ -115,7 +117,7 @@ pub(super) async fn serve(
         return Ok(Answer::Ready(pin));
     };
 
-    remains.wait_out_owner(term).await?;
+    remains.wait_out_owner(term, &account).await?;
     let last_epoch = remains.last_epoch(service);
     ask_to_replace(service, &account, last_epoch, contents, call.deadline)
         .await
@@ -239,13 +241,21 @@ impl Remains {
 
     /// For an owner that cannot be shown to be sealed. No claim can succeed meanwhile, as none can
     /// read what is lost.
-    async fn wait_out_owner(&self, term: &Term) -> Result<(), Failure> {
-        let Service { cluster, config, .. } = &*term.service;
+    async fn wait_out_owner(&self, term: &Term, account: &Account) -> Result<(), Failure> {
+        let (service, why) = (&*term.service, Purpose::Client(account));
+        let Service { cluster, config, .. } = service;
+        let mut unrecorded = Vec::new();
         match self.lost {
             Lost::Layers | Lost::Commits => {}
-            // Its holder ends it at the next renewal, or else has no read lease by then.
-            Lost::Term => term.tasks.sleep(config.lease).await,
+            Lost::Term => unrecorded.extend(self.record.owner),
             Lost::Record => {
+                for member in membership::refresh(cluster).await {
+                    if cluster.roster.record(member).is_none()
+                        && !is_sealed(service, why, member).await?
+                    {
+                        unrecorded.push(member);
+                    }
+                }
                 let question = Message::Holds(self.record.name.clone());
                 let denies = async |peer: &Arc<Peer>| {
                     let relay = peer.route().relay;
@@ -259,6 +269,11 @@ impl Remains {
                     return Err(Failure::retry("The database may still have an owner"));
                 }
             }
+        }
+        // Their holders may be alive, and a read lease comes from the log alone.
+        if !unrecorded.is_empty() {
+            join_all(unrecorded.iter().map(|&lost| fence_without_record(cluster, lost))).await;
+            term.tasks.sleep(config.lease).await;
         }
         Ok(())
     }

@@ -17,6 +17,7 @@ use crate::database::Service;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::Store;
 pub(crate) use seal::{resign, seal_predecessors};
+pub(crate) use slots::fence_without_record;
 pub(crate) use sweep::{follow_members, sweep_own};
 pub(crate) use watch::watch;
 

@@ -10,10 +10,12 @@ use futures::future::join;
 use futures::stream::FuturesUnordered;
 use roost_breaks::broken;
 use roost_format::bundle::{self, Label};
-use roost_format::{Damage, LogRecord, PackRef, Slot, TermId, TermRecord};
+use roost_format::{Damage, LogRecord, Member, PackRef, Slot, TermId, TermRecord};
 use roost_protocol::seal::Tail;
 
 use super::Failover;
+use super::look::look;
+use crate::cluster::Cluster;
 use crate::cluster::membership::tell_all;
 use crate::cluster::messages::Message;
 use crate::request::Damaged;
@@ -36,7 +38,8 @@ pub(super) async fn fence(
     let is_sighted = sighting.newest.map(Slot::next) == Some(tail.used_to());
     let newest_seen = if is_sighted { sighting.at } else { failover.tasks.now() };
     let mut found = Found { tail, newest_seen, versions: BTreeMap::new() };
-    let taker = Taker { failover, sealing: &sealing, sighted: sighting.newest, free };
+    let taker =
+        Taker { cluster: &failover.cluster, sealing: &sealing, sighted: sighting.newest, free };
 
     let (read, to_pack) = oneshot::channel();
     // The slots past the sighting seldom hold anything new, so the pack does not wait for them.
@@ -66,6 +69,18 @@ pub(super) async fn fence(
     Ok((record, newest_seen + tail.read_lease_outlasted()))
 }
 
+/// Ends the log of a term that cannot be sealed, because its record is lost. Its holder can get no new
+/// read lease after this. If the record is put back, a sealer finds these seals as it would a rival's.
+pub(crate) async fn fence_without_record(cluster: &Cluster, term: TermId) {
+    let nobody = Member { term, name: "".into(), address: "".into(), started_ms: 0 };
+    let record = TermRecord::open(nobody, cluster.config.ring);
+    let Look { sighting, free } = look(cluster, &record, None).await;
+    let tail = Tail::new(term, record.ring, sighting.newest.unwrap_or_default(), sighting.newest);
+    let mut found = Found { tail, newest_seen: sighting.at, versions: BTreeMap::new() };
+    let taker = Taker { cluster, sealing: &record, sighted: sighting.newest, free };
+    taker.take_all(&mut found, oneshot::channel().0).await;
+}
+
 /// It is no loss, though we cannot read it. A newer node will finish the seal.
 fn too_new(tail: &Tail) -> Option<(Slot, Damage)> {
     tail.damage().find(|(_, damage)| matches!(damage, Damage::Newer(_)))
@@ -89,7 +104,7 @@ struct Found {
 }
 
 struct Taker<'a> {
-    failover: &'a Failover,
+    cluster: &'a Cluster,
     sealing: &'a TermRecord,
     sighted: Option<Slot>,
     free: BTreeMap<Slot, Condition>,
@@ -118,14 +133,14 @@ impl Taker<'_> {
             tail.handle_content(slot, &content.bytes);
             found.versions.insert(slot, content.version);
             if tail.used_to() > used_to {
-                found.newest_seen = self.failover.tasks.now();
+                found.newest_seen = self.cluster.tasks.now();
             }
         }
     }
 
     /// Puts a seal in the slot unless it is full.
     async fn take(&self, slot: Slot) -> Object {
-        let (store, key) = (&self.failover.store, self.sealing.key_of(slot));
+        let (store, key) = (&self.cluster.store, self.sealing.key_of(slot));
         let mut held = match self.free.get(&slot) {
             Some(when) => Held::Nothing(when.clone()),
             None => self.read(slot, &key).await,
@@ -148,7 +163,7 @@ impl Taker<'_> {
     }
 
     async fn read(&self, slot: Slot, key: &str) -> Held {
-        let store = &self.failover.store;
+        let store = &self.cluster.store;
         if !self.is_used(slot) {
             let head = store.get(Purpose::Seal, key, Some(0..Label::BYTES)).await;
             if let nothing @ Held::Nothing(_) = self.judge(slot, head) {

@@ -16,7 +16,7 @@ type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
 pub const FLIP_FIRST: Harm = |bytes| flip(bytes, 9);
 const FLIP_MIDDLE: Harm = |bytes| flip(bytes.clone(), bytes.len() / 2);
 /// Of a segment. Either says what the other does.
-const FLIP_LABEL_AND_INDEX: Harm = |bytes| {
+pub const FLIP_LABEL_AND_INDEX: Harm = |bytes| {
     let index = bundle::index_place(&bytes).unwrap();
     flip(flip(bytes, 9)?, index.start)
 };
@@ -305,13 +305,14 @@ fn an_older_term_record_whose_pack_has_been_merged_away_stops_only_its_databases
 
 #[test]
 fn a_node_does_not_start_without_its_fleets_secret() {
-    for harm in [FLIP_MIDDLE, REMOVE] {
+    // Only its absence stops the making of new databases.
+    for (harm, databases) in [(FLIP_MIDDLE, 2), (REMOVE, 1)] {
         play(1, config(), move |stage| async move {
             stage.write(0, ROW).await;
             stage.bucket.tamper(keys::FLEET, harm);
             let refusal = stage.refusal_to_start().await.unwrap().to_string();
             assert!(refusal.contains("object fleet"), "{refusal}");
-            stage.write(0, ROW).await;
+            stage.write_all(databases, Manner::DOGGED).await;
         });
     }
 }

@@ -9,7 +9,7 @@ use roost_sim::Unanswered;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault;
 
-use crate::damage::{FLIP_FIRST, REMOVE, expect_damage, replace_the_node};
+use crate::damage::{FLIP_FIRST, FLIP_LABEL_AND_INDEX, REMOVE, expect_damage, replace_the_node};
 use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds};
 
 const CHECK: &str = r#"{"requests":[{"type":"execute","stmt":{"sql":"PRAGMA integrity_check"}}]}"#;
@@ -176,4 +176,113 @@ fn a_database_whose_record_is_damaged_is_not_deleted_behind_its_owners_back() {
         let ((committed, _), (deleted, took)) = join(transaction, delete).await;
         assert!(committed.is_none() || deleted.is_err() || took > seconds(6), "{took:?}");
     });
+}
+
+#[test]
+fn an_owner_whose_terms_record_is_lost_is_fenced_before_its_database_is_deleted() {
+    // After the longer life its log has gone round the ring.
+    for (is_record_lost_too, life) in [(false, 0), (true, 0), (false, 600)] {
+        play(3, config(), move |stage| async move {
+            stage.sim.sleep(seconds(life)).await;
+            stage.run(0, &["CREATE TABLE t (x)"]).await;
+            let (owner, record) = (stage.owner(0), stage.audit.record(&name(0)).unwrap());
+            // It will be slow to learn of the loss, and its log can give it a new read lease first.
+            let _stalled = stage.bucket.inject(Some(owner), BucketFault::StallUnder("terms/"));
+            let frozen = stage.host(owner).unwrap().freeze(None);
+            stage.bucket.tamper(&keys::term(record.owner.unwrap()), REMOVE);
+            if is_record_lost_too {
+                stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
+            }
+            stage.sim.sleep(seconds(20)).await;
+            let delete = async |node: Node| node.delete(&own(), Caller::ANY_WRITER, None).await;
+            stage.call(stage.all_but(owner)[0], delete).await.unwrap();
+            drop(frozen);
+            let insert =
+                r#"{"requests":[{"type":"execute","stmt":{"sql":"INSERT INTO t VALUES (1)"}}]}"#;
+            if let Ok(reply) = stage.request(owner, pipeline(0, insert)).await {
+                assert!(String::from_utf8_lossy(&reply).contains("no such table"), "{reply:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_database_that_has_lost_a_segment_is_deleted_and_stays_so_when_that_is_put_back() {
+    for harm in [FLIP_LABEL_AND_INDEX, REMOVE] {
+        play(1, config(), move |stage| async move {
+            stage.write_all(2, Manner::DOGGED).await;
+            let carriers = stage.bucket.keys("log/");
+            let intact = Vec::from_iter(carriers.iter().map(|key| stage.bucket.bytes(key)));
+            stage.sim.sleep(seconds(1)).await;
+            let harm_all = || carriers.iter().for_each(|key| stage.bucket.tamper(key, harm));
+            replace_the_node(&stage, harm_all).await;
+            expect_damage(&stage, "log/").await;
+            stage.delete(0).await.unwrap();
+            carriers.iter().zip(intact).for_each(|(key, bytes)| stage.bucket.restore(key, bytes));
+            stage.sim.sleep(seconds(100)).await;
+            assert!(stage.describe().await.is_none());
+            stage.clients.read_back(&name(1)).await;
+        });
+    }
+}
+
+#[test]
+fn a_fork_does_not_replace_a_damaged_database() {
+    play(1, sliced(), async |stage| {
+        fill(&stage).await;
+        stage.write(1, ROW).await;
+        let record = keys::database(&name(0));
+        replace_the_node(&stage, || stage.bucket.tamper(&record, FLIP_FIRST)).await;
+        let fork = async |node: Node| {
+            node.fork(&Account::own(&name(1)), &own(), Caller::ANY_WRITER, Some("fork")).await
+        };
+        let forked = stage.call(stage.running()[0], fork).await;
+        assert!(matches!(forked, Err(Unanswered::Failed(Failure::Damaged(_)))), "{forked:?}");
+        expect_damage(&stage, &record).await;
+    });
+}
+
+#[test]
+fn imports_that_race_for_a_damaged_database_leave_one_of_them_whole() {
+    for kind in ["layers/", "entities/"] {
+        play(1, sliced(), move |stage| async move {
+            let first = fill(&stage).await;
+            let second = stage.export(0).await.unwrap();
+            let harm_all =
+                || stage.bucket.keys(kind).iter().for_each(|key| stage.bucket.tamper(key, REMOVE));
+            replace_the_node(&stage, harm_all).await;
+            let (one, other) =
+                join(stage.import(own(), "one", &first), stage.import(own(), "other", &second))
+                    .await;
+            assert!(one.is_ok() && other.is_ok(), "{one:?} {other:?}");
+            stage.sim.sleep(seconds(400)).await;
+            let machine = stage.running()[0];
+            stage.crash(machine);
+            stage.wipe(machine);
+            stage.grow(1).await;
+            assert!([first, second].contains(&stage.export(0).await.unwrap()));
+        });
+    }
+}
+
+#[test]
+fn a_term_that_was_fenced_without_its_record_loses_nothing_once_that_is_put_back() {
+    for life in [0, 600] {
+        play(1, config(), move |stage| async move {
+            stage.sim.sleep(seconds(life)).await;
+            stage.keep_writing(2, seconds(5), Manner::DOGGED).await;
+            let term = stage.bucket.keys("terms/").remove(0);
+            let mut intact = Vec::new();
+            let remove = || {
+                intact = stage.bucket.bytes(&term);
+                stage.bucket.tamper(&term, REMOVE);
+            };
+            replace_the_node(&stage, remove).await;
+            stage.delete(0).await.unwrap();
+            stage.bucket.restore(&term, intact);
+            stage.sim.sleep(seconds(30)).await;
+            stage.clients.read_back(&name(1)).await;
+            assert!(stage.describe().await.is_none());
+        });
+    }
 }

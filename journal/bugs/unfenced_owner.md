@@ -1,0 +1,19 @@
+# unfenced_owner: a deleted database's old owner went on acknowledging writes
+
+**Status:** fixed. **Kind:** lost data.
+
+**How it showed.** An owner was frozen and its term's record was removed. Its database was deleted through another node. When the owner thawed, it
+acknowledged an insert into the table that had been deleted.
+
+**Cause.** The way of [replacing a damaged database](damaged_cannot_be_deleted.md) only waited for a lease, on the belief that a holder which cannot
+renew its term has no read lease. But that comes from the log, and nothing had ended the log. Where the database's own record was lost too, such an
+owner was not even asked.
+
+**Fix.** `fence_without_record` takes the slots after the log's newest segment, as a seal does, and the wait comes after that. With the database's
+record lost, the members are listed afresh, and each whose term cannot be read is fenced in the same way.
+
+**Test.** `an_owner_whose_terms_record_is_lost_is_fenced_before_its_database_is_deleted`, seen to fail without the fix, and
+`a_term_that_was_fenced_without_its_record_loses_nothing_once_that_is_put_back`.
+
+**Cost.** The reads and writes of a seal's fence, for each such replacement. The watermark is lost with the record, so if the ring was all but full
+the seals overwrite segments that no pack has. That matters only if the record is put back, and that case was not run.
