@@ -25,9 +25,14 @@ fn assert_held(reply: &Reply, saying: &str) {
 impl Fleet {
     /// Goes to the next node the moment that one fails it, as an eager client would.
     async fn insist(&self, mut call: impl FnMut(SocketAddr) -> Call) -> Reply {
-        let mut addresses = self.addresses().into_iter().cycle();
+        let mut nodes = (0..self.size()).cycle();
         for _ in 0..100 {
-            let reply = call(addresses.next().unwrap()).try_send().await;
+            // The port of one that has ended may be another test's by now.
+            let Some(node) = nodes.by_ref().take(self.size()).find(|&node| self.is_running(node))
+            else {
+                break;
+            };
+            let reply = call(self.address(node)).try_send().await;
             if let Some(reply) = reply.filter(|reply| !matches!(reply.status, 429 | 503 | 504)) {
                 return reply;
             }
@@ -45,7 +50,7 @@ impl Fleet {
         let ended = self.ended();
         assert_eq!(ended.len(), count);
         let mut lists = Vec::new();
-        for node in (0..self.addresses().len()).filter(|node| !ended.contains(node)) {
+        for node in (0..self.size()).filter(|&node| self.is_running(node)) {
             lists.push(self.crashes(node).await);
         }
         assert!(lists.iter().all(|list| list.len() == count && *list == lists[0]), "{lists:?}");

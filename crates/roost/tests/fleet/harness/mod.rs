@@ -190,8 +190,16 @@ impl Fleet {
         running.is_some_and(|thread| kill_process(thread, which).is_ok())
     }
 
-    pub fn addresses(&self) -> Vec<SocketAddr> {
-        self.nodes.iter().flatten().map(|node| node.address).collect()
+    pub fn size(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn is_running(&self, node: usize) -> bool {
+        let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let process = self.nodes[node].as_ref().map(|node| &node.process);
+        // One that has been waited for has no id.
+        (process.filter(|process| process.id().is_some()))
+            .is_some_and(|process| waitid(WaitId::Pid(pid(process)), peek).unwrap().is_none())
     }
 
     /// Returns once all the node's threads have stopped, which can be well after the signal is sent.
