@@ -19,6 +19,8 @@ const PATCHES: &[&str] = &[
     "patches/interrupt.patch",
     "patches/shared-connection.patch",
     "patches/null-constraints.patch",
+    "patches/stored-like.patch",
+    "patches/search-names.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &["patches/sqlite-vec.patch"];
 

@@ -1,6 +1,6 @@
 # backup_refused: some exports could not be imported
 
-**Status:** fixed, but for one kind of index. **Kind:** wrong answer.
+**Status:** fixed, but for one kind of index and for tens of thousands of tables. **Kind:** wrong answer.
 
 **How it showed.** Five kinds of database that ordinary SQL makes were exported and then refused, and `verify` called one of them damaged. Trying more
 found three others: an FTS4 table whose content table was dropped, and a generated column that `ADD COLUMN` gave an unknown function, or that fails on
@@ -20,6 +20,11 @@ fails without it.
 
 **Cost.** One more patch to SQLite. Damage that only makes an FTS4 index differ from its external content is not noticed.
 
-**What failed.** An index on a `LIKE` expression that was written under `PRAGMA case_sensitive_like` is wrong by SQLite's own check, and is still
-refused; a test marks it. `REINDEX` before the export mends it. A file with views is still rewritten by `VACUUM INTO`, whose time grows with the
-square of the number of tables, and nothing near the limit on a schema has been tried.
+**What failed.** A stale `UNIQUE` index that the rows now break cannot be rebuilt, and is still refused; a test marks it. A file with views is still
+rewritten by `VACUUM INTO`, whose time grows with the square of the number of tables. With 20,000 it took 21 s of the 50 that it may.
+
+**Attacked.** Some seventy scripts were exported and imported, and five more kinds were refused. Two are [stored_like](stored_like.md) and
+[search_table_names](search_table_names.md). An FTS4 table with `compress=` is no longer held against its content. An index on an expression, or a
+partial one, goes stale when a new column captures a name in it or when it reads a JSON subtype: a file whose structure is sound now has those rebuilt,
+and is checked again. So damage that only such an index would have shown is no longer refused. And a schema near its limit ran the rewrite out of memory,
+so an import may now use half as much again. The tests of all five were seen to fail first.

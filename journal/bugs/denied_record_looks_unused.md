@@ -13,3 +13,5 @@ a read can find.
 **Test.** `a_database_that_the_bucket_denies_but_lists_is_not_called_missing`.
 
 **Cost.** One listing, and its round trip, for each 404 on a name that was never used.
+
+**Attacked.** By reading, with nothing found.

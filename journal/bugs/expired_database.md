@@ -15,3 +15,5 @@ Nor does a node that starts make a new `fleet` while any term's record is left.
 it removes `fleet`, and still writes to it afterwards.
 
 **Cost.** At most one more read a second on each node, and only while unused names are asked for. No database can be created while `fleet` is missing.
+
+**Attacked.** By reading. The test of a node that does not start had stopped creating a database while `fleet` is damaged, and does so again.

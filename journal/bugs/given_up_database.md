@@ -15,3 +15,5 @@ above it. That is every claim, and not only a creation: the name may be made aga
 
 **Cost.** A table entry for each database that the term has held in the last minutes, and one pass over it for each pack. Such a name's epoch may skip
 numbers.
+
+**Attacked.** By reading: a replacement of a damaged database leaves it with no owner, so the next claim still goes above the remembered epoch.

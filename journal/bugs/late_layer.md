@@ -16,3 +16,5 @@ and the script's case. It is kept in memory, so a copy stays if it lands over si
 **What failed.** Leaving an empty object in a layer's place was rejected without being built. Every layer that was ever hedged would leave one for
 good, and it cannot stop the only copy of a write whose sender has died. What would close the gap is a list of deleted names in the bucket, which any
 node could revisit.
+
+**Attacked.** By reading: the later searches delete only by way of the owner or a swap of their own, so a name that is used again loses nothing.

@@ -11,3 +11,6 @@
 **Test.** `imports_that_a_quota_refuses_leave_no_layers_and_stop_no_other_tenant`.
 
 **Cost.** None.
+
+**Attacked.** By reading. Once an attempt is in doubt the router passes on only an owner's answer, which comes after a look for the key, or a refusal
+that follows such a look and a claim. A damaged database makes no claim, but its refusals are not of that kind. No way to delete a named layer was found.

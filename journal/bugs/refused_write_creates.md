@@ -12,3 +12,5 @@ not be the one that began the wake.
 **Test.** `a_tenant_with_a_quota_creates_no_database_outside_it`.
 
 **Cost.** None.
+
+**Attacked.** By reading, with nothing found.

@@ -19,3 +19,6 @@ checkpoint waits for one read of its marker.
 **What failed.** With the marker's write in its tenant's queue, a flood of creations ended with 504 where it had been refused with 429. So the write shares the
 claim's turn, and is charged afterwards. The new timing also showed that a call which reached an old owner just after a handover made it read the record. It now
 remembers where the database went.
+
+**Attacked.** By reading. The successor's read of the marker cannot go, since nothing tells it whether a commit in the log was ever acknowledged. The
+hint that an old owner keeps is dropped by each of its wakes, and a caller whom it misleads comes back and says so.

@@ -2,13 +2,13 @@
 //!
 //! The file is judged by a connection like any other, with the same functions, modules and limits.
 //! It passes if its header is sound, a client could have made its schema with SQL, and SQLite's
-//! integrity check finds nothing. Only then is it rewritten, if it has to be.
+//! integrity check finds nothing, or only stale indexes on expressions, which are rebuilt. Only then
+//! is it rewritten, if it has to be.
 
 mod header;
 mod schema;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use roost_format::{Epoch, Evidence, PAGE_BYTES, Page, PageNo, TxId};
 use roost_hrana::ValueRef;
@@ -59,8 +59,13 @@ impl Engine {
     ) -> Result<Imported<S>, ImportError> {
         let header = Header::settle(&mut file).await?;
         let turns = 1 + (header.database_bytes() / BYTES_PER_STATEMENT_TIME) as u32;
-        let (limits, time_to_open) = (&self.0.limits, self.0.limits.statement_time);
-        let limits = Limits { statement_time: limits.statement_time * turns, ..limits.clone() };
+        let usual = self.0.limits.clone();
+        let limits = Limits {
+            statement_time: usual.statement_time * turns,
+            // A rewrite holds a second copy of the schema.
+            memory_bytes: usual.memory_bytes + usual.schema_bytes(),
+            ..usual.clone()
+        };
         // An engine of its own, for those limits.
         let engine = Engine::new(self.0.env.clone(), &self.0.node, [0; 32], limits);
 
@@ -69,7 +74,7 @@ impl Engine {
         let work = move || {
             let _noted = vfs::note(evidence);
             vfs::offload();
-            let examined = examine(&engine, (&mut file, &mut spare), &header, time_to_open);
+            let examined = examine(&engine, (&mut file, &mut spare), &header, &usual);
             (vfs::refusal().map_or(examined, |refusal| Err(refusal.into())), file, spare)
         };
         let memory = holder.try_charge(Use::Requests, SQL_PIECE_BYTES)?;
@@ -87,12 +92,12 @@ impl Engine {
     }
 }
 
-/// Returns whether the database is now in the second spool.
+/// Returns whether the database is now in the second spool. `usual` are the limits that it must live within.
 fn examine(
     engine: &Engine,
     files: (&mut dyn Spool, &mut dyn Spool),
     header: &Header,
-    time_to_open: Duration,
+    usual: &Limits,
 ) -> Result<bool, ImportError> {
     let name = "import".parse().expect("a valid name");
     let Database(empty) = &engine.open(name, Epoch(0), TxId(0), TxId(0), 0, Arc::new(NoPages));
@@ -104,19 +109,29 @@ fn examine(
         sql::run_own(file, &format!("PRAGMA cache_size = -{CACHE_KIB}"))?;
         // That has parsed the schema, as every connection will have to in the time of one statement.
         file.context().tick();
-        if file.context().pace.statement_spent() > time_to_open {
+        if file.context().pace.statement_spent() > usual.statement_time {
             return Err(ImportError::too_slow());
         }
         sql::run_own(file, "PRAGMA importing = ON")?;
-        schema::replay(file, &sql::connect(empty, &Settings::default(), false)?, &engine.0.limits)?;
+        schema::replay(file, &sql::connect(empty, &Settings::default(), false)?, usual)?;
         #[cfg(feature = "deliberate-crashes")]
         vfs::deliberate::crash_if_table_exists(file, c"roost_crash_on_import");
-        check_integrity(file, "1")?;
-        // If the first table that SQLite comes to is a view or a virtual one, it takes the check for
+        // If the first table that SQLite comes to is a view or a virtual one, it takes a check for
         // a partial one, and leaves out the free pages and the pointer maps. A copy has new ones.
         let may_be_partial = sql::run_own(file, HAS_ROOTLESS_TABLE)? == Some(1);
-        if may_be_partial {
-            check_integrity(file, "sqlite_schema")?;
+        let check_all = |pragma| {
+            check(file, pragma, "1")?;
+            if may_be_partial { check(file, pragma, "sqlite_schema") } else { Ok(()) }
+        };
+        if let Err(finding) = check_all("integrity_check") {
+            // SQL can leave an index on an expression stale: a new column may capture a name in
+            // it, for one. Nothing is written to a file whose structure is not sound.
+            let mend = || {
+                check_all("quick_check")?;
+                sql::run_own(file, "REINDEX EXPRESSIONS")?;
+                check_all("integrity_check")
+            };
+            mend().or(Err(finding))?;
         }
         let must_rewrite = may_be_partial || header.page_bytes as usize != PAGE_BYTES;
         if must_rewrite {
@@ -129,8 +144,8 @@ fn examine(
 }
 
 /// `scope` is the most errors to look for, or the one table to look at along with the free pages.
-fn check_integrity(file: &Connection, scope: &str) -> Result<(), ImportError> {
-    match rows::<1>(file, &format!("PRAGMA integrity_check({scope})"))?.as_flattened().join("; ") {
+fn check(file: &Connection, pragma: &str, scope: &str) -> Result<(), ImportError> {
+    match rows::<1>(file, &format!("PRAGMA {pragma}({scope})"))?.as_flattened().join("; ") {
         verdict if verdict == "ok" => Ok(()),
         verdict => Err(ImportError::BadFile(format!("it fails the integrity check: {verdict}"))),
     }

@@ -258,6 +258,8 @@ async fn whatever_sql_can_build_can_be_imported() {
          INSERT INTO f (docid, x) VALUES (1, 'a'); DROP TABLE t",
         "CREATE TABLE t (x); CREATE VIRTUAL TABLE f USING fts5(x, content=t); \
          INSERT INTO f (rowid, x) VALUES (1, 'a'); DROP TABLE t",
+        "CREATE VIRTUAL TABLE f USING fts4(x, compress=hex, uncompress=lower); INSERT INTO f VALUES ('a')",
+        "CREATE VIRTUAL TABLE f USING fts4(x, compress=zip, uncompress=unzip)",
         "CREATE TABLE docs_source (body); CREATE VIRTUAL TABLE docs USING fts4(content=docs_source)",
         "CREATE TABLE f_content (x); CREATE TRIGGER g AFTER INSERT ON f_content BEGIN SELECT 1; END; \
          CREATE VIRTUAL TABLE f USING fts4(content=f_content)",
@@ -296,13 +298,55 @@ async fn whatever_sql_can_build_can_be_imported() {
     assert_eq!(TestDatabase::new().client().send(&by_a_client).await[0]["type"], "error");
 }
 
-/// A known issue. As in stock SQLite, the index really is wrong under any one setting of the pragma.
 #[tokio::test]
-#[should_panic(expected = "missing from index")]
 async fn an_index_on_like_can_be_imported_whatever_its_writers_case_sensitivity() {
     let script = "CREATE TABLE t (x); CREATE INDEX i ON t (x LIKE 'a'); PRAGMA case_sensitive_like = ON; \
          INSERT INTO t VALUES ('A')";
+    let export = export_of(script).await;
+    assert!(import(export.clone()).await.unwrap() == export);
+}
+
+#[tokio::test]
+async fn an_index_that_sql_has_left_stale_is_rebuilt() {
+    for script in [
+        r#"CREATE INDEX i ON t (x || "y"); INSERT INTO t VALUES (1); ALTER TABLE t ADD y"#,
+        r#"CREATE INDEX i ON t (x) WHERE x = "y"; INSERT INTO t VALUES ('y'); ALTER TABLE t ADD y"#,
+        "CREATE INDEX i ON t (json_quote(x)); INSERT INTO t VALUES (json('[1]'))",
+        "CREATE INDEX i ON t (json_quote(x)); INSERT INTO t VALUES (json('[1]')); CREATE VIEW v AS SELECT 1",
+    ] {
+        let imported = import(export_of(&format!("CREATE TABLE t (x); {script}")).await).await;
+        let mut client = TestDatabase::new().neighbour_from("copy", &imported.unwrap()).client();
+        let found = client.all(&["PRAGMA integrity_check", "SELECT count(*) FROM t"]).await;
+        assert_eq!(found, ["ok", "1"], "{script}");
+    }
+}
+
+/// A known issue. The rows now break the constraint, so the index cannot be rebuilt.
+#[tokio::test]
+#[should_panic(expected = "missing from index")]
+async fn a_unique_index_that_sql_has_left_stale_can_be_imported() {
+    let script = r#"CREATE TABLE t (x); CREATE UNIQUE INDEX i ON t (x) WHERE "y" IS NULL;
+        INSERT INTO t VALUES (1), (1); ALTER TABLE t ADD y"#;
     import(export_of(script).await).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_schema_as_large_as_sql_can_make_it_is_imported() {
+    let statement_time = Duration::from_secs(3600);
+    let limits = Limits { memory_bytes: 32 << 20, statement_time, ..Limits::default() };
+    let db = TestDatabase::with_limits(limits.clone());
+    // So that the file is rewritten.
+    db.client().all_ok(&["CREATE VIEW v AS SELECT 1"]).await;
+    let columns = format!("x DEFAULT '{}'", "x".repeat(400_000));
+    for n in 0.. {
+        let (create, mut client) = (format!("CREATE TABLE t{n} ({columns})"), db.client());
+        let made = client.attempt(&[&create], db.new_key()).await;
+        if !made.is_ok_and(|made| client.accept(made)[0]["type"] == "ok") {
+            break;
+        }
+    }
+    let export = Vec::from_iter(db.recover().values().flat_map(|page| page.to_vec()));
+    import_within(limits, export).await.unwrap();
 }
 
 #[tokio::test]

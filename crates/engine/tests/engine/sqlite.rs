@@ -334,3 +334,37 @@ async fn a_vector_search_compares_texts_of_every_length_as_sqlite_does() {
         }
     }
 }
+
+#[tokio::test]
+async fn like_in_an_index_or_a_generated_column_does_not_depend_on_the_stream() {
+    let db = TestDatabase::new();
+    let schema = [
+        "CREATE TABLE t (x, is_a AS (x LIKE 'a'))",
+        "CREATE INDEX whole ON t (x LIKE 'a' ESCAPE '!')",
+        "CREATE INDEX part ON t (x) WHERE x LIKE '%a'",
+    ];
+    db.client().all_ok(&schema).await;
+    let mut sensitive = db.client();
+    sensitive.all_ok(&["PRAGMA case_sensitive_like = ON", "INSERT INTO t VALUES ('A')"]).await;
+    sensitive.all_ok(&["INSERT INTO t VALUES ('a')", "ALTER TABLE t ADD y"]).await;
+    let queries = [
+        "SELECT count(*) FROM t WHERE (x LIKE 'a' ESCAPE '!') = 1",
+        "SELECT count(*) FROM t WHERE x LIKE '%a'",
+        "SELECT sum(is_a) FROM t",
+        "PRAGMA integrity_check",
+    ];
+    assert_eq!(sensitive.all(&queries).await, ["1", "1", "2", "ok"]);
+    assert_eq!(db.client().all(&queries).await, ["2", "2", "2", "ok"]);
+}
+
+#[tokio::test]
+async fn a_search_table_takes_no_name_that_clashes() {
+    let mut client = TestDatabase::new().client();
+    for module in ["fts4", "fts5"] {
+        client.all_ok(&[&format!("CREATE VIRTUAL TABLE f USING {module}(body)")]).await;
+        assert_eq!(client.sql("ALTER TABLE f RENAME TO Body").await, "SQLITE_ERROR");
+        client.all_ok(&["ALTER TABLE f RENAME TO g", "DROP TABLE g"]).await;
+    }
+    client.all_ok(&["CREATE VIEW f_stat AS SELECT 1"]).await;
+    assert_eq!(client.sql("CREATE VIRTUAL TABLE f USING fts4(body)").await, "SQLITE_ERROR");
+}
