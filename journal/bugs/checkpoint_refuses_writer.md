@@ -11,3 +11,5 @@
 **Test.** `the_largest_checkpoint_does_not_get_its_databases_writer_refused`, in `protocol/src/scheduler/memory/tests.rs`. It fails without the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading only, which found nothing more.

@@ -15,3 +15,5 @@ stays a retryable error. Writers wait up to 8 s longer behind holders that fetch
 One that keeps nobody waiting still gets 504 at 20 s.
 
 **What failed.** With the limit alone the small writes still got 429, since they gave up after 10 s. A limit below that would have refused bulk writes that take 9 to 14 s on a slow bucket, and succeed today.
+
+**Attacked.** By reading only, which found nothing more.

@@ -12,3 +12,5 @@ Each page that it read also kept alive the whole chunk around it, garbage includ
 **Test.** `a_small_write_that_sets_off_the_collection_of_garbage_is_charged_for_all_that_is_merged`, in the simulator's `merges.rs`. It fails without the fix.
 
 **Cost.** One more copy of each merged page. Garbage stays longer on a node that is short of memory.
+
+**Attacked.** By reading, and by the runs in [merge_outgrows_node](merge_outgrows_node.md). Nothing was found.

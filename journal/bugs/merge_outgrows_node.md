@@ -14,3 +14,7 @@ shrinks until the ledger has room for it. Layers beneath the budget's reach woul
 so it is the script that shows the difference: its node now peaks at 64 MiB.
 
 **Cost.** A database of 4 GiB has up to 128 layers and not four, and a wake reads the index of each. A node that is short of memory leaves more layers, until it has room.
+
+**Attacked.** With the budgets cut to a few hundred kilobytes, 16 simulated databases each had 55 rounds of overwrites, deletions, `VACUUM`, sleeps and crashes, and were checked against a digest at
+every wake. Of their merges 143 took garbage from depth, and no page was lost or came back. Nor did any of 200 ordinary seeds fail with such budgets, though only 11 of their merges did that.
+Snapshots, slices and spills were otherwise only read. No test in CI has a node absorb a layer from depth.

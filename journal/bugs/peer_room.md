@@ -12,3 +12,5 @@ Messages that a node only relays are still charged to no tenant there.
 **Test.** `a_large_node_answers_while_it_holds_as_many_calls_as_its_ledger_could_admit`, in `host/tests/network.rs`. It fills exactly the old limit, but uses a new parameter, so only the script was run without the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading only, which found nothing more.

@@ -10,6 +10,6 @@ that was. Each rescuer read the tail, began two uploads of its own, and fell sil
 
 **Fix.** An upload is also believed for twice as long as the seal has been moving, since it sends what it has just read. The two seals now take 30 and 52 s.
 
-**Test.** `a_sealer_on_a_very_narrow_bucket_is_not_crowded_out_by_rescuers`. The same story was seen to take 200 s without the fix.
+**Test.** `a_sealer_on_a_very_narrow_bucket_is_not_crowded_out_by_rescuers`. It fails without the fix.
 
 **Cost.** A sealer whose reads took over 2 s, and whose route then swallows its pack, is relieved later: after twice the time of the reads, and not after 4 s.

@@ -12,3 +12,5 @@ The refusal "Too many scans are running" has gone with the wait.
 **Test.** `scans_that_wait_for_the_writers_turn_hold_up_neither_the_writer_nor_a_neighbour`, in the simulator's `scans.rs`. It fails without the fix.
 
 **Cost.** More than eight scans now run at once, the rest of them slowly. One that loses its turn reads again what it had sent for, up to 16 MB.
+
+**Attacked.** By reading only: nothing waits for a turn, and a scan that loses one falls back to ordinary reads. The unit test's half about `needs_turn` went with the wait that it described.

@@ -12,3 +12,5 @@ A scan counts for the tenant that woke its database, as its reads of the bucket 
 **Test.** `a_turn_is_taken_from_an_idle_scan_or_else_from_the_tenant_with_the_most` in `protocol/src/scan.rs`, and the neighbour in that bug's scenario.
 
 **Cost.** As there.
+
+**Attacked.** By reading only, which found nothing more.

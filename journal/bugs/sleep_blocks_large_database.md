@@ -13,3 +13,5 @@
 **Cost.** One more write of the record, for those sleeps alone.
 
 **What failed.** Two simpler rules were weighed and not built. A checkpoint before every sleep doubles the writes of all sleeps. The limit of 8 MB alone would never merge a database that is checkpointed only when it sleeps, as most are.
+
+**Attacked.** Two simulated databases grew to about 50 and 60 MB in hundreds of small steps, were then updated in place, and were checkpointed only as they fell asleep. They never had over six layers.

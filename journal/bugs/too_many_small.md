@@ -20,3 +20,5 @@ waited up to 24 s for a wake on the first node. `tests/faults/too-many.toml` has
 
 **What failed.** Balancing memory alone left 74 to 89 commits unanswered in three runs: the trickle of handovers kept the peers unsettled, so they never offered room again.
 With sleeps in place of handovers all were answered, but the busy databases' p99 was still 13 s, until wakes left them room.
+
+**Attacked.** By reading only, which found nothing more.

@@ -10,6 +10,6 @@ to make, and passed.
 
 **Fix.** A trial follows the last no sooner than the link has lately carried so many bytes.
 
-**Test.** `a_node_whose_link_is_only_narrow_does_not_convict_itself_with_trials`.
+**Test.** `a_node_whose_link_is_only_narrow_does_not_convict_itself_with_trials`. It fails without the fix.
 
 **Cost.** A route that swallows large writes is found out later if its link had been slow as well. Each of the ten rounds takes the time of a trial's bytes, where that is over half a second.
