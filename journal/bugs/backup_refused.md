@@ -1,6 +1,6 @@
 # backup_refused: some exports could not be imported
 
-**Status:** fixed, but for one kind of index and for tens of thousands of tables. **Kind:** wrong answer.
+**Status:** fixed, but for one kind of index. **Kind:** wrong answer.
 
 **How it showed.** Five kinds of database that ordinary SQL makes were exported and then refused, and `verify` called one of them damaged. Trying more
 found three others: an FTS4 table whose content table was dropped, and a generated column that `ADD COLUMN` gave an unknown function, or that fails on
@@ -15,13 +15,13 @@ A virtual table's inner tables still may not be views or have triggers. `importi
 
 **Test.** `whatever_sql_can_build_can_be_imported` builds each database in the engine and imports its pages. The test of views that take for ever to compile is replaced by one of a schema that is slow to check, since SQL makes such views. The test of damaged files now allows one finding: an
 FTS4 index that is out of step with its external content. `a_search_index_is_held_against_its_own_content` and
-`a_virtual_tables_own_data_cannot_be_a_view_or_have_a_trigger` pin what must still be refused. The new tests were not run without the fix; the script
-fails without it.
+`a_virtual_tables_own_data_cannot_be_a_view_or_have_a_trigger` pin what must still be refused. The first of these tests and the script
+fail without the fix.
 
 **Cost.** One more patch to SQLite. Damage that only makes an FTS4 index differ from its external content is not noticed.
 
 **What failed.** A stale `UNIQUE` index that the rows now break cannot be rebuilt, and is still refused; a test marks it. A file with views is still
-rewritten by `VACUUM INTO`, whose time grows with the square of the number of tables. With 20,000 it took 21 s of the 50 that it may.
+rewritten by `VACUUM INTO`, whose time grows with the square of the number of tables. With 20,000 it took 21 s of the 50 that it may, so some 50,000 would probably be refused.
 
 **Attacked.** Some seventy scripts were exported and imported, and five more kinds were refused. Two are [stored_like](stored_like.md) and
 [search_table_names](search_table_names.md). An FTS4 table with `compress=` is no longer held against its content. An index on an expression, or a

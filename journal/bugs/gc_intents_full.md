@@ -9,7 +9,9 @@
 **Fix.** `GcIntent::begin_upload` gives uploads half of the list, and refuses with 429 a tenant that holds a quarter as many places as are left of
 that half. Checkpoints and deletions always have the other half.
 
-**Test.** `imports_that_a_quota_refuses_leave_no_layers_and_stop_no_other_tenant`. It was not run with this fix alone taken out; the script fails without it.
+**Test.** `imports_that_a_quota_refuses_leave_no_layers_and_stop_no_other_tenant`. It fails without the fix, as the script does.
 
 **Cost.** A tenant with about 400 uncleared uploads on one node is refused more there for some minutes. Some thirty such tenants together fill the
 uploads' half.
+
+**Attacked.** With the share taken out, the test's calm tenant is refused. By reading, nothing more was found.

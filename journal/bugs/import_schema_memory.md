@@ -12,3 +12,5 @@
 32 MB of SQLite's memory, and an import 48.
 
 **Cost.** None.
+
+**Attacked.** The Rust test fails with the old check, though for its time and not its memory. The script still holds, at 46 MB.
