@@ -8,6 +8,8 @@
 
 **Fix.** It counts both, outside strings.
 
-**Test.** `a_body_is_charged_for_its_objects_and_arrays_and_not_for_the_json_in_its_values`. It was not run without the fix.
+**Test.** `a_body_is_charged_for_its_objects_and_arrays_and_not_for_the_json_in_its_values`.
 
 **Cost.** The scan stops at each escape, so it is slower for text that has many.
+
+**Attacked.** By reading, for strings that never end and escapes at the end of a body. Nothing was found. Its test fails with the fix undone.

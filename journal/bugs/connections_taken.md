@@ -8,6 +8,9 @@
 
 **Fix.** A node keeps a place free by cutting the connections of whoever has most. Strangers are one holder, who counts eight times and loses its oldest first. A tenant loses its idle ones first.
 
-**Test.** `places_are_taken_from_the_oldest_stranger_and_then_from_the_largest_tenants_idle`. The Rust test is of new code, so only the script was seen to fail without the fix.
+**Test.** `places_are_taken_from_the_oldest_stranger_and_then_from_the_largest_tenants_idle`.
 
 **Cost.** A tenant that alone fills a node with busy connections now has its oldest cut, with their requests in doubt, where its newest used to wait.
+
+**Attacked.** When memory was short, the largest stranger was cut first, and that was an honest client in its TLS handshake, beside a crowd of idle ones that held a little less. Sizes now count in steps of 256 KiB, and within a step the oldest goes first
+(`a_newcomers_handshake_outlasts_older_strangers_that_each_hold_less`). Its Rust tests fail with the fix undone.

@@ -8,6 +8,8 @@
 
 **Fix.** A long value is measured, checked and charged before it is written. What a failure cuts off is given back.
 
-**Test.** `a_reply_holds_no_more_than_it_was_allowed_and_gives_back_what_a_failure_cuts_off`. The Rust test is of new code, so only the script was seen to fail without the fix.
+**Test.** `a_reply_holds_no_more_than_it_was_allowed_and_gives_back_what_a_failure_cuts_off`.
 
 **Cost.** One more pass over each text of over 16 KiB.
+
+**Attacked.** By reading, with nothing found. Its Rust test fails with the fix undone.

@@ -12,3 +12,7 @@ A request is refused with 503 if the count has changed. That is checked after th
 **Test.** `requests_that_waited_for_a_node_through_a_long_pause_are_not_run`.
 
 **Cost.** After such a pause all HTTP clients must connect again, and imports and forks that were under way must be sent again. A pause that the node's clock does not show, and a delay in a proxy or the network, cannot be seen from here.
+
+**Attacked.** Two kinds of request still ran after a pause of any length. One was an operator's, so that an old order to resume a tenant could undo a later suspension. The other was a WebSocket's write, which could land on top of its client's later ones.
+Both are now refused, and a paused node closes its WebSockets too (`an_operators_order_that_waited_through_a_long_pause_is_not_carried_out`, `a_sockets_write_that_waited_through_a_long_pause_is_not_run`).
+By reading, a node that is short of CPU is taken for paused only if no request and no timer runs for over a second at a time. Its Rust tests fail with the fix undone.

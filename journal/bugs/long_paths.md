@@ -11,3 +11,5 @@
 **Test.** The script, which measures the process.
 
 **Cost.** One copy of a small body.
+
+**Attacked.** By reading, with [request_heads](request_heads.md). Nothing was found.

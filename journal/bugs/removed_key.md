@@ -12,3 +12,6 @@ A WebSocket is checked before it is given rows from a cursor, which needs no cal
 **Test.** `no_route_finishes_a_request_whose_key_was_removed_before_its_body_came`.
 
 **Cost.** A node whose file of keys is emptied by mistake now also refuses the writes that its peers forward to it.
+
+**Attacked.** An owner that has started since the key was removed takes it for a new one, so a write that waited out a failover committed there. The router now judges the caller before each attempt
+(`a_write_that_waits_out_a_failover_does_not_commit_once_its_key_is_removed`). By reading, an owner that has not yet been given a new key refuses nothing. Its Rust tests fail with the fix undone.

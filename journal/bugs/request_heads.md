@@ -11,3 +11,5 @@
 **Test.** The script, which measures the process.
 
 **Cost.** Tokens are checked on the connection's task, so one connection's new tokens are verified one after another. An export, a deletion or a description can get 429 for want of 6 KiB.
+
+**Attacked.** By reading each route for what it keeps while it waits. Nothing was found.

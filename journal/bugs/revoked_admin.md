@@ -9,6 +9,9 @@
 **Fix.** A `Caller` carries what it was admitted on, and one function, `Policy::authorize`, judges that. The HTTP layer asks after a request's body. A database's owner asks before it runs a request, and just before it publishes a commit or replaces
 the database, so a write that waited for the writer's turn is stopped too. An edit of the rules is judged by the revision that its compare-and-swap replaces, which leaves no race. A second revocation keeps the later expiry.
 
-**Test.** `a_revoked_admin_changes_no_rule_with_a_body_that_it_held_back`, `a_second_revocation_never_shortens_the_first`, and the simulator's `a_write_that_waits_at_its_owner_does_not_commit_once_its_sender_is_stopped`. Only the first, and the script, were run without the fix.
+**Test.** `a_revoked_admin_changes_no_rule_with_a_body_that_it_held_back`, `a_second_revocation_never_shortens_the_first`, and the simulator's `a_write_that_waits_at_its_owner_does_not_commit_once_its_sender_is_stopped`.
 
 **Cost.** A few look-ups for each commit, and up to 9 bytes in each call between nodes. An edit that loses its swap to its own sender's revocation gets 504, since its write may have landed.
+
+**Attacked.** Every route was read for a wait after its last check. A replacement could still wait for a GC intent, so its check now follows that wait; no test shows the difference. A COMMIT that a revocation stopped, and that is sent again with a new token, is rightly told that it was lost
+(`a_commit_that_a_revocation_stopped_is_not_acknowledged_to_a_new_token`). A read that is already running is still answered, as documented. Its Rust tests fail with the fix undone.

@@ -8,6 +8,9 @@
 
 **Fix.** The bound on streams is gone. A stream that a tenant pays for is bounded by that tenant's share. The others are charged to their connections, and the largest holder is cut (`api/src/connections.rs`).
 
-**Test.** `a_stranger_who_leaves_replies_unread_is_cut_and_a_busier_proxy_is_not`. The Rust test is of new code, so only the script was seen to fail without the fix.
+**Test.** `a_stranger_who_leaves_replies_unread_is_cut_and_a_busier_proxy_is_not`.
 
 **Cost.** What connections hold now counts in the ledger, up to a quarter of it.
+
+**Attacked.** A tenant that had filled the node made a proxy's connection its own with one request, and that was cut first. A connection is now its first tenant's, and goes last if others have used it
+(`a_tenant_that_fills_the_node_does_not_get_a_proxy_cut_by_using_it`). By reading, someone with tokens of two tenants, who is also first on the proxy's connection, can still get it cut. Its Rust tests fail with the fix undone.

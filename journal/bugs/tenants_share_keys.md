@@ -11,3 +11,6 @@
 **Test.** `two_tenants_of_one_database_have_keys_of_their_own`.
 
 **Cost.** A renewal must keep the tenant. Subjects hash differently, so keys and batons of earlier builds are not recognised.
+
+**Attacked.** A token with no `tenant` claim is the tenant of its `db` or `prefix`, so the bug remained for tokens with neither claim. For those the implied tenant now counts
+(`tenants_that_only_their_scopes_tell_apart_have_keys_of_their_own`). The cost is that such a token must keep its scope when it is renewed, or a repeat applies again. One with a subject may still change it. Its Rust tests fail with the fix undone.

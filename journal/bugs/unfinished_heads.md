@@ -9,8 +9,10 @@
 **Fix.** A meter (`api/src/http2.rs`) follows the frames' headers in both directions. It charges the connection for its buffers, an unfinished head, the most streams that it has had, its resets and its unread answers. Each poll reads only so much, so
 requests cannot pile up inside the library. When connections hold a quarter of the ledger, the largest holder's are cut ([streams_cut](streams_cut.md)). TLS handshakes and WebSockets with no hello are charged in the same way.
 
-**Test.** `a_head_is_charged_until_it_ends_however_its_bytes_are_cut`. The Rust test is of new code, so only the script was seen to fail without the fix.
+**Test.** `a_head_is_charged_until_it_ends_however_its_bytes_are_cut`.
 
 **Cost.** An HTTP/2 connection is charged at least 32 KiB, so a node holds fewer idle ones: about four for each MiB. Each frame's header is looked at once more.
 
 **What failed.** The first meter missed [pinned_buffers](pinned_buffers.md).
+
+**Attacked.** The same attack worked one layer down: [tls_buffers](tls_buffers.md). Its Rust test fails with the fix undone.
