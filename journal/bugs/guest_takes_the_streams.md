@@ -11,3 +11,5 @@
 **Test.** `the_tenant_that_holds_the_most_streams_makes_room_for_another` in the engine's `limits.rs`, seen to fail without the fix.
 
 **Cost.** A tenant with more than an equal share of the streams can lose one, and is told as for any other loss.
+
+**Attacked.** With the readers' half counted for each tenant, the read-only tokens of many tenants could take every place, and refuse a writer that used to have room. A writer now ends a reader's idle stream while readers have over half. `readers_of_many_tenants_leave_half_the_streams_to_writers` failed before.

@@ -67,6 +67,8 @@ pub fn check_schema_opens(connection: &Connection) -> Result<(), ExecuteError> {
     let (view, engine) = (context.view.preview(), context.view.shared().engine.clone());
     drop(context);
     let limit = engine.limits.statement_time / 2;
+    // A later request will not hold what this one does, such as the schema's first copy.
+    vfs::renew_limit();
     let trial = Connection::open(Context::new(view), &engine.limits).or(Err(ExecuteError::Busy))?;
     let loaded = load(&trial);
     // What it took is not the stream's connection's.

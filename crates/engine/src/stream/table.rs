@@ -46,6 +46,8 @@ pub struct Held {
     pub sequence: u64,
     pub transaction_began: Option<Duration>,
     pub has_temp_objects: bool,
+    /// Its token is.
+    pub is_read_only: bool,
     /// `None` while a request has it.
     pub connection: Option<Connection>,
     pub latest: Latest,
@@ -157,11 +159,15 @@ impl Streams {
         if self.held.len() < room {
             return Ok(None);
         }
-        let idle = self.held.iter().filter(|(_, held)| held.connection.is_some());
+        // Nor may the readers of many tenants together keep a writer out.
+        let readers = self.held.values().filter(|held| held.is_read_only).count();
+        let ends_a_reader = !read_only && readers > room.div_ceil(2);
+        let idle = (self.held.iter())
+            .filter(|(_, held)| held.connection.is_some() && (held.is_read_only || !ends_a_reader));
         let ranked =
             idle.map(|(&id, held)| (counts[held.tenant()], Reverse(held.latest.ended), id));
         match ranked.max() {
-            Some((count, _, id)) if count > own + 1 => Ok(self.held.remove(&id)),
+            Some((count, _, id)) if ends_a_reader || count > own + 1 => Ok(self.held.remove(&id)),
             _ => Err(ExecuteError::Busy),
         }
     }

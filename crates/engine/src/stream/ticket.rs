@@ -122,12 +122,14 @@ impl Ticket {
             };
             let transaction_began = (!connection.is_autocommit()).then(|| began.unwrap_or(now));
             let has_temp_objects = connection.context().sandbox.used_temp();
+            let is_read_only = connection.context().view.caller_is_read_only;
             let (connection, snapshot) = (Some(connection), self.holder.charge(Use::Writes, 0));
             let held = Held {
                 opened_by,
                 sequence,
                 transaction_began,
                 has_temp_objects,
+                is_read_only,
                 connection,
                 latest,
                 snapshot,

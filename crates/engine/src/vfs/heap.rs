@@ -124,6 +124,11 @@ pub fn refusal() -> Option<OverShare> {
     fiber::with_current(|fiber| fiber.heap.refusal.get()).flatten()
 }
 
+/// What the request holds so far no longer counts against its limit. Its account still pays for that.
+pub fn renew_limit() {
+    fiber::with_current(|fiber| fiber.heap.used.update(|used| Cost { asked_bytes: 0, ..used }));
+}
+
 /// For a request that has run, and is about to end.
 pub fn return_memory() {
     fiber::with_current(|fiber| fiber.heap.memory.borrow_mut().resize(0));

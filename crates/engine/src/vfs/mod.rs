@@ -23,7 +23,8 @@ pub use connection::{Connection, SqliteError};
 pub use crash::{note, note_activity, note_indirect, report_crash_with};
 pub use fiber::{is_cancelled, is_offloaded, offload, run, wait, waited};
 pub use heap::{
-    allow_overdraft, hold_pages, hold_reply, is_overdrawn, refusal, return_memory, take_growth,
+    allow_overdraft, hold_pages, hold_reply, is_overdrawn, refusal, renew_limit, return_memory,
+    take_growth,
 };
 pub use recycler::Recycler;
 pub use rusqlite::ffi as codes;

@@ -189,6 +189,21 @@ async fn held_streams_are_bounded_but_a_holder_can_always_finish() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn readers_of_many_tenants_leave_half_the_streams_to_writers() {
+    let limits = Limits { held_streams_per_database: 4, ..Limits::default() };
+    let db = TestDatabase::with_limits(limits);
+    for guest in ["a", "b", "c", "d"] {
+        db.serve(guest);
+        db.reader().all_ok(&["BEGIN"]).await;
+    }
+    db.serve("owner");
+    for has_room in [true, true, false] {
+        let executed = db.client().attempt(&["BEGIN"], db.new_key()).await;
+        assert_eq!(executed.is_ok(), has_room);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_tenant_that_holds_the_most_streams_makes_room_for_another() {
     let db = database_with(Limits { held_streams_per_database: 4, ..Limits::default() }).await;
     db.serve("guest");
@@ -324,4 +339,18 @@ async fn a_transaction_cannot_build_a_schema_that_is_too_large_to_open() {
         );
     }
     db.fail_over().client().all_ok(&["DROP TABLE t"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_else_a_request_holds_does_not_lower_the_limit_on_its_schema() {
+    let db = database_with(Limits { memory_bytes: 8 << 20, ..Limits::default() }).await;
+    let any = Vec::from_iter((0..900).map(|n| format!("x = {n}"))).join(" OR ");
+    for index in 0.. {
+        let (mut client, create) =
+            (db.client(), format!("CREATE INDEX i{index} ON t(x) WHERE {any}"));
+        match client.attempt(&[&create, "SELECT zeroblob(1000000)"], db.new_key()).await {
+            Ok(executed) => assert_eq!(client.accept(executed)[0]["type"], "ok"),
+            Err(error) => return assert!(error.to_string().contains("bytes of memory"), "{error}"),
+        }
+    }
 }
