@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_format::{DatabaseName, Tenant};
-use roost_hrana::socket::{Call, Session, StreamId};
+use roost_hrana::socket::{Call, Session, StreamId, time_to_see_a_close};
 use roost_node::{Account, Caller, Failure, Request, baton_holds_connection};
 use roost_protocol::scheduler::memory::{Holder, Use};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use crate::body;
 use crate::connections::Connection;
@@ -108,6 +109,9 @@ impl<'a> Work<'a> {
                             Err(refusal) => Err(refusal),
                         };
                         let outcome = reply.and_then(|reply| body::hold(&memory, reply));
+                        if let Some(time) = outcome.as_deref().ok().and_then(time_to_see_a_close) {
+                            sleep(time).await;
+                        }
                         Ended { stream, holder: (caller, tenant), outcome }
                     });
                 }

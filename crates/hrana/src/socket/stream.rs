@@ -33,12 +33,29 @@ pub enum Job {
 }
 
 impl Job {
+    fn has_statements(&self) -> bool {
+        match self {
+            Self::Run(json) => has_statements(json),
+            Self::OpenCursor(_) => true,
+            Self::FetchCursor { .. } | Self::CloseCursor | Self::Close => false,
+        }
+    }
+
     fn bytes(&self) -> usize {
         match self {
             Self::Run(json) | Self::OpenCursor(json) => json.len(),
             Self::FetchCursor { .. } | Self::CloseCursor | Self::Close => 0,
         }
     }
+}
+
+/// For a request or its response, as we write them.
+fn is_of_type(json: &[u8], name: &str) -> bool {
+    json.strip_prefix(br#"{"type":""#).is_some_and(|rest| rest.starts_with(name.as_bytes()))
+}
+
+fn has_statements(json: &[u8]) -> bool {
+    ["execute", "batch", "sequence"].iter().any(|name| is_of_type(json, name))
 }
 
 /// What a stream keeps in memory.
@@ -110,10 +127,14 @@ impl Stream {
 
     /// Whether closing it leaves its client in the belief that foreign keys are off. It says so once.
     pub fn take_unused_pragma(&mut self) -> bool {
-        let is_run = |(_, job): &(_, Job)| matches!(job, Job::Run(_) | Job::OpenCursor(_));
         self.running.is_none()
+            && !self.waiting.iter().any(|(_, job)| job.has_statements())
             && std::mem::take(&mut self.turned_keys_off)
-            && !self.waiting.iter().any(is_run)
+    }
+
+    fn closes_before_any_statement(&self) -> bool {
+        matches!(self.waiting.back(), Some((_, Job::Close)))
+            && !self.waiting.iter().any(|(_, job)| job.has_statements())
     }
 
     pub fn push(&mut self, request: RequestId, job: Job) {
@@ -182,7 +203,6 @@ impl Stream {
         answers: &mut Answers,
     ) {
         let running = self.running.take().expect("a call was made");
-        self.turned_keys_off = false;
         let outcome = outcome.and_then(|reply| {
             let senseless = || Refusal::new("OUTCOME_UNKNOWN", "the owner's reply makes no sense");
             self.answer(&running, reply, answers).ok_or_else(senseless)
@@ -191,7 +211,7 @@ impl Stream {
             Ok((baton, notice)) => {
                 self.holds = baton.as_deref().is_some_and(holds);
                 self.is_broken |= baton.is_none() || notice == Some(Notice::Halted);
-                self.turned_keys_off = notice == Some(Notice::ForeignKeysOff);
+                self.turned_keys_off |= notice == Some(Notice::ForeignKeysOff);
                 self.baton = baton;
             }
             Err(refusal) => {
@@ -219,7 +239,10 @@ impl Stream {
     }
 
     fn pop(&mut self) -> Option<(RequestId, Job)> {
-        self.waiting.pop_front().inspect(|(_, job)| self.waiting_bytes -= job.bytes())
+        let (request, job) = self.waiting.pop_front()?;
+        self.waiting_bytes -= job.bytes();
+        self.turned_keys_off &= !job.has_statements();
+        Some((request, job))
     }
 
     fn pipeline(&mut self, id: StreamId, first: RequestId, mut json: Vec<u8>) -> Progress {
@@ -275,14 +298,26 @@ impl Stream {
         let Reply { baton, notice, results } = serde_json::from_slice(&reply).ok()?;
         let results = results.get(..running.requests.len())?.iter();
         let results = results.map(|result| result.response.map(Ok).or(result.error.map(Err)));
-        for (&request, result) in running.requests.iter().zip(results.collect::<Option<Vec<_>>>()?)
-        {
+        let results = results.collect::<Option<Vec<_>>>()?;
+        // The close came during the call, so the pragma can still be refused, as the owner would have
+        // done. A batch's other steps have results that the client needs.
+        let mut refused = None;
+        if notice == Some(Notice::ForeignKeysOff) && self.closes_before_any_statement() {
+            let response = |index: usize| results[index].map_or("", RawValue::get).as_bytes();
+            let last = (0..results.len()).rfind(|&index| has_statements(response(index)));
+            refused = last.filter(|&last| !is_of_type(response(last), "batch"));
+        }
+        for (index, (&request, result)) in running.requests.iter().zip(results).enumerate() {
             match result {
+                _ if refused == Some(index) => {
+                    let Error { code, message } = Error::foreign_keys_stay_on();
+                    answers.refuse(request, &Refusal::new(code, message));
+                }
                 Ok(response) => answers.ok(request, &[response.get().as_bytes()]),
                 Err(error) => answers.error(request, error.get().as_bytes()),
             }
         }
-        Some((baton, notice))
+        Some((baton, notice.filter(|_| refused.is_none())))
     }
 
     fn fetch(&mut self, request: RequestId, max_count: u32, answers: &mut Answers) {

@@ -1,5 +1,7 @@
 //! Hrana over WebSocket.
 
+use std::time::{Duration, Instant};
+
 use futures::{SinkExt, StreamExt};
 use rustix::process::Signal;
 use serde_json::json;
@@ -17,6 +19,17 @@ async fn with_notes(size: usize) -> Fleet {
     let fleet = Fleet::start(size).await;
     fleet.db(0, "a").create_notes().await;
     fleet
+}
+
+/// A busy machine can only make the wait longer.
+#[tokio::test]
+async fn the_answer_to_turning_foreign_keys_off_waits_for_a_close() {
+    let fleet = with_notes(1).await;
+    let mut socket = Socket::open(fleet.address(0), "a").await;
+    let began = Instant::now();
+    socket.run(0, "PRAGMA foreign_keys = OFF").await.unwrap();
+    assert!(began.elapsed() >= Duration::from_millis(250));
+    assert_eq!(socket.run(0, "PRAGMA foreign_keys").await.unwrap(), ["0"]);
 }
 
 #[tokio::test]
