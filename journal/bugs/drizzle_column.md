@@ -11,3 +11,5 @@
 **Test.** Those of that bug, and the script.
 
 **Cost.** Such a push fails. `drizzle-kit generate` with Drizzle's migrator works, since that sends one batch.
+
+**Attacked.** See [foreign_keys_off](foreign_keys_off.md). Drizzle's migrator still passes its tests.

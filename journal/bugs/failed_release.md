@@ -11,3 +11,5 @@
 **Test.** `a_transaction_whose_commit_fails_is_lost` in the engine's `losses.rs`, seen to fail without the fix.
 
 **Cost.** After such a COMMIT the client must send ROLLBACK, where SQLite would need none.
+
+**Attacked.** The differential test of streams, run on 2,500 seeds, found only [snapshot_outlives_rollback](snapshot_outlives_rollback.md).

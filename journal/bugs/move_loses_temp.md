@@ -11,3 +11,5 @@
 **Test.** `a_stream_with_temp_objects_puts_a_move_off_until_it_is_closed` in the simulator's `handover.rs`, seen to fail without the fix.
 
 **Cost.** Such a database is served away from its home, and cannot be moved for its load, for as long as the stream is in use.
+
+**Attacked.** By reading. A drain seals the term and hands nothing over, so no stream can delay it. Even a read-only token can keep its own database from being moved for as long as it likes, as it already could with overlapping transactions.

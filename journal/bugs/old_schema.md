@@ -11,3 +11,5 @@
 **Test.** `a_kept_connection_answers_by_the_latest_schema_until_it_has_a_snapshot` in the engine's `losses.rs`, seen to fail without the fix.
 
 **Cost.** One short lock for each statement on a kept connection.
+
+**Attacked.** The differential test of streams, run on 2,500 seeds, found only [snapshot_outlives_rollback](snapshot_outlives_rollback.md).

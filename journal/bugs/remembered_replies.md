@@ -11,3 +11,5 @@
 **Test.** `the_last_replies_of_ended_streams_are_kept_only_within_the_share` in the engine's `memory.rs`, seen to fail without the fix.
 
 **Cost.** For a tenant past its share, the repeat of a request that ended a transaction with no writes gets `TRANSACTION_LOST` in place of its first reply.
+
+**Attacked.** By reading; nothing found.

@@ -11,3 +11,5 @@
 **Test.** `a_rollback_that_no_statement_reports_is_noticed` in the engine's `losses.rs`, seen to fail without the fix.
 
 **Cost.** None.
+
+**Attacked.** The differential test of streams, run on 2,500 seeds, found only [snapshot_outlives_rollback](snapshot_outlives_rollback.md). By reading: `Runner::pass_over` compiles without the hook, but fails the whole request if that ends the transaction.

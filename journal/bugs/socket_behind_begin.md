@@ -11,3 +11,5 @@
 **Test.** `a_socket_runs_nothing_behind_the_loss_of_temp_objects` in the engine's `losses.rs`, seen to fail without the fix.
 
 **Cost.** Such replies have a field, `notice`, that Hrana does not. On a socket the client needs a new stream.
+
+**Attacked.** JavaScript's Hrana client was given both notices, in versions 2 and 3 and on both transports, and took no offence. The suites of the JavaScript client, Drizzle and Python's `libsql` pass.

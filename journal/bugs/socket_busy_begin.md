@@ -13,3 +13,5 @@
 **Cost.** After its BEGIN has failed, a pipeline can fall back only to another BEGIN. On a socket the client needs a new stream.
 
 **What failed.** At first that second BEGIN was refused too, which broke a reader that tries BEGIN IMMEDIATE and then BEGIN. It may now run if nothing was refused between the two.
+
+**Attacked.** Statements still committed one by one behind a BEGIN that SQLite never came to: one that was too long or had a NUL, a stored text that was missing, and a script such as `COMMIT; BEGIN` whose COMMIT was told `TRANSACTION_LOST`. Now a text that fails and leaves the stream in autocommit halts its pipeline if its statements' first words would have left a transaction open (`would_begin`), and so does a missing text. On a socket that costs the stream. `nothing_runs_behind_a_begin_that_sqlite_never_saw` and `nothing_runs_behind_a_script_that_lost_its_transaction_before_the_next_began` failed before.

@@ -11,3 +11,5 @@
 **Test.** `a_query_that_is_stopped_leaves_no_transaction_of_its_own` in the engine's `losses.rs`, seen to fail without the fix. The cases inside a transaction come from reading, and have no test of their own.
 
 **Cost.** None.
+
+**Attacked.** `optimize()` was stopped at 190 different moments inside a transaction, and each time the transaction was committed whole or not at all, with a sound index (`a_query_that_is_stopped_while_it_writes_loses_its_transaction`). A stopped savepoint statement and a failed ROLLBACK were checked by reading.

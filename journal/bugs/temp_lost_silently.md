@@ -11,3 +11,5 @@
 **Test.** `the_loss_of_temp_objects_is_kept_until_a_statement_is_told` and `temp_objects_that_go_with_a_failed_transaction_are_missed_too` in the engine's `losses.rs`, seen to fail without the fix.
 
 **Cost.** A byte in the baton. A stream whose TEMP objects were all dropped, or made in the lost transaction, is told all the same.
+
+**Attacked.** By reading, by the differential test on 2,500 seeds, and with a script that ends a lost transaction. Nothing ran before the news.

@@ -11,3 +11,5 @@
 **Test.** `each_transaction_of_a_stream_has_its_own_time` in the engine's `losses.rs`, seen to fail without the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading; nothing found.

@@ -69,9 +69,55 @@ pub fn begins_read_only(mut begin: &str) -> bool {
     last_word.eq_ignore_ascii_case("READONLY")
 }
 
+/// Whether a text that has failed was meant to leave a transaction open. SQLite cannot say, since
+/// it may have given up before the BEGIN, so this goes by each statement's first word.
+pub fn would_begin(mut sql: &str) -> bool {
+    let is_in_word = |c: char| c.is_ascii_alphanumeric() || c == '_';
+    let (mut is_first_word, mut is_open) = (true, false);
+    while let Some(first) = sql.chars().next() {
+        let rest = &sql[first.len_utf8()..];
+        let after =
+            |text: &str, end: &str| text.find(end).map_or(0, |at| text.len() - at - end.len());
+        let bytes_left = match first {
+            '-' if rest.starts_with('-') => after(rest, "\n"),
+            '/' if rest.starts_with('*') => after(&rest[1..], "*/"),
+            '\'' | '"' | '`' => after(rest, &sql[..1]),
+            '[' => after(rest, "]"),
+            _ if is_in_word(first) => {
+                let rest = sql.trim_start_matches(is_in_word);
+                let is = |word: &str| sql[..sql.len() - rest.len()].eq_ignore_ascii_case(word);
+                if std::mem::take(&mut is_first_word) {
+                    is_open = is("BEGIN") || is("SAVEPOINT") || is_open && !is("COMMIT");
+                }
+                rest.len()
+            }
+            _ => {
+                is_first_word |= first == ';';
+                rest.len()
+            }
+        };
+        sql = &sql[sql.len() - bytes_left..];
+    }
+    is_open
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_text_would_begin_if_no_commit_follows_its_last_begin() {
+        for (sql, begins) in [
+            ("\u{feff}/* ; */ -- '\n begin", true),
+            ("COMMIT; SELECT '--', \"'\", [`]; SAVEPOINT \u{20ac}; SELECT 1", true),
+            ("BEGIN; SELECT 1; COMMIT", false),
+            ("SELECT '; BEGIN' /*/; BEGIN */ -- ; BEGIN", false),
+            ("CREATE TRIGGER g AFTER INSERT ON t BEGIN SELECT 1; END", false),
+            ("beginning '", false),
+        ] {
+            assert_eq!(would_begin(sql), begins, "{sql}");
+        }
+    }
 
     #[test]
     fn only_a_transaction_named_readonly_is_read_only() {

@@ -14,7 +14,7 @@ mod transaction;
 pub use connect::connect;
 pub use errors::{PARSE_ERROR, explain, is_constraint, out_of_memory, out_of_time};
 pub use intent::{Intent, intent};
-pub use kind::Kind;
+pub use kind::{Kind, would_begin};
 pub use pace::Pace;
 pub use sandbox::{Action, Leaves, Verdict};
 pub use schema::{check_schema_opens, refresh_schema};

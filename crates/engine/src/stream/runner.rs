@@ -126,7 +126,8 @@ impl<'a> Runner<'a> {
                     reply.execute(|rows| self.execute(statement, stored, rows));
                 }
                 StreamRequest::Sequence(sql) => {
-                    reply.plain("sequence", text(sql, stored).and_then(|sql| self.sequence(sql)));
+                    let script = self.text_to_run(sql, stored);
+                    reply.plain("sequence", script.and_then(|script| self.sequence(script)));
                 }
                 StreamRequest::Describe(sql) => {
                     if let Err(error) = text(sql, stored).and_then(|sql| self.describe(sql, reply))
@@ -203,20 +204,23 @@ impl<'a> Runner<'a> {
         rows: &mut Rows<'_>,
     ) -> Result<Effect, Error> {
         let Statement { sql, args, named_args, want_rows } = statement;
-        let sql = text(sql, stored)?;
+        let sql = self.text_to_run(sql, stored)?;
         let connection = self.connection;
         vfs::note_activity(connection.context().trail.statement(sql));
         let out = Some((rows, *want_rows));
         let outcome = self.statement(|| sql::compile(connection, sql), args, named_args, out);
-        if outcome.as_ref().is_err_and(|error| self.is_up_to_the_data(error)) {
-            self.pass_over(sql);
+        if let Err(error) = &outcome {
+            self.halt_if_unbegun(sql, error);
+            if self.is_up_to_the_data(error) {
+                self.pass_over(sql);
+            }
         }
         let effect = outcome?;
         self.check_keys_stay_off().map(|()| effect)
     }
 
     fn sequence(&mut self, script: &str) -> Result<(), Error> {
-        sql::check_text(script)?;
+        sql::check_text(script).inspect_err(|error| self.halt_if_unbegun(script, error))?;
         // Only compiling a script tells its statements apart, so quarantine holds it whole.
         let activity = self.connection.context().trail.statement(script);
         // With no NUL to end it, SQLite would copy the rest of the script for each statement.
@@ -234,6 +238,7 @@ impl<'a> Runner<'a> {
             match self.statement(compile, &[], &[], None) {
                 Err(error) if error.code == sql::NO_STATEMENT => break,
                 Err(error) => {
+                    self.halt_if_unbegun(unfinished, &error);
                     self.pass_over_script(unfinished, &error);
                     return Err(error);
                 }
@@ -333,17 +338,29 @@ impl<'a> Runner<'a> {
             _ => (self.check_status(status, kind, compiled.is_ok()))
                 .and_then(|()| self.run_compiled(compiled, kind, args, named_args, out)),
         };
-        // Otherwise the transaction's statements would each commit by themselves.
         if let (Err(error), true) = (&outcome, was_autocommit && kind.begins_transaction()) {
-            let message = format!("not executed, since its BEGIN failed: {}", error.message);
-            (self.halted, self.may_begin_again) = (Some(Error::new(error.code, message)), true);
+            self.halt_behind_begin(error);
         }
         self.turned_keys_off = outcome.is_ok()
             && was_autocommit
             && kind == Kind::Pragma
             && connection.context().sandbox.latest_sets_foreign_keys()
             && !connection.enforces_foreign_keys();
+        self.end_stray_read();
         outcome
+    }
+
+    /// A rollback keeps its snapshot if a virtual table has a blob open then, as an R-tree does once
+    /// it is written. SQLite ends that read only with the next, which would see the old snapshot.
+    fn end_stray_read(&self) {
+        let has_snapshot = || self.connection.context().view.footprint().is_some();
+        if has_snapshot() && self.connection.is_autocommit() {
+            self.own("PRAGMA schema_version");
+            if has_snapshot() {
+                // Something still holds it, and only closing the connection will end it.
+                self.fail(ExecuteError::Busy);
+            }
+        }
     }
 
     /// Compiling reads the database, and so can lose a transaction too.
@@ -558,6 +575,30 @@ impl<'a> Runner<'a> {
         self.trace.touched_data = true;
         self.trace.tried_to_write |= !view.caller_is_read_only;
         Error::new("SQLITE_INTERRUPT", sql::out_of_time(&view.shared().engine.limits))
+    }
+
+    /// A text that is missing may have been a BEGIN.
+    fn text_to_run<'s>(
+        &mut self,
+        sql: &'s Sql,
+        stored: &'s BTreeMap<i32, String>,
+    ) -> Result<&'s str, Error> {
+        text(sql, stored).inspect_err(|error| self.halt_behind_begin(error))
+    }
+
+    /// For a text that failed, perhaps before SQLite came to its BEGIN.
+    fn halt_if_unbegun(&mut self, sql: &str, error: &Error) {
+        if sql::would_begin(sql) {
+            self.halt_behind_begin(error);
+        }
+    }
+
+    /// Otherwise the transaction's statements would each commit by themselves.
+    fn halt_behind_begin(&mut self, error: &Error) {
+        if self.is_autocommit() && !self.is_halting() {
+            let message = format!("not executed, since its BEGIN failed: {}", error.message);
+            (self.halted, self.may_begin_again) = (Some(Error::new(error.code, message)), true);
+        }
     }
 
     /// A lost transaction is told of first, and ended.

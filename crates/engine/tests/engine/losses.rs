@@ -47,6 +47,28 @@ async fn a_query_that_is_stopped_leaves_no_transaction_of_its_own() {
     }
 }
 
+/// The same, through a merge of the index that the transaction could otherwise commit half of.
+#[tokio::test(start_paused = true)]
+async fn a_query_that_is_stopped_while_it_writes_loses_its_transaction() {
+    let fill = format!("{} INSERT INTO docs SELECT 'word w' || i FROM n", series(100));
+    let setup = ["CREATE VIRTUAL TABLE docs USING fts4(body)", &fill, &fill, &fill];
+    let slow = "SELECT 1 FROM docs AS a, docs AS b WHERE optimize(b.docs) IS NULL";
+    let mut losses = 0;
+    for micros in (20..400).step_by(2) {
+        let limits = Limits { statement_time: Duration::from_micros(micros), ..Limits::default() };
+        let db = database(&setup, limits).await;
+        let sql = ["BEGIN", "INSERT INTO t VALUES (2)", slow, "COMMIT"];
+        let Ok(executed) = db.client().attempt(&sql, db.new_key()).await else { continue };
+        let outcomes = Vec::from_iter(db.client().accept(executed).iter().map(outcome));
+        let is_committed = outcomes[1].is_empty() && outcomes[3].is_empty();
+        losses += usize::from(outcomes[2..] == ["SQLITE_INTERRUPT", LOST]);
+        let mut client = db.fail_over_to(Limits::default()).client();
+        let after = client.all(&[SUM, "INSERT INTO docs(docs) VALUES ('integrity-check')"]).await;
+        assert_eq!(after, [if is_committed { "3" } else { "1" }, ""], "after {micros} µs");
+    }
+    assert!(losses > 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_transaction_whose_commit_fails_is_lost() {
     let db = database(&["CREATE TABLE bulk(x)"], small_transactions()).await;
@@ -94,6 +116,27 @@ async fn a_rollback_that_the_client_asked_for_loses_nothing() {
     let db = TestDatabase::with_table().await;
     let sql = ["BEGIN", "INSERT OR ROLLBACK INTO t VALUES (1)", "INSERT INTO t VALUES (2)", SUM];
     assert_eq!(db.client().all(&sql).await, ["", "SQLITE_CONSTRAINT", "", "3"]);
+}
+
+/// An R-tree keeps a blob open while it is written, and so keeps SQLite from ending its read.
+#[tokio::test(start_paused = true)]
+async fn a_rollback_leaves_no_snapshot_behind() {
+    let setup = ["CREATE VIRTUAL TABLE places USING rtree(id, a, b)"];
+    let write = "INSERT INTO places VALUES (1, 0, 1)";
+    let mut stale = Vec::new();
+    for sql in [
+        &["BEGIN", write, "INSERT OR ROLLBACK INTO t VALUES (1)"][..],
+        &["INSERT INTO places VALUES (1, 0, 1), (1, 0, 1)"],
+        &["BEGIN", write, "INSERT INTO t VALUES (zeroblob(1000000))", "COMMIT"],
+    ] {
+        let db = database(&setup, small_transactions()).await;
+        let mut client = db.client();
+        client.all_ok(&["CREATE TEMP TABLE scratch(x)"]).await;
+        client.all(sql).await;
+        db.client().all_ok(&["INSERT INTO t VALUES (2)"]).await;
+        stale.extend((client.sql(SUM).await != "3").then(|| sql.join("; ")));
+    }
+    assert!(stale.is_empty(), "{stale:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -189,6 +232,47 @@ async fn nothing_runs_behind_a_begin_that_found_the_reply_full() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nothing_runs_behind_a_begin_that_sqlite_never_saw() {
+    let script = |sql: &str| json!({"type": "sequence", "sql": sql});
+    let too_long = format!("/* {} */ BEGIN", "x".repeat(Limits::default().statement_bytes));
+    let mut ran = Vec::new();
+    for (case, first) in [
+        json!({"type": "execute", "stmt": {"sql_id": 1}}),
+        json!({"type": "sequence", "sql_id": 1}),
+        execute(&too_long),
+        execute("BEGIN\0"),
+        script("BEGIN\0"),
+        script("INSERT INTO t VALUES (1); -- it's there\n savepoint s"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        for per_call in [1, 2] {
+            let db = TestDatabase::with_table().await;
+            Socket::new(&db).send(&[first.clone(), execute("DELETE FROM t")], per_call).await;
+            if db.client().sql(SUM).await != "1" {
+                ran.push((case, per_call));
+            }
+        }
+    }
+    assert_eq!(ran, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_runs_behind_a_script_that_lost_its_transaction_before_the_next_began() {
+    let script = json!({"type": "sequence", "sql": "COMMIT; BEGIN"});
+    for (first, behind) in [("SELECT 1", LOST), ("CREATE TEMP TABLE t(y)", EXPIRED)] {
+        let db = TestDatabase::with_table().await;
+        let mut client = db.client();
+        client.all_ok(&[first, "BEGIN"]).await;
+        client.db = db.fail_over();
+        let results = client.send(&[script.clone(), execute("DELETE FROM t")]).await;
+        assert_eq!(Vec::from_iter(results.iter().map(outcome)), [LOST, behind]);
+        assert_eq!(client.sql(SUM).await, "1");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn foreign_keys_cannot_be_turned_off_for_a_stream_that_closes_at_once() {
     let db = TestDatabase::with_table().await;
     let script = |sql: &str| json!({"type": "sequence", "sql": sql});
@@ -215,6 +299,20 @@ async fn foreign_keys_cannot_be_turned_off_for_a_stream_that_closes_at_once() {
     }
 }
 
+/// The stream did use the pragma, and nothing shows that its client expects it of the next.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the children were deleted")]
+async fn a_rebuild_keeps_children_if_another_statement_came_between_the_pragma_and_the_close() {
+    let children =
+        ["CREATE TABLE c(x REFERENCES t(x) ON DELETE CASCADE)", "INSERT INTO c VALUES (1)"];
+    let db = database(&children, Limits::default()).await;
+    let requests = [execute(KEYS_OFF), execute("SELECT 1"), json!({"type": "close"})];
+    if db.client().send(&requests).await.iter().all(|result| result["type"] == "ok") {
+        db.client().all(&["DROP TABLE t"]).await;
+    }
+    assert_eq!(db.client().sql("SELECT count(*) FROM c").await, "1", "the children were deleted");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_socket_that_sees_the_close_too_late_refuses_the_next_stream() {
     let db = TestDatabase::with_table().await;
@@ -225,6 +323,35 @@ async fn a_socket_that_sees_the_close_too_late_refuses_the_next_stream() {
     for _ in 0..2 {
         socket.reopen().await;
         assert_eq!(socket.all(&[KEYS_OFF, SUM], 1).await, ["", "1"]);
+    }
+}
+
+/// The next stream may be that of another task which shares the client.
+#[tokio::test(start_paused = true)]
+async fn a_socket_that_sees_the_close_before_it_answers_refuses_the_pragma_itself() {
+    let db = TestDatabase::with_table().await;
+    let (ask, close) = (json!({"type": "get_autocommit"}), json!({"type": "close_stream"}));
+    for pragma in [execute(KEYS_OFF), json!({"type": "sequence", "sql": KEYS_OFF})] {
+        for meanwhile in [vec![close.clone()], vec![ask.clone(), close.clone()]] {
+            let mut socket = Socket::new(&db);
+            let answers = socket.send_during(&[pragma.clone(), ask.clone()], &meanwhile).await;
+            assert_eq!(answers[0]["error"]["code"], NO_EFFECT, "{pragma}, {meanwhile:?}");
+            socket.reopen().await;
+            assert_eq!(socket.all(&[SUM], 1).await, ["1"]);
+        }
+    }
+    let answers = Socket::new(&db).send_during(&[execute(KEYS_OFF)], &[execute(SUM), close]).await;
+    assert_eq!(Vec::from_iter(answers[..2].iter().map(outcome)), ["", "1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_question_does_not_make_a_socket_forget_the_pragma() {
+    let db = TestDatabase::with_table().await;
+    for question in [json!({"type": "get_autocommit"}), describe(SUM)] {
+        let mut socket = Socket::new(&db);
+        socket.send(&[execute(KEYS_OFF), question], 1).await;
+        socket.reopen().await;
+        assert_eq!(socket.all(&["DROP TABLE t"], 1).await, [NO_EFFECT]);
     }
 }
 

@@ -82,7 +82,11 @@ async fn a_pooled_connection_keeps_nothing_of_its_last_stream() {
         execute("CREATE TRIGGER temp.g AFTER INSERT ON t BEGIN SELECT 1; END"),
         execute("CREATE VIRTUAL TABLE temp.f USING fts5(a)"),
     ] {
-        let requests = [request.clone(), execute("SELECT 1"), json!({"type": "close"})];
+        let mut requests = vec![request.clone(), json!({"type": "close"})];
+        // As a stream's last statement it is refused.
+        if request == execute("PRAGMA foreign_keys = OFF") {
+            requests.insert(1, execute("SELECT 1"));
+        }
         let results = db.client().send(&requests).await;
         assert_eq!(results[0]["type"], "ok", "{request}");
         assert_eq!(db.client().sql(probe).await, "0,0,0,1,0,1,0,0,0", "{request}");

@@ -39,15 +39,31 @@ impl Socket {
     pub async fn send(&mut self, requests: &[Value], per_call: usize) -> Vec<Value> {
         for arrived in requests.chunks(per_call) {
             arrived.iter().for_each(|request| self.push(request.clone()));
-            while let Some(call) = self.session.poll_call() {
-                let body = serde_json::from_slice(&call.body).unwrap();
-                let request = self.db.parse(call.endpoint, &body);
-                let outcome = self.db.opened.execute(&request, self.db.new_key(), &offload).await;
-                let outcome = outcome.map(|executed| self.db.publish(executed));
-                let outcome = outcome.map_err(|error| Refusal::new("RETRY", error.to_string()));
-                self.session.handle_outcome(call.stream, outcome, baton_holds_connection);
-            }
+            self.make_calls(&[]).await;
         }
+        self.answers()
+    }
+
+    /// `meanwhile` reaches the node while the call for `requests` is under way.
+    pub async fn send_during(&mut self, requests: &[Value], meanwhile: &[Value]) -> Vec<Value> {
+        requests.iter().for_each(|request| self.push(request.clone()));
+        self.make_calls(meanwhile).await;
+        self.answers()
+    }
+
+    async fn make_calls(&mut self, mut meanwhile: &[Value]) {
+        while let Some(call) = self.session.poll_call() {
+            std::mem::take(&mut meanwhile).iter().for_each(|request| self.push(request.clone()));
+            let body = serde_json::from_slice(&call.body).unwrap();
+            let request = self.db.parse(call.endpoint, &body);
+            let outcome = self.db.opened.execute(&request, self.db.new_key(), &offload).await;
+            let outcome = outcome.map(|executed| self.db.publish(executed));
+            let outcome = outcome.map_err(|error| Refusal::new("RETRY", error.to_string()));
+            self.session.handle_outcome(call.stream, outcome, baton_holds_connection);
+        }
+    }
+
+    fn answers(&mut self) -> Vec<Value> {
         let answers = std::iter::from_fn(|| self.session.poll_answer());
         answers.map(|answer| serde_json::from_slice(&answer).unwrap()).collect()
     }
