@@ -11,3 +11,5 @@
 **Test.** The simulator's `a_node_that_cannot_read_the_rules_does_not_serve_until_it_can`, and its two neighbours in `tenants.rs` on a slow start and on an empty policy. The first two fail without the fix.
 
 **Cost.** Availability: a node to which the store denies that one object does not start, even if a peer could tell it the rules. It answers no `/health` meanwhile. Asking peers would need a node that is half started, with a check at every door.
+
+**Attacked.** An older copy of the object that is put back lost an edit: see [older_policy_undoes_edit](older_policy_undoes_edit.md).

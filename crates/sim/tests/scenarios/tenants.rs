@@ -402,6 +402,26 @@ fn rules_that_are_lost_while_no_node_runs_are_not_taken_for_none() {
 }
 
 #[test]
+fn an_edit_through_a_node_that_started_from_an_older_policy_is_not_undone_by_its_peer() {
+    play(1, config(), async |stage| {
+        let (knowing, newcomer) = (Machine(0), Machine(1));
+        let older = stage.bucket.bytes(keys::POLICY);
+        for other in ["first", "second"] {
+            stage.edit(knowing, Edit::Suspend(other.parse().unwrap())).await;
+        }
+        let stall = stage.bucket.inject(Some(knowing), BucketFault::StallUnder(keys::POLICY));
+        stage.bucket.restore(keys::POLICY, older);
+        stage.grow(1).await;
+        stage.edit(newcomer, Edit::Suspend(tenant())).await;
+        drop(stall);
+        stage.sim.sleep(seconds(15)).await;
+        for machine in [knowing, newcomer] {
+            assert_eq!(stage.node(machine).unwrap().in_force().rules.suspended.len(), 3);
+        }
+    });
+}
+
+#[test]
 fn a_running_node_writes_a_lost_policy_again_though_it_has_no_rules() {
     play(1, config(), async |stage| {
         stage.bucket.tamper(keys::POLICY, |_| None);

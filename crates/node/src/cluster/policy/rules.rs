@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use roost_engine::Caller;
 use roost_format::{Damage, PolicyRecord, Rules, Sender, Stored, Tenant, keys};
 use roost_protocol::rules::{Edit, InForce, edited};
@@ -11,6 +12,7 @@ use super::{ANSWER_LIMIT, Policy, read_stored};
 use crate::cluster::Cluster;
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::Message;
+use crate::cluster::roster::Peer;
 use crate::request::Failure;
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
@@ -69,6 +71,9 @@ impl Policy {
         tenant: Option<&Tenant>,
     ) -> Result<(), Failure> {
         let Cluster { tasks, config, network, .. } = &*self.cluster;
+        // The bucket may hold an older copy that someone has put back. An edit of that would be
+        // undone by any peer that knows a later revision.
+        join_all(self.peers().iter().map(|peer| self.ask_for_rules(peer))).await;
         let stored = tasks.within(config.patience, self.store_edit(edit, by, tenant)).await;
         let rules =
             stored.ok_or_else(|| Failure::unknown("The bucket did not answer in time"))??;
@@ -138,18 +143,22 @@ impl Policy {
             cluster.tasks.sleep(ANSWER_LIMIT).await;
             let peers = self.peers();
             let Some(peer) = peers.get(turn % peers.len().max(1)) else { continue };
-            let question = Message::RulesAfter(self.in_force().rules.revision);
             let asked = cluster.tasks.now();
-            let answer = ask::<Option<Rules>>(
-                cluster,
-                &peer.member,
-                peer.route().relay.as_deref(),
-                &question,
-            );
-            if let Some(Ok(newer)) = cluster.tasks.within(ANSWER_LIMIT, answer).await {
-                self.learn_rules(newer.unwrap_or_default());
+            if self.ask_for_rules(peer).await {
                 self.confirm(asked);
             }
         }
+    }
+
+    /// Returns whether the peer answered.
+    async fn ask_for_rules(&self, peer: &Peer) -> bool {
+        let (cluster, route) = (&self.cluster, peer.route());
+        let question = Message::RulesAfter(self.in_force().rules.revision);
+        let answer = ask::<Option<Rules>>(cluster, &peer.member, route.relay.as_deref(), &question);
+        let Some(Ok(newer)) = cluster.tasks.within(ANSWER_LIMIT, answer).await else {
+            return false;
+        };
+        self.learn_rules(newer.unwrap_or_default());
+        true
     }
 }
