@@ -10,4 +10,6 @@
 
 **Test.** `a_node_does_not_start_on_a_bucket_with_an_expiry_unless_told_to`. It fails without the fix.
 
-**Cost.** Availability: after such a rule is added, nodes that restart stay down until it is removed or the flag is given. A start waits up to 3 s for a store that is slow to tell its settings. A rule that the store does not show in that time, or that is added later, is still not refused.
+**Cost.** Availability: after such a rule is added, nodes that restart stay down until it is removed or the flag is given. A start waits up to 3 s for a store that is slow to tell its settings. A rule that is added later is not noticed.
+
+**Attacked.** A stall of the bucket for the first 4 s let the node serve for good, and a busy machine could have failed the test in that way. Now a node that learns of the rule late drains and exits. The test plays that too, and failed before.

@@ -4,6 +4,7 @@ use std::io::{Write, stdout};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::thread::available_parallelism;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use clap::ArgAction;
 use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
 use clap::value_parser;
+use futures::FutureExt;
 use roost_cli::Place;
 use roost_format::keys;
 use roost_host::settings::{Finding, Grade, Review, Survey, Witness};
@@ -139,7 +141,12 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
     };
     // What the probe finds comes first, because it explains what else goes wrong.
     let started = async { Ok(Node::start(config, world).await) };
-    let reviewed = async { check_settings(&args).await.with_context(unusable) };
+    // A fleet that is restarting serves nobody, so it does not wait long for a store that is slow to
+    // tell its settings. If they turn out to lose data, the node leaves again.
+    let mut review = pin!(check_settings(&args).fuse());
+    let reviewed = async {
+        timeout(SETTINGS_TIMEOUT, &mut review).await.unwrap_or(Ok(())).with_context(unusable)
+    };
     let (peer_listener, node, ()) = tokio::select! {
         all = async { tokio::try_join!(probed, started, reviewed) } => all?,
         () = stop.next() => return Ok(()),
@@ -162,26 +169,27 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
     // Standard output may be as blocked as the log.
     std::thread::spawn(move || writeln!(stdout(), "listening on {client_address}"));
 
-    stop.next().await;
+    let outcome = tokio::select! {
+        () = stop.next() => Ok(()),
+        Err(unfit) = &mut review => Err(unfit).with_context(unusable),
+    };
     tracing::info!("draining; a second signal stops at once");
     tokio::select! {
         () = leave(node, clients, peers) => tracing::info!("stopped"),
         () = stop.next() => {}
     }
-    Ok(())
+    outcome
 }
 
-/// Fails if the bucket is set to lose data. A store that is slow to say is given the benefit of the
-/// doubt, since a fleet that is restarting serves nobody meanwhile; what it says is still logged.
+/// Fails if the bucket is set to lose data.
 async fn check_settings(args: &Args) -> Result<()> {
     let review = report_settings(args.place.bucket.clone(), args.place.endpoint.clone());
-    if let Ok(Ok(lifecycle)) = timeout(SETTINGS_TIMEOUT, tokio::spawn(review)).await {
-        ensure!(
-            lifecycle.grade != Grade::Failed || args.allow_expiry,
-            "{}; remove that lifecycle rule, or pass --allow-expiry",
-            lifecycle.detail
-        );
-    }
+    let lifecycle = tokio::spawn(review).await?;
+    ensure!(
+        lifecycle.grade != Grade::Failed || args.allow_expiry,
+        "{}; remove that lifecycle rule, or pass --allow-expiry",
+        lifecycle.detail
+    );
     Ok(())
 }
 

@@ -1,6 +1,8 @@
 //! `roost doctor`, and a node's start, on buckets that are unfit in ways that a few requests do not show.
 
-use roost_bucket::Settings;
+use std::time::Duration;
+
+use roost_bucket::{Callers, Fault, Settings};
 use serde_json::Value;
 
 use crate::harness::{Fleet, run, until};
@@ -111,7 +113,17 @@ async fn a_node_does_not_start_on_a_bucket_with_an_expiry_unless_told_to() {
     fleet.kill_and_wipe(0).await;
     fleet.bucket.set_settings(expiring("test/layers/"));
     let serve = ["serve", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--data=n0"];
-    run(&mut fleet.command(&serve), "").await.fails(1, "--allow-expiry");
+    let refuses = async || run(&mut fleet.command(&serve), "").await.fails(1, "--allow-expiry");
+    refuses().await;
+
+    // Nor does it go on, if the store says so only after the node has stopped waiting.
+    let control = fleet.bucket.control();
+    let stall = control.inject(Callers::All, Fault::Stall).await.unwrap();
+    let lift = async {
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        control.lift(stall).await.unwrap();
+    };
+    tokio::join!(refuses(), lift);
 }
 
 /// A new prefix that was left out would be open to a lifecycle rule, unnoticed.
