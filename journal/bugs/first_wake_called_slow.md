@@ -11,3 +11,5 @@
 **Test.** `check/tests/stalls.rs` has the history that is excused, and a doctored one for each condition. No run of random faults has been made with the new check.
 
 **Cost.** None.
+
+**Attacked.** Read against the ruling. The third condition passed over an earlier attempt of the same request, so one that had been refused could be excused. Now it is not, and a doctored history shows it.

@@ -138,11 +138,14 @@ impl<'a> Failover<'a> {
         let none_has_waited = self.subject.requests().all(|(number, other)| {
             number == attempt.request || other.done <= self.began || other.due >= request.due
         });
+        let none_has_failed = (history.failed_attempts.iter())
+            .all(|other| other.ended <= self.began || other.sent >= attempt.sent);
         let mut its_nodes = self.homes.at(&history.name, request.due);
         its_nodes.extend([usize::from(node), usize::from(owner)]);
         self.timed_out_in_a_stall(attempt)
             && self.was_seen_sealed_by(request.due)
             && none_has_waited
+            && none_has_failed
             && !its_nodes.iter().any(|&node| self.was_struck(node, request.due, request.done))
             && self.time_with_a_bucket(request.due, request.done) <= RETRIED_WAKE
     }

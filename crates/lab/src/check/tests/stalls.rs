@@ -14,6 +14,7 @@ struct Wake {
     failure: Failure,
     sealed_s: Option<f64>,
     asked_before: bool,
+    refused_before: bool,
     frozen: Option<usize>,
     answered_s: f64,
 }
@@ -24,6 +25,7 @@ const FIRST: Wake = Wake {
     failure: Failure::TimedOut,
     sealed_s: Some(4.0),
     asked_before: false,
+    refused_before: false,
     frozen: None,
     answered_s: 26.5,
 };
@@ -49,8 +51,12 @@ impl Wake {
         }
         story.now = killed + 19.9;
         let write = story.begin(Op::Append);
+        if self.refused_before {
+            story.fail(write, Failure::Retry);
+            story.database.failed_attempts[0].ended = Time::from_secs(killed + 19.95);
+        }
         story.fail(write, self.failure);
-        story.database.failed_attempts[0].ended = Time::from_secs(killed + 22.9);
+        story.database.failed_attempts.last_mut().unwrap().ended = Time::from_secs(killed + 22.9);
         (story.now, story.epoch) = (killed + self.answered_s, 2);
         story.finish(write);
         story.broken().contains(&Rule::SlowFailover)
@@ -82,6 +88,7 @@ fn that_excuse_needs_each_of_its_conditions() {
     assert!(Wake { sealed_s: None, ..FIRST }.is_slow());
     assert!(Wake { sealed_s: Some(21.0), ..FIRST }.is_slow());
     assert!(Wake { asked_before: true, ..FIRST }.is_slow());
+    assert!(Wake { refused_before: true, ..FIRST }.is_slow());
     // The node that answers, the new owner and the home.
     for node in [3, 10, successor] {
         assert!(Wake { frozen: Some(node), ..FIRST }.is_slow(), "{node}");
