@@ -11,3 +11,5 @@
 **Test.** Two forgeries, which leave the faults in. `an_outage_of_21_s_hides_behind_another_nodes_fault` is missed when the old rule is put back. Of the gray and overload scenes, only those that `scripts/test` plays were run with the new rule.
 
 **Cost.** The short audit takes 26 s longer.
+
+**Attacked.** By reading: the faults that start the clock again are a subset of those that did, so the check is only stricter.

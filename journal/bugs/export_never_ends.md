@@ -11,3 +11,5 @@
 **Test.** The simulator's `a_log_that_outruns_its_reader_is_read_all_the_same`. It fails without the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading: a cell that a later round of the ring has taken does not count as free, so the reader goes on past it, and misses nothing above the new watermark.

@@ -11,3 +11,5 @@
 **Test.** `stray_keys_hinder_neither_a_first_start_nor_verify`. It fails without the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading only; nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `a_node_does_not_start_in_a_fleet_of_another_format`, and the envelope's unit test. It fails without the fix.
 
 **Cost.** Format: no bucket of version 1 can be read. Its databases must be exported by the build that wrote them.
+
+**Attacked.** By reading only; nothing was found.

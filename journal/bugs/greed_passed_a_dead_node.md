@@ -11,3 +11,5 @@
 **Test.** By hand: with the node stopped as the attack began, `everything` now fails, with 16 calm requests unanswered.
 
 **Cost.** None.
+
+**Attacked.** By reading: every condition is an addition. The three scenes that need no ending never read one, so they would still pass if their attack did nothing.

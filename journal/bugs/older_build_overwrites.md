@@ -11,3 +11,5 @@
 **Test.** `crates/format/tests/layouts.rs` fails when a layout changes, and says to raise the version. The script was run only in its short form, without the old binary.
 
 **Cost.** Format: see [format_version](format_version.md).
+
+**Attacked.** The test of layouts was seen to fail with a field left out of two records.

@@ -11,3 +11,5 @@
 **Test.** The simulator's `a_garbled_reply_is_not_reported_as_damage`. It fails without the fix.
 
 **Cost.** One more read of whatever fails its checksum.
+
+**Attacked.** By reading only; nothing was found.
