@@ -21,8 +21,10 @@ const PATCHES: &[&str] = &[
     "patches/null-constraints.patch",
     "patches/stored-like.patch",
     "patches/search-names.patch",
+    "patches/long-numbers.patch",
+    "patches/fts5-counters.patch",
 ];
-const VECTOR_PATCHES: &[&str] = &["patches/sqlite-vec.patch"];
+const VECTOR_PATCHES: &[&str] = &["patches/sqlite-vec.patch", "patches/sqlite-vec-filters.patch"];
 
 /// Those that `libsqlite3-sys` gives its own copy, but for the origins of columns, which nobody asks
 /// for and each compiled query would keep. Nor are there extensions, or URIs as file names, by which
@@ -36,7 +38,8 @@ const BUNDLED_FLAGS: &str = "-DSQLITE_CORE -DSQLITE_DEFAULT_FOREIGN_KEYS=1 \
 fn main() {
     let sqlite = directory("DEP_SQLITE3_INCLUDE");
     // That crate does not say where it is. In Cargo's cache, or vendored, it lies beside the other.
-    let vectors = ["../../sqlite-vec-0.1.9", "../../sqlite-vec"].map(|name| sqlite.join(name));
+    let crates = sqlite.ancestors().nth(2).expect("the source is inside its crate");
+    let vectors = ["sqlite-vec-0.1.9", "sqlite-vec"].map(|name| crates.join(name));
     let vectors = vectors.iter().find(|path| path.exists()).expect("sqlite-vec has been fetched");
 
     println!("cargo::rerun-if-env-changed=LIBSQLITE3_FLAGS");

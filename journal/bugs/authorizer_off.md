@@ -16,3 +16,5 @@ with no files.
 random generator's state, and a dummy instruction that is written after a failed allocation and never run. Both failed before the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading only. With no URI names, `ATTACH` has only the connection's own VFS. No way past that was found.

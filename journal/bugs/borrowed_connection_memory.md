@@ -12,3 +12,5 @@ MB held 1,600.
 **Test.** `a_connection_stays_charged_while_a_request_has_borrowed_it` in `crates/engine/tests/engine/memory.rs`, which failed before the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading only. Nothing was found.

@@ -12,3 +12,5 @@ guess was wrong both ways.
 **Test.** `changes_are_the_streams_own_inside_a_trigger_too` in `crates/engine/tests/engine/sqlite.rs`, which failed before the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading only. Nothing was found.

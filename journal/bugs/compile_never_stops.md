@@ -11,3 +11,5 @@
 **Test.** `a_chain_of_terms_that_is_far_too_deep_stops_the_compiler` in `crates/engine/tests/engine/sqlite.rs` has this query too, and failed before the fix.
 
 **Cost.** A counter for each node of a condition, while it is compiled.
+
+**Attacked.** By reading only. No other recursion was found that neither allocates nor counts.

@@ -13,3 +13,5 @@ a chance of about one in two billion.
 hash.
 
 **Cost.** None.
+
+**Attacked.** By reading only. Nothing was found.

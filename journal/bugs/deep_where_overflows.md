@@ -14,3 +14,5 @@ zero and never goes below it.
 `a_request_gains_nothing_by_freeing_what_earlier_ones_allocated` in `crates/engine/tests/engine/memory.rs` failed.
 
 **Cost.** Such a query was an error already. It now says that the statement is too complex, with `SQLITE_NOMEM`.
+
+**Attacked.** By reading only. The compiler is stopped only where it has noted an error already.

@@ -11,3 +11,5 @@
 **Test.** `a_full_text_index_is_checked_as_it_is_and_not_as_another_stream_saw_it` in `crates/engine/tests/engine/sqlite.rs`, which failed before the fix.
 
 **Cost.** None.
+
+**Attacked.** Streams wrote to, rolled back, configured and held snapshots of FTS3, FTS4, FTS5, R-tree and vector tables at random. All 1,775 searches and checks on pooled connections agreed with those of a twin that pooled none.

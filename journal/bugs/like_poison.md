@@ -14,3 +14,5 @@ built-in function, which the process shares.
 before the fix.
 
 **Cost.** In such a transaction the pragma now gives an error. It never worked there.
+
+**Attacked.** By reading only. No path is left that marks a built-in function.

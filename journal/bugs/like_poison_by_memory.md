@@ -12,3 +12,5 @@
 pragma in steps of 24 bytes. It failed without the patch.
 
 **Cost.** None.
+
+**Attacked.** By reading only. Nothing was found.

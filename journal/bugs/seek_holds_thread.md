@@ -13,3 +13,5 @@ could get the node sealed.
 `a_request_leaves_the_shared_thread_after_one_very_long_tick` in `runaway.rs`. Both failed without their fixes.
 
 **Cost.** A request whose thread the system leaves waiting for 100 ms is offloaded too, and finishes at low priority.
+
+**Attacked.** See [seek_never_stops](seek_never_stops.md).

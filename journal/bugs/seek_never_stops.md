@@ -15,3 +15,5 @@ exist, a tenant also gets at most 32 of the threads, or as many as may run at on
 `a_tenant_whose_slices_are_stuck_leaves_threads_for_the_others` in `scheduler/cpu/offload.rs`. Both failed without their fixes.
 
 **Cost.** A test and a subtraction for each column of a row that is written. It was not measured.
+
+**Attacked.** Seven more statements that use one long argument many times were run, and showed [long_numbers](long_numbers.md). The share of threads was read. It relies on no slice ever leaving the queue unrun, which holds.

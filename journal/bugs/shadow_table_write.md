@@ -11,3 +11,6 @@
 **Test.** `a_trigger_cannot_write_to_the_inner_tables_of_an_index` in `crates/engine/tests/engine/sqlite.rs`, which failed before the fix.
 
 **Cost.** None.
+
+**Attacked.** An index, a TEMP trigger, ALTER, DROP and a rename onto an inner table's name were each refused. FTS3 and FTS4 still adopt a `NAME_stat` that exists, and drop it with their own, as in stock SQLite.
+3,600 random scripts gave them one with hostile bytes, with triggers that re-entered the index, or as a view or a virtual table. AddressSanitizer found nothing.

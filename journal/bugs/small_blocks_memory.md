@@ -16,3 +16,5 @@ they are inserted.
 **Cost.** A cached or TEMP page is charged a sixth more, and a parsed schema more than that. So a tenant reaches its share sooner, and a node that is short of
 memory pools fewer connections. An import is checked with a cache of 6 MiB and not 8,
 so that it fits the same share as before.
+
+**Attacked.** The changed test was run with its three rows again. It then fails as it fills the table, before it asserts anything. With four it holds the same bytes against the same ledger, so it is as strict.

@@ -12,3 +12,5 @@ and a stack that went past 64 KiB is unmapped when it ends.
 **Test.** `a_deep_stack_is_charged_to_the_request_that_made_it_so_and_to_no_later_one` in `crates/engine/tests/engine/memory.rs`, which failed before the fix.
 
 **Cost.** A page of zeros is read at each pause and at the end of a request. The request after a deep one maps a new stack. Neither was measured.
+
+**Attacked.** By reading only. The probe would miss only a frame that left all of its 4 KiB untouched. No recursion with such a frame is known.

@@ -13,3 +13,5 @@ followed the null pointer.
 before the fix.
 
 **Cost.** A very large ALTER may use its second of grace before it stops.
+
+**Attacked.** The other early exits of `fuel.patch` were read, as hunks and not with all their callers. Nothing was found.

@@ -11,3 +11,5 @@
 **Test.** `a_query_that_is_stopped_after_a_write_to_an_r_tree_fails_alone` in `crates/engine/tests/engine/sqlite.rs`, which failed before the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading only. Nothing was found.

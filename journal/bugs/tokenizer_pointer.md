@@ -14,3 +14,5 @@ use them and an import should take those.
 
 **Cost.** A call now fails with `no such function`. An imported view or trigger that names it, or `load_extension()`, is accepted like one that names any
 unknown function, and fails when it is used.
+
+**Attacked.** A call of one of ALTER's internal functions failed, `fts5()` gave NULL, and the start of an EXPLAIN of a search showed no address. The test of imports that was changed is as strict, since the functions that it kept out no longer exist.

@@ -18,3 +18,8 @@ knew plain SQL to reach: a name read from beyond an array, and an uninitialised 
 at the end of that file fail without `sqlite-vec.patch`.
 
 **Cost.** One more instruction for each comparison that a virtual table takes.
+
+**Attacked.** 11,421 random inner and outer joins with NULLs, OR, IN and row values, on R-tree, FTS4, FTS5 and vector tables, agreed with an ordinary table. Values of other types did not: see [vec_filters](vec_filters.md).
+Each allocation of 32 calls of its functions was failed in turn under AddressSanitizer, which crashed the stock source and not ours. The same for compiling a query, which has no overdraft on a new
+connection, found one more null pointer: a plan that could not be written down. `sqlite-vec.patch` now mends it, and `crates/sqlite/tests/shortage.rs` crashed before.
+Failures while a `vec0` table runs a statement were not tried.

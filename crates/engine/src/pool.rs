@@ -51,10 +51,10 @@ impl Pool {
     }
 
     /// SQLite notices a new schema when a statement runs, but would describe or reject a statement by
-    /// the old one. All the connections here have the same.
+    /// the old one, and never notices new statistics. All the connections here have the same.
     pub fn take_outdated(&mut self, history: &History) -> Option<Self> {
-        let schema = self.unused.last()?.connection.context().schema;
-        (!history.has_schema(schema)).then(|| std::mem::take(self))
+        let is_current = self.unused.last()?.connection.context().is_current(history);
+        (!is_current).then(|| std::mem::take(self))
     }
 
     pub fn expire(&mut self, now: Duration, limits: &Limits) -> Vec<Unused> {

@@ -69,6 +69,8 @@ pub struct History {
     cut_txid: TxId,
     /// Unknown until the first commit, since the base's header may not be in memory.
     schema_cookie: Option<SchemaCookie>,
+    /// The latest transaction that may have changed the planner's statistics, which moves no cookie.
+    pub statistics_txid: TxId,
 }
 
 impl History {
@@ -76,7 +78,7 @@ impl History {
         let changed = PageMap::default();
         let head =
             Version { txid, content_txid: txid, page_count, changed, pages_written: 0, base };
-        Self { head, base_txid: txid, cut_txid: txid, schema_cookie: None }
+        Self { head, base_txid: txid, cut_txid: txid, schema_cookie: None, statistics_txid: txid }
     }
 
     pub fn head(&self) -> &Version {

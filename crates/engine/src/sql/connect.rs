@@ -50,7 +50,9 @@ fn take_pooled(shared: &Arc<Shared>, flags: Flags) -> Option<Connection> {
 
 fn open(shared: &Arc<Shared>) -> Result<Connection, ExecuteError> {
     let limits = &shared.engine.limits;
-    let context = Context::new(View::new(shared.clone(), TxId::default()));
+    let mut context = Context::new(View::new(shared.clone(), TxId::default()));
+    // Before they are read, so a change in between costs only this connection's place in the pool.
+    context.statistics_txid = shared.state.lock().history.statistics_txid;
     let connection = Connection::open(context, limits).or(Err(ExecuteError::Busy))?;
     let max_pages = limits.database_bytes / PAGE_BYTES as u64;
     for pragma in [

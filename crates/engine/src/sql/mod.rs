@@ -25,11 +25,12 @@ pub use statement::{
 };
 pub use transaction::Transaction;
 
+use roost_format::TxId;
 use roost_protocol::scheduler::memory::Charge;
 use roost_protocol::scheduler::tuning::memory::CONNECTION_BYTES;
 
 use crate::blame::Trail;
-use crate::pages::{ChangeCounter, SchemaCookie, View};
+use crate::pages::{ChangeCounter, History, SchemaCookie, View};
 use crate::{ExecuteError, vfs};
 
 /// Our side of a connection: all that SQLite's callbacks need.
@@ -41,6 +42,8 @@ pub struct Context {
     pub earlier_changes: ChangeCounter,
     /// What the database had when the connection was opened.
     pub schema: SchemaCookie,
+    /// The same, of [`History::statistics_txid`].
+    pub statistics_txid: TxId,
     /// What the database had when [`refresh_schema`] last had SQLite look, if it has.
     refreshed_schema: Option<SchemaCookie>,
     pub transaction: Transaction,
@@ -67,6 +70,7 @@ impl Context {
             sandbox: sandbox::Sandbox::default(),
             earlier_changes: ChangeCounter::default(),
             schema: SchemaCookie::default(),
+            statistics_txid: TxId::default(),
             refreshed_schema: None,
             transaction: Transaction::None,
             has_vectors: false,
@@ -76,6 +80,11 @@ impl Context {
             overran: false,
             flags: Flags::default(),
         }
+    }
+
+    /// Whether it compiles a statement as a new connection would.
+    pub fn is_current(&self, history: &History) -> bool {
+        history.has_schema(self.schema) && history.statistics_txid == self.statistics_txid
     }
 
     pub fn begin_request(&mut self) {

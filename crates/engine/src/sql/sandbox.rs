@@ -116,6 +116,7 @@ pub struct Sandbox {
     pub may_have_added_to_schema: bool,
     /// Or to the planner's statistics, which SQLite reads whenever it parses the schema.
     pub may_have_added_statistics: bool,
+    pub may_have_changed_statistics: bool,
     used_temp: bool,
     tainted: bool,
 }
@@ -136,8 +137,9 @@ impl Sandbox {
     }
 
     /// So that no later stream runs the statement from the cache, unseen.
-    pub fn note_statistics(&mut self) {
-        self.may_have_added_statistics = true;
+    pub fn note_statistics(&mut self, only_deletes: bool) {
+        self.may_have_added_statistics |= !only_deletes;
+        self.may_have_changed_statistics = true;
         self.taint();
     }
 

@@ -66,6 +66,9 @@ impl Write {
         self.0.settle(|state, connection, answer| {
             let changes = connection.context().view.publish(&mut state.history);
             let txid = state.history.head().txid;
+            if connection.context().sandbox.may_have_changed_statistics {
+                state.history.statistics_txid = txid;
+            }
             answer.saw = Some(txid);
             log(txid, changes);
             txid

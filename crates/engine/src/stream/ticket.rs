@@ -143,11 +143,9 @@ impl Ticket {
         if let Some(id) = self.resumed {
             state.streams.remember(id, latest, &self.holder);
         }
-        let schema = connection.context().schema;
+        let is_current = connection.context().is_current(&state.history);
         match destination {
-            Destination::Pool if state.history.has_schema(schema) => {
-                state.pool.put(connection, &self.holder, now)
-            }
+            Destination::Pool if is_current => state.pool.put(connection, &self.holder, now),
             _ => Some(connection),
         }
     }

@@ -138,13 +138,13 @@ unsafe extern "C" fn authorize(
         }),
         _ => Action::Other(Kind::Schema, Leaves::Anything),
     };
-    let adds_statistics = code == ffi::SQLITE_ANALYZE
-        || matches!(code, ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE)
+    let changes_statistics = code == ffi::SQLITE_ANALYZE
+        || matches!(code, ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE)
             && first.as_deref().is_some_and(|table| table.starts_with("sqlite_stat"));
     let judge = |Context { sandbox, .. }: &mut Context| {
         sandbox.may_have_added_to_schema |= ADDITIONS.contains(&code);
-        if adds_statistics {
-            sandbox.note_statistics();
+        if changes_statistics {
+            sandbox.note_statistics(code == ffi::SQLITE_DELETE);
         }
         sandbox.judge(action)
     };

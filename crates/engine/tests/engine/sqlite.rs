@@ -206,6 +206,52 @@ async fn no_pragma_tells_what_another_stream_has_read() {
     assert!(answers[0][0].contains("fts5") && answers[0][4].starts_with("5002"), "{answers:?}");
 }
 
+/// Statistics are no part of the schema, yet they choose the index, and so the order of these rows.
+#[tokio::test(start_paused = true)]
+async fn every_stream_plans_by_the_latest_statistics() {
+    let db = TestDatabase::new();
+    let query = "SELECT c FROM t WHERE a = 0 AND b >= 0 LIMIT 1";
+    db.client()
+        .all_ok(&[
+            "CREATE TABLE t(a, b, c)",
+            "CREATE INDEX by_a ON t(a)",
+            "CREATE INDEX by_b ON t(b)",
+            "ANALYZE",
+            &format!("{ENDLESS} INSERT INTO t SELECT 0, 1000 - i, i FROM n LIMIT 1000"),
+        ])
+        .await;
+    let forget = ["BEGIN", "DELETE FROM sqlite_stat1", "ANALYZE sqlite_schema"];
+    for (change, first) in [
+        (vec!["ANALYZE"], "1000"),
+        ([&forget[..], &["ROLLBACK"]].concat(), "1000"),
+        ([&forget[..], &["COMMIT"]].concat(), "1"),
+    ] {
+        // One older connection goes back to the pool before the change, and one after it.
+        let mut readers = [db.client(), db.client(), db.client()];
+        for reader in &mut readers {
+            reader.all_ok(&["BEGIN", query]).await;
+        }
+        let [early @ .., late] = &mut readers;
+        for reader in early {
+            reader.all_ok(&["COMMIT"]).await;
+        }
+        db.client().all_ok(&change).await;
+        assert_eq!(db.client().sql(query).await, first, "{change:?}");
+        late.all_ok(&["COMMIT"]).await;
+        assert_eq!(db.client().sql(query).await, first, "{change:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_text_table_does_not_count_the_searches_of_other_streams() {
+    let db = TestDatabase::new();
+    db.client()
+        .all_ok(&["CREATE VIRTUAL TABLE f USING fts5(x)", "INSERT INTO f VALUES ('a')"])
+        .await;
+    let probes = ["SELECT f FROM f('a')", "SELECT f FROM f('*id')", "SELECT f FROM f('*reads')"];
+    assert_eq!(db.client().all(&probes).await, db.client().all(&probes).await);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_full_text_index_is_checked_as_it_is_and_not_as_another_stream_saw_it() {
     let db = TestDatabase::new();
@@ -288,6 +334,29 @@ async fn a_seek_with_a_wide_key_of_long_texts_is_stopped() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_statement_that_reads_many_long_texts_as_numbers_is_stopped() {
+    let limits = Limits { statement_time: Duration::from_micros(150), ..Limits::default() };
+    let mut client = TestDatabase::with_limits(limits).client();
+    let many = |text| [text; 100].join(", ");
+    for (columns, prefix) in [
+        (format!("char({})", many("?1")), ""),
+        (format!("printf('{}', {})", many("%d"), many("?1")), ""),
+        (format!("printf('{}', {})", many("%f"), many("?1")), ""),
+        (format!("date(0, {})", many("?1")), "weekday "),
+        (many("?1 + 1"), ""),
+    ] {
+        let sql = format!("SELECT {columns}");
+        let requests = [1, 200_000].map(|zeros| {
+            let args = [json!({"type": "text", "value": prefix.to_owned() + &"0".repeat(zeros)})];
+            json!({"type": "execute", "stmt": {"sql": sql, "args": args}})
+        });
+        let results = client.send(&requests).await;
+        assert_eq!(results[0]["type"], "ok", "{sql}");
+        assert_eq!(outcome(&results[1]), "SQLITE_INTERRUPT", "{sql}");
+    }
+}
+
 fn with_vectors(memory_bytes: usize) -> Client {
     TestDatabase::with_limits(Limits { allows_vectors: true, memory_bytes, ..Limits::default() })
         .client()
@@ -367,4 +436,43 @@ async fn a_search_table_takes_no_name_that_clashes() {
     }
     client.all_ok(&["CREATE VIEW f_stat AS SELECT 1"]).await;
     assert_eq!(client.sql("CREATE VIRTUAL TABLE f USING fts4(body)").await, "SQLITE_ERROR");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_vector_table_compares_numbers_as_an_ordinary_one_does() {
+    let mut client = with_vectors(64 << 20);
+    client
+        .all_ok(&[
+            "CREATE TABLE t(id INTEGER PRIMARY KEY, n INTEGER, x REAL, b INTEGER)",
+            "INSERT INTO t VALUES (0, -1, -0.5, 0), (1, 0, 0.0, 1), (2, 1, 1.0, 0), (3, 2, 1.5, 1)",
+            "CREATE VIRTUAL TABLE v USING vec0(id integer primary key, a float[1], n integer, x float, b boolean)",
+            "INSERT INTO v(id, n, x, b, a) SELECT *, json_array(id) FROM t",
+        ])
+        .await;
+    for value in ["1", "1.0", "'1'", "2", "0.5", "-0.5", "1e30", "'word'", "x'31'"] {
+        let ranges =
+            ["<", "<=", ">", ">=", "=", "!="].map(|it| [format!("n {it}"), format!("x {it}")]);
+        let comparisons = ranges.into_iter().flatten().chain(["b =".into(), "b !=".into()]);
+        let lists = ["id", "n"].map(|column| format!("{column} IN ({value}, 3)"));
+        for filter in comparisons.map(|it| format!("{it} {value}")).chain(lists) {
+            let search = format!("SELECT id FROM v WHERE a MATCH '[0]' AND k = 4 AND {filter}");
+            let scan = format!("SELECT id FROM t WHERE {filter}");
+            assert_eq!(client.sql(&search).await, client.sql(&scan).await, "{filter}");
+        }
+        let [found, expected] =
+            ["v", "t"].map(|it| format!("SELECT id FROM {it} WHERE id = {value}"));
+        assert_eq!(client.sql(&found).await, client.sql(&expected).await, "{value}");
+    }
+    let deletion = ["DELETE FROM v WHERE id = 'word'", "SELECT count(*) FROM v"];
+    assert_eq!(client.all(&deletion).await, ["", "4"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_vector_search_among_listed_keys_passes_over_those_that_are_absent() {
+    let sql = [
+        "CREATE VIRTUAL TABLE v USING vec0(id text primary key, a float[1])",
+        "INSERT INTO v VALUES ('a', '[1]'), ('c', '[2]'), ('d', '[3]')",
+        "SELECT id FROM v WHERE a MATCH '[0]' AND k = 3 AND id IN ('a', 'b', 'c')",
+    ];
+    assert_eq!(with_vectors(64 << 20).all(&sql).await, ["", "", "a;c"]);
 }
