@@ -240,6 +240,27 @@ async fn a_crash_in_a_default_is_held_on_that_database_alone() {
     assert_eq!(elsewhere.status, 200, "held on another database");
 }
 
+/// A known issue: crashes are counted for each token, and not for its tenant.
+#[tokio::test]
+#[should_panic(expected = "a fifth node has ended")]
+async fn a_tenant_with_many_tokens_ends_no_more_nodes_than_one_token_could() {
+    let issuer = Issuer::new().await;
+    let mut fleet = Fleet::start_with_keys(2, &issuer).await;
+    let mut ended = 0;
+    for agent in 0..5 {
+        let token = issuer.token(&format!("--db a{agent} --tenant acme")).await;
+        let crash = format!("{SEGV}, {agent}");
+        assert_held(
+            &fleet.insist_on(&token, &format!("a{agent}"), &[&crash]).await,
+            "quarantine lift",
+        );
+        until("the crashed node to end", async || !fleet.ended().is_empty()).await;
+        ended += fleet.ended().len();
+        fleet.restart_ended().await;
+    }
+    assert!(ended <= 4, "a fifth node has ended");
+}
+
 #[tokio::test]
 async fn a_reader_gets_nothing_held_against_the_writer_nor_against_a_bystander() {
     let issuer = Issuer::new().await;

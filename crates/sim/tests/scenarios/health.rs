@@ -163,3 +163,22 @@ fn a_node_that_has_given_up_answers_no_read_from_its_old_term() {
         assert!(stage.request(SICK, read).await.is_err());
     });
 }
+
+/// A known issue: neither of two nodes can tell which of them is at fault.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn one_of_two_nodes_whose_request_threads_are_stuck_hands_over() {
+    for sick in 0..2 {
+        play(2, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let stuck = stage.host(Machine(sick)).unwrap().freeze(Some(Runtime::Requests));
+            let heal = async {
+                stage.sim.sleep(seconds(40)).await;
+                drop(stuck);
+            };
+            let healthy = Manner { via: Some(Machine(1 - sick)), ..Manner::DOGGED };
+            let ((), longest) = join(heal, stage.write_all(DATABASES, healthy)).await;
+            assert!(longest < seconds(20), "too late for P5: {longest:?}");
+        });
+    }
+}

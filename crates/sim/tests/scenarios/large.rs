@@ -39,6 +39,19 @@ fn a_large_commit_at_the_end_of_a_log_delays_neither_the_seal_nor_other_database
     });
 }
 
+/// A known issue: its successor writes the commit again. Reading it takes under 12 s.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn a_database_with_a_large_commit_is_back_in_time_if_reading_that_once_allows_it() {
+    play(2, config(), async |stage| {
+        neighbours_on_a_narrow_bucket(&stage, 1.25e6).await;
+        stage.write(0, commit_of(14 << 20)).await;
+        stage.crash(stage.owner(0));
+        let ((), waited) = stage.timed(stage.write(0, ROW)).await;
+        assert!(waited < seconds(20), "too late for P5: {waited:?}");
+    });
+}
+
 /// Floods one node with commits that are just too small to overflow, and kills it. Returns how long
 /// a small commit of another of its databases waits during the flood, and after the kill.
 async fn flood_and_kill(

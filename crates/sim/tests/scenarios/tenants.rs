@@ -177,6 +177,25 @@ fn no_fault_takes_a_tenant_past_its_quota_or_makes_a_refusal_untrue() {
     });
 }
 
+/// A known issue: only a recount mends it.
+#[test]
+#[should_panic(expected = "charged too much")]
+fn a_refund_is_made_although_its_node_died_first() {
+    play(1, config(), async |stage| {
+        stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
+        let fill = [CREATE, "INSERT INTO rows VALUES (1, zeroblob(1000000))"];
+        assert!(stage.sql(0, &fill).await.is_ok());
+        assert!(stage.sql(0, &["DELETE FROM rows", "VACUUM"]).await.is_ok());
+        stage.crash(Machine(0));
+        stage.start(Machine(0));
+        stage.sim.sleep(seconds(10)).await;
+        assert!(stage.sql(0, &["SELECT 1"]).await.is_ok());
+        stage.until_asleep(0).await;
+        let (counted, truth) = stage.counted_and_true().await;
+        assert_eq!(counted, truth, "charged too much");
+    });
+}
+
 #[test]
 fn a_refund_that_a_raise_overtakes_is_made_again() {
     play(3, config(), async |stage| {
