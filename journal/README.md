@@ -90,4 +90,5 @@ When you add a file, add its line here.
 - [gray-audit](gray-audit.md): The same under faults that are partial or that last, and what it found.
 - [shares-audit](shares-audit.md): Greedy tenants beside a calm one while nodes fail, and the limits that had no shares.
 - [audit-of-fixes](audit-of-fixes.md): Layers in parts, mended losses and counted loops, tried on real processes.
-- [bugs](bugs.md): Each bug that a test found, and why earlier tests missed it.
+- [bugs](bugs.md): The early bugs that tests found, and why earlier tests missed them.
+- [bugs/](bugs/README.md): One file for each bug since `b536d18`, mended or open, and [what the fixes cost together](cost-of-the-fixes.md).

@@ -1,0 +1,166 @@
+# Bugs, one by one
+
+Each file says how a bug showed, what caused it, how it was fixed, which test shows it, what the fix cost, and what was tried against it.
+Most are named for their script in [tests/repro](../../tests/repro). When you add a file, add its line here.
+
+## Open
+
+| bug | kind | what went wrong |
+|---|---|---|
+| [backup_refused](backup_refused.md) | wrong answer | Some exports could not be imported (fixed, but for one kind of index) |
+| [failover_moves_commits_twice](failover_moves_commits_twice.md) | hang | On a narrow link, a database with large recent commits is back too late |
+| [foreign_crash_file](foreign_crash_file.md) | false refusal | A crash in one fleet gets a sender held in another |
+| [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (open, and narrowed) |
+| [quarantine_counts_tokens](quarantine_counts_tokens.md) | crash | A tenant with many tokens can end any number of nodes |
+| [quarantine_trap](quarantine_trap.md) | broken promise (P6) | A crash that an agent hid in a view got the application's token held everywhere (fixed for views and triggers; open for a trap in a `CHECK`, a default or a table's rows) |
+| [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault can leave a tenant charged for storage that it has freed |
+| [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes |
+| [runaways_near_their_limit](runaways_near_their_limit.md) | weak test | The hostile audit's slowest runaways take 16 to 17.3 s of the 18 allowed |
+| [too_many_small](too_many_small.md) | hang | A node with too many active databases collapsed while its peers had room (fixed in part) |
+| [two_nodes_stuck_threads](two_nodes_stuck_threads.md) | hang | In a fleet of two, a node whose request threads are stuck may keep its databases |
+| [very_large_write_swallowed](very_large_write_swallowed.md) | hang | A route that swallows only very large writes is found out after more than 20 s |
+
+## Fixed
+
+| bug | kind | what went wrong |
+|---|---|---|
+| [applied_import_refused](applied_import_refused.md) | wrong answer | The repeat of an import that had been applied was told that it was not executed |
+| [authorizer_off](authorizer_off.md) | security, lost data, crash | A read-only token switched the sandbox off and wrote a file on the node |
+| [body_charge](body_charge.md) | refusal, memory | A body was charged for the braces in its values, and not for its arrays |
+| [borrowed_connection_memory](borrowed_connection_memory.md) | crash | Connections that waiting requests had borrowed were charged to nobody |
+| [changes_in_trigger](changes_in_trigger.md) | wrong answer | Changes() in a trigger gave the count of an earlier request or another stream |
+| [checkpoint_refuses_writer](checkpoint_refuses_writer.md) | broken promise (P6) | A calm tenant's writes got 429 while its database was checkpointed |
+| [checkpoint_with_holes](checkpoint_with_holes.md) | lost data | A run that went on through a prune or a deletion saved checkpoints that lacked channels |
+| [cold_pages_hold_the_turn](cold_pages_hold_the_turn.md) | hang | Scattered updates of a cold database never ended, and stopped its other writes |
+| [commit_repeated_late](commit_repeated_late.md) | wrong answer | A COMMIT that was repeated after ten minutes was told that it had not committed |
+| [commit_starves](commit_starves.md) | hang | A commit of just under 256 KB never entered a busy log |
+| [commit_told_lost](commit_told_lost.md) | wrong answer | A COMMIT that was sent again under another key was told that it had not committed |
+| [compile_never_stops](compile_never_stops.md) | hang | One query was compiled for minutes and could not be stopped |
+| [connections_taken](connections_taken.md) | security, hang | A stranger took all of a node's connections |
+| [copy_to_a_read_thread](copy_to_a_read_thread.md) | refusal | `copy_thread` refused a target that had only been read |
+| [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md) | hang | A damaged database could be neither deleted nor restored |
+| [data_version_misses_import](data_version_misses_import.md) | wrong answer | data_version stayed the same across an import that changed every row |
+| [deep_where_overflows](deep_where_overflows.md) | security, crash | A read-only token overflowed a fiber's stack |
+| [delta_channel_race](delta_channel_race.md) | wrong answer | A refused LangGraph run's write showed in another run's `DeltaChannel` |
+| [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist |
+| [drizzle_column](drizzle_column.md) | lost data | `drizzle-kit push` deleted every child row, and printed that all was well |
+| [error_echo](error_echo.md) | security, crash | Unread errors that quoted their requests filled a node |
+| [escaped_text_memory](escaped_text_memory.md) | security, crash | A reply took six times a text before anyone was asked |
+| [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new |
+| [export_never_ends](export_never_ends.md) | hang | Beside a busy node, `export --bucket` and `verify` could read its log for ever |
+| [failed_batch_applies](failed_batch_applies.md) | wrong answer | A batch was reported as rolled back, and an earlier copy of it then committed |
+| [failed_release](failed_release.md) | lost data | After a RELEASE had failed, the rest of its transaction was committed alone |
+| [false_corruption](false_corruption.md) | wrong answer | integrity_check called a sound FTS5 table corrupt |
+| [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten |
+| [foreign_object](foreign_object.md) | hang | A stray key stopped a first start, or made `verify` loop |
+| [forked_client](forked_client.md) | security, wrong answer | After a fork, processes shared a connection and took each other's replies |
+| [format_version](format_version.md) | wrong answer | A node on an older build's bucket was ready, and called every database damaged |
+| [frozen_socket](frozen_socket.md) | lost data | A keyed request that waited in a frozen node was applied again |
+| [fts5_counters](fts5_counters.md) | wrong answer | A full-text table told how often other streams had searched it |
+| [garbage_merges](garbage_merges.md) | crash | Databases that had shrunk took a node past its memory as they fell asleep |
+| [garbled_chunks_cached](garbled_chunks_cached.md) | false alarm | A garbled reply was kept on the disk, and the disk was blamed |
+| [gc_intents_full](gc_intents_full.md) | hang | Refused imports stopped every tenant's checkpoints on their node |
+| [given_up_database](given_up_database.md) | lost data | A failover replayed the old commits of a name that had been given up |
+| [guest_takes_the_streams](guest_takes_the_streams.md) | broken promise | A guest's idle streams got other tenants' transactions refused |
+| [h2_resets](h2_resets.md) | security, crash | One connection with no token filled a node with unread resets |
+| [half_failing_route](half_failing_route.md) | hang | A node that lost six reads in ten kept its databases, and they waited for a minute |
+| [half_transaction](half_transaction.md) | lost data | After `ON CONFLICT ROLLBACK`, the rest of a Python transaction committed statement by statement |
+| [import_schema_memory](import_schema_memory.md) | crash | An import of 1 MB took a node far past its memory |
+| [keyed_write_dropped_at_owner](keyed_write_dropped_at_owner.md) | hang | A keyed write was dropped when its client hung up on the owner itself |
+| [large_history](large_history.md) | hang | A history of over 32 MiB was acknowledged and could never be read |
+| [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error |
+| [like_poison](like_poison.md) | security, wrong answer, lost data | One tenant's pragma changed what LIKE matched in every database of the node |
+| [like_poison_by_memory](like_poison_by_memory.md) | security, wrong answer, lost data | A failed allocation changed what LIKE matched in every database of the node |
+| [long_numbers](long_numbers.md) | hang | Reading long texts as numbers could not be paused or stopped |
+| [long_paths](long_paths.md) | security, crash | The URLs of requests that waited were charged to nobody |
+| [lost_policy](lost_policy.md) | security | If `policy` was lost while no node ran, every revoked token worked again |
+| [manual_compaction](manual_compaction.md) | lost data | `run_compaction` erased a turn that another worker had just added |
+| [merge_outgrows_node](merge_outgrows_node.md) | crash | Every checkpoint of a large database rewrote most of it in memory |
+| [move_loses_temp](move_loses_temp.md) | broken promise | A handover gave a stream with TEMP tables an error, though moves promise none |
+| [needless_cell](needless_cell.md) | lost data, hang | One bit in the label of an old segment stopped all of a dead node's databases |
+| [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good |
+| [old_schema](old_schema.md) | wrong answer | A stream that kept its connection was described and refused by a schema that had been changed |
+| [older_build_overwrites](older_build_overwrites.md) | lost data | A node of an older build misread newer records, and wrote over them |
+| [older_policy_undoes_edit](older_policy_undoes_edit.md) | security, lost data | A revocation through a node that had started from an older `policy` was acknowledged and then undone |
+| [overtaken_interrupt](overtaken_interrupt.md) | lost data | A LangGraph run that ended in an interrupt was acknowledged though another had overtaken it |
+| [peer_room](peer_room.md) | hang | One tenant's large requests got a healthy node sealed |
+| [pinned_buffers](pinned_buffers.md) | security, crash | A byte that HTTP/2 kept held on to the whole buffer that it was read into |
+| [policy_denied](policy_denied.md) | security | A node that could not read `policy` as it started admitted revoked tokens |
+| [pragmas_tell](pragmas_tell.md) | wrong answer | Another stream's read changed what module_list showed and what optimize committed |
+| [python_import_wal](python_import_wal.md) | lost data | `import_file` left out the rows in a `-wal` file |
+| [quota_refusal_applies](quota_refusal_applies.md) | lost data, wrong answer | A write or an import that a quota had refused applied later, and erased newer rows |
+| [recount_share](recount_share.md) | fairness between tenants | A tenant's deletions escaped its share of the bucket |
+| [refused_fork_applies](refused_fork_applies.md) | wrong answer | A fork that had got 409 or 404 took effect later |
+| [refused_import_stays](refused_import_stays.md) | a quota that leaks | The layers of a refused import stayed in the bucket |
+| [refused_write_creates](refused_write_creates.md) | wrong answer | A write that its quota refused created the database |
+| [remembered_replies](remembered_replies.md) | broken promise, crash | The last replies of ended streams filled the ledger, and other tenants were refused |
+| [removed_key](removed_key.md) | security, lost data | A token whose key was removed still finished an import and an export |
+| [repeat_told_not_executed](repeat_told_not_executed.md) | wrong answer | A repeat of a committed write was told that the request was not executed |
+| [repeated_begin_waits_behind_writers](repeated_begin_waits_behind_writers.md) | broken promise | A repeated BEGIN waited behind the writers that waited for it, and its transaction was lost |
+| [repeats_hold_the_threads](repeats_hold_the_threads.md) | hang | 1,500 small repeats stopped a healthy node, and got it sealed |
+| [request_heads](request_heads.md) | security, crash | The headers of requests that waited were charged to nobody |
+| [revoked_admin](revoked_admin.md) | security | A revoked admin token undid its own revocation |
+| [rival_sealers](rival_sealers.md) | hang | On a narrow bucket every node stepped in to rescue a seal, which then never ended |
+| [route_drops_over_2mb](route_drops_over_2mb.md) | hang | A node whose route swallowed only large writes found itself well |
+| [scan_and_writer_deadlock](scan_and_writer_deadlock.md) | hang | Ordinary transactions on a database that had just woken deadlocked |
+| [scan_turns_unfair](scan_turns_unfair.md) | hang | One tenant's runaway queries failed every other tenant's cold reads |
+| [seal_pack_vanishes](seal_pack_vanishes.md) | hang | A blip as the sealer wrote the last pack held a failover up for a minute |
+| [seal_read_stalls](seal_read_stalls.md) | hang | Reads that stopped halfway held a failover up for 40 s |
+| [search_table_names](search_table_names.md) | lost data | A full-text table could take a name that made it unusable, or its export unfit to import |
+| [seek_holds_thread](seek_holds_thread.md) | hang | A read-only token held the request threads for seconds |
+| [seek_never_stops](seek_never_stops.md) | hang | One tenant took all the threads for slow SQL with queries that could not be stopped |
+| [shadow_table_write](shadow_table_write.md) | security | A trigger wrote any bytes to the inner tables of FTS or an R-tree |
+| [silent_rollback](silent_rollback.md) | lost data | SQLite rolled back with no statement failing for it, and the rest of the transaction committed by itself |
+| [sleep_blocks_large_database](sleep_blocks_large_database.md) | hang | A large database answered nothing for 30 s as it fell asleep |
+| [slow_import_repeat](slow_import_repeat.md) | lost data | A slow repeat of `roost import` outlived its key, and was applied again |
+| [small_blocks_memory](small_blocks_memory.md) | crash | Small blocks took eight times what they were charged |
+| [snapshot_outlives_rollback](snapshot_outlives_rollback.md) | wrong answer | After a failed write to an R-tree, a stream's next read missed others' commits |
+| [socket_behind_begin](socket_behind_begin.md) | lost data, wrong answer | On a WebSocket, statements behind a `STREAM_EXPIRED` ran before the client could read it |
+| [socket_busy_begin](socket_busy_begin.md) | wrong answer | Statements behind a BEGIN that had failed each committed by themselves |
+| [stacks_keep_memory](stacks_keep_memory.md) | crash | Stacks kept the pages that a deep recursion had touched |
+| [stale_statistics](stale_statistics.md) | wrong answer | The plan of a query depended on which pooled connection it got |
+| [stalled_link_applies](stalled_link_applies.md) | wrong answer | A batch that was sent once and had failed committed later, through the router's first attempt |
+| [starts_under_expiry](starts_under_expiry.md) | lost data | A node served from a bucket that it knew would delete its objects |
+| [stopped_drop_column](stopped_drop_column.md) | security, crash | Hanging up or timing out during DROP COLUMN ended the node |
+| [stored_like](stored_like.md) | wrong answer | A write under case_sensitive_like corrupted an index on LIKE |
+| [stray_transaction](stray_transaction.md) | lost data | A stopped query left its stream in a transaction that nobody had begun |
+| [streams_cut](streams_cut.md) | fairness between tenants | A stranger's hoard of streams got an honest proxy cut |
+| [stuck_interrupt](stuck_interrupt.md) | hang | After a write to an R-tree, one stopped query made every later statement fail |
+| [subclass_compaction](subclass_compaction.md) | lost data | A subclass of `RoostSession` lost every turn if its worker died during a compaction |
+| [temp_lost_silently](temp_lost_silently.md) | lost data | A stream lost its TEMP tables untold, and its DELETE emptied a permanent one |
+| [tenants_share_keys](tenants_share_keys.md) | lost data | Two tenants of one database shared idempotency keys |
+| [text_in_overflow](text_in_overflow.md) | hang | A large commit hung for ever if one of its objects began with text and a reply was lost |
+| [tls_buffers](tls_buffers.md) | security, crash | A stranger filled a node with TLS messages that never ended |
+| [tokenizer_pointer](tokenizer_pointer.md) | security, crash | A read-only token read an address in the node, and made it call one |
+| [trials_fill_the_link](trials_fill_the_link.md) | other promise | A node on a narrow link filled it with its own trials, and gave up its databases |
+| [two_workers](two_workers.md) | lost data | Of two workers' acknowledged turns on one LangGraph thread, one dropped out of its state |
+| [unfenced_owner](unfenced_owner.md) | lost data | A deleted database's old owner went on acknowledging writes |
+| [unfinished_heads](unfinished_heads.md) | security, crash | A stranger filled a node with HTTP/2 heads that never ended |
+| [unmarked_record](unmarked_record.md) | lost data | A first write was acknowledged before its creation marker had landed |
+| [unopenable_schema](unopenable_schema.md) | hang | A schema that took over 10 s to parse was committed, and no SQL could run there again |
+| [vec_crash](vec_crash.md) | crash, wrong answer | A vector search that compared a text column with NULL ended the node |
+| [vec_filters](vec_filters.md) | wrong answer, lost data | A vector table chose the wrong rows for a fraction, a word or an absent key |
+| [verify_blames_the_bucket](verify_blames_the_bucket.md) | wrong answer | One garbled reply made `verify` call a sound layer damaged |
+| [waiting_repeats](waiting_repeats.md) | crash | 200 small repeats of one write took a node far past its memory |
+| [waiting_uploads](waiting_uploads.md) | crash | Imports that waited for a turn held their bodies uncharged |
+| [young_transaction_expires](young_transaction_expires.md) | broken promise | A transaction of three seconds was ended for being five minutes old |
+
+## Checks that were too weak
+
+| bug | kind | what went wrong |
+|---|---|---|
+| [abandonments_uncounted](abandonments_uncounted.md) | weak test | The test of abandoned writes no longer showed that any was abandoned |
+| [audit_missed_outages](audit_missed_outages.md) | weak test | The short audit's check of P5 could not fail, and its forgery hid that |
+| [first_wake_called_slow](first_wake_called_slow.md) | weak test | The lab called a failover slow when nobody had asked for the database |
+| [greed_passed_a_dead_node](greed_passed_a_dead_node.md) | weak test | `greed.py` said "holds" with its node frozen |
+| [greedy_queries_test_loosened](greedy_queries_test_loosened.md) | weak test | A test of SQL's memory limit had been loosened, and depended on the machine's memory |
+| [lucky_placement_scenarios](lucky_placement_scenarios.md) | weak test | Two of the simulator's scenarios passed only by the luck of their three seeds |
+| [old_seeds_guard_nothing](old_seeds_guard_nothing.md) | weak test | The simulator's "seeds that have failed" no longer play those failures |
+| [overload_excused_for_ever](overload_excused_for_ever.md) | weak test | The overload audit excused a node's seal for ever after any fault |
+| [promises_cut_down](promises_cut_down.md) | weak test | Docs/guarantees.md stated less than P5 and P6 promise |
+| [runaways_given_25_s](runaways_given_25_s.md) | weak test | The hostile audit let SQL run for 25 s after its client had gone |
+| [scan_bound_loosened](scan_bound_loosened.md) | weak test | A bound on a scan's round trips was raised when a change moved its timing |
+| [soak_marks_loose](soak_marks_loose.md) | weak test | `soak.toml` had looser marks than its goals |
+| [stall_excused_refusals](stall_excused_refusals.md) | weak test | The lab excused a quick refusal because the bucket was stalled |
+| [stores_beside_load](stores_beside_load.md) | weak test | The tests on other stores ran beside steps that load the machine |
+| [tests_share_ports](tests_share_ports.md) | a test that fails now and then | Two tests of quarantine failed together, once |
