@@ -22,7 +22,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use http_body_util::{Either, Full, StreamBody};
 use parking_lot::Mutex;
-use roost_format::Tenant;
+use roost_format::{DatabaseName, Tenant};
+use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::memory::{REQUEST_BYTES, connections_bytes};
 use tokio_util::sync::CancellationToken;
@@ -104,6 +105,8 @@ impl Connections {
         Arc::new(Connection {
             all,
             id,
+            name: DatabaseName::internal(&id.to_string()),
+            is_multiplexed: AtomicBool::new(false),
             place,
             client,
             pauses,
@@ -178,6 +181,9 @@ impl Connections {
 pub struct Connection {
     all: Arc<Connections>,
     id: u64,
+    /// It stands where a database would in a fair queue.
+    name: DatabaseName,
+    is_multiplexed: AtomicBool,
     place: Arc<Place>,
     client: IpAddr,
     pauses: u16,
@@ -226,6 +232,22 @@ impl Connection {
 
     pub fn is_strangers(&self) -> bool {
         self.place.standing.lock().tenant.is_none()
+    }
+
+    /// Whose turns it takes.
+    pub fn account(&self) -> Account {
+        let tenant = self.place.standing.lock().tenant.clone();
+        let strangers = || self.all.memory.account().tenant.clone();
+        Account { tenant: tenant.unwrap_or_else(strangers), database: self.name.clone() }
+    }
+
+    /// It speaks HTTP/2, so its requests have tasks of their own.
+    pub fn note_multiplexing(&self) {
+        self.is_multiplexed.store(true, Relaxed);
+    }
+
+    pub fn is_multiplexed(&self) -> bool {
+        self.is_multiplexed.load(Relaxed)
     }
 
     /// A token has been admitted on it.
@@ -369,7 +391,6 @@ impl Drop for OpenRequest {
 pub mod tests {
     use std::net::Ipv4Addr;
 
-    use roost_node::Account;
     use roost_protocol::scheduler::memory::Ledger;
 
     use super::*;

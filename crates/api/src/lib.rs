@@ -20,6 +20,7 @@ mod server;
 mod socket;
 mod tls;
 pub mod token;
+mod turns;
 
 pub use access::{Access, Denied, Guard};
 pub use server::Server;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use http::header::CONNECTION;
 use http::{HeaderValue, Request, StatusCode, Version};
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use roost_host::Listener;
 use roost_node::Node;
@@ -26,6 +26,7 @@ use crate::handler::Handler;
 use crate::http2::{Meter, Metered};
 use crate::read_buffer::{self, Counted, ReadBuffer};
 use crate::tls::Tls;
+use crate::turns::{Executor, Turns};
 
 /// A connection that starts no request in one whole such period is closed. That one rule, with no
 /// timer for each request, ends idle clients, those that dribble headers and those that never read.
@@ -97,6 +98,7 @@ async fn accept(
 ) {
     let memory = read_buffer::holder(handler.node.memory());
     let connections = Connections::new(listener.max_connections(), memory);
+    let turns = Turns::new(tokio::runtime::Handle::current().metrics().num_workers());
     let generation_after = |pauses| Generation { pauses, closing: closing.child_token() };
     let mut generation = generation_after(handler.node.pauses());
     let (mut last_pauses, mut taken_since) = (generation.pauses, 0);
@@ -129,6 +131,7 @@ async fn accept(
         let client = Client {
             connection: connections.add(client, generation.pauses),
             handler: handler.clone(),
+            turns: turns.clone(),
             // A token of its own, because every poll of a token takes that token's lock.
             closing: generation.closing.child_token(),
         };
@@ -147,13 +150,14 @@ async fn accept(
 struct Client {
     connection: Arc<Connection>,
     handler: Arc<Handler>,
+    turns: Arc<Turns>,
     closing: CancellationToken,
 }
 
 impl Client {
     async fn serve_tls(&self, tls: &Tls, stream: TcpStream) {
         let accepted = tokio::select! {
-            accepted = tls.accept(stream, &self.connection) => accepted,
+            accepted = self.turns.read(&self.connection, Box::pin(tls.accept(stream, &self.connection))) => accepted,
             () = self.closing.cancelled() => return,
             () = self.connection.cut().cancelled() => return,
         };
@@ -164,10 +168,10 @@ impl Client {
     }
 
     async fn serve(&self, stream: impl Stream, is_encrypted: bool) {
-        let Self { connection, handler, closing } = self;
+        let Self { connection, handler, closing, .. } = self;
         let meter = Meter::new(connection, is_encrypted);
-        let http = meter.drive(self.serve_http(Metered(stream, meter.clone())));
-        let served = connection.cut().run_until_cancelled(http).await;
+        let http = Box::pin(meter.drive(self.serve_http(Metered(stream, meter.clone()))));
+        let served = connection.cut().run_until_cancelled(self.turns.read(connection, http)).await;
         let upgrade = connection.upgrade.lock().take();
         if let (Some(()), Some(upgrade)) = (served, upgrade) {
             meter.drive(Box::pin(upgrade.serve(handler, connection, closing))).await;
@@ -184,6 +188,7 @@ impl Client {
             if is_http2 {
                 buffer.end();
                 socket.note_multiplexing();
+                connection.note_multiplexing();
             }
             let received = handler.receive(request, connection);
             let (handler, buffer) = (handler.clone(), buffer.clone());
@@ -204,7 +209,7 @@ impl Client {
             }
         };
 
-        let protocols = protocols();
+        let protocols = protocols(Executor(self.turns.clone(), connection.clone()));
         let mut http =
             pin!(protocols.serve_connection_with_upgrades(TokioIo::new(socket.clone()), service));
         tokio::select! {
@@ -223,8 +228,8 @@ impl Client {
     }
 }
 
-fn protocols() -> Builder<TokioExecutor> {
-    let mut builder = Builder::new(TokioExecutor::new());
+fn protocols(executor: Executor) -> Builder<Executor> {
+    let mut builder = Builder::new(executor);
     builder.http1().max_buf_size(MAX_HEAD_BYTES as usize).header_read_timeout(None);
     builder
         .http2()

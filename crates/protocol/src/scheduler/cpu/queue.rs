@@ -39,9 +39,14 @@ impl<W: Waiter> Waiter for Slice<W> {
 
 impl<W: Waiter> CpuQueue<W> {
     pub fn new(threads: usize) -> Self {
+        Self::with_budget(BUDGET_PER_THREAD * threads as u32)
+    }
+
+    /// For other work than SQL.
+    pub fn with_budget(budget: Duration) -> Self {
         Self {
             backlog: Backlog::with_credit(BURST),
-            budget: BUDGET_PER_THREAD * threads as u32,
+            budget,
             committed: Duration::ZERO,
             unclaimed: Duration::ZERO,
         }

@@ -13,6 +13,11 @@ pub const BURST: Duration = Duration::from_millis(3);
 /// How much SQL may stand in the runtime's own queue, for each thread. Everything else in that
 /// queue waits about this long, at each of its steps.
 pub const BUDGET_PER_THREAD: Duration = Duration::from_millis(2);
+/// The same for reading clients' connections and beginning their requests. It is larger, since a
+/// request that is read late may have lost its client, and only a request that has been read can be put off.
+pub const READING_PER_THREAD: Duration = Duration::from_millis(10);
+/// About what it takes to begin a request, or to drop one.
+pub const REQUEST_STEP: Duration = Duration::from_micros(50);
 /// Parsing a smaller body costs about what receiving it did, and is not worth a turn.
 pub const PARSED_WITHOUT_A_TURN_BYTES: usize = 16 << 10;
 /// Parsing cannot pause, and a larger body could take more than a few milliseconds.
