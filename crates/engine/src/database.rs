@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 
 use crate::allowance::Allowance;
 use crate::engine::Common;
-use crate::pages::History;
+use crate::pages::{History, Turn};
 use crate::pool::Pool;
 use crate::stream::{self, RequestId, StreamId, Streams, Ticket};
 use crate::{Closed, Cut, ExecuteError, Executed, Offload, PageSource, Request, vfs};
@@ -29,6 +29,8 @@ pub(crate) struct Shared {
     pub allowance: Arc<Allowance>,
     /// One permit: the writer's turn. Waiters get it in the order in which they came.
     pub turn: Arc<Semaphore>,
+    /// A permit for each writer that may keep its stack while it waits for a client.
+    pub seats: Semaphore,
     /// Never held while SQL runs or anything is awaited.
     pub state: Mutex<State>,
 }
@@ -58,6 +60,7 @@ impl Database {
             closed: false,
         };
         let turn = Arc::new(Semaphore::new(1));
+        let seats = Semaphore::new(engine.limits.seated_writers);
         let allowance = engine.allowances.of(&name, &engine.limits);
         Self(Arc::new(Shared {
             engine,
@@ -66,6 +69,7 @@ impl Database {
             replaced,
             allowance,
             turn,
+            seats,
             state: Mutex::new(state),
         }))
     }
@@ -85,6 +89,38 @@ impl Database {
         key: u128,
         offload: &dyn Offload,
     ) -> Result<Executed, ExecuteError> {
+        self.execute_in((), self.0.engine.limits.turn_wait, request, key, offload).await
+    }
+
+    /// The same, for a request that has one of a few places. If it is one of a crowd of writers that
+    /// wait for an interactive transaction, it drops its `place`, and waits with no stack until it is
+    /// `patience` old. Only the holder of the writer's turn runs without a place.
+    pub async fn execute_in(
+        &self,
+        place: impl Sized,
+        patience: Duration,
+        request: &Request,
+        key: u128,
+        offload: &dyn Offload,
+    ) -> Result<Executed, ExecuteError> {
+        let (deadline, mut place, mut turn) =
+            (self.0.engine.env.now() + patience, Some(place), None);
+        loop {
+            if let Some(executed) = self.run(request, key, offload, turn).await? {
+                return Ok(executed);
+            }
+            drop(place.take());
+            turn = Some(Box::pin(Turn::wait_aside(&self.0, deadline)).await?);
+        }
+    }
+
+    async fn run(
+        &self,
+        request: &Request,
+        key: u128,
+        offload: &dyn Offload,
+        turn: Option<Turn>,
+    ) -> Result<Option<Executed>, ExecuteError> {
         let shared = &self.0;
         assert_eq!(request.name, shared.name, "the request was parsed for another database");
         // Stacks can run out before memory does. Charging each as its part of the whole ledger
@@ -92,10 +128,10 @@ impl Database {
         let part = request.holder.ledger_bytes() / shared.engine.limits.requests_per_node;
         let memory = request.holder.try_charge(Use::Requests, part.max(SQL_PIECE_BYTES))?;
         match Ticket::admit(shared, request, key).await? {
-            stream::Admitted::Repeat(answer) => Ok(answer.into()),
+            stream::Admitted::Repeat(answer) => Ok(Some(answer.into())),
             stream::Admitted::Run(ticket, held) => {
                 let request = request.clone();
-                let run = move || stream::run(&request, ticket, held);
+                let run = move || stream::run(&request, ticket, held, turn);
                 vfs::run(&shared.engine, &shared.allowance, offload, memory, run)
                     .await
                     .or(Err(ExecuteError::Busy))?

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use roost_format::{MAX_CHANGED_PAGES, MAX_REPLY_BYTES, PAGE_BYTES};
+use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -31,6 +32,8 @@ pub struct Limits {
     /// After that, for it to fail by itself and free its memory. Then it is abandoned with its connection.
     pub time_to_stop: Duration,
     pub turn_wait: Duration,
+    /// The writers that may keep their stacks while they wait for an interactive transaction.
+    pub seated_writers: usize,
     /// The most that is added to that for the time in which holders of the turn wait for pages.
     pub longer_turn_wait: Duration,
     /// One request's waits for pages while it has the writer's turn, if another writer wants that.
@@ -89,6 +92,7 @@ impl Default for Limits {
             statement_time: Duration::from_secs(10),
             time_to_stop: Duration::from_secs(1),
             turn_wait: Duration::from_secs(10),
+            seated_writers: RUNNING_PER_DATABASE / 2,
             longer_turn_wait: Duration::from_secs(8),
             blocking_page_waits: Duration::from_secs(15),
             transaction_time: Duration::from_secs(300),

@@ -2,12 +2,13 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{Either, select};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::ExecuteError;
-use crate::database::Shared;
+use crate::database::{Shared, State};
 use crate::engine::Common;
 
 /// How often, within the time that a holder may idle, a waiter looks whether it has.
@@ -29,17 +30,42 @@ impl Turn {
         Arc::strong_count(&shared.turn) > 2
     }
 
-    /// Waiters evict a holder whose client has gone quiet, so no database needs a timer of its own.
+    /// For a run that has begun, and so has a stack. It waits longer for holders that are fetching
+    /// pages, and so outlasts any one of those.
     ///
-    /// They wait longer for holders that are fetching pages, and so outlast any one of those.
-    pub async fn wait_for(shared: &Shared) -> Result<Self, ExecuteError> {
+    /// Only so many may wait like this for a client, which may itself be waiting for a read that needs
+    /// a stack. Any more get `None` if they `may_step_aside`, and should [wait without one](Self::wait_aside).
+    pub async fn wait_for(
+        shared: &Shared,
+        may_step_aside: bool,
+    ) -> Result<Option<Self>, ExecuteError> {
         let Common { env, limits, .. } = &*shared.engine;
-        let page_waits = || shared.state.lock().page_waits;
-        let (began, page_waits_before) = (env.now(), page_waits());
+        let (began, page_waits_before) = (env.now(), shared.state.lock().page_waits);
+        let mut seat = None;
+        let deadline = |state: &State| {
+            seat = seat.take().or_else(|| shared.seats.try_acquire().ok());
+            let stays = seat.is_some() || !may_step_aside || !state.streams.may_have_the_turn();
+            let excused = state.page_waits - page_waits_before;
+            stays.then(|| began + limits.turn_wait + excused.min(limits.longer_turn_wait))
+        };
+        Self::wait_until(shared, deadline).await
+    }
+
+    /// For a request that has no stack.
+    pub async fn wait_aside(shared: &Shared, deadline: Duration) -> Result<Self, ExecuteError> {
+        Self::wait_until(shared, |_| Some(deadline)).await?.ok_or(ExecuteError::Busy)
+    }
+
+    /// Waiters evict a holder whose client has gone quiet, so no database needs a timer of its own.
+    async fn wait_until(
+        shared: &Shared,
+        mut deadline: impl FnMut(&State) -> Option<Duration>,
+    ) -> Result<Option<Self>, ExecuteError> {
+        let Common { env, limits, .. } = &*shared.engine;
         let mut permit = pin!(shared.turn.clone().acquire_owned());
         loop {
-            let (now, excused) = (env.now(), page_waits() - page_waits_before);
-            let deadline = began + limits.turn_wait + excused.min(limits.longer_turn_wait);
+            let Some(deadline) = deadline(&shared.state.lock()) else { return Ok(None) };
+            let now = env.now();
             if now >= deadline {
                 return Err(ExecuteError::Busy);
             }
@@ -48,7 +74,7 @@ impl Turn {
             let pause = limits.blocking_transaction_idle / CHECKS_PER_IDLE_LIMIT;
             let pause = env.sleep(pause.min(deadline - now));
             if let Either::Left((permit, _)) = select(&mut permit, pause).await {
-                return permit.map(|permit| Self { _permit: permit }).or(Err(ExecuteError::Closed));
+                return Ok(Some(Self { _permit: permit.or(Err(ExecuteError::Closed))? }));
             }
         }
     }

@@ -52,6 +52,10 @@ pub struct View {
     pub caller_is_read_only: bool,
     /// Something other than a DELETE has written since all changes were last published.
     pub may_have_added: bool,
+    /// Its run could be given up and redone, and need not keep its stack to wait for the turn.
+    pub may_step_aside: bool,
+    /// It has been given up for that reason.
+    pub stepped_aside: bool,
     own_changes: ChangeCounter,
     seen: TxId,
     failure: Option<ExecuteError>,
@@ -73,6 +77,8 @@ impl View {
             read_only: false,
             caller_is_read_only: false,
             may_have_added: false,
+            may_step_aside: false,
+            stepped_aside: false,
             own_changes: ChangeCounter::default(),
             seen,
             failure: None,
@@ -296,8 +302,12 @@ impl View {
         }
         if self.turn.is_none() {
             let shared = self.shared.clone();
-            match self.wait(Turn::wait_for(&shared))? {
-                Ok(turn) => self.turn = Some(turn),
+            match self.wait(Turn::wait_for(&shared, self.may_step_aside))? {
+                Ok(Some(turn)) => self.turn = Some(turn),
+                Ok(None) => {
+                    self.stepped_aside = true;
+                    return Err(self.fail(ExecuteError::Busy));
+                }
                 Err(ExecuteError::Busy) => return Err(Refusal::TurnNotGiven),
                 Err(error) => return Err(self.fail(error)),
             }

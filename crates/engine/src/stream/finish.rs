@@ -114,18 +114,21 @@ impl Finished {
 }
 
 /// Runs on a fiber. `held` is the connection that the stream kept from its last request.
+///
+/// `None` if it has stepped aside, leaving no trace. It should be run again once it has the `turn`.
 pub fn run(
     request: &Request,
     ticket: Ticket,
     mut held: Option<Connection>,
-) -> Result<Executed, ExecuteError> {
+    mut turn: Option<Turn>,
+) -> Result<Option<Executed>, ExecuteError> {
     let engine = &ticket.shared.engine;
     let (suspect, holds) = (Suspect::new(request, engine.hasher), engine.holds.lock().clone());
     let _noted = vfs::note(Some(suspect.evidence()));
     // Here a repeat has been answered already, so what is refused has never run.
     holds.iter().try_for_each(|holds| suspect.check(holds))?;
     let may_share = holds.as_ref().is_none_or(|holds| !holds.isolates(request.caller.sender));
-    let mut turn: Option<Turn> = None;
+    let mut may_step_aside = held.is_none() && turn.is_none();
     let mut overran = Vec::new();
     loop {
         let is_fresh = held.is_none();
@@ -146,6 +149,7 @@ pub fn run(
         connection.context().trail.begin_request(&suspect, may_share);
         holds.iter().try_for_each(|holds| connection.context().trail.check(&suspect, holds))?;
         connection.context().view.caller_is_read_only = request.caller.read_only;
+        connection.context().view.may_step_aside = std::mem::take(&mut may_step_aside);
         if let Some(turn) = turn.take() {
             connection.context().view.give_turn(turn);
         }
@@ -158,6 +162,9 @@ pub fn run(
         }
         let trace = runner.run(&request.requests, &mut baton.stored_sql, &mut reply);
         connection.context().trail.blame_request();
+        if connection.context().view.stepped_aside {
+            return Ok(None);
+        }
         if connection.context().overran && !overran.contains(&trace.place) {
             // All that the run did is gone with its connection, and nobody has seen any of it. The
             // next does it again, but for that statement. A transaction from an earlier request is lost.
@@ -179,7 +186,7 @@ fn finish(
     trace: Trace,
     mut baton: Baton,
     reply: Reply,
-) -> Result<Executed, ExecuteError> {
+) -> Result<Option<Executed>, ExecuteError> {
     vfs::hold_reply(reply.bytes());
     if let Some(refusal) = vfs::refusal() {
         return Err(refusal.into());
@@ -196,6 +203,9 @@ fn finish(
     ticket.commits = connection.context().view.has_commits();
     let writes = trace.tried_to_write || ticket.commits;
     let can_publish = !writes || connection.context().view.take_turn().is_ok();
+    if connection.context().view.stepped_aside {
+        return Ok(None);
+    }
     if let Some(failure) = connection.context().view.failure() {
         return Err(failure.clone());
     }
@@ -224,10 +234,10 @@ fn finish(
     let answer = Answer { reply: reply.clone(), saw };
     let finished = Finished { connection, ticket, destination, answer };
     if writes {
-        return Ok(Executed { reply, saw, write: Some(Write(Box::new(finished))) });
+        return Ok(Some(Executed { reply, saw, write: Some(Write(Box::new(finished))) }));
     }
     finished.settle(|_, _, _| ()).or(Err(ExecuteError::Closed))?;
-    Ok(Executed { reply, saw, write: None })
+    Ok(Some(Executed { reply, saw, write: None }))
 }
 
 /// Or a transaction could build, over many requests, a schema that no one request can parse.

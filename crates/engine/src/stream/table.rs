@@ -224,6 +224,14 @@ impl Streams {
         self.held.values().any(|held| held.transaction_began.is_some())
     }
 
+    /// Whether an interactive transaction has the writer's turn. Of one that is running, that is not known.
+    pub fn may_have_the_turn(&self) -> bool {
+        self.held.values().any(|held| {
+            held.transaction_began.is_some()
+                && held.connection.as_ref().is_none_or(|idle| idle.context().view.has_turn())
+        })
+    }
+
     pub fn has_temp_objects(&self) -> bool {
         self.held.values().any(|held| held.has_temp_objects)
     }

@@ -393,15 +393,19 @@ impl OpenDatabase {
         term: &Arc<Term>,
         first: &FirstCopy,
         request: &roost_engine::Request,
-        account: &Account,
+        running: Option<Permit<Runner>>,
         deadline: Instant,
     ) -> Result<Ungated, Failure> {
+        let account = request.holder().account();
         let authorize = || term.service.policy.authorize(request.caller(), Some(&account.tenant));
         authorize()?;
         let _executing = self.begin_executing(request)?;
         let key = u128::from_le_bytes(first.key().0);
         let offload = term.service.scheduler.offload.of(account);
-        let executed = self.engine.execute(request, key, &offload).await?;
+        // As long as it would wait for CPU, which leaves it time to run.
+        let patience =
+            (deadline - term.tasks.now()).saturating_sub(term.service.config.patience / 4);
+        let executed = self.engine.execute_in(running, patience, request, key, &offload).await?;
         let Some(write) = executed.write else {
             let needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
             return Ok(Ungated { reply: executed.reply, needs, committed: false });

@@ -108,8 +108,7 @@ async fn run(
                 request.date_next_baton(in_use.age(term.tasks.now()));
                 let running = in_use.begin_running(&account.tenant, sql.caller);
                 let wait = first_turn(term, running, &account, &request, call.deadline, feedback);
-                let Some((_running, turn)) =
-                    unless(&mut hang_up, wait).await.ok_or_else(hung_up)?
+                let Some((running, turn)) = unless(&mut hang_up, wait).await.ok_or_else(hung_up)?
                 else {
                     return Ok(Outcome::SentBack);
                 };
@@ -119,8 +118,7 @@ async fn run(
                 term.service.cpu_meter.count_request(&account);
                 let cpu = &term.service.scheduler.cpu;
                 // Boxed, or every request that waits for its turn would have room for it.
-                let work =
-                    Box::pin(in_use.execute(term, &first, &request, &account, call.deadline));
+                let work = Box::pin(in_use.execute(term, &first, &request, running, call.deadline));
                 let work = cpu.run(&account, turn, &mut feedback.used, work);
                 match unless(hang_up, work).await.ok_or_else(hung_up)? {
                     Ok(ungated) => Ok(ungated),

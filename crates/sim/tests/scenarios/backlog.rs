@@ -43,6 +43,30 @@ fn a_crowd_that_waits_for_a_transaction_holds_up_neither_its_end_nor_other_datab
 }
 
 #[test]
+fn a_read_does_not_wait_for_the_writers_that_wait_for_a_transaction() {
+    for writers in [70, 2_000] {
+        play(4, config(), move |stage| async move {
+            stage.write(0, ROW).await;
+            let (busy, manner) = (name(0), Manner::once_via(stage.all_but(stage.owner(0))[0]));
+            let write = async |_| stage.clients.write(&busy, ROW, manner).await.unwrap();
+            let crowd = async {
+                stage.sim.sleep(seconds(1)).await;
+                join_all((0..writers).map(write)).await
+            };
+            let read = async {
+                stage.sim.sleep(seconds(2)).await;
+                let select = r#"{"requests": [{"type": "execute", "stmt": {"sql": "SELECT 1"}}]}"#;
+                let (read, took) =
+                    stage.timed(stage.request(Machine(0), pipeline(0, select))).await;
+                assert!(read.is_ok() && took < ROUND_TRIP, "{took:?}");
+            };
+            let transaction = stage.clients.transact(&busy, ROW, seconds(4), manner);
+            assert!(join(transaction, join(crowd, read)).await.0.is_some());
+        });
+    }
+}
+
+#[test]
 fn a_tenant_whose_waiting_writers_want_every_stack_leaves_some_for_its_neighbour() {
     let mut config = config();
     config.limits.requests_per_node = 200;

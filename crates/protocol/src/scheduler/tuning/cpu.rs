@@ -22,8 +22,8 @@ pub const REQUEST_STEP: Duration = Duration::from_micros(50);
 pub const PARSED_WITHOUT_A_TURN_BYTES: usize = 16 << 10;
 /// Parsing cannot pause, and a larger body could take more than a few milliseconds.
 pub const PARSED_ON_REQUEST_THREAD_BYTES: usize = 512 << 10;
-/// The requests that one tenant may have begun on one database. Each has a stack and a connection, even if
-/// it only waits for the writer's turn.
+/// The requests that one tenant may have begun on one database. Each has a stack and a connection.
+/// Writers that wait for an interactive transaction keep at most half of these places.
 pub const RUNNING_PER_DATABASE: usize = 64;
 
 /// Long enough that the two hops between threads which each costs hardly count. A request is
