@@ -14,6 +14,7 @@ use super::split_charge::SplitCharge;
 use crate::runtime::tasks::Tasks;
 use crate::storage::image::Image;
 use crate::storage::layer::has_live_idempotency_records;
+use crate::world::Instant;
 
 /// A page of a record has a place in a list, one in a table, and an allocation of its own.
 const BYTES_PER_INLINE_PAGE: usize = 96;
@@ -104,6 +105,13 @@ impl Charges {
     /// The same for what it takes from older layers.
     pub fn to_merge(&self, bytes: u64) -> Result<Charge, OverShare> {
         self.holder().try_charge(Use::Checkpoints, 2 * bytes as usize)
+    }
+}
+
+/// Waits for a commit of `bytes` to have room, but only `until` then.
+pub(super) async fn until_room(tasks: &Tasks, holder: &Holder, bytes: usize, until: Instant) {
+    while tasks.now() < until && holder.check(Use::Writes, bytes).is_err() {
+        tasks.sleep(ASK_AGAIN).await;
     }
 }
 

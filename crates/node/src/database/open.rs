@@ -18,13 +18,15 @@ use roost_protocol::ownership::is_ruled_out;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
-use roost_protocol::scheduler::tuning::memory::MAX_RECOVERY_BYTES;
+use roost_protocol::scheduler::tuning::memory::{
+    COMMIT_PATIENCE, MAX_RECOVERY_BYTES, PATIENT_COMMIT_BYTES,
+};
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::Term;
-use super::memory::Charges;
+use super::memory::{Charges, until_room};
 use super::pins::Pins;
 use super::quota::Change;
 use super::repeats::FirstCopy;
@@ -151,6 +153,11 @@ struct Room<'a> {
     page_bytes: usize,
     holder: &'a Holder,
     deadline: Instant,
+}
+
+/// A reply is kept for repeats, and is in the commit both before and after that is compressed.
+fn commit_bytes(page_bytes: usize, reply: &[u8]) -> usize {
+    page_bytes + 3 * reply.len()
 }
 
 impl OpenDatabase {
@@ -402,14 +409,19 @@ impl OpenDatabase {
         let _executing = self.begin_executing(request)?;
         let key = u128::from_le_bytes(first.key().0);
         let offload = term.service.scheduler.offload.of(account);
+        let began = term.tasks.now();
         // As long as it would wait for CPU, which leaves it time to run.
-        let patience =
-            (deadline - term.tasks.now()).saturating_sub(term.service.config.patience / 4);
+        let patience = (deadline - began).saturating_sub(term.service.config.patience / 4);
         let executed = self.engine.execute_in(running, patience, request, key, &offload).await?;
         let Some(write) = executed.write else {
             let needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
             return Ok(Ungated { reply: executed.reply, needs, committed: false });
         };
+        let (holder, bytes) = (request.holder(), commit_bytes(write.page_bytes(), &executed.reply));
+        if bytes <= PATIENT_COMMIT_BYTES && holder.check(Use::Writes, bytes).is_err() {
+            let until = began + COMMIT_PATIENCE.min(patience);
+            Box::pin(until_room(&term.tasks, holder, bytes, until)).await;
+        }
         let charge = Change::of(&write);
         let mut asking = None;
         if charge.is_rise() {
@@ -419,7 +431,7 @@ impl OpenDatabase {
         // It may have waited for seconds, for the writer's turn above all.
         authorize()?;
         let idempotency_record = first.record(executed.reply.clone());
-        let room = Room { page_bytes: write.page_bytes(), holder: request.holder(), deadline };
+        let room = Room { page_bytes: write.page_bytes(), holder, deadline };
         let txid = self.commit(term, idempotency_record, room, |log| write.publish(log))?;
         drop(asking);
         charge.give_back(&term.service, &self.name);
@@ -452,8 +464,7 @@ impl OpenDatabase {
         if now >= deadline {
             return Err(Failure::retry("The request ran out of time"));
         }
-        // A reply is kept for repeats, and is in the commit both before and after that is compressed.
-        let bytes = page_bytes + 3 * idempotency_record.reply.len();
+        let bytes = commit_bytes(page_bytes, &idempotency_record.reply);
         let mut expected = state.admit_commit(holder, bytes)?;
         // The log's copy of the pages, before another can be given the room that was left for it.
         expected.resize(bytes + page_bytes);

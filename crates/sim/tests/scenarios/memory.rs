@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use roost_node::{Config, Failure, Request};
+use roost_node::{Account, Config, Failure, Request};
 use roost_protocol::scheduler::memory::Use;
 use roost_sim::Unanswered;
 use roost_sim::clients::Manner;
@@ -98,6 +98,29 @@ fn a_steady_writer_is_checkpointed_before_its_own_commits_can_get_it_refused() {
             assert!(stage.unless_refused(NODE, begin("t", 0, &[CREATE, blob])).await.is_some());
             stage.sim.sleep(ROUND_TRIP).await;
         }
+    });
+}
+
+#[test]
+fn a_small_commit_waits_for_its_databases_checkpoint_when_others_take_memory_suddenly() {
+    play(1, Config { memory_bytes: 1 << 30, ..config() }, async |stage| {
+        let insert = async |bytes: usize| {
+            let insert = format!("INSERT INTO t VALUES (randomblob({bytes}))");
+            stage.unless_refused(NODE, begin("t", 0, &[CREATE, &insert])).await
+        };
+        assert!(insert(2 * MIB).await.is_some());
+        stage.sim.sleep(seconds(2)).await;
+        let ledger = stage.node(NODE).unwrap().memory().clone();
+        let holder = |tenant: &str, database| {
+            ledger.holder(&Account { tenant: tenant.parse().unwrap(), database: name(database) })
+        };
+        // Its tenant has other databases, and so is not spared as a small one.
+        let _siblings = holder("t", 0).charge(Use::Databases, 40 * MIB);
+        let mut taken = holder("other", 1).charge(Use::Writes, 0);
+        while holder("t", OTHERS).check(Use::Writes, 0).is_ok() {
+            taken.resize(taken.bytes() + MIB);
+        }
+        assert!(insert(100).await.is_some());
     });
 }
 

@@ -10,8 +10,10 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::{Above, Holder, Ledger, Use};
-use crate::scheduler::tuning::memory::{CROWDED_WHEN_KEPT, FREE_AT_LEAST, RECLAIM_AT_OF_FREE};
+use super::{Above, Holder, Ledger, Use, is_within_threshold};
+use crate::scheduler::tuning::memory::{
+    CROWDED_WHEN_KEPT, FREE_AT_LEAST, RECLAIM_AT_OF_FREE, SMALL_TENANT,
+};
 
 /// Memory that an open database could give back.
 #[derive(Clone, Debug)]
@@ -102,10 +104,18 @@ impl Holder {
 
     /// Whether a client that takes its time over a body or a reply should be cut short. Each that
     /// is leaves more free, so only as many are as need be.
+    ///
+    /// Once the node is tight it goes by the measure that refuses. Otherwise a tenant could keep what it
+    /// got while there was plenty, in a few databases, while one that holds less was refused.
     pub fn is_hoarding(&self) -> bool {
         let Above { tenant, ledger } = &self.0.parent;
         let free = ledger.free_for(Use::Requests, &ledger.node.read());
-        tenant.balance.read().of(Use::Requests) > free.saturating_mul(RECLAIM_AT_OF_FREE)
+        let [tenant, database] =
+            [&tenant.balance, &self.0.balance].map(|it| it.read().of(Use::Requests));
+        let is_tight = free < ledger.capacity_bytes / FREE_AT_LEAST;
+        let is_large = tenant > ledger.capacity_bytes / SMALL_TENANT;
+        tenant > free.saturating_mul(RECLAIM_AT_OF_FREE)
+            || is_tight && is_large && !is_within_threshold(tenant, database, free)
     }
 
     fn tenant_bytes(&self) -> usize {

@@ -154,3 +154,32 @@ fn a_backlog_of_requests_leaves_room_to_run_them_and_to_commit() {
         assert_eq!(holders[0].check(purpose, 32 * MIB), Ok(()));
     }
 }
+
+#[test]
+fn replies_that_were_granted_in_plenty_are_taken_back_before_a_smaller_holder_is_refused() {
+    let ledger = Ledger::new(CAPACITY);
+    let hoarder = |n| holder(&ledger, "replies", n).try_charge(Use::Requests, 45 * MIB).unwrap();
+    let replies = Vec::from_iter((0..8).map(hoarder));
+    let calm = [(0, 10), (1, 300)]
+        .map(|(n, mib)| holder(&ledger, "calm", n).charge(Use::Writes, mib * MIB));
+    // Within the reserve for requests, taking a reply back would give writes nothing.
+    let _reserve = holder(&ledger, "uploads", 0).charge(Use::Requests, 200 * MIB);
+    assert!(!replies[0].holder().is_hoarding());
+    let mut others = Vec::new();
+    while !replies[0].holder().is_hoarding() {
+        assert_eq!(calm[0].holder().check(Use::Writes, MIB), Ok(()));
+        others.push(holder(&ledger, others.len(), 0).charge(Use::Writes, MIB));
+    }
+}
+
+#[test]
+fn the_largest_request_runs_and_commits_on_a_small_node_but_two_do_not() {
+    let ledger = Ledger::new(576 * MIB);
+    let [first, second] = [0, 1].map(|n| holder(&ledger, n, n));
+    let mut request = first.try_charge(Use::Requests, 150 * MIB).unwrap();
+    assert!(second.check(Use::Requests, 100 * MIB).is_err());
+    assert_eq!(holder(&ledger, 0, "sibling").check(Use::Requests, 32 * MIB), Ok(()));
+    request.resize(80 * MIB);
+    let _commit = first.try_charge(Use::Writes, 60 * MIB).unwrap();
+    assert!(first.check(Use::Writes, 30 * MIB).is_err());
+}

@@ -56,6 +56,8 @@ pub const DATABASE_WEIGHT: usize = 24;
 /// Except in a tenant that holds under one part in this many, which would otherwise be refused before
 /// larger ones that spread themselves thinly.
 pub const SMALL_TENANT: usize = 16;
+/// One request may pass its database's part while the others hold under one part in this many.
+pub const LITTLE: usize = 32;
 /// A tenant gives memory back from here on, so that one which grows slowly is never refused.
 pub const RECLAIM_AT_OF_FREE: usize = 6;
 /// Anyone gives memory back while less than one part in this many is free. That is enough for
@@ -65,6 +67,12 @@ pub const FREE_AT_LEAST: usize = 16;
 pub const LEFT_BY_WAKES: usize = 32;
 /// Memory is taken back only if databases and writes have over one part in this many, which is past their reserves.
 pub const CROWDED_WHEN_KEPT: usize = 3;
+
+/// A commit of up to this size that finds no room waits for memory to be taken back. Most often
+/// that is its own database's earlier commits, which the node has kept only to save writes.
+pub const PATIENT_COMMIT_BYTES: usize = 256 << 10;
+/// Until it is this old, which allows for a round of maintenance and a checkpoint.
+pub const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How often a client that keeps the node waiting is looked at, while it holds memory.
 pub const LOOK_AT_CLIENTS_EVERY: Duration = Duration::from_millis(250);

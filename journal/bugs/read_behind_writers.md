@@ -1,0 +1,16 @@
+# read_behind_writers: a read waited behind 64 waiting writers, and the transaction that waited for it was lost
+
+**Status:** fixed. **Kind:** broken promise.
+
+**How it showed.** A client held the writer's turn, 70 writers waited for it, and the client then read outside its transaction. The read began only when the transaction had been ended for being idle.
+
+**Cause.** A writer that waits for the turn has a stack, and so had one of its database's 64 places. Only giving the place back would have let a crowd take the node's stacks.
+
+**Fix.** At most 32 writers wait on their stacks for an interactive transaction. Any more give up their runs, which nobody has seen, and their places. They wait in the same line with no stack, for as long as they would
+have waited for CPU, and run again with the turn in hand. Writers that wait only for each other keep their places, since that wait is what throttles a database that is sent too much.
+
+A stream with TEMP objects cannot be run again, so its write keeps its place. Over 32 of those can still hold up a read.
+
+**Test.** `a_read_does_not_wait_for_the_writers_that_wait_for_a_transaction`, in the simulator's `backlog.rs`, with 70 writers and with 2,000.
+
+**Cost.** Such a writer runs twice as far as its first write, and waits at the owner, where it used to wait at the node that took it.

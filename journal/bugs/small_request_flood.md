@@ -1,0 +1,18 @@
+# small_request_flood: one tenant's flood of small requests delayed the others, and got a healthy node sealed
+
+**Status:** fixed. **Kind:** hang.
+
+**How it showed.** 200 HTTP/2 connections each sent 20,000 of `SELECT 1` to a node with one core, and hung up every two seconds. Another tenant waited 4 to 13 s, and sometimes the node was sealed.
+
+**Cause.** Every request that was read became a task at once, in the runtime's own queue. That is served in order, and pings pass through it. Each connection read only so much at a time, but nothing bounded them together.
+A connection that closed woke all its requests at once, too.
+
+**Fix.** What a client can cause at will takes turns from a second `CpuQueue`, with a budget of 10 ms for each thread, fair by tenant and then by connection (`api/src/turns.rs`). A request that the node itself wakes
+goes round it, or it would hold a turn at SQL while it waited behind its own tenant's flood. No connection is cut. The calm tenant then waited 0.2 and 1.0 s, in two runs beside other work.
+
+Pings still share the request threads. Answering them elsewhere would hide a node whose request threads are stuck, which only that silence shows.
+Not paced: the messages of a WebSocket, the body of an HTTP/1 request that has begun, and peers' calls, which have their senders' windows. A tenant that shares a proxy's connection with a flood is read no faster than that.
+
+**Test.** The three in `api/src/turns.rs`, which count tasks and read no clock. They are of new code, so only the script was seen to fail without the fix.
+
+**Cost.** Two more allocations for each HTTP/2 request, and a lock and two readings of the clock for each turn. That was not measured.
