@@ -3,15 +3,22 @@
 //! The library bounds most things for each connection, but a node has thousands, and tells us of none.
 //! It reads all that it can before it hands over one request, so it is also made to stop for breath:
 //! each poll of the connection is a *round*, which reads only so much.
+//!
+//! A connection is read in order. If it stays behind while its client gives up on requests, those that
+//! are read may all have been given up already, and their retries keep it so. It is then asked to close
+//! (GOAWAY). What has begun is finished, and newer requests come by a new connection.
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use crate::connections::{Connection, Held};
 
@@ -24,6 +31,10 @@ const END_HEADERS: u8 = 4;
 
 const ROUND_FRAMES: usize = 128;
 const ROUND_BYTES: usize = 256 << 10;
+
+/// A connection is stale once it has had bytes waiting for this long on end, with so many resets among them.
+const STALE_AFTER: Duration = Duration::from_secs(1);
+const STALE_RESETS: usize = 1024;
 
 /// Its buffers for frames and its tables of headers.
 const CONNECTION_BYTES: usize = 32 << 10;
@@ -67,6 +78,9 @@ struct State {
     unanswered: usize,
     most_places: usize,
     resets: usize,
+    /// Since when it has had bytes waiting, from the first of its client's resets, and how many there were.
+    behind: Option<(Instant, usize)>,
+    closing: CancellationToken,
 }
 
 #[derive(Default)]
@@ -77,7 +91,12 @@ struct Traffic {
 }
 
 impl Meter {
-    pub fn new(connection: &Arc<Connection>, is_encrypted: bool) -> Self {
+    /// It cancels `closing` if the connection goes stale.
+    pub fn new(
+        connection: &Arc<Connection>,
+        is_encrypted: bool,
+        closing: CancellationToken,
+    ) -> Self {
         Self(Arc::new(Mutex::new(State {
             held: connection.hold(0),
             is_encrypted,
@@ -92,6 +111,8 @@ impl Meter {
             unanswered: 0,
             most_places: 0,
             resets: 0,
+            behind: None,
+            closing,
         })))
     }
 
@@ -125,7 +146,15 @@ impl State {
             if matches!(kind, HEADERS | PUSH_PROMISE | CONTINUATION) {
                 self.is_in_head = flags & END_HEADERS == 0;
             }
+            if kind == RST_STREAM {
+                self.behind.get_or_insert_with(|| (Instant::now(), 0)).1 += 1;
+            }
         });
+        if let Some((since, STALE_RESETS..)) = self.behind
+            && since.elapsed() >= STALE_AFTER
+        {
+            self.closing.cancel();
+        }
     }
 
     fn handle_write(&mut self, slices: &[IoSlice<'_>], written: &Poll<io::Result<usize>>) {
@@ -225,7 +254,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
-        ready!(Pin::new(stream).poll_read(context, buffer))?;
+        let read = Pin::new(stream).poll_read(context, buffer);
+        if read.is_pending() {
+            state.behind = None;
+        }
+        ready!(read)?;
         state.handle_read(&buffer.filled()[before..]);
         Poll::Ready(Ok(()))
     }
@@ -265,7 +298,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use roost_protocol::scheduler::memory::{Ledger, Use};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 
     use super::*;
     use crate::connections::tests::connections;
@@ -275,11 +310,31 @@ mod tests {
         [vec![0, high, low, kind, flags, 0, 0, 0, 1], vec![HEADERS; len.into()]].concat()
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_is_closed_only_if_it_stays_behind_while_its_client_gives_up() {
+        for (kind, catches_up, is_stale) in
+            [(RST_STREAM, false, true), (RST_STREAM, true, false), (HEADERS, false, false)]
+        {
+            let (closing, (near, mut far)) = (CancellationToken::new(), duplex(1 << 20));
+            let meter =
+                Meter::new(&connections(&Ledger::new(1 << 30), 10)(), false, closing.clone());
+            let (mut near, mut buffer) = (Metered(near, meter.clone()), vec![0; 1 << 20]);
+            far.write_all(PREFACE).await.unwrap();
+            for _ in 0..4 {
+                far.write_all(&frame(kind, END_HEADERS, 4).repeat(STALE_RESETS)).await.unwrap();
+                assert!(meter.drive(near.read(&mut buffer)).await.unwrap() > 0);
+                assert!(!catches_up || near.read(&mut buffer).now_or_never().is_none());
+                tokio::time::sleep(STALE_AFTER / 2).await;
+            }
+            assert_eq!(closing.is_cancelled(), is_stale);
+        }
+    }
+
     #[test]
     fn a_head_is_charged_until_it_ends_however_its_bytes_are_cut() {
         for piece in [1, 2, 8, 10, 1000] {
             let ledger = Ledger::new(1 << 30);
-            let meter = Meter::new(&connections(&ledger, 10)(), false);
+            let meter = Meter::new(&connections(&ledger, 10)(), false, CancellationToken::new());
             let is_charged_after = |bytes: &[u8]| {
                 bytes.chunks(piece).for_each(|piece| meter.0.lock().handle_read(piece));
                 meter.0.lock().end_round();

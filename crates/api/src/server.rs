@@ -169,7 +169,7 @@ impl Client {
 
     async fn serve(&self, stream: impl Stream, is_encrypted: bool) {
         let Self { connection, handler, closing, .. } = self;
-        let meter = Meter::new(connection, is_encrypted);
+        let meter = Meter::new(connection, is_encrypted, closing.clone());
         let http = Box::pin(meter.drive(self.serve_http(Metered(stream, meter.clone()))));
         let served = connection.cut().run_until_cancelled(self.turns.read(connection, http)).await;
         let upgrade = connection.upgrade.lock().take();
