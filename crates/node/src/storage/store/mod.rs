@@ -17,7 +17,7 @@ use roost_breaks::broken;
 use roost_format::bundle::Label;
 use roost_format::{Damage, is_intact};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::bucket::{LinkState, Priority};
+use roost_protocol::scheduler::bucket::{LinkState, Priority, Rate};
 use roost_protocol::scheduler::tuning::bucket::{
     DELETE_BATCH_S, LEAST_DELETE_BATCH, MOST_IN_FLIGHT, SEGMENTS_IN_FLIGHT,
 };
@@ -82,8 +82,11 @@ impl Store {
     ) -> Self {
         Self {
             bucket,
-            writes: RateQueue::new(config.bucket_writes_per_s, tasks.clone()),
-            reads: RateQueue::new(config.bucket_reads_per_s, tasks.clone()),
+            writes: RateQueue::new(
+                Rate::of_writes(config.bucket_writes_per_s, tasks.now()),
+                tasks.clone(),
+            ),
+            reads: RateQueue::new(Rate::new(config.bucket_reads_per_s, tasks.now()), tasks.clone()),
             tasks,
             metrics,
             in_flight: Arc::default(),

@@ -34,8 +34,8 @@ pub(crate) struct RateQueue {
 }
 
 impl RateQueue {
-    pub(super) fn new(fleet_per_s: f64, tasks: Tasks) -> Arc<Self> {
-        let rate = Mutex::new(Rate::new(fleet_per_s, tasks.now()));
+    pub(super) fn new(rate: Rate<Ticket<()>>, tasks: Tasks) -> Arc<Self> {
+        let rate = Mutex::new(rate);
         Arc::new(Self { rate, is_served: false.into(), joined: Default::default(), tasks })
     }
 

@@ -22,6 +22,8 @@ pub struct Rate<T> {
     decreased: Option<Instant>,
     /// Until then the rate is taken to be near the bucket's limit, and grows only slowly.
     cautious_until: Instant,
+    /// Until then it saves up few tokens.
+    frugal_until: Instant,
     /// The gap that a failover asks of the log. It fades, since peers may still have claims waiting.
     failover_gap_s: f64,
     /// A moving average of all spending but the log's.
@@ -55,11 +57,18 @@ impl<T: Waiter> Rate<T> {
             tokens: 0.0,
             decreased: None,
             cautious_until: now + CAUTIOUS_AFTER_START,
+            frugal_until: now + CAUTIOUS_AFTER_START,
             failover_gap_s: 0.0,
             others_per_s: 0.0,
             queues: Priority::ALL.map(queue),
             updated: now,
         }
+    }
+
+    /// A fleet that restarts reads records while its seals read their logs, but writes no claim until
+    /// the seal is over. So it may save up its share of the bucket's burst of writes, which is lost otherwise.
+    pub fn of_writes(fleet_per_s: f64, now: Instant) -> Self {
+        Self { frugal_until: now, ..Self::new(fleet_per_s, now) }
     }
 
     pub fn set_nodes(&mut self, nodes: usize) {
@@ -146,6 +155,7 @@ impl<T: Waiter> Rate<T> {
             self.scale = (self.scale * DECREASE).clamp(LEAST_SCALE, most);
             self.decreased = Some(self.updated);
             self.cautious_until = self.cautious_until.max(now + THROTTLED_FOR);
+            self.frugal_until = self.frugal_until.max(now + THROTTLED_FOR);
         }
     }
 
@@ -222,7 +232,7 @@ impl<T: Waiter> Rate<T> {
     }
 
     fn most_tokens(&self) -> f64 {
-        self.per_s() * if self.updated < self.cautious_until { CAUTIOUS_BURST_S } else { BURST_S }
+        self.per_s() * if self.updated < self.frugal_until { CAUTIOUS_BURST_S } else { BURST_S }
     }
 
     fn has_decreased_within(&self, time: Duration) -> bool {

@@ -29,7 +29,7 @@ fn let_go(rate: &mut Rate<char>, ms: u64) -> String {
 fn drain(queues: Vec<usize>, per_s: f64) -> (f64, f64) {
     const ROUND_TRIP_MS: u64 = 120;
     let (nodes, claims) = (queues.len(), queues.iter().sum::<usize>());
-    let long_running = |_| Rate { cautious_until: at(0), ..rate_among(nodes) };
+    let long_running = |_| Rate { cautious_until: at(0), frugal_until: at(0), ..rate_among(nodes) };
     let mut rates: Vec<_> = queues.iter().map(long_running).collect();
     rates.iter_mut().zip(queues).for_each(|(rate, n)| enqueue(rate, Priority::Failover, 'c', n));
     let (mut tokens, mut refusals, mut sent, mut made) = (per_s, VecDeque::new(), 0, 0);
@@ -120,8 +120,23 @@ fn a_fleet_that_has_just_started_leaves_most_of_the_buckets_burst_to_its_seals()
 }
 
 #[test]
+fn the_first_nodes_of_a_restart_to_end_their_seals_use_the_writes_that_the_others_cannot_yet() {
+    // The seals end one by one in the fourth second, and the bucket's own burst is full all that time.
+    let claims_in_that_second = |node: u64| {
+        let mut rate = Rate::of_writes(LIMIT, at(0));
+        rate.set_nodes(24);
+        let sealed_ms = 3000 + node * 1000 / 24;
+        let_go(&mut rate, sealed_ms);
+        enqueue(&mut rate, Priority::Failover, 'c', 1000);
+        (sealed_ms..4000).map(|ms| let_go(&mut rate, ms).len()).sum::<usize>()
+    };
+    let claims = (0..24).map(claims_in_that_second).sum::<usize>() as f64;
+    assert!((1.4 * LIMIT..2.0 * LIMIT).contains(&claims), "{claims}");
+}
+
+#[test]
 fn the_log_gives_way_to_a_failover_for_as_long_as_its_claims_wait() {
-    let mut rate = Rate { cautious_until: at(0), ..rate_among(24) };
+    let mut rate = Rate { cautious_until: at(0), frugal_until: at(0), ..rate_among(24) };
     enqueue(&mut rate, Priority::Failover, 'c', 100);
     assert_eq!(rate.segment_gap(at(0)), Duration::from_millis(20), "the bucket does not mind yet");
     rate.handle_throttled(at(0));
@@ -133,7 +148,7 @@ fn the_log_gives_way_to_a_failover_for_as_long_as_its_claims_wait() {
 
 #[test]
 fn a_backlog_of_upkeep_keeps_no_client_waiting() {
-    let mut rate = Rate { cautious_until: at(0), ..rate_among(80) };
+    let mut rate = Rate { cautious_until: at(0), frugal_until: at(0), ..rate_among(80) };
     enqueue(&mut rate, Priority::Checkpoint, 'u', 1000);
     (0..5000).for_each(|ms| _ = let_go(&mut rate, ms));
     assert!((0..20).all(|_| rate.try_take(Priority::Client, 1, at(5000))));
