@@ -8,11 +8,16 @@
 A connection that closed woke all its requests at once, too.
 
 **Fix.** What a client can cause at will takes turns from a second `CpuQueue`, with a budget of 10 ms for each thread, fair by tenant and then by connection (`api/src/turns.rs`). A request that the node itself wakes
-goes round it, or it would hold a turn at SQL while it waited behind its own tenant's flood. No connection is cut. The calm tenant then waited 0.2 and 1.0 s, in two runs beside other work.
+goes round it, or it would hold a turn at SQL while it waited behind its own tenant's flood. The calm tenant then waited 0.2 and 1.0 s, in two runs beside other work.
 
 Pings still share the request threads. Answering them elsewhere would hide a node whose request threads are stuck, which only that silence shows.
-Not paced: the messages of a WebSocket, the body of an HTTP/1 request that has begun, and peers' calls, which have their senders' windows. A tenant that shares a proxy's connection with a flood is read no faster than that.
+WebSockets take turns too, which no script floods. Not paced: the body of an HTTP/1 request that has begun, and peers' calls, which have their senders' windows. A tenant that shares a proxy's connection with a flood is read no faster than that.
 
-**Test.** The three in `api/src/turns.rs`, which count tasks and read no clock. They are of new code, so only the script was seen to fail without the fix.
+A connection that stays behind for a second while its client resets requests is sent GOAWAY: see what failed.
+
+**Test.** The three in `api/src/turns.rs`, which count tasks and read no clock, and `a_connection_is_closed_only_if_it_stays_behind_while_its_client_gives_up`. They are of new code, so only the script was seen to fail without the fix.
 
 **Cost.** Two more allocations for each HTTP/2 request, and a lock and two readings of the clock for each turn. That was not measured.
+A transfer that shares a connection with a flood has a minute to finish once that is asked to close.
+
+**What failed.** Turns alone made [a long overload](overload_all.md) worse. Its backlog then stood in the socket, and the node read only requests whose clients had left.

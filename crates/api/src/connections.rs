@@ -241,7 +241,7 @@ impl Connection {
         Account { tenant: tenant.unwrap_or_else(strangers), database: self.name.clone() }
     }
 
-    /// It speaks HTTP/2, so its requests have tasks of their own.
+    /// It speaks HTTP/2 or is a WebSocket, so its requests have tasks of their own.
     pub fn note_multiplexing(&self) {
         self.is_multiplexed.store(true, Relaxed);
     }

@@ -174,7 +174,9 @@ impl Client {
         let served = connection.cut().run_until_cancelled(self.turns.read(connection, http)).await;
         let upgrade = connection.upgrade.lock().take();
         if let (Some(()), Some(upgrade)) = (served, upgrade) {
-            meter.drive(Box::pin(upgrade.serve(handler, connection, closing))).await;
+            connection.note_multiplexing();
+            let socket = meter.drive(upgrade.serve(handler, connection, closing));
+            self.turns.read(connection, Box::pin(socket)).await;
         }
     }
 

@@ -28,7 +28,7 @@ use roost_protocol::scheduler::{Account, End, Waiter};
 use crate::connections::Connection;
 
 thread_local! {
-    /// Whether an HTTP/2 connection is running, so that whatever is woken now is its client's doing.
+    /// Whether a multiplexed connection is running, so that whatever is woken now is its client's doing.
     static IS_READING: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -62,7 +62,7 @@ impl Turns {
         Arc::new(Self(Mutex::new(CpuQueue::with_budget(READING_PER_THREAD * threads as u32))))
     }
 
-    /// Runs a connection's handshake, or its HTTP.
+    /// Runs a connection's handshake, its HTTP or its WebSocket.
     pub async fn read<T>(
         self: &Arc<Self>,
         connection: &Connection,

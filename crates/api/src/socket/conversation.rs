@@ -29,6 +29,8 @@ const MAX_UNANSWERED_PINGS: u32 = 2;
 const DRAIN_GRACE: Duration = Duration::from_secs(3);
 /// All that a client with no token can make us hold, of its message and our pongs together.
 const MAX_HELLO_BYTES: usize = 16 << 10;
+/// A socket gives up its [turn](crate::turns) once it has taken so many.
+const FRAMES_IN_A_TURN: usize = 128;
 
 pub struct Conversation<'a, S> {
     wire: Wire<S>,
@@ -40,6 +42,8 @@ pub struct Conversation<'a, S> {
     /// By the latest hello.
     admitted: Option<(Caller, Tenant)>,
     unanswered_pings: u32,
+    /// Since it last gave up its turn.
+    frames: usize,
 }
 
 enum Ending {
@@ -58,7 +62,7 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
     pub fn new(wire: Wire<S>, work: Work<'a>, connection: &Arc<Connection>) -> Self {
         let mut handshake = connection.begin_request();
         handshake.hold(SOCKET_BYTES + MAX_HELLO_BYTES);
-        Self { wire, work, charge: None, handshake, admitted: None, unanswered_pings: 0 }
+        Self { wire, work, charge: None, handshake, admitted: None, unanswered_pings: 0, frames: 0 }
     }
 
     pub async fn run(mut self, draining: &CancellationToken) {
@@ -93,6 +97,10 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         let (mut drain_began, mut grace) = (pin!(draining.cancelled()), pin!(sleep(DRAIN_GRACE)));
         let (mut is_draining, mut rule_changes) = (false, self.work.rule_changes());
         loop {
+            if self.frames >= FRAMES_IN_A_TURN {
+                self.frames = 0;
+                tokio::task::yield_now().await;
+            }
             self.work.until_rules_are_fresh().await;
             self.listen()?;
             if !self.wire.is_backlogged() {
@@ -149,6 +157,7 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
             let max_bytes =
                 if self.work.token.is_some() { MAX_MESSAGE_BYTES } else { MAX_HELLO_BYTES };
             let Some(frame) = self.wire.next_frame(max_bytes)? else { break };
+            self.frames += 1;
             if self.wire.is_between_messages() {
                 self.unanswered_pings = 0;
             }
