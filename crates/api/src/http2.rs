@@ -370,7 +370,7 @@ mod tests {
     fn an_encrypted_connection_is_charged_for_its_buffers_until_it_shows_a_token() {
         let ledger = Ledger::new(1 << 30);
         let connection = connections(&ledger, 10)();
-        let meter = Meter::new(&connection, true);
+        let meter = Meter::new(&connection, true, CancellationToken::new());
         meter.0.lock().end_round();
         assert_eq!(ledger.held_bytes(Use::Requests), TLS_BYTES);
         connection.belongs_to(&"tenant".parse().unwrap());
