@@ -6,9 +6,11 @@
 
 **Cause.** A request holds about six times its largest value, and one database could have only a quarter of what was free.
 
-**Fix.** While other databases' requests hold under a 32nd of the ledger, one database's may take as much as they leave free, and may commit it. Once one has, no second can.
+**Fix.** While other databases' requests hold under a 32nd of the ledger, and its own database's no more than one large body, a request may take as much as it leaves free. Once one has, no second can.
 **What is left:** on a smaller node such a request still gets 429, and not an error that says that it can never fit.
 
 **Test.** `the_largest_request_runs_and_commits_on_a_small_node_but_two_do_not`, in `protocol`.
 
-**Cost.** One database that runs away alone can hold half of what is free for requests, where it held a quarter. A tenant with many could always hold more.
+**Cost.** One request can hold half of what is free, where it held a quarter. A tenant with many databases could always hold more.
+
+**What failed.** Giving that half to a database, and not to one request, let it hoard twice as many unread replies.

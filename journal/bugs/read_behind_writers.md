@@ -11,6 +11,6 @@ have waited for CPU, and run again with the turn in hand. Writers that wait only
 
 A stream with TEMP objects cannot be run again, so its write keeps its place. Over 32 of those can still hold up a read.
 
-**Test.** `a_read_does_not_wait_for_the_writers_that_wait_for_a_transaction`, in the simulator's `backlog.rs`, with 70 writers and with 2,000.
+**Test.** `a_read_does_not_wait_for_the_writers_that_wait_for_a_transaction`, in the simulator's `backlog.rs`, with 70 writers and with 2,000. Only the script was seen to fail without the fix.
 
 **Cost.** Such a writer runs twice as far as its first write, and waits at the owner, where it used to wait at the node that took it.

@@ -27,8 +27,8 @@ use self::books::{Balance, Directory, Entry, Totals};
 pub use self::reclaim::Reclaimable;
 use super::Account;
 use super::tuning::memory::{
-    DATABASE_WEIGHT, LEFT_BY_WAKES, LITTLE, SMALL_TENANT, THRESHOLD_OF_FREE, overgrown_above_bytes,
-    reserved_bytes, withheld_of_ledger,
+    DATABASE_WEIGHT, LARGEST_BODY_HOLDS_BYTES, LEFT_BY_WAKES, LITTLE, SMALL_TENANT,
+    THRESHOLD_OF_FREE, overgrown_above_bytes, reserved_bytes, withheld_of_ledger,
 };
 
 /// What memory is held for.
@@ -249,23 +249,8 @@ impl Holder {
         let (weighed_bytes, left) =
             if is_small { (0, left.saturating_sub(bytes)) } else { (database_bytes + bytes, left) };
         let fits = is_within_threshold(tenant_bytes + bytes, weighed_bytes, left)
-            || self.fits_in_reserve(purpose, bytes)
-            || self.fits_alone(purpose, bytes);
+            || self.fits_in_reserve(purpose, bytes);
         fits.then_some(()).ok_or(OverShare { wanted_bytes: bytes, database_bytes, tenant_bytes })
-    }
-
-    /// A request holds several times its largest value, which on a small node is more than a database's
-    /// part. So while no other database's requests hold much, one's may have half of what is free, and
-    /// commit it if it has little else that is not checkpointed. Once it has, no second can.
-    fn fits_alone(&self, purpose: Use, bytes: usize) -> bool {
-        let [node, tenant, database] = self.balances().map(Balance::read);
-        let ledger = &self.0.parent.ledger;
-        let others = node.of(Use::Requests).saturating_sub(database.of(Use::Requests));
-        let is_alone = others.max(database.of(Use::Writes)) <= ledger.capacity_bytes / LITTLE;
-        let left = ledger.free_for(purpose, &node).saturating_sub(bytes);
-        // A commit doubles as it is logged.
-        let is_request = purpose == Use::Requests || purpose == Use::Writes && bytes <= left / 2;
-        is_alone && is_request && tenant.sum() + bytes <= left
     }
 
     /// Here only what is held for the same use counts.
@@ -305,10 +290,24 @@ impl Charge {
     /// It stays as it was if it is refused. Shrinking never is.
     pub fn try_resize(&mut self, bytes: usize) -> Result<(), OverShare> {
         if bytes > self.bytes {
-            self.holder.check(self.purpose, bytes - self.bytes)?;
+            let checked = self.holder.check(self.purpose, bytes - self.bytes);
+            checked.or_else(|refusal| self.fits_alone(bytes).then_some(()).ok_or(refusal))?;
         }
         self.resize(bytes);
         Ok(())
+    }
+
+    /// A request holds several times its largest value, which on a small node is more than a database's
+    /// part. So while little else is held for requests than its own body, it may grow to half of what is
+    /// free. Once one has, no second can.
+    fn fits_alone(&self, bytes: usize) -> bool {
+        let [node, tenant, database] = self.holder.balances().map(Balance::read);
+        let (ledger, more) = (&self.holder.0.parent.ledger, bytes - self.bytes);
+        let [everyones, ours] = [&node, &database].map(|it| it.of(Use::Requests));
+        self.purpose == Use::Requests
+            && everyones.saturating_sub(ours) <= ledger.capacity_bytes / LITTLE
+            && ours.saturating_sub(self.bytes) <= LARGEST_BODY_HOLDS_BYTES
+            && tenant.sum() + more <= ledger.free_for(Use::Requests, &node).saturating_sub(more)
     }
 
     pub fn resize(&mut self, bytes: usize) {

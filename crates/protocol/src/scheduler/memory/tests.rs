@@ -176,10 +176,12 @@ fn replies_that_were_granted_in_plenty_are_taken_back_before_a_smaller_holder_is
 fn the_largest_request_runs_and_commits_on_a_small_node_but_two_do_not() {
     let ledger = Ledger::new(576 * MIB);
     let [first, second] = [0, 1].map(|n| holder(&ledger, n, n));
-    let mut request = first.try_charge(Use::Requests, 150 * MIB).unwrap();
-    assert!(second.check(Use::Requests, 100 * MIB).is_err());
+    let _body = first.try_charge(Use::Requests, 60 * MIB).unwrap();
+    let [mut sql, mut next, mut other] =
+        [&first, &first, &second].map(|it| it.charge(Use::Requests, 0));
+    assert_eq!(sql.try_resize(90 * MIB), Ok(()));
+    assert!(next.try_resize(MIB).is_err() && other.try_resize(90 * MIB).is_err());
     assert_eq!(holder(&ledger, 0, "sibling").check(Use::Requests, 32 * MIB), Ok(()));
-    request.resize(80 * MIB);
-    let _commit = first.try_charge(Use::Writes, 60 * MIB).unwrap();
-    assert!(first.check(Use::Writes, 30 * MIB).is_err());
+    drop(sql);
+    assert_eq!(first.check(Use::Writes, 16 * MIB), Ok(()));
 }

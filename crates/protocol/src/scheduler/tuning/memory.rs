@@ -58,6 +58,8 @@ pub const DATABASE_WEIGHT: usize = 24;
 pub const SMALL_TENANT: usize = 16;
 /// One request may pass its database's part while the others hold under one part in this many.
 pub const LITTLE: usize = 32;
+/// A body with the largest value, as it came from a peer, decoded and parsed.
+pub const LARGEST_BODY_HOLDS_BYTES: usize = 66 << 20;
 /// A tenant gives memory back from here on, so that one which grows slowly is never refused.
 pub const RECLAIM_AT_OF_FREE: usize = 6;
 /// Anyone gives memory back while less than one part in this many is free. That is enough for
