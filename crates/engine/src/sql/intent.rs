@@ -13,6 +13,8 @@ pub enum Intent {
     Harmless,
     /// A COMMIT, or the end of a savepoint, which may be one.
     Commit,
+    /// Of the whole transaction.
+    Rollback,
     /// Anything that is not known to be one of the others.
     Write,
 }
@@ -25,6 +27,7 @@ pub fn intent(connection: &Connection, sql: &str) -> Intent {
         (Err(error), _) if is_syntax_error(&error) => Intent::Harmless,
         (Err(error), _) if may_leave_a_trace(&error) => Intent::Write,
         (_, Kind::Commit | Kind::Savepoint { opens: false }) => Intent::Commit,
+        (_, Kind::Rollback) => Intent::Rollback,
         (Ok(()), _) | (_, Kind::Begin { .. } | Kind::Savepoint { .. }) => Intent::Harmless,
         _ if is_query(connection, sql) => Intent::Harmless,
         _ => Intent::Write,

@@ -41,7 +41,7 @@ pub struct Trace {
     /// Something in the reply may depend on the database.
     pub touched_data: bool,
     /// A copy of the request could commit: a statement wrote or was meant to, and its transaction
-    /// has ended or was meant to.
+    /// has ended, or might have in that copy.
     pub tried_to_write: bool,
     /// Another writer came between a transaction's read and its write, and the run was cut short.
     pub overtaken: bool,
@@ -61,6 +61,11 @@ pub struct Runner<'a> {
     /// Its transaction was lost before the request came.
     came_lost: bool,
     wrote_in_transaction: bool,
+    /// Another copy of the request may be in autocommit by now, whatever this one is in: it could
+    /// have skipped the BEGIN, or have ended the transaction where this one did not.
+    may_have_diverged: bool,
+    /// The present statement is a step of a batch that has a condition.
+    is_conditional: bool,
     /// What every further statement of the pipeline fails with. The client sent them before it could
     /// know that they would not run where it meant them to: in a transaction, or on its TEMP tables.
     halted: Option<Error>,
@@ -99,6 +104,8 @@ impl<'a> Runner<'a> {
             trace,
             came_lost: status == Status::LostTransaction,
             wrote_in_transaction: false,
+            may_have_diverged: false,
+            is_conditional: false,
             halted: None,
             may_begin_again: false,
             turned_keys_off: false,
@@ -184,6 +191,7 @@ impl<'a> Runner<'a> {
                 }
                 self.trace.place.step = succeeded.len();
                 self.is_last = is_last && succeeded.len() + 1 == batch.steps.len();
+                self.is_conditional = step.condition.is_some();
                 let wanted = (step.condition.as_ref())
                     .is_none_or(|condition| condition.holds(&succeeded, self.is_autocommit()));
                 succeeded.push(if wanted {
@@ -195,6 +203,7 @@ impl<'a> Runner<'a> {
                 });
             }
         });
+        self.is_conditional = false;
     }
 
     fn execute(
@@ -400,10 +409,11 @@ impl<'a> Runner<'a> {
         }
         let controls = kind.controls_transaction();
         connection.context().trail.handle_compiled(controls);
-        let mut writes = kind.may_write();
+        let (mut writes, mut may_roll_back) = (kind.may_write(), false);
         let outcome = compiled.and_then(|mut statement| {
             let is_readonly = statement.is_readonly();
             writes = !controls && !is_readonly && !statement.is_explain();
+            may_roll_back = writes && !connection.is_autocommit() && statement.may_roll_back();
             sql::bind(&mut statement, args, named_args)?;
             if self.trace.status == Status::LostTransaction {
                 // Gives the client's ROLLBACK something to end.
@@ -427,6 +437,11 @@ impl<'a> Runner<'a> {
             error
         });
         self.wrote_in_transaction |= writes && connection.context().view.may_write();
+        if self.may_have_diverged && !connection.context().view.caller_is_read_only {
+            let may_commit = kind == Kind::Savepoint { opens: false } && self.wrote_in_transaction;
+            self.trace.tried_to_write |= writes || may_commit;
+        }
+        self.may_have_diverged |= may_roll_back || self.is_conditional && kind.begins_transaction();
         if connection.is_autocommit() {
             self.trace.ended_transaction = true;
             self.trace.tried_to_write |= std::mem::take(&mut self.wrote_in_transaction);
@@ -522,9 +537,12 @@ impl<'a> Runner<'a> {
             intent
         };
         self.wrote_in_transaction |= intent == Intent::Write;
-        if intent == Intent::Commit || self.is_autocommit() {
+        let may_autocommit = self.may_have_diverged && intent == Intent::Write;
+        if intent == Intent::Commit || may_autocommit || self.is_autocommit() {
             self.trace.tried_to_write |= std::mem::take(&mut self.wrote_in_transaction);
         }
+        // A write that was never compiled may be one that rolls back.
+        self.may_have_diverged |= intent != Intent::Harmless;
     }
 
     /// Whether a statement that failed so, perhaps before it showed what it is, could succeed in

@@ -347,3 +347,51 @@ async fn a_write_that_a_view_keeps_from_compiling_is_still_a_write() {
         assert_eq!(db.opened.txid() > before, writes, "{sql}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_leaves_its_transaction_open_is_a_write_if_another_copy_could_leave_it() {
+    const FAILS: &str = "SELECT * FROM missing";
+    const INSERT: &str = "INSERT INTO t VALUES (5)";
+    let db = TestDatabase::with_table().await;
+    let schema = [
+        "CREATE TABLE declared(x UNIQUE ON CONFLICT ROLLBACK)",
+        "CREATE TABLE raises(x)",
+        "CREATE TRIGGER g AFTER INSERT ON raises WHEN new.x BEGIN SELECT RAISE(ROLLBACK, ''); END",
+        "CREATE VIRTUAL TABLE r USING rtree(id, low, high)",
+    ];
+    db.client().all_ok(&schema).await;
+    // A step with a question mark runs only if the one before it succeeded.
+    for (steps, could_commit) in [
+        (&["BEGIN", FAILS, "?ROLLBACK", "?INSERT INTO t VALUES (5)"][..], true),
+        (&["BEGIN", FAILS, "?COMMIT", INSERT], true),
+        (&["BEGIN TRANSACTION READONLY", FAILS, "?ROLLBACK", INSERT], true),
+        (&["SAVEPOINT s", FAILS, "?RELEASE s", INSERT], true),
+        (&["SELECT * FROM t", "?BEGIN", INSERT], true),
+        (&["SAVEPOINT s", INSERT, "?SAVEPOINT s", "RELEASE s"], true),
+        (&["BEGIN", "INSERT OR ROLLBACK INTO declared VALUES (1)", INSERT], true),
+        (&["BEGIN", "INSERT OR ROLLBACK INTO r VALUES (1, 2, 3)", INSERT], true),
+        (&["BEGIN", "INSERT INTO declared VALUES (1)", INSERT], true),
+        (&["BEGIN", "INSERT INTO raises VALUES (0)", INSERT], true),
+        (&["BEGIN", FAILS, "?INSERT INTO raises VALUES (1)", INSERT], true),
+        (&["BEGIN", INSERT, "?INSERT INTO t VALUES (6)", "DELETE FROM t"], false),
+        (&["BEGIN", INSERT, "INSERT INTO declared VALUES (1)", "SELECT * FROM t"], false),
+        (&["BEGIN", "INSERT INTO missing VALUES (1)", "?SELECT 1"], false),
+        (&["BEGIN", FAILS, "?ROLLBACK", "SELECT 1"], false),
+    ] {
+        let step = |(index, sql): (usize, &&str)| match sql.strip_prefix('?') {
+            Some(sql) => {
+                json!({"stmt": {"sql": sql}, "condition": {"type": "ok", "step": index - 1}})
+            }
+            None => json!({"stmt": {"sql": sql}}),
+        };
+        let batch = json!({"steps": Vec::from_iter(steps.iter().enumerate().map(step))});
+        let db = db.fail_over();
+        for (mut client, writes) in [(db.reader(), false), (db.client(), could_commit)] {
+            let before = db.opened.txid();
+            client.send(&[json!({"type": "batch", "batch": batch})]).await;
+            assert_eq!(db.opened.txid() > before, writes, "{steps:?}");
+            let is_open = client.sql("ROLLBACK").await.is_empty();
+            assert!(is_open || !writes, "{steps:?}");
+        }
+    }
+}

@@ -389,3 +389,19 @@ fn large_replies_do_not_stay_under_a_quota_when_their_owner_dies() {
         assert!(stored_bytes < 400_000, "expired replies are still in the bucket");
     });
 }
+
+#[test]
+fn no_copy_of_a_batch_that_failed_before_its_rollback_applies_the_write_behind_that() {
+    play(1, config(), async |stage| {
+        stage.must(&[CREATE]).await;
+        let request =
+            batch(Some("k"), NEW, &["BEGIN", "SELECT * FROM settings", "ROLLBACK", INSERT]);
+        let first = stage.send(&request).await;
+        assert_eq!(told(&first), "SQLITE_ERROR");
+        let roll_back = batch(None, &first.unwrap()["baton"], &["ROLLBACK"]);
+        assert_eq!(told(&stage.send(&roll_back).await), "ok");
+        stage.must(&["CREATE TABLE settings(x)"]).await;
+        let _unheard = stage.send(&request).await;
+        assert_eq!(stage.rows().await, "0", "the failed batch applied");
+    });
+}
