@@ -96,7 +96,6 @@ pub(crate) enum Answer {
     Missing,
     /// No copy of the request has been applied. Except in answer to a `Prepare`, none will be.
     Refused(Failure),
-    KeyReused,
     /// No copy of the request has been applied, or ever can be.
     EpochOver,
 }

@@ -12,6 +12,7 @@ use super::checkpoint::{Then, checkpoint};
 use super::gc::GcIntent;
 use super::open::{HeldKey, MaintenanceLock, OpenDatabase};
 use super::quota::ask_to_replace;
+use super::repeats::KeyUse;
 use super::replace::{recall, replace};
 use super::serve::{admit, pass_gate};
 use super::table::{Absent, IfUnused};
@@ -109,8 +110,15 @@ async fn settle<F: Future<Output = Result<Answer, Failure>>>(
 ) -> Result<Answer, Failure> {
     let holder = term.service.memory.holder(&call.account());
     let key = Arc::new(repeats::hold(term, database, replacement.key).await?);
-    if let Some(record) = repeats::find(term, database, &holder, replacement.key).await? {
-        return Ok(recall(replacement, &record));
+    let look_up = |key| database.look_up(key);
+    match repeats::key_use(term, &holder, look_up, replacement.key, replacement.request).await? {
+        KeyUse::Nothing => {}
+        KeyUse::ThisRequest(record) => return Ok(recall(&record)),
+        KeyUse::AnotherRequest => {
+            let reuse = (replacement.key, replacement.request);
+            repeats::bind_reused_key(term, database, &holder, reuse, call.deadline).await?;
+            return Ok(Answer::Refused(Failure::key_reused()));
+        }
     }
     let failure = match work(key.clone()).await {
         Ok(answer) => return Ok(answer),

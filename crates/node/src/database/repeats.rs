@@ -51,9 +51,6 @@ impl FirstCopy {
     }
 
     /// Binds the key if `failure` is final. Returns what the client is to be told.
-    ///
-    /// Only the router can have sent another copy of a keyless request, and it passes on no refusal
-    /// while one could still commit.
     pub async fn refuse(
         &self,
         term: &Term,
@@ -62,8 +59,7 @@ impl FirstCopy {
         failure: Failure,
         deadline: Instant,
     ) -> Failure {
-        let could_write = !sql.caller.read_only && !request.is_plainly_a_read();
-        let binds = sql.key_is_clients && could_write && !broken!(ARefusalBindsNoKey);
+        let binds = refusal_binds_key(sql, request);
         // It takes no step: the transaction is lost, and its client still has to roll it back.
         match failure.record(self.key, self.hash).filter(|_| binds) {
             Some(record) => database
@@ -76,6 +72,49 @@ impl FirstCopy {
     }
 }
 
+/// Only the router can have sent another copy of a keyless request, and it passes on no refusal
+/// while one could still commit.
+fn refusal_binds_key(sql: &Sql, request: &Request) -> bool {
+    let could_write = !sql.caller.read_only && !request.is_plainly_a_read();
+    sql.key_is_clients && could_write && !broken!(ARefusalBindsNoKey)
+}
+
+/// What a request's key has been used for.
+pub(super) enum KeyUse {
+    Nothing,
+    ThisRequest(IdempotencyRecord),
+    AnotherRequest,
+}
+
+pub(super) async fn key_use(
+    term: &Term,
+    holder: &Holder,
+    look_up: impl Fn(RequestKey) -> Option<Kept>,
+    key: RequestKey,
+    request: u64,
+) -> Result<KeyUse, Failure> {
+    for key in [key.of_reuse(request), key] {
+        match read(term, holder, look_up(key), key).await? {
+            Some(record) if record.request == request => return Ok(KeyUse::ThisRequest(record)),
+            Some(_) => return Ok(KeyUse::AnotherRequest),
+            None => {}
+        }
+    }
+    Ok(KeyUse::Nothing)
+}
+
+/// The refusal has a record of its own, since that of the key's first use may be about to expire.
+pub(super) async fn bind_reused_key(
+    term: &Term,
+    database: &OpenDatabase,
+    holder: &Holder,
+    (key, request): (RequestKey, u64),
+    deadline: Instant,
+) -> Result<(), Failure> {
+    let record = Failure::key_reused().record(key.of_reuse(request), request);
+    database.bind_key(term, record.expect("it is final"), holder, deadline).await.map(drop)
+}
+
 /// Finds the reply to an earlier copy of a request, waiting for one that has not ended. It needs
 /// no turn, so retries add nothing to the queue for CPU.
 pub(super) async fn recall(
@@ -83,6 +122,7 @@ pub(super) async fn recall(
     database: &Arc<OpenDatabase>,
     sql: &Sql,
     request: &Request,
+    deadline: Instant,
 ) -> Result<Recalled, Failure> {
     let (step, issued) = request.transaction_step().unzip();
     // A client that sets no key may still send a COMMIT twice, and should get the same reply.
@@ -97,11 +137,17 @@ pub(super) async fn recall(
     );
     database.note_request(term.tasks.now());
     let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&sql.body, sql.endpoint as u64);
-    if let Some(record) = find(term, database, request.holder(), key).await? {
-        if record.request != hash {
-            return Err(if stand_in.is_some() { baton_reused() } else { Failure::key_reused() });
+    match key_use(term, request.holder(), |key| database.look_up(key), key, hash).await? {
+        KeyUse::Nothing => {}
+        KeyUse::ThisRequest(record) => return repeat(database, record),
+        KeyUse::AnotherRequest if stand_in.is_some() => return Err(baton_reused()),
+        KeyUse::AnotherRequest => {
+            if refusal_binds_key(sql, request) {
+                let holder = request.holder();
+                Box::pin(bind_reused_key(term, database, holder, (key, hash), deadline)).await?;
+            }
+            return Err(Failure::key_reused());
         }
-        return repeat(database, record);
     }
     // The engine calls a transaction lost if it does not have it. That is true only if no request
     // has committed it, under whatever key, and if the record of one that had would still be here.
@@ -158,7 +204,7 @@ pub(super) async fn find(
 }
 
 /// The record for `key`, from where it is kept.
-pub(super) async fn read(
+async fn read(
     term: &Term,
     holder: &Holder,
     kept: Option<Kept>,

@@ -28,10 +28,9 @@ const WAS_MISSING: &[u8] = b"-";
 /// Unpacking and packing this many blocks of idempotency records takes about a millisecond.
 const BLOCKS_PER_TURN: usize = 32;
 
-/// What a request is told that finds an idempotency record under its key.
-pub(super) fn recall(replacement: &Replacement, idempotency_record: &IdempotencyRecord) -> Answer {
+/// What a request is told that finds the idempotency record of an earlier copy.
+pub(super) fn recall(idempotency_record: &IdempotencyRecord) -> Answer {
     match &idempotency_record.reply[..] {
-        _ if idempotency_record.request != replacement.request => Answer::KeyReused,
         WAS_MISSING => Answer::Missing,
         _ => Failure::recorded_in(idempotency_record).map_or(Answer::Done, Answer::Refused),
     }
@@ -98,7 +97,7 @@ pub(super) async fn replace(
     term.databases.evict(&database, None, release).await;
     // Otherwise the next owner's idempotency records will tell.
     is_certain
-        .then(|| recall(replacement, &idempotency_record))
+        .then(|| recall(&idempotency_record))
         .ok_or_else(|| Failure::unknown("The database moved"))
 }
 

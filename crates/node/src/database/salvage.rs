@@ -26,6 +26,7 @@ use super::gc::GcIntent;
 use super::memory::Charges;
 use super::pins::Pins;
 use super::quota::ask_to_replace;
+use super::repeats::KeyUse;
 use super::replace::{own_record, recall, replaced};
 use super::spill::Spill;
 use super::{Service, Term, repeats};
@@ -235,8 +236,12 @@ impl Remains {
         index.expire(record.age);
         record.idempotency_records = index.blocks_from(0).map(|(_, it)| it.clone()).collect();
         let (holder, key) = (service.memory.holder(account), replacement.key);
-        let found = repeats::read(term, &holder, index.look_up(key), key).await?;
-        Ok(found.map(|found| recall(replacement, &found)))
+        let look_up = |key| index.look_up(key);
+        match repeats::key_use(term, &holder, look_up, key, replacement.request).await? {
+            KeyUse::Nothing => Ok(None),
+            KeyUse::ThisRequest(record) => Ok(Some(recall(&record))),
+            KeyUse::AnotherRequest => Err(unbound(Failure::key_reused())),
+        }
     }
 
     /// For an owner that cannot be shown to be sealed. No claim can succeed meanwhile, as none can
@@ -316,7 +321,7 @@ impl Remains {
         tracing::warn!(name = %record.name, "a damaged database has been deleted or replaced");
         spill.map(Spill::named);
         own_serial.inspect(|&serial| term.wal.serials.lock().retire(serial));
-        Some(recall(replacement, &own))
+        Some(recall(&own))
     }
 }
 

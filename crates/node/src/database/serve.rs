@@ -102,7 +102,8 @@ async fn run(
         // A failover outlasts several attempts of each request, and only the last is worth running.
         let entered = term.databases.enter(term, &account, call.addressee, if_unused);
         let in_use = unless(&mut hang_up, entered).await.ok_or_else(hung_up)??;
-        let recalled = unless(&mut hang_up, recall(term, &in_use, sql, &request)).await;
+        let recalled = recall(term, &in_use, sql, &request, call.deadline);
+        let recalled = unless(&mut hang_up, recalled).await;
         let ungated = match recalled.ok_or_else(hung_up)? {
             Ok(Recalled::First(first)) => {
                 request.date_next_baton(in_use.age(term.tasks.now()));

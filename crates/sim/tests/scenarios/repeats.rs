@@ -13,10 +13,12 @@ use roost_sim::Unanswered;
 use roost_sim::world::{BucketFault, Machine};
 use serde_json::{Value, json};
 
+use crate::damage::{FLIP_FIRST, replace_the_node};
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS t(x)";
 const INSERT: &str = "INSERT INTO t VALUES (1)";
+const KEY_REUSED: &str = "IDEMPOTENCY_KEY_REUSED";
 const NEW: &Value = &Value::Null;
 
 /// Each step runs only if the one before it succeeded. A new stream is closed unless it begins a transaction.
@@ -75,6 +77,11 @@ impl Stage {
     async fn rows(&self) -> Value {
         let reply = self.must(&["SELECT count(*) FROM t"]).await;
         reply["results"][0]["response"]["result"]["step_results"][0]["rows"][0][0]["value"].clone()
+    }
+
+    async fn txid(&self) -> u64 {
+        let found = self.ask(async |node| node.describe(&account(0)).await).await;
+        found.unwrap().unwrap().txid.0
     }
 
     async fn begin_insert(&self) -> Value {
@@ -403,5 +410,84 @@ fn no_copy_of_a_batch_that_failed_before_its_rollback_applies_the_write_behind_t
         stage.must(&["CREATE TABLE settings(x)"]).await;
         let _unheard = stage.send(&request).await;
         assert_eq!(stage.rows().await, "0", "the failed batch applied");
+    });
+}
+
+#[test]
+fn no_copy_of_a_request_that_was_refused_for_its_key_applies_in_the_next_ten_minutes() {
+    play(2, Config { sleep_after: seconds(3600), ..config() }, async |stage| {
+        stage.send(&batch(Some("k"), NEW, &[CREATE])).await.unwrap();
+        // Only records that have been checkpointed expire.
+        let checkpoint = async || stage.export(0).await.unwrap();
+        checkpoint().await;
+        stage.sim.sleep(seconds(595)).await;
+        let both_are_refused = async || {
+            let delete =
+                async |node: Node| node.delete(&account(0), Caller::ANY_WRITER, Some("k")).await;
+            let written = stage.send(&batch(Some("k"), NEW, &[INSERT])).await;
+            assert_eq!(told(&written), KEY_REUSED);
+            assert_eq!(told(&stage.ask(delete).await.map(|()| Value::Null)), KEY_REUSED);
+        };
+        both_are_refused().await;
+        // A successor goes on from the age of the last commit.
+        stage.must(&[CREATE]).await;
+        checkpoint().await;
+        stage.replace_the_owner(0).await;
+        assert_eq!(stage.rows().await, "0");
+        stage.sim.sleep(seconds(560)).await;
+        both_are_refused().await;
+        // Those refusals did not keep the key itself from expiring.
+        let other = batch(Some("k"), NEW, &["INSERT INTO t VALUES (2)"]);
+        assert_eq!(told(&stage.send(&other).await), "ok");
+        both_are_refused().await;
+        assert_eq!(stage.rows().await, "1");
+    });
+}
+
+#[test]
+fn a_reused_key_costs_one_write_for_each_request_that_could_write() {
+    play(1, config(), async |stage| {
+        stage.send(&batch(Some("k"), NEW, &[CREATE])).await.unwrap();
+        for (sql, writes) in [("SELECT 1", 0), (INSERT, 1), (INSERT, 0)] {
+            let before = stage.txid().await;
+            assert_eq!(told(&stage.send(&batch(Some("k"), NEW, &[sql])).await), KEY_REUSED);
+            assert_eq!(stage.txid().await, before + writes);
+        }
+    });
+}
+
+/// Makes a keyed write, and damages the database's record, which alone has its key. Returns the write
+/// and a backup that has its row.
+async fn write_and_lose_the_key(stage: &Stage) -> (Request, Bytes) {
+    let write = batch(Some("k"), NEW, &[CREATE, INSERT]);
+    assert_eq!(told(&stage.send(&write).await), "ok");
+    let backup = stage.export(0).await.unwrap();
+    replace_the_node(stage, || stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST)).await;
+    (write, backup)
+}
+
+/// A known issue: nothing is left that tells the repeat from a new request.
+#[test]
+#[should_panic(expected = "the write applied twice")]
+fn a_repeat_does_not_apply_again_once_its_damaged_database_is_restored() {
+    play(1, config(), async |stage| {
+        let (write, backup) = write_and_lose_the_key(&stage).await;
+        stage.import(account(0), "restore", &backup).await.unwrap();
+        assert_eq!(stage.rows().await, "1");
+        let _unheard = stage.send(&write).await;
+        assert_eq!(stage.rows().await, "1", "the write applied twice");
+    });
+}
+
+/// A known issue, the same.
+#[test]
+#[should_panic(expected = "the deleted row is back")]
+fn a_repeat_does_not_apply_again_once_its_damaged_database_is_deleted() {
+    play(1, config(), async |stage| {
+        let (write, _) = write_and_lose_the_key(&stage).await;
+        stage.delete(0).await.unwrap();
+        let _unheard = stage.send(&write).await;
+        stage.must(&[CREATE]).await;
+        assert_eq!(stage.rows().await, "0", "the deleted row is back");
     });
 }

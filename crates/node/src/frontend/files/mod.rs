@@ -98,7 +98,6 @@ fn refused(name: &DatabaseName, answer: &Answer) -> Failure {
     match answer {
         Answer::Missing => Failure::no_database(name),
         Answer::Refused(refusal) => refusal.clone(),
-        Answer::KeyReused => Failure::key_reused(),
         _ => Failure::retry("The database kept moving"),
     }
 }
