@@ -14,4 +14,8 @@
 
 **Attacked.** With other tasks sharing one JavaScript client's socket, 5 of 800 rebuilds still lost their rows, since the refusal went to a bystander's stream. Now a socket refuses the pragma itself if the close comes before the answer goes, and keeps that answer back for 250 ms; none of 2,000 then lost any. A `describe` or `get_autocommit` after the pragma also made a socket forget it. `a_socket_that_sees_the_close_before_it_answers_refuses_the_pragma_itself` and `a_question_does_not_make_a_socket_forget_the_pragma` failed before. The test of the wait, in `sockets.rs`, was not run without it.
 
-Two ways remain. Another statement may come between the pragma and the close, which cannot be told from proper use (an expected failure in `losses.rs`). And Python's `Connection.executescript` discards the refusal, as it does every error.
+**The second fix.** Two ways remained: another statement could come between the pragma and the close, and Python's `Connection.executescript` discards the refusal. The first stream cannot be refused, since it is just what a proper script sends. So the harm is refused instead. The owner keeps each caller's latest setting as an idempotency record (`database/foreign_keys.rs`), and while that says "off", a `DROP TABLE` for which SQLite compiles a foreign key's action on another table fails with the same code. A pragma inside a transaction counts too: SQLite ignores it there, and the old message advised a batch, which clients wrap in one. The simulator's `foreign_keys.rs` plays it across a failover and a sleep, and takes the place of an expected failure in `losses.rs`.
+
+It costs a commit when a writer leaves foreign keys off, at most once in 30 s, and one when it turns them on again. A caller that did so in a proper script, and then wants a `DROP` to cascade, must say `PRAGMA foreign_keys = ON` first, even if the child table is empty.
+
+**What is left, and why.** A `DELETE` or a `REPLACE` on a later stream still cascades (an expected failure in `foreign_keys.rs`). One client that takes the pragma to last, and two of which the first loads a dump and the second relies on its cascades, send the same bytes with the same token. The first needs the rows kept, and the second needs them deleted and no error, so no server can satisfy both. For a `DROP` the second is rare enough to be asked; for a `DELETE` it is any application. For the same reason, another client's `ON` under the same token ends the protection.

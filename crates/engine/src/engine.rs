@@ -102,6 +102,7 @@ impl Engine {
             baton,
             requests: Arc::new(pipeline.requests),
             body_hash: xxhash_rust::xxh3::xxh3_64(body),
+            expects_keys_off: false,
         })
     }
 
@@ -130,6 +131,7 @@ pub struct Request {
     pub(crate) baton: Baton,
     pub(crate) requests: Arc<Vec<StreamRequest>>,
     pub(crate) body_hash: u64,
+    pub(crate) expects_keys_off: bool,
 }
 
 impl Request {
@@ -190,6 +192,12 @@ impl Request {
         let Baton { hold, sequence, issued, .. } = self.baton;
         let Hold::Connection { stream, in_transaction: true, .. } = hold else { return None };
         Some((Step { stream: stream.0, sequence }, issued))
+    }
+
+    /// Says that its caller has left foreign keys off on some stream, and may take them to be off on
+    /// this one. A DROP TABLE that would cascade then fails, unless the request sets them first.
+    pub fn expect_foreign_keys_off(&mut self) {
+        self.expects_keys_off = true;
     }
 
     /// Sets the date that the baton in its reply will bear.

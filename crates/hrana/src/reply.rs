@@ -32,7 +32,15 @@ impl Error {
     pub fn foreign_keys_stay_on() -> Self {
         let message = "foreign keys are still on: PRAGMA foreign_keys = OFF lasts only as long as \
             its stream, and the client closed that before any other statement; send the pragma \
-            in one script or batch with the statements that need it";
+            in one script with the statements that need it, before any BEGIN";
+        Self::new("PRAGMA_WITHOUT_EFFECT", message)
+    }
+
+    /// For a DROP TABLE that such a pragma did not reach.
+    pub fn drop_would_cascade() -> Self {
+        let message = "not executed, since this DROP TABLE would cascade to other tables: PRAGMA \
+            foreign_keys = OFF has no effect in a transaction or on another stream; send it in one \
+            script with the DROP, before any BEGIN, or send PRAGMA foreign_keys = ON to let it cascade";
         Self::new("PRAGMA_WITHOUT_EFFECT", message)
     }
 

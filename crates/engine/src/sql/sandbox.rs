@@ -92,7 +92,10 @@ pub(super) struct Asked {
     /// Some pragmas do their work while they are compiled.
     pub pragma: bool,
     pub stand_in: Option<StandIn>,
-    pub sets_foreign_keys: bool,
+    /// Whether it wants them on, if it sets them.
+    pub foreign_keys: Option<bool>,
+    /// It drops a table, and a foreign key's action would change the rows of another.
+    pub drop_cascades: bool,
     /// It goes through a view or a trigger.
     pub is_indirect: bool,
 }
@@ -105,6 +108,8 @@ pub struct Sandbox {
     /// SQL, or that same statement again.
     pub(super) compiling: bool,
     pub(super) asked: Asked,
+    /// By the statement that is being compiled.
+    dropped_table: Option<String>,
     /// Only BEGIN, COMMIT and ROLLBACK may be compiled, so that nothing else takes effect by being compiled.
     pub only_controls: bool,
     /// Why the latest action was denied.
@@ -144,7 +149,17 @@ impl Sandbox {
     }
 
     pub fn forget_asked(&mut self) {
-        self.asked = Asked::default();
+        (self.asked, self.dropped_table) = (Asked::default(), None);
+    }
+
+    pub fn note_drop(&mut self, table: &str) {
+        self.dropped_table = Some(table.to_owned());
+    }
+
+    /// A DROP fires no trigger, so only a foreign key takes it to another table that is not SQLite's own.
+    pub fn note_change(&mut self, table: &str) {
+        self.asked.drop_cascades |= (self.dropped_table.as_ref())
+            .is_some_and(|dropped| dropped != table && !table.starts_with("sqlite_"));
     }
 
     /// Of the statement that was compiled last, as far as SQLite got with it.
@@ -153,8 +168,13 @@ impl Sandbox {
     }
 
     /// The same.
-    pub fn latest_sets_foreign_keys(&self) -> bool {
-        self.asked.sets_foreign_keys
+    pub fn latest_foreign_keys(&self) -> Option<bool> {
+        self.asked.foreign_keys
+    }
+
+    /// The same.
+    pub fn latest_drop_cascades(&self) -> bool {
+        self.asked.drop_cascades
     }
 
     /// A crash may then be another's doing, unless this stream has TEMP objects of its own to blame.
@@ -224,7 +244,9 @@ impl Sandbox {
             _ if HABIT_PRAGMAS.contains(&name) => Verdict::Ignore,
             _ if settings::is_flag(name) => {
                 self.flags_touched = true;
-                self.asked.sets_foreign_keys |= name == "foreign_keys";
+                if name == "foreign_keys" {
+                    self.asked.foreign_keys = value.map(settings::is_on);
+                }
                 self.allow_and_taint()
             }
             ("page_size", Some("4096")) => Verdict::Ignore,

@@ -45,6 +45,12 @@ pub fn is_flag(pragma: &str) -> bool {
     FLAGS.iter().any(|flag| flag.pragma == pragma)
 }
 
+/// Of a flag's value. In a transaction SQLite ignores `foreign_keys`, and so cannot be asked what it was set to.
+pub fn is_on(value: &str) -> bool {
+    ["on", "yes", "true"].iter().any(|word| value.eq_ignore_ascii_case(word))
+        || value.parse::<u8>().is_ok_and(|number| number != 0)
+}
+
 /// A bit for each of [`FLAGS`] that is not at its default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Flags(u32);

@@ -28,11 +28,13 @@ pub struct Executed {
     /// Present if the request committed, or tried to write in a transaction that has ended. The
     /// reply is true only once this is published.
     pub write: Option<Write>,
+    /// Whether its client wants foreign keys on, if a pragma has said.
+    pub foreign_keys: Option<bool>,
 }
 
 impl From<Answer> for Executed {
     fn from(Answer { reply, saw }: Answer) -> Self {
-        Self { reply, saw, write: None }
+        Self { reply, saw, write: None, foreign_keys: None }
     }
 }
 
@@ -157,6 +159,7 @@ pub fn run(
         let mut baton = request.baton.clone();
         let mut reply = Reply::new(request.endpoint, ticket.shared.engine.limits.reply_bytes);
         let mut runner = Runner::new(&connection, status, lost_temp, is_fresh, &overran);
+        runner.expects_keys_off = request.expects_keys_off;
         if let (Hold::Connection { stream, .. }, true) = (request.baton.hold, is_fresh) {
             runner.was_reclaimed = ticket.shared.state.lock().streams.was_reclaimed(stream);
         }
@@ -233,11 +236,13 @@ fn finish(
 
     let answer = Answer { reply: reply.clone(), saw };
     let finished = Finished { connection, ticket, destination, answer };
-    if writes {
-        return Ok(Some(Executed { reply, saw, write: Some(Write(Box::new(finished))) }));
-    }
-    finished.settle(|_, _, _| ()).or(Err(ExecuteError::Closed))?;
-    Ok(Some(Executed { reply, saw, write: None }))
+    let write = if writes {
+        Some(Write(Box::new(finished)))
+    } else {
+        finished.settle(|_, _, _| ()).or(Err(ExecuteError::Closed))?;
+        None
+    };
+    Ok(Some(Executed { reply, saw, write, foreign_keys: trace.foreign_keys }))
 }
 
 /// Or a transaction could build, over many requests, a schema that no one request can parse.

@@ -43,6 +43,8 @@ pub struct Trace {
     /// A copy of the request could commit: a statement wrote or was meant to, and its transaction
     /// has ended, or might have in that copy.
     pub tried_to_write: bool,
+    /// Whether the client wants foreign keys on, if a pragma has said.
+    pub foreign_keys: Option<bool>,
     /// Another writer came between a transaction's read and its write, and the run was cut short.
     pub overtaken: bool,
     /// How far the run got.
@@ -57,6 +59,8 @@ pub struct Runner<'a> {
     overran: &'a [Place],
     /// The stream was ended for its memory.
     pub was_reclaimed: bool,
+    /// See [`Request::expect_foreign_keys_off`](crate::Request::expect_foreign_keys_off).
+    pub expects_keys_off: bool,
     trace: Trace,
     /// Its transaction was lost before the request came.
     came_lost: bool,
@@ -93,6 +97,7 @@ impl<'a> Runner<'a> {
             ended_transaction: false,
             touched_data,
             tried_to_write: false,
+            foreign_keys: None,
             overtaken: false,
             place: Place::default(),
         };
@@ -101,6 +106,7 @@ impl<'a> Runner<'a> {
             is_fresh,
             overran,
             was_reclaimed: false,
+            expects_keys_off: false,
             trace,
             came_lost: status == Status::LostTransaction,
             wrote_in_transaction: false,
@@ -267,6 +273,16 @@ impl<'a> Runner<'a> {
         Ok(())
     }
 
+    /// The same harm, when the pragma was in a transaction, or on an earlier stream that went on.
+    fn check_drop(&mut self) -> Result<(), Error> {
+        let is_unforeseen = self.trace.foreign_keys.map_or(self.expects_keys_off, |are_on| !are_on);
+        if is_unforeseen && self.connection.context().sandbox.latest_drop_cascades() {
+            self.trace.touched_data = true;
+            return Err(Error::drop_would_cascade());
+        }
+        Ok(())
+    }
+
     /// It works in a lost transaction too, since some clients describe a ROLLBACK before they send it.
     fn describe(&mut self, sql: &str, reply: &mut Reply) -> Result<(), Error> {
         self.begin_statement()?;
@@ -345,16 +361,17 @@ impl<'a> Runner<'a> {
         let outcome = match room {
             Err(too_large) if !kind.ends_transaction() => Err(too_large.into()),
             _ => (self.check_status(status, kind, compiled.is_ok()))
+                .and_then(|()| self.check_drop())
                 .and_then(|()| self.run_compiled(compiled, kind, args, named_args, out)),
         };
         if let (Err(error), true) = (&outcome, was_autocommit && kind.begins_transaction()) {
             self.halt_behind_begin(error);
         }
-        self.turned_keys_off = outcome.is_ok()
-            && was_autocommit
-            && kind == Kind::Pragma
-            && connection.context().sandbox.latest_sets_foreign_keys()
-            && !connection.enforces_foreign_keys();
+        let foreign_keys = (connection.context().sandbox.latest_foreign_keys())
+            .filter(|_| outcome.is_ok() && kind == Kind::Pragma);
+        self.turned_keys_off =
+            foreign_keys.is_some() && was_autocommit && !connection.enforces_foreign_keys();
+        self.trace.foreign_keys = foreign_keys.or(self.trace.foreign_keys);
         self.end_stray_read();
         outcome
     }
@@ -552,6 +569,7 @@ impl<'a> Runner<'a> {
             "SQLITE_ERROR" | "SQLITE_CONSTRAINT" | "RESPONSE_TOO_LARGE" => true,
             // Compiling a view or connecting a virtual table can end so.
             "SQLITE_NOMEM" | "SQLITE_INTERRUPT" | "SQLITE_CORRUPT" => true,
+            "PRAGMA_WITHOUT_EFFECT" => true,
             "TRANSACTION_LOST" => !self.came_lost,
             "STREAM_EXPIRED" => false,
             _ => self.halted.is_some(),

@@ -146,6 +146,11 @@ unsafe extern "C" fn authorize(
         if changes_statistics {
             sandbox.note_statistics(code == ffi::SQLITE_DELETE);
         }
+        match (code, first.as_deref()) {
+            (ffi::SQLITE_DROP_TABLE, Some(table)) => sandbox.note_drop(table),
+            (ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE, Some(table)) => sandbox.note_change(table),
+            _ => {}
+        }
         sandbox.judge(action)
     };
     // SAFETY: SQLite passes back the data that it was given.

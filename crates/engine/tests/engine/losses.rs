@@ -299,20 +299,6 @@ async fn foreign_keys_cannot_be_turned_off_for_a_stream_that_closes_at_once() {
     }
 }
 
-/// The stream did use the pragma, and nothing shows that its client expects it of the next.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the children were deleted")]
-async fn a_rebuild_keeps_children_if_another_statement_came_between_the_pragma_and_the_close() {
-    let children =
-        ["CREATE TABLE c(x REFERENCES t(x) ON DELETE CASCADE)", "INSERT INTO c VALUES (1)"];
-    let db = database(&children, Limits::default()).await;
-    let requests = [execute(KEYS_OFF), execute("SELECT 1"), json!({"type": "close"})];
-    if db.client().send(&requests).await.iter().all(|result| result["type"] == "ok") {
-        db.client().all(&["DROP TABLE t"]).await;
-    }
-    assert_eq!(db.client().sql("SELECT count(*) FROM c").await, "1", "the children were deleted");
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_socket_that_sees_the_close_too_late_refuses_the_next_stream() {
     let db = TestDatabase::with_table().await;

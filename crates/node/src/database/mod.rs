@@ -4,6 +4,7 @@
 mod admin;
 mod checkpoint;
 mod claim;
+mod foreign_keys;
 mod gc;
 pub(crate) mod handover;
 mod home;

@@ -25,11 +25,11 @@ use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use super::Term;
 use super::memory::{Charges, until_room};
 use super::pins::Pins;
 use super::quota::Change;
 use super::repeats::FirstCopy;
+use super::{Term, foreign_keys};
 use crate::request::Failure;
 use crate::runtime::scheduler::{Permit, Semaphores};
 use crate::runtime::tasks::{Tasks, until};
@@ -413,8 +413,12 @@ impl OpenDatabase {
         // As long as it would wait for CPU, which leaves it time to run.
         let patience = (deadline - began).saturating_sub(term.service.config.patience / 4);
         let executed = self.engine.execute_in(running, patience, request, key, &offload).await?;
+        let mut needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
+        if let Some(are_on) = executed.foreign_keys {
+            let remember = foreign_keys::remember(term, self, request, are_on, deadline);
+            needs = needs.max(Box::pin(remember).await?);
+        }
         let Some(write) = executed.write else {
-            let needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
             return Ok(Ungated { reply: executed.reply, needs, committed: false });
         };
         let (holder, bytes) = (request.holder(), commit_bytes(write.page_bytes(), &executed.reply));

@@ -19,7 +19,7 @@ use roost_protocol::scheduler::{Account, End};
 use super::open::{OpenDatabase, Runner, Ungated};
 use super::repeats::{Recalled, recall};
 use super::table::{Absent, IfUnused};
-use super::{Service, Term, admin, marker};
+use super::{Service, Term, admin, foreign_keys, marker};
 use crate::cluster::messages::{Addressee, Call, Outcome, Sql, Work};
 use crate::request::{Description, Failure};
 use crate::runtime::scheduler::{Permit, Turn};
@@ -107,6 +107,9 @@ async fn run(
         let ungated = match recalled.ok_or_else(hung_up)? {
             Ok(Recalled::First(first)) => {
                 request.date_next_baton(in_use.age(term.tasks.now()));
+                if foreign_keys::off_since(term, &in_use, &request).await?.is_some() {
+                    request.expect_foreign_keys_off();
+                }
                 let running = in_use.begin_running(&account.tenant, sql.caller);
                 let wait = first_turn(term, running, &account, &request, call.deadline, feedback);
                 let Some((running, turn)) = unless(&mut hang_up, wait).await.ok_or_else(hung_up)?

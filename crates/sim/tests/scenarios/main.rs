@@ -11,6 +11,7 @@ mod deletion;
 mod dialling;
 mod disks;
 mod failover;
+mod foreign_keys;
 mod garbage;
 mod garbling;
 mod handover;

@@ -19,10 +19,10 @@ use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS t(x)";
 const INSERT: &str = "INSERT INTO t VALUES (1)";
 const KEY_REUSED: &str = "IDEMPOTENCY_KEY_REUSED";
-const NEW: &Value = &Value::Null;
+pub const NEW: &Value = &Value::Null;
 
 /// Each step runs only if the one before it succeeded. A new stream is closed unless it begins a transaction.
-fn batch(key: Option<&str>, baton: &Value, statements: &[&str]) -> Request {
+pub fn batch(key: Option<&str>, baton: &Value, statements: &[&str]) -> Request {
     let step = |(index, sql): (usize, &&str)| {
         let condition = index.checked_sub(1).map(|step| json!({"type": "ok", "step": step}));
         json!({"stmt": {"sql": sql}, "condition": condition})
@@ -40,7 +40,7 @@ fn account(database: usize) -> Account {
 }
 
 /// The code of a refusal or of the first step that failed, or else "ok".
-fn told(answer: &Result<Value, Failure>) -> &str {
+pub fn told(answer: &Result<Value, Failure>) -> &str {
     match answer {
         Ok(reply) => {
             let errors = reply["results"][0]["response"]["result"]["step_errors"].as_array();
@@ -62,24 +62,24 @@ impl Stage {
         })
     }
 
-    async fn send(&self, request: &Request) -> Result<Value, Failure> {
+    pub async fn send(&self, request: &Request) -> Result<Value, Failure> {
         let request = request.clone();
         let reply = self.ask(async move |node| node.request(request).await).await?;
         Ok(serde_json::from_slice(&reply).unwrap())
     }
 
-    async fn must(&self, statements: &[&str]) -> Value {
+    pub async fn must(&self, statements: &[&str]) -> Value {
         let answer = self.send(&batch(None, NEW, statements)).await;
         assert_eq!(told(&answer), "ok");
         answer.unwrap()
     }
 
-    async fn rows(&self) -> Value {
+    pub async fn rows(&self) -> Value {
         let reply = self.must(&["SELECT count(*) FROM t"]).await;
         reply["results"][0]["response"]["result"]["step_results"][0]["rows"][0][0]["value"].clone()
     }
 
-    async fn txid(&self) -> u64 {
+    pub async fn txid(&self) -> u64 {
         let found = self.ask(async |node| node.describe(&account(0)).await).await;
         found.unwrap().unwrap().txid.0
     }
@@ -98,7 +98,7 @@ impl Stage {
         assert!(set.await.is_ok());
     }
 
-    async fn replace_the_owner(&self, database: usize) {
+    pub async fn replace_the_owner(&self, database: usize) {
         self.crash(self.owner(database));
         self.until(|| self.has_settled()).await;
     }
