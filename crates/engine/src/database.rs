@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 
 use crate::allowance::Allowance;
 use crate::engine::Common;
-use crate::pages::{History, Turn};
+use crate::pages::{History, Turn, TurnQueue};
 use crate::pool::Pool;
 use crate::stream::{self, RequestId, StreamId, Streams, Ticket};
 use crate::{Closed, Cut, ExecuteError, Executed, Offload, PageSource, Request, vfs};
@@ -27,8 +27,8 @@ pub(crate) struct Shared {
     /// The latest transaction that replaced all its contents.
     pub replaced: TxId,
     pub allowance: Arc<Allowance>,
-    /// One permit: the writer's turn. Waiters get it in the order in which they came.
-    pub turn: Arc<Semaphore>,
+    /// The writer's turn, and who waits for it.
+    pub turn: Arc<TurnQueue>,
     /// A permit for each writer that may keep its stack while it waits for a client.
     pub seats: Semaphore,
     /// Never held while SQL runs or anything is awaited.
@@ -59,7 +59,7 @@ impl Database {
             page_waits: Duration::ZERO,
             closed: false,
         };
-        let turn = Arc::new(Semaphore::new(1));
+        let turn = Arc::default();
         let seats = Semaphore::new(engine.limits.seated_writers);
         let allowance = engine.allowances.of(&name, &engine.limits);
         Self(Arc::new(Shared {
@@ -110,7 +110,8 @@ impl Database {
                 return Ok(executed);
             }
             drop(place.take());
-            turn = Some(Box::pin(Turn::wait_aside(&self.0, deadline)).await?);
+            let waiter = RequestId { key, body_hash: request.body_hash }.waiter();
+            turn = Some(Box::pin(Turn::wait_aside(&self.0, waiter, deadline)).await?);
         }
     }
 

@@ -10,5 +10,5 @@ mod view;
 
 pub use header::{ChangeCounter, SchemaCookie};
 pub use history::{Cut, Footprint, History};
-pub use turn::Turn;
+pub use turn::{Turn, TurnQueue, Waiter};
 pub use view::{Refusal, View};

@@ -1,11 +1,15 @@
-//! The right to make a database's next version.
+//! The right to make a database's next version, and the queue for it.
+//!
+//! The queue is first come, first served, by when a request's first copy came. One that gives up and
+//! is sent again would otherwise go to the back each time, and could wait for ever.
 
-use std::pin::pin;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use tokio::sync::OwnedSemaphorePermit;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use crate::ExecuteError;
 use crate::database::{Shared, State};
@@ -13,21 +17,114 @@ use crate::engine::Common;
 
 /// How often, within the time that a holder may idle, a waiter looks whether it has.
 const CHECKS_PER_IDLE_LIMIT: u32 = 5;
+/// For this long, and for this many requests, a place is kept for a repeat.
+const PLACE_KEPT: Duration = Duration::from_secs(10);
+const MAX_KEPT_PLACES: usize = 1024;
 
-/// Dropping it passes the turn on.
+/// The same for all copies of a request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Waiter(pub u64);
+
+/// The lowest goes first.
+type Place = u64;
+
+#[derive(Default)]
+pub struct TurnQueue(Mutex<Places>);
+
+#[derive(Default)]
+struct Places {
+    holder: Option<Place>,
+    waiting: BTreeMap<Place, oneshot::Sender<()>>,
+    /// Of those who gave up, and about when.
+    kept: VecDeque<(Waiter, Place, Duration)>,
+    last: Place,
+    is_closed: bool,
+}
+
+impl Places {
+    fn at_the_back(&mut self) -> Place {
+        self.last += 1;
+        self.last
+    }
+
+    fn kept_for(&mut self, waiter: Waiter, now: Duration) -> Option<Place> {
+        self.kept.retain(|&(.., left)| now < left + PLACE_KEPT);
+        let index = self.kept.iter().position(|&(kept, ..)| kept == waiter)?;
+        self.kept.remove(index).map(|(_, place, _)| place)
+    }
+
+    fn serve_next(&mut self) {
+        if self.holder.is_none()
+            && let Some((place, wake)) = self.waiting.pop_first()
+        {
+            self.holder = Some(place);
+            // If it has just given up, it is about to pass the turn on.
+            let _ = wake.send(());
+        }
+    }
+}
+
+impl TurnQueue {
+    /// Nobody gets the turn from now on.
+    pub fn close(&self) {
+        *self.0.lock() = Places { is_closed: true, ..Places::default() };
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.lock().is_closed
+    }
+}
+
+/// Dropping it passes the turn on. While it is only waited for, that leaves the queue.
 pub struct Turn {
-    _permit: OwnedSemaphorePermit,
+    queue: Arc<TurnQueue>,
+    place: Place,
+    /// Who waits for it, and when that was last seen to.
+    waiter: Option<(Waiter, Duration)>,
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let mut places = self.queue.0.lock();
+        places.waiting.remove(&self.place);
+        if let Some((waiter, seen)) = self.waiter {
+            if places.kept.len() == MAX_KEPT_PLACES {
+                places.kept.pop_front();
+            }
+            places.kept.push_back((waiter, self.place, seen));
+        }
+        places.holder.take_if(|holder| *holder == self.place);
+        places.serve_next();
+    }
 }
 
 impl Turn {
-    /// Never passes a waiter.
+    /// Never passes a waiter, since the turn is free only when there is none.
     pub fn try_take(shared: &Shared) -> Option<Self> {
-        shared.turn.clone().try_acquire_owned().ok().map(|permit| Self { _permit: permit })
+        let mut places = shared.turn.0.lock();
+        if places.holder.is_some() || places.is_closed {
+            return None;
+        }
+        let place = places.at_the_back();
+        places.holder = Some(place);
+        Some(Self { queue: shared.turn.clone(), place, waiter: None })
     }
 
-    /// Whether anyone waits for it. The database, the holder and each waiter have the semaphore once.
-    pub fn is_wanted(&self, shared: &Shared) -> bool {
-        Arc::strong_count(&shared.turn) > 2
+    /// Whether anyone waits for it.
+    pub fn is_wanted(&self) -> bool {
+        !self.queue.0.lock().waiting.is_empty()
+    }
+
+    /// The receiver hears when the turn has come, and fails if the database is closed first.
+    fn queue_up(shared: &Shared, waiter: Waiter) -> (Self, oneshot::Receiver<()>) {
+        let (now, (wake, woken)) = (shared.engine.env.now(), oneshot::channel());
+        let mut places = shared.turn.0.lock();
+        let place = places.kept_for(waiter, now).unwrap_or_else(|| places.at_the_back());
+        if !places.is_closed {
+            places.waiting.insert(place, wake);
+            places.serve_next();
+        }
+        (Self { queue: shared.turn.clone(), place, waiter: Some((waiter, now)) }, woken)
     }
 
     /// For a run that has begun, and so has a stack. It waits longer for holders that are fetching
@@ -37,6 +134,7 @@ impl Turn {
     /// a stack. Any more get `None` if they `may_step_aside`, and should [wait without one](Self::wait_aside).
     pub async fn wait_for(
         shared: &Shared,
+        waiter: Waiter,
         may_step_aside: bool,
     ) -> Result<Option<Self>, ExecuteError> {
         let Common { env, limits, .. } = &*shared.engine;
@@ -48,24 +146,30 @@ impl Turn {
             let excused = state.page_waits - page_waits_before;
             stays.then(|| began + limits.turn_wait + excused.min(limits.longer_turn_wait))
         };
-        Self::wait_until(shared, deadline).await
+        Self::wait_until(shared, waiter, deadline).await
     }
 
     /// For a request that has no stack.
-    pub async fn wait_aside(shared: &Shared, deadline: Duration) -> Result<Self, ExecuteError> {
-        Self::wait_until(shared, |_| Some(deadline)).await?.ok_or(ExecuteError::Busy)
+    pub async fn wait_aside(
+        shared: &Shared,
+        waiter: Waiter,
+        deadline: Duration,
+    ) -> Result<Self, ExecuteError> {
+        Self::wait_until(shared, waiter, |_| Some(deadline)).await?.ok_or(ExecuteError::Busy)
     }
 
     /// Waiters evict a holder whose client has gone quiet, so no database needs a timer of its own.
     async fn wait_until(
         shared: &Shared,
+        waiter: Waiter,
         mut deadline: impl FnMut(&State) -> Option<Duration>,
     ) -> Result<Option<Self>, ExecuteError> {
         let Common { env, limits, .. } = &*shared.engine;
-        let mut permit = pin!(shared.turn.clone().acquire_owned());
+        let (mut turn, mut woken) = Self::queue_up(shared, waiter);
         loop {
             let Some(deadline) = deadline(&shared.state.lock()) else { return Ok(None) };
             let now = env.now();
+            turn.waiter = Some((waiter, now));
             if now >= deadline {
                 return Err(ExecuteError::Busy);
             }
@@ -73,8 +177,9 @@ impl Turn {
             drop(evicted);
             let pause = limits.blocking_transaction_idle / CHECKS_PER_IDLE_LIMIT;
             let pause = env.sleep(pause.min(deadline - now));
-            if let Either::Left((permit, _)) = select(&mut permit, pause).await {
-                return Ok(Some(Self { _permit: permit.or(Err(ExecuteError::Closed))? }));
+            if let Either::Left((woken, _)) = select(&mut woken, pause).await {
+                turn.waiter = None;
+                return woken.map(|()| Some(turn)).or(Err(ExecuteError::Closed));
             }
         }
     }

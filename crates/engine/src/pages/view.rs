@@ -9,7 +9,7 @@ use roost_format::{Changes, PAGE_BYTES, Page, PageNo, TxId};
 use super::header::{ChangeCounter, SchemaCookie};
 use super::history::{Footprint, History, Version};
 use super::overlay::Overlay;
-use super::turn::Turn;
+use super::turn::{Turn, Waiter};
 use crate::database::Shared;
 use crate::{BadRequest, ExecuteError, PageReader, vfs};
 
@@ -43,6 +43,8 @@ pub struct View {
     reader: Option<Box<dyn PageReader>>,
     /// Taken with SQLite's reserved lock, and kept until the request's commits are published.
     turn: Option<Turn>,
+    /// Who it is in the queue for the turn.
+    pub waiter: Waiter,
     /// How long this request has waited for pages while it had the turn.
     page_waits: Duration,
     in_write_transaction: bool,
@@ -72,6 +74,7 @@ impl View {
             snapshot: None,
             reader: None,
             turn: None,
+            waiter: Waiter::default(),
             page_waits: Duration::ZERO,
             in_write_transaction: false,
             read_only: false,
@@ -178,7 +181,7 @@ impl View {
         self.page_waits += waited;
         self.shared.state.lock().page_waits += waited;
         let limit = self.shared.engine.limits.blocking_page_waits;
-        if self.page_waits < limit || !turn.is_wanted(&self.shared) {
+        if self.page_waits < limit || !turn.is_wanted() {
             return Ok(());
         }
         let message = format!(
@@ -302,7 +305,7 @@ impl View {
         }
         if self.turn.is_none() {
             let shared = self.shared.clone();
-            match self.wait(Turn::wait_for(&shared, self.may_step_aside))? {
+            match self.wait(Turn::wait_for(&shared, self.waiter, self.may_step_aside))? {
                 Ok(Some(turn)) => self.turn = Some(turn),
                 Ok(None) => {
                     self.stepped_aside = true;

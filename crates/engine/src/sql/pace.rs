@@ -87,7 +87,7 @@ fn running_clock(view: &View) -> Duration {
 }
 
 fn share_thread(view: &mut View) {
-    // The semaphore tells of a closed database without its lock.
+    // The queue tells of a closed database without the database's lock.
     if view.shared().turn.is_closed() {
         view.fail(ExecuteError::Closed);
     }

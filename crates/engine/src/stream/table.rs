@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_format::{PAGE_BYTES, Tenant, TxId};
+use roost_format::{PAGE_BYTES, RequestKey, Tenant, TxId};
 use roost_protocol::scheduler::memory::{Charge, Holder, Reclaimable, Use};
 use tokio::sync::oneshot;
 
 use super::baton::StreamId;
-use crate::pages::Footprint;
+use crate::pages::{Footprint, Waiter};
 use crate::vfs::Connection;
 use crate::{BadRequest, ExecuteError, Limits};
 
@@ -24,6 +24,14 @@ const MAX_REMEMBERED_REPLY_BYTES: usize = 512 << 10;
 pub struct RequestId {
     pub key: u128,
     pub body_hash: u64,
+}
+
+impl RequestId {
+    /// A client that sends no key gets a new one with each copy, so only its body can tell a repeat.
+    pub fn waiter(self) -> Waiter {
+        let key = RequestKey(self.key.to_le_bytes());
+        Waiter(if key.is_made_up() { self.body_hash } else { key.fingerprint() })
+    }
 }
 
 /// What a repeat of a request is told.

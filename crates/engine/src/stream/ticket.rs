@@ -20,7 +20,7 @@ pub enum Admitted {
 pub struct Ticket {
     pub shared: Arc<Shared>,
     pub holder: Holder,
-    request: RequestId,
+    pub request: RequestId,
     /// The held stream that the request continues.
     resumed: Option<StreamId>,
     pub commits: bool,

@@ -287,6 +287,36 @@ fn a_repeated_begin_passes_the_writers_that_wait_for_it_and_has_its_idle_time_an
 }
 
 #[test]
+fn a_repeat_keeps_its_place_in_the_queue_for_the_writers_turn() {
+    const WRITERS: usize = 20;
+    for key in [Some("k"), None] {
+        play(2, config(), move |stage| async move {
+            stage.must(&[CREATE]).await;
+            // Together they keep the queue 6 s long, for 30 s.
+            let patient = async |_| {
+                for _ in 0..5 {
+                    let baton = stage.begin_insert().await;
+                    stage.sim.sleep(Duration::from_millis(300)).await;
+                    stage.send(&batch(None, &baton, &["ROLLBACK"])).await.unwrap();
+                }
+            };
+            let impatient = async {
+                stage.sim.sleep(seconds(1)).await;
+                let begin = batch(key, NEW, &["BEGIN IMMEDIATE"]);
+                for _attempt in 0..5 {
+                    if let Some(begun) = stage.sim.within(seconds(2), stage.send(&begin)).await {
+                        let commit = batch(None, &begun.unwrap()["baton"], &[INSERT, "COMMIT"]);
+                        return assert_eq!(told(&stage.send(&commit).await), "ok");
+                    }
+                }
+                panic!("it went to the back each time");
+            };
+            join(join_all((0..WRITERS).map(&patient)), impatient).await;
+        });
+    }
+}
+
+#[test]
 fn a_late_copy_of_the_begin_of_a_committed_transaction_holds_up_no_writer() {
     play(1, config(), async |stage| {
         stage.must(&[CREATE]).await;
