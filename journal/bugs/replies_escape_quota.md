@@ -1,15 +1,17 @@
 # replies_escape_quota: a tenant could keep any amount in the bucket for good, as the replies of failed writes
 
-**Status:** open. **Kind:** broken promise.
+**Status:** fixed. **Kind:** broken promise.
 
 **How it showed.** A tenant with a quota of 1 MiB kept 100 MB under names that stood for no database.
 
 **Cause.** No quota counts replies, they expire by waking time, and their database fell asleep.
 
-**Fix.** Under a quota, a database with over 160 KB of kept replies stays awake until they have expired; a name that stands for no database does so from 8 KB. Meanwhile they are charged to the tenant's memory, which bounds them. The last checkpoint drops them, and merges a layer that is mostly expired replies. One gap is left: a database whose node stops in those ten minutes, or that has over 8 MB of pages in the same layer, sleeps with its replies until it is next used or deleted.
+**Fix.** Under a quota, a database with over 160 KB of kept replies stays awake until they have expired; a name that stands for no database does so from 8 KB. Meanwhile they are charged to the tenant's memory, which bounds them. The last checkpoint drops them, and merges a layer that is mostly expired replies.
 
 **Test.** `large_replies_do_not_stay_in_the_bucket_under_a_quota` and `expired_replies_do_not_stay_beside_pages_or_in_the_record_of_no_database`, in the simulator's `repeats.rs`.
 
 **Cost.** Such a database holds its memory for ten minutes, and cannot be put to sleep to make room. Expired replies now count as a layer's garbage, so some merges come sooner.
 
-**Attacked.** The gap is real: `large_replies_do_not_stay_under_a_quota_when_their_owner_dies` shows it for an owner that dies, as an expected failure. No mend was tried, and the gap beside 8 MB of pages has no test.
+**Attacked.** A database slept on its replies if its node stopped in those ten minutes, or if they shared a layer with more pages than a release may merge. Now the sweep of a dead term wakes each database under a quota whose record has too many. A sweep knows only the databases in the log, so one that is kept awake makes an empty commit after each checkpoint. (Listing them as GC intents was rejected: one tenant could have filled that list.) And a sleep that would leave such a layer is preceded by an ordinary checkpoint. `large_replies_do_not_stay_under_a_quota_when_their_owner_dies`, `checkpointed_replies_do_not_stay_under_a_quota_when_one_owner_after_another_dies` and `expired_replies_do_not_stay_beside_more_pages_than_a_release_may_merge` test those.
+
+**What is left.** The sweep asks once, so a wake that is refused leaves the replies until the database is next used. So does the death of a node that holds them under a name outside every quota's prefix. Expired replies also stay in a layer that is mostly live pages, or has over 64 MB of those.

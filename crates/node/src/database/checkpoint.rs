@@ -23,7 +23,7 @@ use crate::storage::image::Image;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::storage::record::{is_new_to, pack_pages};
 use crate::storage::store::Written;
-use crate::world::{Condition, Instant, Version};
+use crate::world::{Condition, Version};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Then {
@@ -45,9 +45,19 @@ pub(super) async fn room_for(term: &Term, database: &OpenDatabase) -> Option<imp
 
 /// Whether a checkpoint made now would probably merge more than a release may. Such a database is
 /// checkpointed while it is still open, and released afterwards.
-pub(super) fn has_large_merge_due(database: &OpenDatabase, now: Instant) -> bool {
+pub(super) fn has_large_merge_due(term: &Term, database: &OpenDatabase) -> bool {
+    let now = term.tasks.now();
     let (base, changed_bytes) = (database.base(), database.standing(now).uncheckpointed_bytes);
     let record = &base.image.record;
+    if quota::has_a_say(&term.service, &record.name, &database.account.tenant) {
+        let (layers, age) = (take_stock(&base, record), database.age(now));
+        let sheds = |age, budget| sheds_expired_replies(&layers, age, budget);
+        // Not if the last checkpoint could have done so, and failed.
+        let is_new = !sheds(record.age, MAX_MERGE_BYTES);
+        if is_new && sheds(age, MAX_MERGE_BYTES) && !sheds(age, MAX_RELEASE_MERGE_BYTES) {
+            return true;
+        }
+    }
     let blocks = database.idempotency_blocks(base.first_inline_block..u32::MAX);
     let new_bytes = changed_bytes + stored_bytes(&record.pages, &blocks);
     if changed_bytes == 0 || new_bytes <= MAX_INLINE_BYTES as u64 {

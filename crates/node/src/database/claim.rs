@@ -204,14 +204,17 @@ pub(crate) async fn settle(
     newest: Logged,
 ) -> Result<(), Damaged> {
     loop {
-        let (record, when) = read_record(&service.store, Purpose::Cleanup, name).await?;
+        let (mut record, when) = read_record(&service.store, Purpose::Cleanup, name).await?;
         let found = (when != Condition::Absent).then_some(&record);
         let custody =
             Custody::of(newest, dead, found).map_err(Damaged::at(&keys::database(name)))?;
         if custody == Custody::Record
             || broken!(SweepForgetsCommits)
-            || release(service, record, when).await?
+            || release(service, &mut record, when).await?
         {
+            if record.owner.is_none_or(|owner| owner == dead) {
+                quota::wake_if_hoarding(service, &record).await;
+            }
             return Ok(());
         }
     }
@@ -221,25 +224,19 @@ pub(crate) async fn settle(
 /// record has changed since it was read, or may have.
 pub(super) async fn release(
     service: &Service,
-    mut record: DatabaseRecord,
+    record: &mut DatabaseRecord,
     when: Condition,
 ) -> Result<bool, Damaged> {
     if let Some(dead) = record.owner {
-        match inherit(
-            service,
-            Purpose::Cleanup,
-            dead,
-            &mut record,
-            &mut Steps::begin(&service.tasks),
-        )
-        .await
+        match inherit(service, Purpose::Cleanup, dead, record, &mut Steps::begin(&service.tasks))
+            .await
         {
             Ok(_) => {}
             Err(Unreadable::Stale) => return Ok(false),
             Err(Unreadable::Damaged(damaged)) => return Err(damaged),
         }
     }
-    if !Spill::is_needed(&record, &service.config) {
+    if !Spill::is_needed(record, &service.config) {
         return Ok(swap_to_released(service, record, when).await);
     }
     // Only a term can publish a GC intent for the database, and only while it lasts.
@@ -248,7 +245,7 @@ pub(super) async fn release(
         return Ok(false);
     };
     let spill_and_swap = async {
-        let spill = Spill::write(&term, Purpose::Cleanup, &mut record).await;
+        let spill = Spill::write(&term, Purpose::Cleanup, record).await;
         let has_won = swap_to_released(service, record, when).await;
         spill.filter(|_| has_won).map(Spill::named);
         has_won
@@ -256,10 +253,10 @@ pub(super) async fn release(
     Ok(unless(term.tasks.ended(), Box::pin(spill_and_swap)).await == Some(true))
 }
 
-async fn swap_to_released(service: &Service, mut record: DatabaseRecord, when: Condition) -> bool {
+async fn swap_to_released(service: &Service, record: &mut DatabaseRecord, when: Condition) -> bool {
     record.owner = None;
-    marker::make_sure(service, &mut record).await;
-    matches!(swap(service, Purpose::Cleanup, &mut record, when).await, Written::Won(_))
+    marker::make_sure(service, record).await;
+    matches!(swap(service, Purpose::Cleanup, record, when).await, Written::Won(_))
 }
 
 /// The claim itself, which has had its turn. `None` if the record has changed since it was read.

@@ -46,7 +46,7 @@ async fn begin(term: &Arc<Term>, database: Arc<OpenDatabase>, job: Job) {
     let owner = term.clone();
     term.tasks.spawn(Runtime::Background, async move {
         match job {
-            Job::Sleep if !has_large_merge_due(&lock, owner.tasks.now()) => {
+            Job::Sleep if !has_large_merge_due(&owner, &lock) => {
                 let release = async { checkpoint(&owner, &lock, Then::Release).await.is_ok() };
                 owner.databases.vacate(&lock, release).await;
             }
@@ -71,6 +71,10 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
         database.expire(now, config.retried_for());
         let standing = database.standing(now);
         uncheckpointed_bytes += standing.uncheckpointed_bytes;
+        let is_hoarding = quota::keeps_awake(&term.service, database);
+        if is_hoarding && standing.uncheckpointed_bytes == 0 {
+            quota::stay_in_log(term, database);
+        }
         let home = view.home(&database.name);
         let away = home.filter(|home| home.member.term != term.id && home.is_reachable());
         maintenance::Standing {
@@ -81,7 +85,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
             is_in_maintenance: standing.is_in_maintenance,
             may_sleep: !standing.is_pinned
                 && !database.engine.has_open_transactions()
-                && !quota::keeps_awake(&term.service, database),
+                && !is_hoarding,
             home_elsewhere: away
                 .filter(|_| !standing.is_pinned && now >= standing.stays_until)
                 .filter(|_| !database.engine.has_temp_objects())

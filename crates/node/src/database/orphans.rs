@@ -87,7 +87,7 @@ async fn try_to_remove(service: &Arc<Service>, name: &DatabaseName) -> Result<bo
     if listed.is_empty() {
         return Ok(true);
     }
-    let (record, when) = read_record(&service.store, Purpose::Cleanup, name).await?;
+    let (mut record, when) = read_record(&service.store, Purpose::Cleanup, name).await?;
     let mut strays: Vec<_> = listed.iter().filter_map(|key| keys::part_of(name, key)).collect();
     strays.retain(|part| is_orphan(part.layer, &record));
     if strays.is_empty() {
@@ -99,7 +99,7 @@ async fn try_to_remove(service: &Arc<Service>, name: &DatabaseName) -> Result<bo
         return Ok(ask(service, &owner, name, strays).await);
     }
     // Until this has won, a sealed owner's swap or a claim's could still land and name one of them.
-    let has_won = release(service, record, when).await?;
+    let has_won = release(service, &mut record, when).await?;
     if has_won {
         delete(service, name, strays).await;
     }

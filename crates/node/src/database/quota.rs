@@ -6,15 +6,20 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures::FutureExt;
 use roost_engine::Write;
-use roost_format::{DatabaseName, Epoch, MAX_INLINE_BYTES, PAGE_BYTES, Tenant, TxId};
+use roost_format::{
+    DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, IdempotencyRecord, MAX_INLINE_BYTES,
+    PAGE_BYTES, RequestKey, Tenant, TxId,
+};
 use roost_protocol::idempotency::BLOCK_BYTES;
 use roost_protocol::quota::{charge, limit_when_deleting};
 use roost_protocol::rules::StorageQuota;
 use roost_protocol::scheduler::Account;
 
-use super::Service;
 use super::open::OpenDatabase;
+use super::{Service, Term};
 use crate::cluster::admin::Contents;
 use crate::request::Failure;
 use crate::storage::layer::has_live_idempotency_records;
@@ -31,6 +36,9 @@ pub(crate) trait Ledgers: Send + Sync {
 
     /// Has a database's charge set to what it holds now. The future need not be awaited.
     fn recount_soon(self: Arc<Self>, name: &DatabaseName) -> BoxFuture<'static, ()>;
+
+    /// Has a database's home wake it, unless that takes longer than a request may.
+    fn wake(self: Arc<Self>, account: Account) -> BoxFuture<'static, ()>;
 }
 
 /// A database's charge in one of its states.
@@ -129,8 +137,35 @@ pub(super) fn keeps_awake(service: &Service, database: &OpenDatabase) -> bool {
     // A layer's replies all stay for as long as its newest.
     let live = image.record.layers.iter().filter(|it| has_live_idempotency_records(it, age));
     let in_layers = live.map(|layer| layer.idempotency_bytes as usize).sum();
-    let allowed = if database.exists() { MAX_INLINE_BYTES } else { BLOCK_BYTES };
-    database.kept_reply_bytes().max(in_layers) > allowed
+    database.kept_reply_bytes().max(in_layers) > allowed_reply_bytes(database.exists())
+}
+
+fn allowed_reply_bytes(exists: bool) -> usize {
+    if exists { MAX_INLINE_BYTES } else { BLOCK_BYTES }
+}
+
+/// For a database that is kept awake. If this term ends, its sweep finds only the databases in its
+/// log, so one that has just been checkpointed commits nothing.
+pub(super) fn stay_in_log(term: &Term, database: &OpenDatabase) {
+    let key = RequestKey::made_up(term.tasks.random_bytes());
+    let record = IdempotencyRecord::new(key, 0, Bytes::from_static(b"null"));
+    let holder = term.service.memory.holder(&database.account);
+    let deadline = term.tasks.now() + term.service.config.patience;
+    // The next round tries again.
+    let _ = database.bind_key(term, record, &holder, deadline).now_or_never();
+}
+
+/// For a sweep, which may have found or left a database asleep on replies that should have kept it awake.
+pub(super) async fn wake_if_hoarding(service: &Service, record: &DatabaseRecord) {
+    let Some(quota) = service.policy.in_force().storage_quota_over(&record.name) else { return };
+    let stored = record.layers.iter().map(|layer| layer.idempotency_bytes as usize);
+    let inline = record.idempotency_records.iter().map(IdempotencyBlock::stored_bytes);
+    let allowed = allowed_reply_bytes(record.exists_with(record.page_count));
+    if stored.chain(inline).sum::<usize>() > allowed
+        && let Some(ledgers) = service.ledgers()
+    {
+        ledgers.wake(Account { tenant: quota.tenant, database: record.name.clone() }).await;
+    }
 }
 
 /// A tenant that has a quota may store nothing where none counts it.

@@ -97,6 +97,19 @@ impl Ledgers for Frontend {
         })
     }
 
+    fn wake(self: Arc<Self>, Account { tenant, database }: Account) -> BoxFuture<'static, ()> {
+        let request = Request {
+            name: database,
+            tenant,
+            caller: Caller { read_only: true, ..BOOKKEEPER },
+            endpoint: Endpoint::PipelineV3,
+            body: r#"{"requests":[]}"#.into(),
+            idempotency_key: None,
+            strict: false,
+        };
+        Box::pin(async move { drop(self.request(request).await) })
+    }
+
     fn recount_soon(self: Arc<Self>, name: &DatabaseName) -> BoxFuture<'static, ()> {
         let Some(quota) = self.policy.in_force().storage_quota_over(name) else {
             return std::future::ready(()).boxed();

@@ -14,7 +14,9 @@ use roost_sim::world::{BucketFault, Machine};
 use serde_json::{Value, json};
 
 use crate::damage::{FLIP_FIRST, replace_the_node};
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds, sleepy};
+use crate::stage::{
+    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, seconds, sleepy,
+};
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS t(x)";
 const INSERT: &str = "INSERT INTO t VALUES (1)";
@@ -413,7 +415,6 @@ fn expired_replies_do_not_stay_beside_pages_or_in_the_record_of_no_database() {
 }
 
 #[test]
-#[should_panic(expected = "expired replies are still in the bucket")]
 fn large_replies_do_not_stay_under_a_quota_when_their_owner_dies() {
     play(3, sleepy(), async |stage| {
         stage.allow_bytes(100_000).await;
@@ -424,6 +425,39 @@ fn large_replies_do_not_stay_under_a_quota_when_their_owner_dies() {
         let keys = stage.bucket.keys("").into_iter();
         let stored_bytes: usize = keys.map(|key| stage.bucket.bytes(&key).len()).sum();
         assert!(stored_bytes < 400_000, "expired replies are still in the bucket");
+    });
+}
+
+#[test]
+fn checkpointed_replies_do_not_stay_under_a_quota_when_one_owner_after_another_dies() {
+    play(3, sleepy(), async |stage| {
+        stage.allow_bytes(100_000).await;
+        stage.must(&[CREATE]).await;
+        let stash = batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
+        stage.send(&stash).await.unwrap();
+        stage.export(0).await.unwrap();
+        for _owner in 0..2 {
+            stage.sim.sleep(seconds(200)).await;
+            stage.replace_the_owner(0).await;
+        }
+        stage.sim.sleep(seconds(900)).await;
+        assert_eq!(stage.bucket.keys("layers/"), [""; 0]);
+    });
+}
+
+#[test]
+fn expired_replies_do_not_stay_beside_more_pages_than_a_release_may_merge() {
+    play_seeds(1, 1, Config { memory_bytes: 4 << 30, ..sleepy() }, async |stage| {
+        stage.allow_bytes(20_000_000).await;
+        let fill = "INSERT INTO t VALUES (randomblob(9e6))";
+        let stash = [CREATE, fill, "SELECT randomblob(9e6), randomblob(9e6)"];
+        stage.send(&batch(Some("k"), NEW, &stash)).await.unwrap();
+        stage.sim.sleep(seconds(630)).await;
+        stage.until_asleep(0).await;
+        stage.sim.sleep(seconds(30)).await;
+        let layers = stage.bucket.keys("layers/").into_iter();
+        let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
+        assert!(stored_bytes < 10_000_000, "{stored_bytes}");
     });
 }
 
