@@ -46,6 +46,26 @@ pub fn has_expired(newest: Age, now: Age) -> bool {
 }
 
 impl IdempotencyIndex {
+    /// Its numbers leave room for [`Self::push_older_block`].
+    pub fn with_room_before() -> Self {
+        Self { first_block: 1 << 24, ..Self::default() }
+    }
+
+    /// For blocks that were left unread, newest first.
+    pub fn push_older_block(&mut self, block: IdempotencyBlock) {
+        self.first_block -= 1;
+        self.first_untrimmed = self.first_block;
+        for &fingerprint in &block.fingerprints {
+            self.block_of.entry(fingerprint).or_insert(self.first_block);
+        }
+        self.block_bytes += block.stored_bytes();
+        self.blocks.push_front(block);
+    }
+
+    pub fn first_block(&self) -> u32 {
+        self.first_block
+    }
+
     pub fn insert(&mut self, idempotency_record: IdempotencyRecord, now: Age) {
         // Or each repeat of the small ones before it would have to unpack it.
         if idempotency_record.reply.len() >= BLOCK_BYTES {

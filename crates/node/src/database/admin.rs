@@ -109,6 +109,7 @@ async fn settle<F: Future<Output = Result<Answer, Failure>>>(
     work: impl FnOnce(Arc<HeldKey>) -> F,
 ) -> Result<Answer, Failure> {
     let holder = term.service.memory.holder(&call.account());
+    repeats::read_old_records(term, database, &holder).await?;
     let key = Arc::new(repeats::hold(term, database, replacement.key).await?);
     let look_up = |key| database.look_up(key);
     match repeats::key_use(term, &holder, look_up, replacement.key, replacement.request).await? {

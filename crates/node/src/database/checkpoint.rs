@@ -86,6 +86,7 @@ pub(super) async fn checkpoint(
         }
         Then::Keep => (Purpose::Upkeep, Purpose::Background(account), MAX_MERGE_BYTES),
     };
+    let merge_budget = if database.unread_layers().is_empty() { merge_budget } else { 0 };
     let (mut cut, end_block, uncheckpointed_bytes, mut base) = database.cut();
     let old = base.image.clone();
     cut.pages.sort_by_key(|&(number, changed, _)| std::cmp::Reverse((changed, number)));

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::join;
 use roost_breaks::broken;
 use roost_format::{
-    Damage, DatabaseName, DatabaseRecord, Stored, TermId, TermRecord, TermState, keys,
+    Age, Damage, DatabaseName, DatabaseRecord, Stored, TermId, TermRecord, TermState, keys,
 };
 use roost_protocol::custody::{Custody, Logged};
 use roost_protocol::misses;
@@ -91,11 +91,19 @@ pub(super) async fn wake(
             record.is_void_if_empty = quota::has_a_say(service, name, &creator);
         }
         let holder = service.memory.holder(account);
-        let mut memory = Some(Charges::to_wake(&holder, &record).map_err(Failure::from)?);
+        // Reads need no kept replies, so if there is no room for those of the layers they are left unread.
+        let (replies_live_at, unread) = match Charges::to_wake(&holder, &record) {
+            Ok(_) => (record.age, Vec::new()),
+            Err(_) => (Age(Duration::MAX), Vec::from_iter(record.layers.iter().map(|it| it.id))),
+        };
+        let charge = |record: &DatabaseRecord| {
+            Charges::to_wake_at(&holder, record, replies_live_at).map_err(Failure::from)
+        };
+        let mut memory = Some(charge(&record)?);
         let is_failover = (previous.and_then(|owner| service.cluster.roster.record(owner)))
             .is_some_and(|owner| owner.state.is_being_sealed());
         let age_at_checkpoint = record.age;
-        let heads = service.storage.open_layers(account, &record);
+        let heads = service.storage.open_layers(account, &record, replies_live_at);
         let claim = async {
             let dead = ownership::predecessor(&record, term.id);
             let why = dead.map_or(Purpose::Client(account), |_| Purpose::Recovery(account));
@@ -112,7 +120,7 @@ pub(super) async fn wake(
             };
             if commits > 0 {
                 drop(memory.take());
-                memory = Some(Charges::to_wake(&holder, &record).map_err(Failure::from)?);
+                memory = Some(charge(&record)?);
             }
             if broken!(ReusedEpoch) && previous.is_some() {
                 record.revision = 0;
@@ -141,7 +149,8 @@ pub(super) async fn wake(
                     service.storage.prefetcher.make_way(service.tasks.now());
                 }
                 let age = record.age;
-                let database = OpenDatabase::new(term, account.clone(), record, version, layers);
+                let database =
+                    OpenDatabase::new(term, account.clone(), record, version, layers, unread);
                 term.wal.epochs.lock().note(name, database.epoch, &database.gate);
                 marker::mark_soon(term, &database, is_new);
                 if misses::is_busy(commits, age.0.saturating_sub(age_at_checkpoint.0)) {

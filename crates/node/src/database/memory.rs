@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_engine::StreamId;
-use roost_format::{DatabaseRecord, LayerRef, LogRecord, MAX_INLINE_BYTES};
+use roost_format::{Age, DatabaseRecord, LayerRef, LogRecord, MAX_INLINE_BYTES};
 use roost_protocol::maintenance::{Job, MIN_SWAP_GAP, Standing};
 use roost_protocol::scheduler::memory::{Charge, Holder, Ledger, OverShare, Reclaimable, Use};
 use roost_protocol::scheduler::tuning::memory::DATABASE_BYTES;
@@ -44,7 +44,16 @@ impl Charges {
 
     /// What a database that wakes from this record will hold. It is asked for before the claim is sent.
     pub fn to_wake(holder: &Holder, record: &DatabaseRecord) -> Result<[Charge; 2], OverShare> {
-        let live = record.layers.iter().filter(|it| has_live_idempotency_records(it, record.age));
+        Self::to_wake_at(holder, record, record.age)
+    }
+
+    /// The same, with only those layers' replies that are live at `age`.
+    pub fn to_wake_at(
+        holder: &Holder,
+        record: &DatabaseRecord,
+        age: Age,
+    ) -> Result<[Charge; 2], OverShare> {
+        let live = record.layers.iter().filter(|it| has_live_idempotency_records(it, age));
         let replies: usize = live.map(|layer| layer.idempotency_bytes as usize).sum();
         let written = replies + record.inline_bytes().saturating_sub(MAX_INLINE_BYTES);
         // So that only a database which has hoarded replies, or whose log has just been replayed, is

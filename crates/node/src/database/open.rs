@@ -68,6 +68,8 @@ struct State {
     /// Layers that the base no longer has, and that older snapshots may still read.
     dropped: Vec<Weak<Layer>>,
     idempotency_records: IdempotencyIndex,
+    /// The layers whose idempotency records the wake had no memory for. They are the oldest.
+    unread: Vec<LayerId>,
     /// A repeat that arrives while the first is still waiting or running must wait for its idempotency record.
     keys_running: FxHashSet<RequestKey>,
     /// How many of those have had their turn.
@@ -161,18 +163,19 @@ fn commit_bytes(page_bytes: usize, reply: &[u8]) -> usize {
 }
 
 impl OpenDatabase {
-    /// `layers` are the record's, each with its idempotency records.
+    /// `layers` are the record's, each with its idempotency records, unless it is among the `unread`.
     pub fn new(
         term: &Term,
         account: Account,
         mut record: DatabaseRecord,
         version: Version,
         layers: Vec<(Arc<Layer>, Vec<IdempotencyBlock>)>,
+        unread: Vec<LayerId>,
     ) -> Self {
         let now = term.tasks.now();
         let uncheckpointed_bytes = record.inline_bytes().saturating_sub(MAX_INLINE_BYTES) as u64;
         let (layers, layer_blocks): (Vec<_>, Vec<_>) = layers.into_iter().unzip();
-        let mut idempotency_records = IdempotencyIndex::default();
+        let mut idempotency_records = IdempotencyIndex::with_room_before();
         let mut load = |blocks: Vec<IdempotencyBlock>| {
             let first = idempotency_records.next_block();
             blocks.into_iter().for_each(|block| idempotency_records.push_block(block));
@@ -213,6 +216,7 @@ impl OpenDatabase {
                 base: Base { image, version, first_blocks, first_inline_block },
                 dropped: Vec::new(),
                 idempotency_records,
+                unread,
                 keys_running: FxHashSet::default(),
                 standing,
                 logged_bytes: 0,
@@ -495,6 +499,26 @@ impl OpenDatabase {
 
     pub fn look_up(&self, key: RequestKey) -> Option<Kept> {
         self.state.lock().idempotency_records.look_up(key)
+    }
+
+    /// Until these have been read, the lack of a record proves nothing, and they must not be merged.
+    pub fn unread_layers(&self) -> Vec<LayerId> {
+        self.state.lock().unread.clone()
+    }
+
+    /// Takes the idempotency records of the unread layers that are left, newest first, each with its rank.
+    pub fn add_unread(&self, _: &MaintenanceLock, layers: Vec<(usize, Vec<IdempotencyBlock>)>) {
+        let state = &mut *self.state.lock();
+        for (rank, blocks) in layers {
+            blocks.into_iter().rev().for_each(|it| state.idempotency_records.push_older_block(it));
+            state.base.first_blocks[rank] = state.idempotency_records.first_block();
+        }
+        state.unread.clear();
+        state.charge_writes();
+    }
+
+    pub fn age_at_wake(&self) -> Age {
+        self.age_at_wake
     }
 
     /// What its idempotency records take.

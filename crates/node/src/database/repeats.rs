@@ -10,15 +10,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use roost_breaks::broken;
-use roost_engine::{Executed, Offload, Request};
+use roost_engine::{ExecuteError, Executed, Offload, Request};
 use roost_format::{IdempotencyBlock, IdempotencyRecord, RequestKey, Step};
 use roost_protocol::idempotency::{Kept, has_expired};
 use roost_protocol::scheduler::memory::{Holder, Use};
 
 use super::Term;
-use super::open::{HeldKey, OpenDatabase, Ungated};
+use super::open::{HeldKey, MaintenanceLock, OpenDatabase, Ungated};
 use crate::cluster::messages::Sql;
 use crate::request::Failure;
+use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::world::Instant;
 
 /// A repeat waits here this long for its first copy, and is then sent back to be sent again. Only
@@ -75,8 +76,42 @@ impl FirstCopy {
 /// Only the router can have sent another copy of a keyless request, and it passes on no refusal
 /// while one could still commit.
 fn refusal_binds_key(sql: &Sql, request: &Request) -> bool {
-    let could_write = !sql.caller.read_only && !request.is_plainly_a_read();
-    sql.key_is_clients && could_write && !broken!(ARefusalBindsNoKey)
+    sql.key_is_clients && could_write(sql, request) && !broken!(ARefusalBindsNoKey)
+}
+
+fn could_write(sql: &Sql, request: &Request) -> bool {
+    !sql.caller.read_only && !request.is_plainly_a_read()
+}
+
+/// Reads the idempotency records that the database's wake had no memory for, if there is some now.
+pub(super) async fn read_old_records(
+    term: &Term,
+    database: &Arc<OpenDatabase>,
+    holder: &Holder,
+) -> Result<(), Failure> {
+    if database.unread_layers().is_empty() {
+        return Ok(());
+    }
+    let lock = MaintenanceLock::wait_for(database).await.ok_or(ExecuteError::Closed)?;
+    let (image, unread, age) = (lock.image(), lock.unread_layers(), lock.age(term.tasks.now()));
+    let layers = image.record.layers.iter().enumerate();
+    let layers = Vec::from_iter(layers.filter(|(_, layer)| unread.contains(&layer.id)));
+    let live = layers.iter().filter(|(_, layer)| has_live_idempotency_records(layer, age));
+    let bytes = live.map(|(_, layer)| layer.idempotency_bytes as usize).sum();
+    let _memory = holder.try_charge_again(Use::Writes, bytes)?;
+    let mut read = Vec::new();
+    for (rank, &layer) in layers {
+        match Layer::open(&term.service.storage, &lock.account, layer, age).await {
+            Ok((_, blocks)) => read.push((rank, blocks)),
+            Err(damaged) => {
+                // A successor may have merged it away, unless this term is still unsealed after the read.
+                term.wal.log.until_leased(term.wal.log.need_read_lease(true)).await;
+                return Err(damaged.into());
+            }
+        }
+    }
+    database.add_unread(&lock, read);
+    Ok(())
 }
 
 /// What a request's key has been used for.
@@ -125,6 +160,12 @@ pub(super) async fn recall(
     deadline: Instant,
 ) -> Result<Recalled, Failure> {
     let (step, issued) = request.transaction_step().unzip();
+    // A step that is newer than the wake has left no record in the layers that the wake found.
+    let needs_old_records =
+        could_write(sql, request) || issued.is_some_and(|issued| issued <= database.age_at_wake());
+    if needs_old_records && !database.unread_layers().is_empty() {
+        Box::pin(read_old_records(term, database, request.holder())).await?;
+    }
     // A client that sets no key may still send a COMMIT twice, and should get the same reply.
     let stand_in = step.filter(|_| !sql.key_is_clients);
     let key = stand_in.map_or(sql.key, Step::key);

@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use roost_format::{DatabaseName, DatabaseRecord, IdempotencyBlock};
+use roost_format::{Age, DatabaseName, DatabaseRecord, IdempotencyBlock};
 use roost_protocol::misses::Urgency;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Charge;
 use serde::{Deserialize, Serialize};
 
 use super::Storage;
-use super::layer::Layer;
+use super::layer::{Layer, has_live_idempotency_records};
 use crate::request::Damaged;
 use crate::world::Instant;
 
@@ -57,20 +57,23 @@ impl WarmLayers {
 }
 
 impl Storage {
-    /// Opens the layers of a record, with no read for those that are warm.
+    /// Opens the layers of a record, with no read for those that are warm. Idempotency records that have
+    /// expired by `age` are not read.
     pub fn open_layers(
         self: &Arc<Self>,
         account: &Account,
         record: &DatabaseRecord,
+        age: Age,
     ) -> impl Future<Output = Result<Vec<Opened>, Damaged>> + use<> {
-        let (mut warm, age) = (self.warm_layers.take(&account.database), record.age);
+        let mut warm = self.warm_layers.take(&account.database);
         try_join_all(record.layers.iter().map(|&reference| {
             let found = warm.iter().position(|(layer, _)| layer.reference == reference);
             let (found, storage, account) =
                 (found.map(|at| warm.swap_remove(at)), self.clone(), account.clone());
             async move {
                 match found {
-                    Some(opened) => Ok(opened),
+                    Some(opened) if has_live_idempotency_records(&reference, age) => Ok(opened),
+                    Some((layer, _)) => Ok((layer, Vec::new())),
                     None => Layer::open(&storage, &account, reference, age).await,
                 }
             }
@@ -86,7 +89,8 @@ impl Storage {
         limit: Duration,
     ) -> bool {
         let (Wanted { account, outline, with_pages }, end) = (wanted, self.tasks.now() + limit);
-        let opened = self.tasks.within(limit, self.open_layers(account, outline)).await;
+        let opened =
+            self.tasks.within(limit, self.open_layers(account, outline, outline.age)).await;
         let Some(Ok(opened)) = opened else { return false };
         let layers: Vec<_> = opened.iter().map(|(layer, _)| layer.clone()).collect();
         let warm = Warm { since: self.tasks.now(), layers: opened, _memory: memory };

@@ -168,6 +168,48 @@ fn a_database_whose_writes_are_refused_for_its_replies_can_still_be_read() {
 }
 
 #[test]
+fn a_sleeper_that_has_kept_large_replies_can_be_read_if_one_without_them_can() {
+    play(1, cramped(), async |stage| {
+        let write = |key: usize| Request {
+            idempotency_key: Some(key.to_string()),
+            ..begin("t", 1, &[CREATE, LARGE_REPLY])
+        };
+        stage.unless_refused(NODE, begin("t", 0, &[CREATE])).await.unwrap();
+        for key in 0..7 {
+            stage.unless_refused(NODE, write(key)).await.unwrap();
+            stage.sim.sleep(seconds(2)).await;
+        }
+        stage.until_asleep(OTHERS + 1).await;
+        stage.sim.sleep(seconds(10)).await;
+
+        let ledger = stage.node(NODE).unwrap().memory().clone();
+        let take = |database| {
+            let account = Account { tenant: "t".parse().unwrap(), database: name(database) };
+            ledger.holder(&account).try_charge(Use::Writes, MIB / 16).ok()
+        };
+        let in_use = Vec::from_iter((0..).map_while(take));
+        assert_eq!(stage.count_rows(NODE, 0).await, "0");
+        let read = || begin("t", 1, &["SELECT count(*) FROM t"]);
+        assert!(stage.unless_refused(NODE, read()).await.is_some(), "refused for its replies");
+
+        // A repeat waits for the replies, and no checkpoint loses them, whether they were read or not.
+        stage.until_asleep(OTHERS + 1).await;
+        assert!(stage.unless_refused(NODE, read()).await.is_some());
+        assert!(stage.unless_refused(NODE, write(0)).await.is_none());
+        drop(in_use);
+        stage.sim.sleep(seconds(2)).await;
+        for _wake in 0..2 {
+            for key in 0..8 {
+                stage.unless_refused(NODE, write(key)).await.unwrap();
+                stage.sim.sleep(seconds(2)).await;
+            }
+            assert_eq!(stage.count_rows(NODE, 1).await, "8");
+            stage.until_asleep(OTHERS + 1).await;
+        }
+    });
+}
+
+#[test]
 fn the_idle_transactions_of_a_tenant_that_came_first_are_ended_for_those_that_come_later() {
     play(1, cramped(), async |stage| {
         let fill = ["BEGIN", CREATE, "INSERT INTO t VALUES (zeroblob(200000))"];

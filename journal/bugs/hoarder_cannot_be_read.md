@@ -1,0 +1,13 @@
+# hoarder_cannot_be_read: a sleeping database with large kept replies was refused even a read
+
+**Status:** fixed. **Kind:** broken promise.
+
+**How it showed.** In the simulator, with a tenant that is nearly at its share: of two sleepers with the same rows, the one that had kept seven large replies got 429 for a `SELECT`. Replies expire only while their database is awake, so waiting did not shrink them.
+
+**Cause.** A wake read all of the kept replies, although only a request that could write needs them.
+
+**Fix.** If there is no memory for those in its layers, the wake leaves them unread. Reads go ahead. A request that could write, or that continues a transaction from before the wake, reads them first, and gets 429 until there is room or they have expired. Meanwhile checkpoints merge no layer.
+
+**Test.** `a_sleeper_that_has_kept_large_replies_can_be_read_if_one_without_them_can`, in the simulator's `memory.rs`.
+
+**Cost.** The first write after such a wake waits for one read of each layer. A writer's query that begins with `WITH` counts as a write here. Replies that are still in a dead owner's log must be replayed, so that wake needs the memory as before.
