@@ -77,6 +77,32 @@ def test_a_transaction_with_an_unanswered_statement_cannot_commit(
     assert db.execute(COUNT).rows == [(0,)]
 
 
+def test_an_unanswered_commit_of_the_blocks_own_is_not_called_lost(
+    proxied: roost.Client, proxy: Proxy, db: roost.Database
+) -> None:
+    def commit_by_hand() -> None:
+        with proxied.database(db.name).transaction() as transaction:
+            transaction.execute(INSERT)
+            proxy.faults = [faults.LOST_REPLY, faults.EXPIRED]
+            with pytest.raises(roost.OutcomeUnknown):
+                transaction.execute("/* done */ commit")
+
+    with pytest.raises(roost.SqlError, match="TRANSACTION_ENDED"):
+        commit_by_hand()
+    assert db.execute(COUNT).rows == [(1,)]
+
+
+@pytest.mark.parametrize("ending", ["COMMIT", "-- done\n End;", "ROLLBACK /* to nothing */"])
+def test_a_batch_that_fails_has_applied_nothing_even_with_an_ending_of_its_own(
+    db: roost.Database, ending: str
+) -> None:
+    with pytest.raises(roost.Error):
+        db.batch([INSERT, ending, INSERT])
+    assert db.execute(COUNT).rows == [(0,)]
+    db.batch([INSERT, "SAVEPOINT s", INSERT, "ROLLBACK TO s"])
+    assert db.execute(COUNT).rows == [(1,)]
+
+
 def test_whole_database_calls_survive_a_broken_reply(
     proxied: roost.Client, proxy: Proxy, db: roost.Database, tmp_path: Path
 ) -> None:

@@ -3,6 +3,7 @@
 import base64
 import json
 import math
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias
@@ -18,6 +19,9 @@ Json: TypeAlias = dict[str, Any]
 
 CLOSE: Json = {"type": "close"}
 GET_AUTOCOMMIT: Json = {"type": "get_autocommit"}
+
+_COMMENT = re.compile(r"--[^\n]*|/\*.*?(?:\*/|\Z)", re.DOTALL)
+_ENDING = re.compile(r"[\s;\ufeff]*(COMMIT|END|ROLLBACK(?!.*\bTO\b))\b", re.DOTALL | re.IGNORECASE)
 
 
 @dataclass(frozen=True)
@@ -41,6 +45,12 @@ def pipeline(requests: Sequence[Json], baton: str | None) -> bytes:
 
 def execute(statement: Statement) -> Json:
     return {"type": "execute", "stmt": _statement(statement)}
+
+
+def ends_transaction(statement: Statement) -> bool:
+    """By its words, for when no answer of SQLite's can be had in time."""
+    sql = statement if isinstance(statement, str) else statement[0]
+    return _ENDING.match(_COMMENT.sub(" ", sql)) is not None
 
 
 def chain(statements: Sequence[Statement]) -> Json:

@@ -65,6 +65,9 @@ class Operations:
     def batch(self, statements: Iterable[Statement]) -> Plan[list[Result]]:
         # A failure skips the COMMIT, and then closing the stream rolls back.
         steps: Sequence[Statement] = ["BEGIN", *statements, "COMMIT"]
+        if any(map(hrana.ends_transaction, steps[:-1])):
+            # Some of it would commit, and the failure of our own COMMIT would deny that.
+            raise Rejected("BAD_BATCH", "a batch is one transaction; leave out COMMIT and ROLLBACK")
         body = hrana.pipeline([hrana.chain(steps), hrana.CLOSE], None)
         return hrana.chain_results((yield from self.pipeline(body)))[1:-1]
 

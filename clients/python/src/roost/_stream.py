@@ -24,8 +24,10 @@ class Stream:
         yield from self._step(hrana.execute(begin), None)
 
     def execute(self, statement: Statement) -> Plan[Result]:
-        request = hrana.execute(statement)
-        return (yield from self._step(request, self._take_baton()))
+        request, baton = hrana.execute(statement), self._take_baton()
+        # Until its answer shows otherwise, since that may never come.
+        self._was_ended_by_hand = hrana.ends_transaction(statement)
+        return (yield from self._step(request, baton))
 
     def commit(self) -> Plan[None]:
         body = hrana.pipeline([hrana.execute("COMMIT"), hrana.CLOSE], self._take_baton())
@@ -44,11 +46,14 @@ class Stream:
             # A hasty repeat would race the first copy for the stream.
             reply = yield from self._operations.pipeline(body, HOLD_PATIENCE_S)
         except (NotExecuted, OutcomeUnknown) as error:
-            if isinstance(error, OutcomeUnknown) or error.code.startswith("BATON_"):
+            is_lost = isinstance(error, OutcomeUnknown) or error.code.startswith("BATON_")
+            if is_lost and not self._was_ended_by_hand:
                 raise TransactionLost(error.code, error.message) from error
             raise
         is_open = hrana.is_in_transaction(reply)
         self._baton = reply["baton"] if is_open else None
+        # If the statement failed, it committed nothing.
+        self._was_ended_by_hand = False
         result = hrana.execute_result(reply)
         self._was_ended_by_hand = not is_open
         return result
