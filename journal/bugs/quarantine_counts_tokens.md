@@ -1,11 +1,23 @@
-# quarantine_counts_tokens: a tenant with many tokens can end any number of nodes
+# quarantine_counts_tokens: a tenant with many tokens could end any number of nodes
 
-**Status:** open. **Kind:** crash.
+**Status:** fixed; open for tokens that name one database and no tenant. **Kind:** crash, broken promise (P6).
 
-**How it showed.** Five tokens of one tenant each ended a node with a statement of its own, where one token is held after at most four. It takes a crash in SQLite, and none is known today, so the test uses a deliberate one.
+**How it showed.** Five tokens of one tenant each ended a node, where one token is held after at most four. Two agents that crashed an application's request with their own arguments got it held for the application.
+The 257th crash lifted the first. All this takes a crash in SQLite, and none is known today, so the tests use a deliberate one.
 
-**Cause.** A crash's evidence names the token, and not its tenant.
+**Cause.** A crash's evidence named the token, and not its tenant.
 
-**Fix.** None has been tried. Holding a whole tenant would also let one of its agents stop all the others, so its bound needs thought.
+**Fix.** It names both, and crashes are counted against each. A tenant is held at its fourth, which is one more than a single token can cause. Its readers are counted apart from its writers.
+A crash in closing isolates the whole tenant. A history is held only within the tenant whose senders crashed with it. The list keeps 10,000 crashes, as many as there may be rules.
 
-**Test.** `a_tenant_with_many_tokens_ends_no_more_nodes_than_one_token_could`, in the fleet's `quarantine.rs`, is expected to fail.
+**Test.** On real nodes, `a_tenant_with_many_tokens_ends_no_more_nodes_than_one_token_could` and `two_agents_cannot_get_an_applications_request_held`. In `protocol`,
+`a_tenant_is_held_at_its_fourth_crash_and_never_for_one_token_or_for_its_readers`, `a_history_is_not_held_for_the_crashes_of_other_tenants` and `a_hold_outlasts_thousands_of_later_crashes`.
+
+**Cost.** Format: the evidence has a tenant. Two agents of one tenant can get all its writers held. A statement that many named tenants send ends nodes for each of them, where it used to end two in all.
+
+**What is left.** A token that names one database and no tenant is its own tenant, and one application may have millions. When two have crashed with one history, a third that sends it is either refused for
+the crashes of others, or let through to end a third node, and so on without bound: nothing tells beforehand whether its rows and arguments crash too. So those tokens still share that hold.
+`a_history_is_not_held_for_a_lone_database_either` is expected to fail.
+
+A kill for memory still blames nobody. A note in a mapped file would say what was running, but the kernel kills whoever touches the next page, and the next process cannot tell that kill from an operator's.
+It would hold bystanders, which `nobody_is_held_when_owners_are_killed_in_the_midst_of_a_request` forbids. It was not built.

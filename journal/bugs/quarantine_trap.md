@@ -1,6 +1,6 @@
 # quarantine_trap: a crash that an agent hid in a view got the application's token held everywhere
 
-**Status:** fixed for views and triggers; open for a trap in a `CHECK`, a default or a table's rows. **Kind:** broken promise (P6).
+**Status:** fixed for the traps of one database; open for traps in several. **Kind:** broken promise (P6).
 
 **How it showed.** The application ran its ordinary `SELECT` in an agent's database, and that text was held on every database. After a second trap all its SQL was.
 
@@ -15,5 +15,10 @@ A stream with TEMP objects is blamed as before, since the view may be its own.
 **Cost.** Format: one more kind of evidence. A statement that crashes through a view or a `WITH` table can end three nodes, one for each database, where it used to end one.
 Its first crash holds all of its sender's SQL on that database, and not only that text.
 
-**What is left.** The authorizer is not asked about a `CHECK`, a default or a generated column, and knows nothing of rows; `a_crash_in_a_default_is_held_on_that_database_alone` is expected to fail. Traps in three databases still hold the victim, because a sender
-that lays them for itself looks the same, and must be stopped.
+**Defaults, `CHECK`s and rows.** The authorizer is not asked about those, so every statement is now taken to depend on its database (`Activity::OnTables`), unless SQLite has compiled it
+and found a query that reads no table. Its text is held on that database, and on all only after a second. A sender's second crash through one database, or a tenant's third, holds it there for good.
+That is one short of what holds it everywhere, and replacing the database does not end it. `a_crash_in_a_default_a_check_or_a_row_is_held_on_that_database_alone` and
+`no_traps_in_one_database_get_anything_held_on_another` test this. The cost is that such a statement can end two nodes where it ended one, and its sender three where it ended two.
+
+**What is left.** Traps in two databases, or in three if all are views or triggers, still hold the victim, because a sender that lays them for itself looks the same, and must be stopped.
+The authorizer is not told of a table that a query only joins by `USING` or `NATURAL`, so a query that reads no other column is blamed as its sender's own.

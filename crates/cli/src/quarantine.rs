@@ -10,8 +10,8 @@ use crate::status::{age, items, word};
 use crate::table::{table, text};
 
 const EXAMPLES: &str =
-    "Each crash holds some of these: its statement, for its sender; all of that sender's SQL; the
-same request on the same schema, for everyone; or a database that cannot be opened.
+    "Each crash holds some of these: its statement, for its sender; all of that sender's or tenant's SQL;
+the same request on the same schema, for everyone in the tenant; or a database that cannot be opened.
 `roost token decode` shows which sender a token is. Listing takes an admin token.
 
 Examples:

@@ -65,7 +65,7 @@ impl<'a> Suspect<'a> {
     }
 
     fn evidence_of(&self, activity: Activity) -> Evidence {
-        self.request.caller.evidence(self.request.name.clone(), activity)
+        self.request.caller.evidence(self.request.holder.account(), activity)
     }
 
     /// Refuses the whole request, before any of it runs, if any of it is held.
@@ -106,6 +106,16 @@ fn for_each_text(request: &Request, mut visit: impl FnMut(&str)) {
     }
 }
 
+/// What a statement's crash could depend on besides its text, as SQLite's authorizer tells it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reach {
+    Nothing,
+    /// This is assumed until the statement has been compiled.
+    #[default]
+    Tables,
+    ViewOrTrigger,
+}
+
 /// What a connection has been used for.
 #[derive(Default)]
 pub struct Trail {
@@ -141,8 +151,8 @@ impl Trail {
         self.is_private |= !may_share;
         let history = self.hasher.chain(self.request.history, &suspect.print.0.to_le_bytes());
         self.request = SqlPrint { text: suspect.print, history };
-        self.user = Some(suspect.evidence_of(Activity::Request(self.request)));
-        self.senders = self.senders.union(SenderSet::of(suspect.request.caller.sender));
+        let user = self.user.insert(suspect.evidence_of(Activity::Request(self.request)));
+        self.senders = self.senders.union(user.senders());
         self.blame_request();
     }
 
@@ -153,7 +163,7 @@ impl Trail {
     }
 
     pub fn statement(&self, text: &str) -> Activity {
-        Activity::Statement(SqlPrint { text: self.hasher.of(text), ..self.request })
+        Activity::OnTables(SqlPrint { text: self.hasher.of(text), ..self.request })
     }
 
     /// Once a statement is compiled, and SQLite has said what it is.

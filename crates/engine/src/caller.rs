@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use roost_format::{Activity, DatabaseName, Evidence, Sender, Tenant};
+use roost_format::{Activity, Evidence, Sender, Tenant};
+use roost_protocol::scheduler::Account;
 use serde::{Deserialize, Serialize};
 
 /// Callers that differ in subject or role share no baton and no idempotency key, so neither can take over the other's
@@ -66,8 +67,17 @@ impl Caller {
         admitted: None,
     };
 
-    pub fn evidence(self, database: DatabaseName, activity: Activity) -> Evidence {
-        Evidence { sender: self.sender, read_only: self.read_only, database, activity }
+    pub fn evidence(self, account: &Account, activity: Activity) -> Evidence {
+        // Otherwise the account's tenant only stands for its database, and says nothing of the caller.
+        let has_tenant =
+            self.subject != Subject::NOBODY && self.admitted.is_none_or(|it| it.is_suspendable);
+        Evidence {
+            sender: self.sender,
+            tenant: has_tenant.then(|| account.tenant.clone()),
+            read_only: self.read_only,
+            database: account.database.clone(),
+            activity,
+        }
     }
 
     /// Of one length, so that it can be hashed with other things unambiguously.

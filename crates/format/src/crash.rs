@@ -9,7 +9,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{DatabaseName, Stored};
+use crate::{DatabaseName, Stored, Tenant};
 
 /// What a node that has crashed leaves on its disk, and adds to the fleet's policy.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,14 +51,26 @@ pub enum CrashState {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
     pub sender: Sender,
+    /// The token's. `None` for an admin's that names none, and in a fleet without keys.
+    pub tenant: Option<Tenant>,
     pub read_only: bool,
     pub database: DatabaseName,
     pub activity: Activity,
 }
 
+impl Evidence {
+    /// Its sender, and all the others of its tenant.
+    pub fn senders(&self) -> SenderSet {
+        match &self.tenant {
+            Some(tenant) => SenderSet::of_bit(xxh3_64(tenant.as_str().as_bytes()) as u8),
+            None => SenderSet::of(self.sender),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Activity {
-    /// Compiling, running or resetting one statement.
+    /// Running or resetting a statement that uses no table, so that only its sender can be to blame.
     Statement(SqlPrint),
     /// What follows from all the statements of a request: a commit or a rollback.
     Request(SqlPrint),
@@ -72,6 +84,9 @@ pub enum Activity {
     /// The same as a statement, once that has gone through a view or a trigger. Anyone who may write
     /// the database can have put those there.
     Indirect(SqlPrint),
+    /// Compiling a statement, or running any other than those. It may have met what another has
+    /// put in the database: a default, a `CHECK`, an index or rows.
+    OnTables(SqlPrint),
 }
 
 /// Recognises SQL when it comes again, whatever its arguments, its key, its baton or its database.
@@ -110,11 +125,14 @@ pub struct SenderSet([u64; 4]);
 
 impl SenderSet {
     pub fn of(sender: Sender) -> Self {
-        let bit = match sender {
+        Self::of_bit(match sender {
             Sender::Token(TokenId(hash)) => hash[0],
             Sender::Address(IpAddr::V4(address)) => xxh3_64(&address.octets()) as u8,
             Sender::Address(IpAddr::V6(address)) => xxh3_64(&address.octets()) as u8,
-        };
+        })
+    }
+
+    fn of_bit(bit: u8) -> Self {
         let mut words = [0; 4];
         words[usize::from(bit / 64)] = 1 << (bit % 64);
         Self(words)
@@ -165,7 +183,7 @@ impl Activity {
     /// One word, for people.
     pub fn label(self) -> &'static str {
         match self {
-            Self::Statement(_) => "statement",
+            Self::Statement(_) | Self::OnTables(_) => "statement",
             Self::Request(_) => "request",
             Self::Import(_) => "import",
             Self::Opening => "opening",

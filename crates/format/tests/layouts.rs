@@ -100,9 +100,11 @@ fn crashes() -> Vec<Crash> {
         Activity::Opening,
         Activity::Closing(SenderSet::of(Sender::LOCALHOST), Some(sql)),
         Activity::Indirect(sql),
+        Activity::OnTables(sql),
     ];
     let crash = |((activity, sender), state)| {
-        let evidence = Evidence { sender, read_only: true, database: name(), activity };
+        let tenant = (sender != Sender::LOCALHOST).then(|| name().into());
+        let evidence = Evidence { sender, tenant, read_only: true, database: name(), activity };
         Crash { id: CrashId(5), node: "node".into(), at_ms: 6, evidence, state }
     };
     activities.into_iter().zip(senders).zip(states.into_iter().cycle()).map(crash).collect()

@@ -5,36 +5,43 @@
 //!
 //! | crashed | held |
 //! |---|---|
-//! | a statement, or a file being imported | that text or file, for that sender, on every database |
+//! | a statement that uses no table, or a file being imported | that text or file, for that sender, on every database |
 //! | a second one of the same sender | all of the sender's SQL and imports |
-//! | the same history, for a second sender | that history, for everyone (for readers, if both were) |
-//! | opening a database | all SQL on that database |
+//! | any other statement, or a commit | that text, for that sender, on that database; after a second database, on all |
 //! | a statement, through a view or a trigger | all of the sender's SQL, on that database alone |
-//! | a third statement or database of one sender | all of the sender's SQL and imports |
-//! | closing a connection | its one stream's request, as for a statement; nothing if it had several |
+//! | the same history, for a second sender | that history, for their group (for its readers, if both were) |
+//! | opening a database | all SQL on that database |
+//! | anything, for a sender's third time, or a tenant's fourth | all of its SQL and imports |
+//! | one database, once less than that | all of its SQL, on that database alone |
+//! | closing a connection | its one stream's request, as in the first row; nothing if it had several |
 //!
-//! A crash in closing also isolates the senders that had used the connection. Each of their streams
-//! then gets a new one, so their next crash has one suspect. The connections that they have used
-//! already may be waiting to crash other nodes, and are never closed.
+//! **Traps.** Whoever may write a database can hide a crash in its schema or its rows, for a visitor
+//! to run into. So a crash that may depend on a database is held there first, and no one database
+//! can cause enough of them to get anything held on another.
 //!
-//! A statement therefore ends one node, or two if it crashes only a later close. A sender ends two
-//! with statements, and at most four in any way: one close, and three statements or databases.
+//! A crash in closing also isolates the senders that had used the connection, and their tenants. Each
+//! of their streams then gets a new one, so their next crash has one suspect. The connections that they
+//! have used already may be waiting to crash other nodes, and are never closed.
+//!
+//! One sender's statement therefore ends at most two nodes. A sender ends at most four in any way: one
+//! close, and three others. A tenant ends one by a close, four by its writers and four by its readers.
 
 use std::cmp::Reverse;
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use roost_format::{
     Activity, Crash, CrashId, CrashState, DatabaseName, Evidence, Fingerprint, Sender, SenderSet,
-    SqlPrint,
+    Tenant,
 };
 
-/// Beyond this the oldest are forgotten, lifted ones first.
-pub const MAX_CRASHES: usize = 256;
-/// One token may serve a whole application, which one bad statement should not stop.
-const STATEMENTS_TO_HOLD_A_SENDER: usize = 2;
-/// Whoever opens a database need not have made it, so databases weigh less than statements.
-const CULPRITS_TO_HOLD_A_SENDER: usize = 3;
+/// As many as there may be rules. Beyond this the oldest are forgotten, lifted ones first.
+pub const MAX_CRASHES: usize = 10_000;
+/// Of those that no database has a part in. One token may serve a whole application, which one bad
+/// statement should not stop.
+const OWN_CRASHES_TO_HOLD_A_SENDER: usize = 2;
+const CRASHES_TO_HOLD_A_SENDER: usize = 3;
+/// So that one agent cannot stop all the others.
+const CRASHES_TO_HOLD_A_TENANT: usize = CRASHES_TO_HOLD_A_SENDER + 1;
 
 /// The crashes that a node knows of. Copies converge in whatever order they are merged (it is a
 /// state-based CRDT), so news may come from the bucket, a peer or a disk, late or twice, and the
@@ -90,12 +97,83 @@ fn held_database(crash: &Crash) -> Option<&DatabaseName> {
 /// The text that its sender may not repeat, if that is to blame, and the history that others may share.
 fn fingerprints(activity: Activity) -> Option<(Option<Fingerprint>, Fingerprint)> {
     match activity {
-        Activity::Statement(sql) | Activity::Request(sql) | Activity::Closing(_, Some(sql)) => {
-            Some((Some(sql.text), sql.history))
-        }
+        Activity::Statement(sql)
+        | Activity::OnTables(sql)
+        | Activity::Request(sql)
+        | Activity::Closing(_, Some(sql)) => Some((Some(sql.text), sql.history)),
         Activity::Indirect(sql) => Some((None, sql.history)),
         Activity::Import(file) => Some((Some(file), file)),
         Activity::Opening | Activity::Closing(_, None) => None,
+    }
+}
+
+/// Where a hold applies: on one database, or with `None` on all.
+type Place = Option<DatabaseName>;
+
+/// The database, if something in it may have caused the crash.
+fn place_of(evidence: &Evidence) -> Place {
+    match evidence.activity {
+        Activity::Statement(_) | Activity::Import(_) | Activity::Closing(..) => None,
+        Activity::OnTables(_)
+        | Activity::Request(_)
+        | Activity::Indirect(_)
+        | Activity::Opening => Some(evidence.database.clone()),
+    }
+}
+
+/// Whom crashes are counted against.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Party {
+    Sender(Sender),
+    /// Its readers are counted apart, because they must never get anything held against a writer.
+    Tenant {
+        name: Tenant,
+        read_only: bool,
+    },
+}
+
+impl Party {
+    fn all_of(
+        &Evidence { sender, ref tenant, read_only, .. }: &Evidence,
+    ) -> impl Iterator<Item = Self> {
+        let tenant = tenant.clone().map(|name| Self::Tenant { name, read_only });
+        [Self::Sender(sender)].into_iter().chain(tenant)
+    }
+
+    fn crashes_to_hold(&self) -> usize {
+        match self {
+            Self::Sender(_) => CRASHES_TO_HOLD_A_SENDER,
+            Self::Tenant { .. } => CRASHES_TO_HOLD_A_TENANT,
+        }
+    }
+
+    fn scope(&self, place: &Place) -> Scope {
+        match (self, place) {
+            (_, Some(_)) => Scope::Pair,
+            (Self::Sender(_), None) => Scope::Sender,
+            (Self::Tenant { .. }, None) => Scope::Tenant,
+        }
+    }
+}
+
+/// The senders for whom a history is held once it has crashed for two of them.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Group {
+    Tenant(Tenant),
+    /// The tokens that name one database and no other tenant. They may be millions, all of one
+    /// application, whose one bad statement would otherwise end a node for each.
+    LoneDatabases,
+    /// Admins, and all the clients of a fleet without keys.
+    Operators,
+}
+
+impl Group {
+    fn of(evidence: &Evidence) -> Self {
+        match &evidence.tenant {
+            Some(tenant) if *tenant.as_name() == evidence.database => Self::LoneDatabases,
+            Some(tenant) => Self::Tenant(tenant.clone()),
+            None => Self::Operators,
+        }
     }
 }
 
@@ -104,17 +182,19 @@ fn fingerprints(activity: Activity) -> Option<(Option<Fingerprint>, Fingerprint)
 pub enum Scope {
     /// One statement, request or file, of one sender.
     Statement,
-    /// One history, of any sender.
+    /// One history, of any sender of a tenant, or of all that name none.
     Everyone,
     Sender,
+    /// All of its readers, or all of its writers.
+    Tenant,
     Database,
-    /// One sender, on one database.
+    /// One sender or tenant, on one database.
     Pair,
 }
 
 impl Scope {
-    pub const ALL: [Self; 5] =
-        [Self::Statement, Self::Everyone, Self::Sender, Self::Database, Self::Pair];
+    pub const ALL: [Self; 6] =
+        [Self::Statement, Self::Everyone, Self::Sender, Self::Tenant, Self::Database, Self::Pair];
 
     /// One word, for metrics and listings.
     pub fn label(self) -> &'static str {
@@ -122,6 +202,7 @@ impl Scope {
             Self::Statement => "statement",
             Self::Everyone => "everyone",
             Self::Sender => "sender",
+            Self::Tenant => "tenant",
             Self::Database => "database",
             Self::Pair => "pair",
         }
@@ -148,12 +229,15 @@ impl std::fmt::Display for Hold {
             Scope::Sender => {
                 "Requests from this token or address have crashed several nodes, so all its SQL is held"
             }
+            Scope::Tenant => {
+                "Several tokens of this tenant have crashed nodes, so all its SQL is held"
+            }
             Scope::Database => {
                 "Opening this database crashed a node. It can still be exported, deleted or replaced"
             }
             Scope::Pair => {
-                "Your SQL crashed a node through a view or a trigger of this database, so all your \
-                SQL on it is held. It can still be exported, deleted or replaced"
+                "SQL has crashed a node through a view or a trigger of this database, or several \
+                through its tables, so all your SQL on it is held. It can still be exported, deleted or replaced"
             }
         };
         write!(
@@ -168,79 +252,129 @@ impl std::fmt::Display for Hold {
 /// What is refused.
 #[derive(Debug, Default)]
 pub struct Holds {
-    statements: BTreeMap<(Sender, Fingerprint), CrashId>,
+    statements: BTreeMap<(Sender, Fingerprint, Place), CrashId>,
     /// With whether writers are refused too.
-    histories: BTreeMap<Fingerprint, (CrashId, bool)>,
-    senders: BTreeMap<Sender, CrashId>,
+    histories: BTreeMap<(Group, Fingerprint, Place), (CrashId, bool)>,
+    parties: BTreeMap<(Party, Place), CrashId>,
     databases: BTreeMap<DatabaseName, CrashId>,
-    pairs: BTreeMap<(Sender, DatabaseName), CrashId>,
     isolated: SenderSet,
+}
+
+/// Works out the holds from the crashes, oldest first.
+#[derive(Default)]
+struct Tally<'a> {
+    holds: Holds,
+    /// Where each text of each sender crashed first.
+    texts: BTreeMap<(Sender, Fingerprint), Place>,
+    /// The first crash of each history, and whether a writer has had one.
+    histories: BTreeMap<(Group, Fingerprint), (&'a Evidence, bool)>,
+    totals: BTreeMap<Party, usize>,
+    by_place: BTreeMap<(Party, Place), usize>,
+}
+
+impl<'a> Tally<'a> {
+    fn add(&mut self, crash: &'a Crash) {
+        let Crash { id, ref evidence, .. } = *crash;
+        // Copies of one request that were already running on several nodes are one offence.
+        if has_a_suspect(evidence) && self.holds.check(evidence).is_ok() {
+            Party::all_of(evidence).for_each(|party| self.count(party, place_of(evidence), id));
+        }
+        if let Activity::Closing(senders, _) = evidence.activity {
+            self.holds.isolated = self.holds.isolated.union(senders);
+        }
+        if let Some((text, history)) = fingerprints(evidence.activity) {
+            text.into_iter().for_each(|text| self.hold_text(text, evidence, id));
+            self.hold_history(history, evidence, id);
+        }
+        match held_database(crash).cloned() {
+            Some(name) if evidence.activity == Activity::Opening => {
+                self.holds.databases.insert(name, id)
+            }
+            Some(name) => {
+                self.holds.parties.insert((Party::Sender(evidence.sender), Some(name)), id)
+            }
+            None => None,
+        };
+    }
+
+    fn count(&mut self, party: Party, place: Place, id: CrashId) {
+        let total = self.totals.entry(party.clone()).or_default();
+        let here = self.by_place.entry((party.clone(), place.clone())).or_default();
+        (*total, *here) = (*total + 1, *here + 1);
+        if *total >= party.crashes_to_hold() {
+            self.holds.parties.insert((party.clone(), None), id);
+        }
+        let enough_here = match (&party, &place) {
+            // Replacing the database does not end this hold, or its owner could lay the trap again.
+            (_, Some(_)) => party.crashes_to_hold() - 1,
+            (Party::Sender(_), None) => OWN_CRASHES_TO_HOLD_A_SENDER,
+            (Party::Tenant { .. }, None) => CRASHES_TO_HOLD_A_TENANT,
+        };
+        if *here >= enough_here {
+            self.holds.parties.insert((party, place), id);
+        }
+    }
+
+    fn hold_text(&mut self, text: Fingerprint, evidence: &Evidence, id: CrashId) {
+        let place = place_of(evidence);
+        let first = self.texts.entry((evidence.sender, text)).or_insert_with(|| place.clone());
+        let place = place.filter(|name| first.as_ref() == Some(name));
+        self.holds.statements.insert((evidence.sender, text, place), id);
+    }
+
+    fn hold_history(&mut self, history: Fingerprint, evidence: &'a Evidence, id: CrashId) {
+        let group = Group::of(evidence);
+        let (first, has_writer) =
+            self.histories.entry((group.clone(), history)).or_insert((evidence, false));
+        // Readers alone must never get anything held against a writer.
+        *has_writer |= !evidence.read_only;
+        if first.sender != evidence.sender {
+            let place = place_of(evidence).filter(|name| *name == first.database);
+            self.holds.histories.insert((group, history, place), (id, *has_writer));
+        }
+    }
+}
+
+fn has_a_suspect(evidence: &Evidence) -> bool {
+    !matches!(evidence.activity, Activity::Closing(_, None))
 }
 
 impl Holds {
     pub fn of(crashes: &Crashes) -> Self {
-        let mut holds = Self::default();
-        // Sets, because copies of one request that were running on several nodes are one offence.
-        let mut culprits = BTreeMap::<Sender, (BTreeSet<_>, BTreeSet<_>)>::new();
-        let mut histories = BTreeMap::new();
-        for crash in crashes.unlifted().rev() {
-            let &Evidence { sender, read_only, ref database, activity } = &crash.evidence;
-            if let Activity::Closing(senders, _) = activity {
-                holds.isolated = holds.isolated.union(senders);
-            }
-            let (texts, databases) = culprits.entry(sender).or_default();
-            if let Some((text, history)) = fingerprints(activity) {
-                texts.extend(text);
-                holds.statements.extend(text.map(|text| ((sender, text), crash.id)));
-                // Readers alone must never get anything held against a writer.
-                match histories.entry(history) {
-                    Entry::Vacant(first) => drop(first.insert((sender, !read_only))),
-                    Entry::Occupied(mut seen) => {
-                        let (first, has_writer) = seen.get_mut();
-                        *has_writer |= !read_only;
-                        if *first != sender {
-                            holds.histories.insert(history, (crash.id, *has_writer));
-                        }
-                    }
-                }
-            }
-            if let Activity::Opening | Activity::Indirect(_) = activity {
-                // A name that has been given new contents is another database.
-                databases.insert((database, held_database(crash).is_none().then_some(crash.id)));
-            }
-            match held_database(crash).cloned() {
-                Some(name) if activity == Activity::Opening => {
-                    holds.databases.insert(name, crash.id)
-                }
-                Some(name) => holds.pairs.insert((sender, name), crash.id),
-                None => None,
-            };
-            if texts.len() >= STATEMENTS_TO_HOLD_A_SENDER
-                || texts.len() + databases.len() >= CULPRITS_TO_HOLD_A_SENDER
-            {
-                holds.senders.insert(sender, crash.id);
-            }
-        }
-        holds
+        let mut tally = Tally::default();
+        crashes.unlifted().rev().for_each(|crash| tally.add(crash));
+        tally.holds
     }
 
     /// Fails if what `intended` describes may not be begun.
     pub fn check(&self, intended: &Evidence) -> Result<(), Hold> {
-        let refuse = |scope, crash: Option<&CrashId>| match crash {
-            Some(&crash) => Err(Hold { scope, crash }),
-            None => Ok(()),
+        self.against(intended).first().map_or(Ok(()), |&hold| Err(hold))
+    }
+
+    /// The broadest come first.
+    fn against(&self, intended: &Evidence) -> Vec<Hold> {
+        let mut found = Vec::new();
+        let mut add = |scope, crash: Option<&CrashId>| {
+            found.extend(crash.map(|&crash| Hold { scope, crash }));
         };
         // An import replaces the database without opening it.
-        if !matches!(intended.activity, Activity::Import(_)) {
-            self.check_database(&intended.database)?;
-            refuse(Scope::Pair, self.pairs.get(&(intended.sender, intended.database.clone())))?;
+        let opens = !matches!(intended.activity, Activity::Import(_));
+        add(Scope::Database, self.databases.get(&intended.database).filter(|_| opens));
+        let places = || [None].into_iter().chain(opens.then(|| Some(intended.database.clone())));
+        for place in places() {
+            for party in Party::all_of(intended) {
+                add(party.scope(&place), self.parties.get(&(party, place.clone())));
+            }
         }
-        refuse(Scope::Sender, self.senders.get(&intended.sender))?;
-        let Some((text, history)) = fingerprints(intended.activity) else { return Ok(()) };
-        refuse(Scope::Statement, text.and_then(|it| self.statements.get(&(intended.sender, it))))?;
-        let shared = self.histories.get(&history);
-        let shared = shared.filter(|(_, holds_writers)| *holds_writers || intended.read_only);
-        refuse(Scope::Everyone, shared.map(|(crash, _)| crash))
+        let Some((text, history)) = fingerprints(intended.activity) else { return found };
+        for place in places() {
+            let key = text.map(|text| (intended.sender, text, place.clone()));
+            add(Scope::Statement, key.and_then(|key| self.statements.get(&key)));
+            let shared = self.histories.get(&(Group::of(intended), history, place));
+            let shared = shared.filter(|(_, holds_writers)| *holds_writers || intended.read_only);
+            add(Scope::Everyone, shared.map(|(crash, _)| crash));
+        }
+        found
     }
 
     pub fn check_database(&self, name: &DatabaseName) -> Result<(), Hold> {
@@ -250,8 +384,8 @@ impl Holds {
     }
 
     /// Whether each of the sender's streams must have a connection that no other has used or will.
-    pub fn isolates(&self, sender: Sender) -> bool {
-        self.isolated.overlaps(SenderSet::of(sender))
+    pub fn isolates(&self, intended: &Evidence) -> bool {
+        self.isolated.overlaps(intended.senders())
     }
 
     /// Whether a connection should be abandoned, because closing it may well crash the node. Its
@@ -259,38 +393,29 @@ impl Holds {
     /// isolated sender shares none, and what is held does not run.
     pub fn forbids_closing(&self, closing: &Evidence, was_shareable: bool) -> bool {
         let Activity::Closing(senders, request) = closing.activity else { return false };
-        let is_held = |sql: SqlPrint| {
-            self.senders.contains_key(&closing.sender)
-                || self.statements.contains_key(&(closing.sender, sql.text))
-        };
-        self.isolated.overlaps(senders) && (was_shareable || request.is_some_and(is_held))
+        self.isolated.overlaps(senders)
+            && (was_shareable || request.is_some() && self.check(closing).is_err())
     }
 
     pub fn count(&self, scope: Scope) -> usize {
         match scope {
             Scope::Statement => self.statements.len(),
             Scope::Everyone => self.histories.len(),
-            Scope::Sender => self.senders.len(),
             Scope::Database => self.databases.len(),
-            Scope::Pair => self.pairs.len(),
+            Scope::Sender | Scope::Tenant | Scope::Pair => {
+                self.parties.keys().filter(|(party, place)| party.scope(place) == scope).count()
+            }
         }
     }
 
-    /// The holds that a crash has a part in.
+    /// The holds that would refuse a repeat of this crash.
     pub fn scopes_of(&self, crash: &Crash) -> Vec<Scope> {
-        let Evidence { sender, activity, .. } = crash.evidence;
-        let prints = fingerprints(activity);
-        let applies = |scope: &Scope| match scope {
-            Scope::Statement => prints.is_some_and(|(text, _)| text.is_some()),
-            Scope::Everyone => prints.is_some_and(|(_, it)| self.histories.contains_key(&it)),
-            Scope::Sender => {
-                !matches!(activity, Activity::Closing(_, None))
-                    && self.senders.contains_key(&sender)
-            }
-            Scope::Database => held_database(crash).is_some() && activity == Activity::Opening,
-            Scope::Pair => held_database(crash).is_some() && activity != Activity::Opening,
-        };
-        Scope::ALL.into_iter().filter(applies).collect()
+        let holds = self.against(&crash.evidence);
+        let applies = |scope: &Scope| holds.iter().any(|hold| hold.scope == *scope);
+        Scope::ALL
+            .into_iter()
+            .filter(|scope| has_a_suspect(&crash.evidence) && applies(scope))
+            .collect()
     }
 }
 

@@ -10,6 +10,7 @@
 use roost_breaks::broken;
 
 use super::{Kind, settings};
+use crate::blame::Reach;
 
 /// These take an argument, yet only read, or change only the database's own pages.
 const HARMLESS_PRAGMAS: &[&str] = &[
@@ -97,7 +98,18 @@ pub(super) struct Asked {
     /// It drops a table, and a foreign key's action would change the rows of another.
     pub drop_cascades: bool,
     /// It goes through a view or a trigger.
-    pub is_indirect: bool,
+    is_indirect: bool,
+    reads_a_table: bool,
+}
+
+impl Asked {
+    pub fn reach(self) -> Reach {
+        match self {
+            Self { is_indirect: true, .. } => Reach::ViewOrTrigger,
+            Self { kind: Kind::Other, reads_a_table: false, .. } => Reach::Nothing,
+            _ => Reach::Tables,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -181,8 +193,12 @@ impl Sandbox {
     pub fn handle_indirect(&mut self) {
         if !self.used_temp {
             self.asked.is_indirect = true;
-            crate::vfs::note_indirect();
+            crate::vfs::note_reach(Reach::ViewOrTrigger);
         }
+    }
+
+    pub fn handle_read(&mut self) {
+        self.asked.reads_a_table = true;
     }
 
     pub fn judge(&mut self, action: Action<'_>) -> Verdict {

@@ -53,9 +53,7 @@ pub fn check_text(sql: &str) -> Result<(), Error> {
 /// Compiles a text that must hold exactly one statement.
 pub fn compile<'c>(connection: &'c Connection, sql: &str) -> Result<Statement<'c>, Failure> {
     if let Some(statement) = connection.cached(sql) {
-        if statement.is_indirect() {
-            vfs::note_indirect();
-        }
+        vfs::note_reach(statement.reach());
         return Ok(statement);
     }
     let mut statement = compile_afresh(connection, sql)?;
@@ -126,7 +124,8 @@ pub fn compile_first<'c, 's>(
         statement = connection.compile(&query)?.0.ok_or_else(empty)?;
     }
     statement.set_kind(kind);
-    statement.set_indirect(asked.is_indirect);
+    statement.set_reach(asked.reach());
+    vfs::note_reach(asked.reach());
     Ok((statement, rest))
 }
 

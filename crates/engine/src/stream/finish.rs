@@ -129,7 +129,7 @@ pub fn run(
     let _noted = vfs::note(Some(suspect.evidence()));
     // Here a repeat has been answered already, so what is refused has never run.
     holds.iter().try_for_each(|holds| suspect.check(holds))?;
-    let may_share = holds.as_ref().is_none_or(|holds| !holds.isolates(request.caller.sender));
+    let may_share = holds.as_ref().is_none_or(|holds| !holds.isolates(&suspect.evidence()));
     let mut may_step_aside = held.is_none() && turn.is_none();
     let mut overran = Vec::new();
     loop {

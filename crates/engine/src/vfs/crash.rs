@@ -19,6 +19,8 @@ use std::{process, ptr};
 
 use roost_format::{Activity, Evidence};
 
+use crate::blame::Reach;
+
 const FATAL_SIGNALS: [c_int; 6] =
     [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP, libc::SIGABRT];
 /// The process dies after this long, whatever has become of the report.
@@ -62,13 +64,17 @@ pub fn note_activity(activity: Activity) -> Activity {
     })
 }
 
-/// Notes that the statement which is running goes through a view or a trigger.
-pub fn note_indirect() {
+/// Notes what has been learned of the statement that is running.
+pub fn note_reach(reach: Reach) {
     with_note(|note| {
         if let Some(note) = note
-            && let Activity::Statement(sql) = note.activity
+            && let Activity::OnTables(sql) = note.activity
         {
-            note.activity = Activity::Indirect(sql);
+            note.activity = match reach {
+                Reach::Nothing => Activity::Statement(sql),
+                Reach::Tables => Activity::OnTables(sql),
+                Reach::ViewOrTrigger => Activity::Indirect(sql),
+            };
         }
     });
 }
@@ -148,13 +154,15 @@ extern "C" fn on_fatal_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut
 mod tests {
     use std::alloc::{GlobalAlloc, Layout};
 
+    use roost_protocol::scheduler::Account;
+
     use super::*;
     use crate::{Caller, Recycler};
 
     #[test]
     fn sql_is_not_blamed_when_the_machine_has_no_memory_left() {
-        let _noted =
-            note(Some(Caller::ANY_WRITER.evidence("a".parse().unwrap(), Activity::Opening)));
+        let account = Account::own(&"a".parse().unwrap());
+        let _noted = note(Some(Caller::ANY_WRITER.evidence(&account, Activity::Opening)));
         // SAFETY: the layout is not empty.
         assert!(unsafe { Recycler.alloc(Layout::from_size_align(1 << 60, 8).unwrap()) }.is_null());
         assert_eq!(with_note(|note| note.clone()), None);

@@ -95,6 +95,10 @@ unsafe extern "C" fn authorize(
         // SAFETY: SQLite passes back the data that it was given.
         unsafe { with_context(data, |context| context.sandbox.handle_indirect()) };
     }
+    if code == ffi::SQLITE_READ {
+        // SAFETY: as above.
+        unsafe { with_context(data, |context| context.sandbox.handle_read()) };
+    }
     if matches!(code, ffi::SQLITE_READ | ffi::SQLITE_RECURSIVE) {
         return ffi::SQLITE_OK;
     }

@@ -8,6 +8,7 @@ use roost_hrana::{Column, Value, ValueRef};
 use rusqlite::ffi;
 
 use super::{Connection, SqliteError};
+use crate::blame::Reach;
 use crate::sql::{Kind, Pace};
 
 const MAX_CACHED: usize = 32;
@@ -25,8 +26,7 @@ pub(super) struct Compiled {
     integers: Vec<Option<i64>>,
     is_large: bool,
     kind: Kind,
-    /// It goes through a view or a trigger.
-    is_indirect: bool,
+    reach: Reach,
 }
 
 pub struct Statement<'c> {
@@ -82,7 +82,7 @@ impl Connection {
                 integers: Vec::new(),
                 is_large,
                 kind: Kind::Unknown,
-                is_indirect: false,
+                reach: Reach::default(),
             };
             Statement { connection: self, compiled: Some(compiled), cache_as: None }
         });
@@ -103,12 +103,12 @@ impl Statement<'_> {
         self.compiled.as_ref().expect("present until dropped").kind
     }
 
-    pub fn is_indirect(&self) -> bool {
-        self.compiled.as_ref().expect("present until dropped").is_indirect
+    pub fn reach(&self) -> Reach {
+        self.compiled.as_ref().expect("present until dropped").reach
     }
 
-    pub fn set_indirect(&mut self, is_indirect: bool) {
-        self.compiled.as_mut().expect("present until dropped").is_indirect = is_indirect;
+    pub fn set_reach(&mut self, reach: Reach) {
+        self.compiled.as_mut().expect("present until dropped").reach = reach;
     }
 
     pub fn set_kind(&mut self, kind: Kind) {

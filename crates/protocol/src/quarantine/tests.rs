@@ -1,10 +1,10 @@
-use roost_format::TokenId;
+use roost_format::{SqlPrint, TokenId};
 
 use super::*;
 
 fn writer(token: u8, database: &str, activity: Activity) -> Evidence {
     let (sender, database) = (Sender::Token(TokenId([token; 8])), database.parse().unwrap());
-    Evidence { sender, read_only: false, database, activity }
+    Evidence { sender, tenant: None, read_only: false, database, activity }
 }
 
 fn reader(token: u8, database: &str, activity: Activity) -> Evidence {
@@ -13,6 +13,27 @@ fn reader(token: u8, database: &str, activity: Activity) -> Evidence {
 
 fn statement(text: u64, history: u64) -> Activity {
     Activity::Statement(SqlPrint { text: Fingerprint(text), history: Fingerprint(history) })
+}
+
+fn on_tables(text: u64, history: u64) -> Activity {
+    Activity::OnTables(SqlPrint { text: Fingerprint(text), history: Fingerprint(history) })
+}
+
+fn of(tenant: &str, evidence: Evidence) -> Evidence {
+    Evidence { tenant: Some(tenant.parse().unwrap()), ..evidence }
+}
+
+/// Has each attempt crash a node, unless it is refused. The database is then replaced.
+fn after_trying(attempts: impl IntoIterator<Item = Evidence>) -> Crashes {
+    let mut crashes = Crashes::default();
+    for (number, attempt) in (0..).zip(attempts) {
+        if Holds::of(&crashes).check(&attempt).is_ok() {
+            let name = attempt.database.clone();
+            crashes.merge([crash(number, attempt)]);
+            crashes.merge(crashes.replacing(&name));
+        }
+    }
+    crashes
 }
 
 fn crash(number: u64, evidence: Evidence) -> Crash {
@@ -97,19 +118,23 @@ fn a_database_that_cannot_be_opened_is_held_until_it_is_replaced() {
 #[test]
 fn whatever_one_sender_tries_it_ends_at_most_four_nodes() {
     let sender = Sender::Token(TokenId([1; 8]));
-    for mut plan in 0..5u32.pow(6) {
+    for mut plan in 0..7u32.pow(6) {
         let mut crashes = Crashes::default();
         for step in 0..6 {
             let (holds, new_name) = (Holds::of(&crashes), format!("db{step}"));
-            let attempt = match plan % 5 {
+            let attempt = match plan % 7 {
                 0 => writer(1, &new_name, statement(step, step)),
                 1 => writer(1, &new_name, Activity::Import(Fingerprint(step))),
                 2 => writer(1, &new_name, Activity::Opening),
                 3 => writer(1, "again", Activity::Opening),
-                _ if holds.isolates(sender) => writer(1, &new_name, statement(step, step)),
+                4 => writer(1, &new_name, on_tables(step / 2, step)),
+                5 => writer(1, "again", on_tables(step, step)),
+                _ if holds.isolates(&writer(1, "a", Activity::Opening)) => {
+                    writer(1, &new_name, statement(step, step))
+                }
                 _ => writer(1, &new_name, Activity::Closing(SenderSet::of(sender), None)),
             };
-            plan /= 5;
+            plan /= 7;
             if holds.check(&attempt).is_ok() {
                 crashes.merge([crash(step, attempt)]);
                 crashes.merge(crashes.replacing(&"again".parse().unwrap()));
@@ -117,6 +142,93 @@ fn whatever_one_sender_tries_it_ends_at_most_four_nodes() {
         }
         assert!(crashes.all().len() <= 4, "{crashes:?}");
     }
+}
+
+#[test]
+fn a_statement_on_tables_is_held_where_it_crashed_and_after_a_second_database_on_all() {
+    let attempt = |name| writer(1, name, on_tables(1, 10));
+    let crashes = after([attempt("a")]);
+    assert_eq!(refusal(&crashes, attempt("a")), Some(Scope::Statement));
+    assert_eq!(refusal(&crashes, attempt("b")), None);
+    let crashes = after(["a", "b", "c", "d"].map(attempt));
+    assert_eq!(refusal(&crashes, attempt("e")), Some(Scope::Statement));
+    assert_eq!(refusal(&crashes, writer(1, "a", on_tables(2, 20))), None);
+}
+
+/// Every sequence of six traps in one database, for a visitor that may renew its token each time.
+#[test]
+fn no_traps_in_one_database_get_anything_held_on_another() {
+    for plan in 0..6u64.pow(6) {
+        let mut token = 0;
+        let attempts = (0..6).map(|step| {
+            let (choice, number) = (plan / 6u64.pow(step) % 6, u64::from(step / 2));
+            let sql = SqlPrint { text: Fingerprint(number), history: Fingerprint(number) };
+            let traps = [Activity::OnTables(sql), Activity::Indirect(sql), Activity::Opening];
+            token += (choice % 2) as u8;
+            of("visitor", writer(token, "trap", traps[choice as usize / 2]))
+        });
+        let attempts: Vec<_> = attempts.collect();
+        let crashes = after_trying(attempts.clone());
+        assert!(crashes.all().len() <= 3, "{crashes:?}");
+        for attempt in attempts {
+            let elsewhere = Evidence { database: "other".parse().unwrap(), ..attempt };
+            assert_eq!(refusal(&crashes, elsewhere), None, "{crashes:?}");
+        }
+    }
+}
+
+#[test]
+fn a_tenant_is_held_at_its_fourth_crash_and_never_for_one_token_or_for_its_readers() {
+    let attempt =
+        |token, step| of("acme", writer(token, &format!("db{step}"), on_tables(step, step)));
+    let crashes = after_trying((0..9).map(|step| attempt(step as u8, step)));
+    assert_eq!(crashes.all().len(), 4);
+    assert_eq!(refusal(&crashes, attempt(9, 9)), Some(Scope::Tenant));
+    assert_eq!(refusal(&crashes, of("other", attempt(9, 9))), None);
+
+    let crashes = after_trying((0..9).map(|step| attempt(0, step)));
+    assert_eq!(refusal(&crashes, attempt(9, 9)), None);
+
+    let read = |step| Evidence { read_only: true, ..attempt(step as u8, step) };
+    let crashes = after_trying((0..9).map(read));
+    assert_eq!(refusal(&crashes, read(9)), Some(Scope::Tenant));
+    assert_eq!(refusal(&crashes, attempt(9, 9)), None);
+}
+
+#[test]
+fn a_crash_in_closing_isolates_all_the_tokens_of_its_tenant() {
+    let token = |token| of("acme", writer(token, "a", Activity::Opening));
+    let closing = Evidence { activity: Activity::Closing(token(1).senders(), None), ..token(1) };
+    let holds = Holds::of(&after([closing]));
+    assert!(holds.isolates(&token(2)) && !holds.isolates(&of("other", token(2))));
+}
+
+#[test]
+fn a_history_is_not_held_for_the_crashes_of_other_tenants() {
+    let request = |token, tenant, name| of(tenant, writer(token, name, on_tables(1, 10)));
+    for others in [["x", "x"], ["x", "y"], ["a", "b"]] {
+        let crashes = after([request(1, others[0], "a"), request(2, others[1], "b")]);
+        assert_eq!(refusal(&crashes, request(3, "application", "c")), None);
+        assert_eq!(refusal(&crashes, writer(3, "c", on_tables(1, 10))), None);
+    }
+    let crashes = after([request(1, "x", "a"), request(2, "x", "b")]);
+    assert_eq!(refusal(&crashes, request(3, "x", "c")), Some(Scope::Everyone));
+}
+
+/// A known issue: it is the price of one statement ending only two nodes, however many such tokens send it.
+#[test]
+#[should_panic(expected = "held for the crashes of others")]
+fn a_history_is_not_held_for_a_lone_database_either() {
+    let request = |token, name| of(name, writer(token, name, on_tables(1, 10)));
+    let crashes = after([request(1, "a"), request(2, "b")]);
+    assert_eq!(refusal(&crashes, request(3, "c")), None, "held for the crashes of others");
+}
+
+#[test]
+fn a_hold_outlasts_thousands_of_later_crashes() {
+    let attempt = |number| writer(number as u8, &format!("db{number}"), Activity::Opening);
+    let crashes = after((0..5000).map(attempt));
+    assert!(Holds::of(&crashes).check_database(&"db0".parse().unwrap()).is_err());
 }
 
 #[test]
@@ -139,8 +251,8 @@ fn the_list_is_bounded_and_forgets_lifted_crashes_first() {
     let mut crashes = after((0..MAX_CRASHES as u64).map(evidence));
     crashes.merge(crashes.lifting(|crash| crash.id == CrashId(7)));
     let has = |crashes: &Crashes, id| crashes.all().iter().any(|crash| crash.id == CrashId(id));
-    crashes.merge([crash(1000, evidence(0))]);
+    crashes.merge([crash(MAX_CRASHES as u64, evidence(0))]);
     assert!(has(&crashes, 0) && !has(&crashes, 7));
-    crashes.merge([crash(1001, evidence(1))]);
+    crashes.merge([crash(MAX_CRASHES as u64 + 1, evidence(1))]);
     assert!(!has(&crashes, 0) && crashes.all().len() == MAX_CRASHES);
 }

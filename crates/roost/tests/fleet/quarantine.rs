@@ -227,38 +227,61 @@ async fn a_crash_in_a_view_or_a_trigger_is_held_on_that_database_alone() {
     }
 }
 
-/// A known issue: SQLite's authorizer is not asked about a column's default.
 #[tokio::test]
-#[should_panic(expected = "held on another database")]
-async fn a_crash_in_a_default_is_held_on_that_database_alone() {
-    let mut fleet = Fleet::start(2).await;
-    let innocent = "INSERT INTO log (x) VALUES (1)";
-    fleet.db(0, "a").run(&["CREATE TABLE log (x, y DEFAULT (roost_crash('segv')))"]).await;
-    assert_held(&fleet.insist_on("", "a", &[innocent]).await, "roost quarantine lift");
-    fleet.expect_crashes(1).await;
-    let elsewhere = fleet.insist_on("", "b", &["CREATE TABLE log (x)", innocent]).await;
-    assert_eq!(elsewhere.status, 200, "held on another database");
+async fn a_crash_in_a_default_a_check_or_a_row_is_held_on_that_database_alone() {
+    let (insert, plain) = ("INSERT INTO log (x) VALUES ('segv')", "CREATE TABLE log (x)");
+    for (trap, innocent) in [
+        (&["CREATE TABLE log (x, y DEFAULT (roost_crash('segv')))"][..], insert),
+        (&["CREATE TABLE log (x CHECK (roost_crash(x)))"], insert),
+        (&[plain, insert], "SELECT roost_crash(x) FROM log"),
+    ] {
+        let mut fleet = Fleet::start(3).await;
+        fleet.db(0, "a").run(trap).await;
+        assert_held(&fleet.insist_on("", "a", &[innocent]).await, "roost quarantine lift");
+        fleet.expect_crashes(1).await;
+        let second = format!("{innocent} -- again");
+        assert_held(&fleet.insist_on("", "a", &[&second]).await, "roost quarantine lift");
+        fleet.expect_crashes(2).await;
+        let elsewhere = fleet.insist_on("", "b", &[plain, &second]).await;
+        assert_eq!(elsewhere.status, 200, "held on another database");
+        let elsewhere = fleet.insist_on("", "c", &[plain, innocent]).await;
+        assert_eq!(elsewhere.status, 200, "held on another database");
+    }
 }
 
-/// A known issue: crashes are counted for each token, and not for its tenant.
 #[tokio::test]
-#[should_panic(expected = "a fifth node has ended")]
 async fn a_tenant_with_many_tokens_ends_no_more_nodes_than_one_token_could() {
     let issuer = Issuer::new().await;
-    let mut fleet = Fleet::start_with_keys(2, &issuer).await;
-    let mut ended = 0;
-    for agent in 0..5 {
+    let mut fleet = Fleet::start_with_keys(6, &issuer).await;
+    for agent in 0..6 {
         let token = issuer.token(&format!("--db a{agent} --tenant acme")).await;
         let crash = format!("{SEGV}, {agent}");
-        assert_held(
-            &fleet.insist_on(&token, &format!("a{agent}"), &[&crash]).await,
-            "quarantine lift",
-        );
-        until("the crashed node to end", async || !fleet.ended().is_empty()).await;
-        ended += fleet.ended().len();
-        fleet.restart_ended().await;
+        let saying = if agent < 3 { "when you last sent it" } else { "tokens of this tenant" };
+        assert_held(&fleet.insist_on(&token, &format!("a{agent}"), &[&crash]).await, saying);
     }
-    assert!(ended <= 4, "a fifth node has ended");
+    assert_eq!(fleet.expect_crashes(4).await[0]["tenant"], "acme");
+    let other = issuer.token("--db b --tenant other").await;
+    assert_eq!(fleet.insist_on(&other, "b", &["SELECT 1"]).await.column(), ["1"]);
+}
+
+#[tokio::test]
+async fn two_agents_cannot_get_an_applications_request_held() {
+    let issuer = Issuer::new().await;
+    let mut fleet = Fleet::start_with_keys(3, &issuer).await;
+    let send = async |fleet: &Fleet, flags: &str, name: &str, argument: &str| {
+        let args = [json!({"type": "text", "value": argument})];
+        let statement = json!({"sql": "SELECT roost_crash(?)", "args": args});
+        let body = json!({"requests": [{"type": "execute", "stmt": statement}]}).to_string();
+        let token = issuer.token(flags).await;
+        fleet.insist(|node| Db::new(node, name).post(body.clone()).token(&token)).await
+    };
+    for name in ["s.a", "s.b"] {
+        assert_held(&send(&fleet, &format!("--db {name}"), name, "segv").await, "last sent it");
+    }
+    fleet.expect_crashes(2).await;
+    for flags in ["--prefix s.", "--db s.c --tenant application", "--admin"] {
+        assert_eq!(send(&fleet, flags, "s.c", "harmless").await.status, 200, "{flags}");
+    }
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds};
 const SELECT: &str = r#"{"requests": [{"type": "execute", "stmt": {"sql": "SELECT 1"}}]}"#;
 
 fn opening_crashed(database: usize) -> CrashRecord {
-    let evidence = Caller::ANY_WRITER.evidence(name(database), Activity::Opening);
+    let evidence = Caller::ANY_WRITER.evidence(&Account::own(&name(database)), Activity::Opening);
     let (id, state) = (CrashId(database as u64), CrashState::Standing);
     CrashRecord { crashes: vec![Crash { id, node: "gone".into(), at_ms: 0, evidence, state }] }
 }

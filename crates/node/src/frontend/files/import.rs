@@ -51,7 +51,7 @@ impl Frontend {
             Replacement::new(caller, frontend.request_key(key), AdminKind::Import, hash.as_bytes());
         let print =
             Fingerprint(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")));
-        let evidence = caller.evidence(name.clone(), Activity::Import(print));
+        let evidence = caller.evidence(&account, Activity::Import(print));
         let target = account.clone();
         let work = async move {
             let _turn = turn;
