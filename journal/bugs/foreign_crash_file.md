@@ -1,11 +1,13 @@
-# foreign_crash_file: a crash in one fleet gets a sender held in another
+# foreign_crash_file: a crash in one fleet got a sender held in another
 
-**Status:** open. **Kind:** false refusal.
+**Status:** fixed. **Kind:** false refusal.
 
 **How it showed.** A node began a new fleet on a data directory that had a `crash` file from an old one. Its first request got 403 `QUARANTINED`.
 
-**Cause.** The file does not say which fleet it is of, and the next process in that directory sends it on.
+**Cause.** The file did not say which fleet it was of, and the next process in that directory sent it on.
 
-**Fix.** None has been tried. The directory could record its fleet, and drop the file when that changes.
+**Fix.** The file's name ends in a hash of the fleet's secret. Another fleet's is left alone, and is still sent if its own fleet comes back. A copy of a bucket has the same secret, and the same databases, so it takes the report as its own.
 
-**Test.** `tests/repro/foreign_crash_file.py` is expected to fail.
+**Test.** `a_report_that_another_fleet_left_in_the_directory_holds_nobody`, with a real crash, and `tests/repro/foreign_crash_file.py`.
+
+**Cost.** None.

@@ -9,7 +9,7 @@ fleet = Fleet(nodes=1)
 bucket = http.client.HTTPConnection("127.0.0.1", fleet.bucket_port)
 bucket.request("GET", "/repro/fleet")
 version = bucket.getresponse().read()[4:5]
-crash = lambda n: bytes([n, 2]) + b"n0" + bytes([1, 1, 0, 127, 0, 0, 1, 0, 2]) + b"db" + bytes([0, n, n, 0])
+crash = lambda n: bytes([n, 2]) + b"n0" + bytes([1, 1, 0, 127, 0, 0, 1, 0, 0, 2]) + b"db" + bytes([0, n, n, 0])
 report = b"crsh" + version + b"\x02" + crash(1) + crash(2)
 fleet.kill(0)
 (fleet.dir / "n0" / "crash").write_bytes(report + zlib.crc32(report).to_bytes(4, "little"))

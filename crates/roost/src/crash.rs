@@ -2,7 +2,7 @@
 //!
 //! A thread is set aside when the node starts, with a runtime, a bucket client and a network of its
 //! own. After a crash it stops the node, and sends the evidence three ways at once: to the peers, to
-//! the bucket, and to a file that the next process in this directory sends again.
+//! the bucket, and to a file that the next process of this fleet in this directory sends again.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,7 +19,6 @@ use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-const FILE_NAME: &str = "crash";
 /// It adds this much to a failover at the worst, when the bucket or the disk does not answer.
 const REPORT_LIMIT: Duration = Duration::from_secs(2);
 
@@ -28,7 +27,7 @@ pub async fn prepare(node: &Node, place: &Place, network: &TcpNetwork, data: &Pa
     if roost_engine::HAS_DELIBERATE_CRASHES {
         tracing::warn!("this is a test build, which any client can crash with roost_crash()");
     }
-    let file = data.join(FILE_NAME);
+    let file = data.join(format!("crash-{}", node.fleet_id()));
     resend_earlier_report(node, file.clone()).await;
 
     let runtime = Builder::new_current_thread().enable_all().build()?;

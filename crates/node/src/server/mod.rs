@@ -54,6 +54,7 @@ struct Server {
     service: Arc<Service>,
     failover: Arc<Failover>,
     frontend: Arc<Frontend>,
+    fleet_id: blake3::Hash,
     history: History,
     ranking: LatestRanking,
     draining: AtomicBool,
@@ -88,6 +89,7 @@ impl Node {
         let server = Arc::new(Server {
             failover: Failover::new(&service),
             frontend: Frontend::new(&service, world.disk),
+            fleet_id: blake3::Hash::from(blake3::derive_key("roost fleet id", &secret)),
             history: History::default(),
             ranking: LatestRanking::default(),
             draining: AtomicBool::new(false),
@@ -176,6 +178,11 @@ impl Node {
         key: Option<&str>,
     ) -> Result<(), Failure> {
         self.0.frontend.fork(from, to, caller, key).await
+    }
+
+    /// Tells this fleet from others, apart from copies of its bucket. It is no secret.
+    pub fn fleet_id(&self) -> String {
+        self.0.fleet_id.to_hex()[..16].to_owned()
     }
 
     /// Stops the node for good, since its memory may be damaged: it logs no more commits and lets no

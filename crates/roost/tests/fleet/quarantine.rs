@@ -429,3 +429,14 @@ async fn a_report_that_cannot_reach_the_bucket_is_saved_by_a_peer_or_after_a_res
         until("the report to be in the bucket", is_saved).await;
     }
 }
+
+#[tokio::test]
+async fn a_report_that_another_fleet_left_in_the_directory_holds_nobody() {
+    let (mut old, mut new) = (Fleet::start(1).await, Fleet::start(1).await);
+    assert!(old.db(0, "a").call(&[SEGV]).try_send().await.is_none());
+    until("the node to end", async || old.ended() == [0]).await;
+    new.kill_and_wipe(0).await;
+    std::fs::rename(old.data(0), new.data(0)).unwrap();
+    new.start_node(0).await;
+    assert_eq!(new.crashes(0).await, [] as [Value; 0]);
+}

@@ -157,13 +157,17 @@ impl Fleet {
             .collect()
     }
 
+    pub fn data(&self, node: usize) -> PathBuf {
+        self.directory.path().join(format!("n{node}"))
+    }
+
     /// SIGKILL, and the loss of the node's disk.
     pub async fn kill_and_wipe(&mut self, node: usize) {
         let mut process = self.nodes[node].take().unwrap().process;
         if process.try_wait().unwrap().is_none() {
             process.kill().await.unwrap();
         }
-        fs::remove_dir_all(self.directory.path().join(format!("n{node}"))).unwrap();
+        fs::remove_dir_all(self.data(node)).unwrap();
     }
 
     pub fn signal(&self, node: usize, which: Signal) {
