@@ -32,4 +32,4 @@ counts as slow only if it is unfinished when its timer is noticed, so a busy req
 **The log** has a queue and a thread of its own. Panics go through it too, or a node with a broken invariant could block before it aborts.
 
 **Left open.** An import of more than memory holds needs the disk, and is refused after 5 s. A disk that is full stays unwritten until space is freed, even where the
-cache's file has room to overwrite. A process whose threads are stuck inside the kernel may linger after it exits, and keep the lock on its directory.
+cache's file has room to overwrite. A process whose threads are stuck inside the kernel may linger after it exits, and keep its ports ([its lock no longer matters](bugs/stuck_predecessor.md)).

@@ -74,19 +74,41 @@ impl Inner {
             return Ok(file);
         }
         fs::create_dir_all(&self.directory)?;
-        // Emptied only once it is ours. The lock also lets only one of our own threads get that far.
-        let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        let file = options.open(self.directory.join(FILE_NAME))?;
-        file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => {
-                io::Error::new(ErrorKind::ResourceBusy, "another node is using it")
+        let path = self.directory.canonicalize()?.join(FILE_NAME);
+        let file = match open_locked(&path) {
+            // A process that ended with a thread stuck in the disk keeps its lock, and may yet write.
+            Err(error) if error.kind() == ErrorKind::ResourceBusy && is_abandoned(&path) => {
+                tracing::warn!("leaving the cache's file to a process that has not quite ended");
+                fs::remove_file(&path)?;
+                open_locked(&path)?
             }
-            TryLockError::Error(error) => error,
-        })?;
+            opened => opened?,
+        };
+        // Emptied only once it is ours. The lock also lets only one of our own threads get this far.
         file.set_len(0)?;
         Ok(self.file.get_or_init(|| file))
     }
+}
+
+fn open_locked(path: &Path) -> io::Result<File> {
+    let mut options = File::options();
+    let file =
+        options.read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => {
+            Err(io::Error::new(ErrorKind::ResourceBusy, "another node is using it"))
+        }
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+/// Whether no running process is seen to have the file open. Linux shows no files for one whose main
+/// thread has ended. Nor does it for one in another container, which is harmless: each keeps a file of its own.
+fn is_abandoned(path: &Path) -> bool {
+    let Ok(processes) = fs::read_dir("/proc") else { return false };
+    let files = processes.flatten().filter_map(|it| fs::read_dir(it.path().join("fd")).ok());
+    !files.flatten().flatten().any(|file| fs::read_link(file.path()).is_ok_and(|it| it == path))
 }
 
 impl Drop for Inner {

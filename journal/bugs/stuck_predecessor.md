@@ -1,0 +1,15 @@
+# stuck_predecessor: a process that was stuck in a hung disk kept its successor from starting
+
+**Status:** fixed. **Kind:** hang.
+
+**How it showed.** A node that is killed while one of its threads is stuck in the kernel keeps its open files, and so its lock. The next node on that directory ended with `another node is using it`.
+
+**Cause.** The lock was taken to mean that its holder was running.
+
+**Fix.** If `/proc` shows no running process with the file open, the successor unlinks it and makes a new one. A late write then goes to the old file.
+
+**Test.** `tests/repro/stuck_predecessor.py`, whose stand-in has lost its main thread and not its lock. No real disk was hung.
+
+**Cost.** A running node that `/proc` does not show, as in another container, no longer keeps a second from starting on its directory. Each has a file of its own.
+
+**What is left.** The kernel keeps the stuck process's ports too, and nothing can take them from it.
