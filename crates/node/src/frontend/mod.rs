@@ -14,7 +14,7 @@ use roost_protocol::pauses::Pauses;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 
-use self::files::Turns;
+use self::files::{Space, Turns};
 use crate::cluster::Cluster;
 use crate::cluster::messages::{Outcome, Sql, Work};
 use crate::cluster::policy::Policy;
@@ -33,7 +33,7 @@ pub(crate) struct Frontend {
     cluster: Arc<Cluster>,
     service: Arc<Service>,
     policy: Arc<Policy>,
-    disk: Arc<dyn Disk>,
+    space: Arc<Space>,
     transfers: Turns,
     /// The requests that are inside.
     clients: Admission,
@@ -49,7 +49,7 @@ impl Frontend {
             cluster: service.cluster.clone(),
             service: service.clone(),
             policy: service.policy.clone(),
-            disk,
+            space: Space::new(disk, service.tasks.clone()),
             transfers: Turns::default(),
             clients: Admission::default(),
             pauses: Mutex::default(),

@@ -31,6 +31,8 @@ struct Shared {
     sim: Sim,
     file: Mutex<Vec<u8>>,
     faults: Faults<DiskFault>,
+    /// What is left for all of the machine's files together.
+    free_bytes: Arc<Mutex<usize>>,
 }
 
 impl Disk {
@@ -39,11 +41,23 @@ impl Disk {
             sim: sim.clone(),
             file: Mutex::default(),
             faults: Faults::default(),
+            free_bytes: Arc::new(Mutex::new(usize::MAX)),
         }))
     }
 
     pub fn inject(&self, fault: DiskFault) -> InForce {
         self.0.faults.add(&self.0.sim, fault)
+    }
+
+    pub fn set_free_bytes(&self, bytes: usize) {
+        *self.0.free_bytes.lock() = bytes;
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        let mut free_bytes = self.free_bytes.lock();
+        *free_bytes = free_bytes.saturating_add(self.file.get_mut().len());
     }
 }
 
@@ -89,10 +103,12 @@ impl world::Disk for Disk {
         let (disk, place) = (self.0.clone(), offset as usize..offset as usize + bytes.len());
         async move {
             disk.seek().await;
-            if disk.strikes(DiskFault::Full) {
+            let (mut file, mut free_bytes) = (disk.file.lock(), disk.free_bytes.lock());
+            let growth = place.end.saturating_sub(file.len());
+            if disk.strikes(DiskFault::Full) || growth > *free_bytes {
                 return Err(io::ErrorKind::StorageFull.into());
             }
-            let mut file = disk.file.lock();
+            *free_bytes -= growth;
             if file.len() < place.end {
                 file.resize(place.end, 0);
             } else if offset == 0 {
@@ -108,7 +124,8 @@ impl world::Disk for Disk {
 
     fn another(&self) -> BoxFuture<'static, io::Result<Arc<dyn world::Disk>>> {
         let (sim, faults) = (self.0.sim.clone(), self.0.faults.clone());
-        let another = Self(Arc::new(Shared { sim, file: Mutex::default(), faults }));
+        let free_bytes = self.0.free_bytes.clone();
+        let another = Self(Arc::new(Shared { sim, file: Mutex::default(), faults, free_bytes }));
         async move {
             another.0.seek().await;
             Ok(Arc::new(another) as _)

@@ -159,6 +159,32 @@ fn a_tenants_stalled_uploads_get_only_its_own_transfers_refused() {
 }
 
 #[test]
+fn a_tenants_stalled_uploads_leave_room_on_the_disk_for_anothers_import() {
+    play(1, small(), async |stage| {
+        write_blobs(&stage, 200_000).await;
+        let file = stage.export(0).await.unwrap();
+        let import_beside = async |uploads: usize| {
+            stage.disk(Machine(0)).set_free_bytes(file.len() * 8);
+            let stall = async |database| {
+                let file = stream::iter([Ok::<_, Failure>(file.clone())]).chain(stream::pending());
+                let upload = stage.call(Machine(0), async move |node: Node| {
+                    node.import(&greedy(database), Caller::ANY_WRITER, None, file).await
+                });
+                stage.sim.within(seconds(30), upload).await
+            };
+            let calm = async {
+                stage.sim.sleep(seconds(1)).await;
+                import(&stage, Machine(0), &file).await
+            };
+            join(join_all((100..100 + uploads).map(&stall)), calm).await.1
+        };
+        assert!(import_beside(1).await);
+        stage.sim.sleep(seconds(10)).await;
+        assert!(import_beside(8).await, "the calm tenant found the disk full");
+    });
+}
+
+#[test]
 fn a_small_database_can_be_moved_on_a_node_whose_memory_another_tenant_has_filled() {
     play(1, Config { memory_bytes: 512 << 20, cache_bytes: 64 << 20, ..config() }, async |stage| {
         stage.write(0, ROW).await;

@@ -6,6 +6,7 @@
 mod export;
 mod import;
 mod limits;
+mod space;
 mod spool;
 mod stage;
 
@@ -18,6 +19,7 @@ use roost_protocol::scheduler::Account;
 
 pub use self::export::Export;
 pub(super) use self::limits::Turns;
+pub(super) use self::space::Space;
 use super::{Frontend, router};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Pin, Replacement};
 use crate::cluster::messages::{Outcome, Work};

@@ -14,10 +14,11 @@ use roost_protocol::scheduler::memory::{Charge, Holder, Use};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::limits::can_spare;
+use super::space::{File, Space};
 use crate::frontend::Frontend;
 use crate::request::Failure;
 use crate::runtime::tasks::Tasks;
-use crate::world::{BoxFuture, Disk};
+use crate::world::BoxFuture;
 
 const BLOCK_BYTES: usize = 64 << 10;
 /// Far longer than the cache would wait, because the alternative is to fail the import.
@@ -25,8 +26,8 @@ const DISK_LIMIT: Duration = Duration::from_secs(5);
 
 pub(super) struct Spool {
     /// A small file needs the disk only when memory is short.
-    file: Option<Arc<dyn Disk>>,
-    disk: Arc<dyn Disk>,
+    file: Option<Arc<File>>,
+    space: Arc<Space>,
     tasks: Tasks,
     len_bytes: u64,
     /// Of each block that is on the disk.
@@ -49,7 +50,7 @@ impl Spool {
     pub fn new(frontend: &Frontend, holder: &Holder) -> Result<Self, Failure> {
         Ok(Self {
             file: None,
-            disk: frontend.disk.clone(),
+            space: frontend.space.clone(),
             tasks: frontend.tasks.clone(),
             len_bytes: 0,
             hashes: Vec::new(),
@@ -99,7 +100,9 @@ impl Spool {
         self.hashes[number] = Some(xxh3_64(&bytes));
         let file = match &self.file {
             Some(file) => file,
-            None => self.file.insert(self.disk.another().await?),
+            None => {
+                self.file.insert(self.space.create(&self.memory.holder().account().tenant).await?)
+            }
         };
         file.write((number * BLOCK_BYTES) as u64, Bytes::from(bytes)).await
     }
