@@ -1,11 +1,17 @@
-# quota_charge_too_high: a fault can leave a tenant charged for storage that it has freed
+# quota_charge_too_high: a fault could leave a tenant charged for storage that it had freed
 
-**Status:** open. **Kind:** false refusal.
+**Status:** fixed. **Kind:** false refusal.
 
 **How it showed.** A database of 1 MB was emptied, and its node killed at once. After a wake and a sleep the tenant was still charged the megabyte.
 
-**Cause.** A refund is sent only after the smaller state is durable, and nothing sends it again if its node dies first. `roost tenant recount` mends the charge.
+**Cause.** A refund is sent only after the smaller state is durable, and nothing sent it again if its node died first. Nothing took back a raise whose commit never came, either.
 
-**Fix.** None has been tried. An owner could state the true size at each wake or sleep.
+**Fix.** The true size is stated again when a database sleeps or moves, if its charge was changed in that epoch or its last owner died. The sweep of a dead term does the same for those that nobody woke.
+A deleted database has no owner to do that, so before a ledger refuses a raise, 32 of its databases are recounted, at most once in 10 s on each node.
 
-**Test.** `a_refund_is_made_although_its_node_died_first`, in the simulator's `tenants.rs`, is expected to fail.
+**Test.** In the simulator's `tenants.rs`, one for each of the three ways: `a_refund_is_made_although_its_node_died_first`, `a_refund_is_made_although_its_node_died_and_nothing_wakes_the_database`
+and `a_tenant_is_not_refused_for_a_database_whose_deletion_was_never_refunded`.
+
+**Cost.** Only under a quota: one more commit to the ledger for such an epoch, and a refusal can take up to 2 s longer.
+
+**What is left.** The 32 are chosen at random, so in a tenant of thousands a lost refund for a deletion or a failed import is found only after many refusals.

@@ -5,6 +5,7 @@
 //! So a record never depends on more than one log, however many owners die in a row.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join;
@@ -151,6 +152,7 @@ pub(super) async fn wake(
                 let age = record.age;
                 let database =
                     OpenDatabase::new(term, account.clone(), record, version, layers, unread);
+                database.may_be_overcharged.store(previous.is_some(), Relaxed);
                 term.wal.epochs.lock().note(name, database.epoch, &database.gate);
                 marker::mark_soon(term, &database, is_new);
                 if misses::is_busy(commits, age.0.saturating_sub(age_at_checkpoint.0)) {
@@ -263,9 +265,13 @@ pub(super) async fn release(
 }
 
 async fn swap_to_released(service: &Service, record: &mut DatabaseRecord, when: Condition) -> bool {
-    record.owner = None;
+    let has_owner_died = record.owner.take().is_some();
     marker::make_sure(service, record).await;
-    matches!(swap(service, Purpose::Cleanup, record, when).await, Written::Won(_))
+    let has_won = matches!(swap(service, Purpose::Cleanup, record, when).await, Written::Won(_));
+    if has_won && has_owner_died {
+        quota::restate(service, &record.name);
+    }
+    has_won
 }
 
 /// The claim itself, which has had its turn. `None` if the record has changed since it was read.

@@ -53,6 +53,7 @@ async fn begin(term: &Arc<Term>, database: Arc<OpenDatabase>, job: Job) {
             Job::Checkpoint | Job::Sleep => _ = checkpoint(&owner, &lock, Then::Keep).await,
             Job::MoveTo(home) => hand_over(&owner, &lock, home).await,
         }
+        quota::restate_if_over(&owner.service, &lock);
         drop(room);
     });
 }

@@ -1,6 +1,7 @@
 //! A database that this term owns, and what happens to each of its requests.
 
 use std::ops::{Deref, Range};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -53,6 +54,8 @@ pub(super) struct OpenDatabase {
     state: Mutex<State>,
     /// A quota is asked about the next transaction, so no refusal's record may take that number meanwhile.
     asking_quota: tokio::sync::Mutex<()>,
+    /// Its tenant's ledger has been asked to change its charge, or its last owner died and may have asked.
+    pub may_be_overcharged: AtomicBool,
     key_freed: Notify,
     maintenance_ended: Notify,
     running: Semaphores<Runner>,
@@ -229,6 +232,7 @@ impl OpenDatabase {
                 is_over: false,
             }),
             asking_quota: tokio::sync::Mutex::new(()),
+            may_be_overcharged: AtomicBool::new(false),
             key_freed: Notify::new(),
             maintenance_ended: Notify::new(),
             running: Semaphores::new(RUNNING_PER_DATABASE),
@@ -296,6 +300,10 @@ impl OpenDatabase {
 
     pub fn exists(&self) -> bool {
         self.image().record.exists_with(self.engine.page_count())
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.state.lock().is_over
     }
 
     /// Begins a pin to the record as it is now.
@@ -442,7 +450,7 @@ impl OpenDatabase {
         let room = Room { page_bytes: write.page_bytes(), holder, deadline };
         let txid = self.commit(term, idempotency_record, room, |log| write.publish(log))?;
         drop(asking);
-        charge.give_back(&term.service, &self.name);
+        charge.give_back(&term.service, self);
         Ok(Ungated { reply: executed.reply, needs: Some(txid), committed: true })
     }
 

@@ -3,8 +3,13 @@
 //! A tenant's ledger holds a [`charge`] for each of its databases. The owner has the charge raised
 //! *before* it publishes a commit that needs that, and lowered only *after* the smaller state is
 //! durable. So whatever fails, and whenever, the ledger never says less than is stored.
+//!
+//! A fault can leave it saying more. So the true size is stated again at the end of each epoch
+//! in which the charge was changed, or which began with
+//! the death of an owner. What that misses is found when the ledger is about to refuse the tenant.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -54,6 +59,20 @@ impl Entry {
     pub const LAST: TxId = TxId(u64::MAX);
 }
 
+/// After a job that may have ended the database's epoch.
+pub(super) fn restate_if_over(service: &Service, database: &OpenDatabase) {
+    if database.may_be_overcharged.load(Relaxed) && database.is_over() {
+        restate(service, &database.name);
+    }
+}
+
+/// Has the charge set to what the database holds, if a quota covers it.
+pub(super) fn restate(service: &Service, name: &DatabaseName) {
+    if let Some(ledgers) = service.ledgers() {
+        drop(ledgers.recount_soon(name));
+    }
+}
+
 /// How a commit changes its database's charge.
 #[derive(Clone, Copy)]
 pub(super) struct Change {
@@ -90,16 +109,21 @@ impl Change {
             ..quota
         };
         let (name, txid) = (database.name.clone(), database.engine.txid().next());
-        raise(service, quota, Entry { name, bytes: self.to, epoch: database.epoch, txid }, deadline)
-            .await
+        let entry = Entry { name, bytes: self.to, epoch: database.epoch, txid };
+        let before = database.may_be_overcharged.swap(true, Relaxed);
+        let raised = raise(service, quota, entry, deadline).await;
+        // Or each name that a full tenant tried would come to have a row.
+        if raised.as_ref().is_err_and(Failure::is_final) {
+            database.may_be_overcharged.store(before, Relaxed);
+        }
+        raised
     }
 
     /// After it has been published.
-    pub fn give_back(self, service: &Service, name: &DatabaseName) {
-        if self.to < self.from
-            && let Some(ledgers) = service.ledgers()
-        {
-            drop(ledgers.recount_soon(name));
+    pub fn give_back(self, service: &Service, database: &OpenDatabase) {
+        if self.to < self.from {
+            database.may_be_overcharged.store(true, Relaxed);
+            restate(service, &database.name);
         }
     }
 }

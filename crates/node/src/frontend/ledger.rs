@@ -8,13 +8,15 @@
 //! is safe at any time, since it can only overcount. A row is lowered only for a durable state
 //! that is no older than its version, so news that comes late cannot undo a later raise.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use roost_engine::Caller;
-use roost_format::{DatabaseName, Sender, TokenId};
+use roost_format::{DatabaseName, Sender, Tenant, TokenId};
 use roost_hrana::Endpoint;
 use roost_protocol::quota::charge;
 use roost_protocol::rules::StorageQuota;
@@ -25,7 +27,7 @@ use serde_json::{Value, json};
 use super::Frontend;
 use crate::database::quota::{Entry, Ledgers};
 use crate::request::{Failure, Request};
-use crate::world::{BoxFuture, Runtime};
+use crate::world::{BoxFuture, Instant, Runtime};
 
 /// A database with no pages is charged nothing, and is not counted. Its row stays, for its version.
 const SCHEMA: &str = "
@@ -59,6 +61,9 @@ const SET: &str = "
 const READ: &str = "
     SELECT databases, bytes, (SELECT coalesce(sum(bytes), 0) FROM charges WHERE name = ?1) FROM totals";
 
+/// Some of the databases that are charged for.
+const SAMPLE: &str = "SELECT name FROM charges WHERE bytes > 0 ORDER BY random() LIMIT ?1";
+
 /// It answers to no token, so that no client's quarantine can stop it.
 const BOOKKEEPER: Caller = Caller { sender: Sender::Token(TokenId([0; 8])), ..Caller::ANY_WRITER };
 
@@ -67,6 +72,12 @@ const MEASURED_AT_ONCE: usize = 32;
 const REFUND_ATTEMPTS: usize = 5;
 /// A deletion waits this long for its room to be given back, so that the next request can have it.
 const RECOUNT_AWAITED: Duration = Duration::from_secs(2);
+
+/// How often one node audits one ledger, however many requests that refuses.
+const AUDIT_EVERY: Duration = Duration::from_secs(10);
+
+/// When each ledger was last audited by this node, if that was of late.
+pub(super) type Audits = Mutex<BTreeMap<Tenant, Instant>>;
 
 /// What counts against a quota.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -85,7 +96,11 @@ impl Ledgers for Frontend {
             let limits = [quota.databases, quota.bytes].map(|it| integer(it.unwrap_or(u64::MAX)));
             let raise = statement(RAISE, row(&entry).into_iter().chain(limits));
             let read = statement(READ, [text(entry.name.as_str())]);
-            let results = run(&self, &quota, vec![raise, read]).await?;
+            let statements = vec![raise, read];
+            let mut results = run(&self, &quota, statements.clone()).await?;
+            if !has_a_row(&results[0]) && self.audit(&quota).await {
+                results = run(&self, &quota, statements).await?;
+            }
             if has_a_row(&results[0]) {
                 return Ok(());
             }
@@ -137,6 +152,28 @@ impl Frontend {
         let results = run(self, quota, vec![statement(READ, [text("")])]).await?;
         let [databases, bytes, _] = integers(&results[0])?;
         Ok(Stored { databases, bytes })
+    }
+
+    /// Recounts a sample of the databases before their tenant is refused, since one that is deleted or
+    /// stays asleep has no owner to mend its charge. False if it is too soon for another audit.
+    async fn audit(self: &Arc<Self>, quota: &StorageQuota) -> bool {
+        {
+            let (mut audits, now) = (self.audits.lock(), self.tasks.now());
+            audits.retain(|_, began| now - *began < AUDIT_EVERY);
+            if audits.contains_key(&quota.tenant) {
+                return false;
+            }
+            audits.insert(quota.tenant.clone(), now);
+        }
+        let recount = async {
+            let sample = statement(SAMPLE, [integer(MEASURED_AT_ONCE as u64)]);
+            let results = run(self, quota, vec![sample]).await?;
+            let rows = results[0]["rows"].as_array().into_iter().flatten();
+            let names = rows.filter_map(|row| row[0]["value"].as_str()?.parse().ok());
+            self.recount(quota, names.collect()).await
+        };
+        self.tasks.within(RECOUNT_AWAITED, recount).await;
+        true
     }
 
     /// Sets each database's charge to what it holds. One that is asleep stays so. False if a raise

@@ -35,6 +35,7 @@ pub(crate) struct Frontend {
     policy: Arc<Policy>,
     space: Arc<Space>,
     transfers: Turns,
+    audits: ledger::Audits,
     /// The requests that are inside.
     clients: Admission,
     pauses: Mutex<Pauses>,
@@ -51,6 +52,7 @@ impl Frontend {
             policy: service.policy.clone(),
             space: Space::new(disk, service.tasks.clone()),
             transfers: Turns::default(),
+            audits: Mutex::default(),
             clients: Admission::default(),
             pauses: Mutex::default(),
         });

@@ -20,6 +20,7 @@ use crate::stage::{ROUND_TRIP, Stage, config, name, pipeline, play, seconds, sle
 const NAMES: usize = 12;
 const LIMIT: Stored = Stored { databases: 8, bytes: 1536 << 10 };
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS rows (mark, filling)";
+const FILL: [&str; 2] = [CREATE, "INSERT INTO rows VALUES (1, zeroblob(1000000))"];
 
 fn tenant() -> Tenant {
     "acme".parse().unwrap()
@@ -177,22 +178,53 @@ fn no_fault_takes_a_tenant_past_its_quota_or_makes_a_refusal_untrue() {
     });
 }
 
-/// A known issue: only a recount mends it.
 #[test]
-#[should_panic(expected = "charged too much")]
 fn a_refund_is_made_although_its_node_died_first() {
     play(1, config(), async |stage| {
         stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
-        let fill = [CREATE, "INSERT INTO rows VALUES (1, zeroblob(1000000))"];
-        assert!(stage.sql(0, &fill).await.is_ok());
+        assert!(stage.sql(0, &FILL).await.is_ok());
         assert!(stage.sql(0, &["DELETE FROM rows", "VACUUM"]).await.is_ok());
         stage.crash(Machine(0));
         stage.start(Machine(0));
         stage.sim.sleep(seconds(10)).await;
         assert!(stage.sql(0, &["SELECT 1"]).await.is_ok());
         stage.until_asleep(0).await;
+        stage.sim.sleep(seconds(2)).await;
         let (counted, truth) = stage.counted_and_true().await;
         assert_eq!(counted, truth, "charged too much");
+    });
+}
+
+#[test]
+fn a_refund_is_made_although_its_node_died_and_nothing_wakes_the_database() {
+    play(1, config(), async |stage| {
+        stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
+        assert!(stage.sql(0, &FILL).await.is_ok());
+        assert!(stage.sql(0, &["DELETE FROM rows", "VACUUM"]).await.is_ok());
+        stage.crash(Machine(0));
+        stage.start(Machine(0));
+        stage.sim.sleep(seconds(90)).await;
+        let (counted, truth) = stage.counted_and_true().await;
+        assert_eq!(counted, truth);
+    });
+}
+
+#[test]
+fn a_tenant_is_not_refused_for_a_database_whose_deletion_was_never_refunded() {
+    play(1, config(), async |stage| {
+        stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
+        assert!(stage.sql(0, &FILL).await.is_ok());
+        stage.until_asleep(0).await;
+        stage.sim.sleep(seconds(2)).await;
+        // The ledger hears nothing of it, as when the node that owes the refund dies.
+        stage.edit(Machine(0), quota(None, Some(1000))).await;
+        let delete =
+            async |node: Node| node.delete(&Account::own(&name(0)), Caller::ANY_WRITER, None).await;
+        assert!(stage.call(Machine(0), delete).await.is_ok());
+        stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
+        let (counted, truth) = stage.counted_and_true().await;
+        assert_ne!(counted, truth);
+        assert_eq!(stage.sql(1, &FILL).await.expect("refused")["type"], "ok");
     });
 }
 
