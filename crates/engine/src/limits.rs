@@ -27,9 +27,11 @@ pub struct Limits {
     /// The SQL that one stream has stored. It travels in the baton.
     pub stored_sql_bytes: usize,
 
-    /// One statement, less its waits for pages and for the writer's turn.
+    /// One statement, less its waits for pages, for the writer's turn and for a thread.
     pub statement_time: Duration,
-    /// After that, for it to fail by itself and free its memory. Then it is abandoned with its connection.
+    /// The same with its waits for a thread, so that it is stopped before its request's deadline.
+    pub queued_statement_time: Duration,
+    /// After either, for it to fail by itself and free its memory. Then it is abandoned with its connection.
     pub time_to_stop: Duration,
     pub turn_wait: Duration,
     /// The writers that may keep their stacks while they wait for an interactive transaction.
@@ -90,6 +92,7 @@ impl Default for Limits {
             stored_sql_bytes: 256 * KIB,
 
             statement_time: Duration::from_secs(10),
+            queued_statement_time: Duration::from_secs(15),
             time_to_stop: Duration::from_secs(1),
             turn_wait: Duration::from_secs(10),
             seated_writers: RUNNING_PER_DATABASE / 2,

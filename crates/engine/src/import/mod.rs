@@ -9,6 +9,7 @@ mod header;
 mod schema;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_format::{Epoch, Evidence, PAGE_BYTES, Page, PageNo, TxId};
 use roost_hrana::ValueRef;
@@ -62,6 +63,8 @@ impl Engine {
         let usual = self.0.limits.clone();
         let limits = Limits {
             statement_time: usual.statement_time * turns,
+            // An import has no deadline to keep.
+            queued_statement_time: Duration::MAX,
             // A rewrite holds a second copy of the schema.
             memory_bytes: usual.memory_bytes + usual.schema_bytes(),
             ..usual.clone()

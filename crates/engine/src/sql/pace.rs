@@ -25,6 +25,8 @@ pub struct Pace {
     slice_spent: Duration,
     statement_spent: Duration,
     request_spent: Duration,
+    /// The present statement's.
+    thread_waits: Duration,
 }
 
 impl Pace {
@@ -40,7 +42,7 @@ impl Pace {
     /// It counts as a tick, so that a long run of short statements yields too.
     pub fn begin_statement(&mut self, view: &mut View) {
         self.tick(view);
-        self.statement_spent = Duration::ZERO;
+        (self.statement_spent, self.thread_waits) = Default::default();
     }
 
     /// Returns whether the statement may go on.
@@ -60,7 +62,7 @@ impl Pace {
         }
         if self.slice_spent >= if vfs::is_offloaded() { OFFLOADED_SLICE } else { SLICE } {
             self.slice_spent = Duration::ZERO;
-            share_thread(view);
+            self.thread_waits += share_thread(view);
         }
         view.failure().is_none() && !self.is_overdue(view)
     }
@@ -70,15 +72,21 @@ impl Pace {
     }
 
     pub fn is_overdue(&self, view: &View) -> bool {
-        self.statement_spent >= view.shared().engine.limits.statement_time
+        self.is_overdue_by(Duration::ZERO, view)
     }
 
     /// Whether a statement that must stop should be abandoned wherever it is. That costs all that its
     /// connection has done, so unless the request has failed anyway it first has a while to stop by itself.
     pub fn is_out_of_patience(&self, view: &View) -> bool {
-        let limits = &view.shared().engine.limits;
         view.failure().is_some()
-            || self.statement_spent >= limits.statement_time + limits.time_to_stop
+            || self.is_overdue_by(view.shared().engine.limits.time_to_stop, view)
+    }
+
+    fn is_overdue_by(&self, grace: Duration, view: &View) -> bool {
+        let limits = &view.shared().engine.limits;
+        let is_past = |time: Duration, limit: Duration| time >= limit.saturating_add(grace);
+        is_past(self.statement_spent, limits.statement_time)
+            || is_past(self.statement_spent + self.thread_waits, limits.queued_statement_time)
     }
 }
 
@@ -86,11 +94,14 @@ fn running_clock(view: &View) -> Duration {
     view.shared().engine.env.stopwatch().saturating_sub(vfs::waited())
 }
 
-fn share_thread(view: &mut View) {
+/// Returns how long it was until the request had a thread again.
+fn share_thread(view: &mut View) -> Duration {
+    let waited_before = vfs::waited();
     // The queue tells of a closed database without the database's lock.
     if view.shared().turn.is_closed() {
         view.fail(ExecuteError::Closed);
     }
     // A failure to wait is recorded in the view.
     let _ = view.wait(view.shared().engine.env.yield_now());
+    vfs::waited() - waited_before
 }

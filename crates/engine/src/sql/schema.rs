@@ -82,6 +82,8 @@ pub fn check_schema_opens(connection: &Connection) -> Result<(), ExecuteError> {
     let message = match (trial.view.failure(), loaded) {
         _ if is_slow => format!("a schema may take {limit:?} to parse; drop some of it"),
         (Some(failure), _) => return Err(failure.clone()),
+        // Only for its waits for a thread.
+        (None, Err(_)) if trial.pace.is_overdue(&trial.view) => return Err(ExecuteError::Busy),
         (None, Err(error)) => format!("the schema could not be parsed again: {}", error.message),
         (None, Ok(_)) => return Ok(()),
     };

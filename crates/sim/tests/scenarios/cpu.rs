@@ -213,6 +213,20 @@ fn a_tenant_with_200_runaway_queries_gets_one_share_and_no_node_is_sealed() {
     });
 }
 
+/// The ten seconds of each would together outlast the requests.
+#[test]
+fn runaway_queries_that_share_their_threads_are_each_stopped_before_their_deadline() {
+    play(1, fixed(), async |stage| {
+        let run_away = async |database| {
+            let endless = count_to(ENDLESS, None, database);
+            let (reply, took) = stage.timed(stage.request(OWNER, endless)).await;
+            assert!(format!("{reply:?}").contains("SQLITE_INTERRUPT"), "{reply:?}");
+            assert!(seconds(14) < took && took < seconds(16), "{took:?}");
+        };
+        join_all(prepare(&stage, 8).await.into_iter().map(&run_away)).await;
+    });
+}
+
 #[test]
 fn a_readers_runaway_queries_do_not_stop_their_databases_writers() {
     play(1, fixed(), async |stage| {
