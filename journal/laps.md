@@ -54,4 +54,4 @@ Each attack above now ends within 11.4 s. Under the two `INSERT`s no node was se
 
 ## What is left
 
-A recursion with no loop is not counted, except `sqlite3ExprCompare`, nor is a loop made with `goto`, nor `sqlite-vec`. Parsing a schema is counted now, so one that takes over 10 s to parse cannot be opened.
+The B-tree and the sorter [are counted now](bugs/b_tree_never_stops.md). A recursion with no loop is not counted, except `sqlite3ExprCompare`, nor is a loop made with `goto`, nor `sqlite-vec`. Parsing a schema is counted now, so one that takes over 10 s to parse cannot be opened.

@@ -191,6 +191,10 @@ pub fn run(
             // The statement may have committed already, which only the request's failure undoes.
             let Error { code, message } = too_large.into();
             connection.context().view.fail(BadRequest { code, message }.into());
+            if at_row {
+                // Dropping it would close its cursors under no guard.
+                statement.abort();
+            }
             return Err(Failure::TooLarge(too_large));
         }
         while at_row && want_rows {

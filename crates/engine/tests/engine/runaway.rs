@@ -304,6 +304,22 @@ async fn a_write_under_many_savepoints_is_stopped() {
     assert_eq!(client.sql(insert).await, "SQLITE_INTERRUPT");
 }
 
+/// A B-tree looks through all its open cursors whenever it opens one, or closes one. That goes on
+/// after a statement has been stopped, and on a shared thread if its client has hung up.
+#[tokio::test(start_paused = true)]
+async fn work_in_a_b_tree_is_stopped() {
+    let indexes = Vec::from_iter((0..40).map(|n| format!("CREATE INDEX i{n} ON deep(x)")));
+    let mut prepare = vec![
+        "CREATE TABLE deep(x)",
+        "CREATE TRIGGER deeper AFTER INSERT ON deep WHEN new.x < 200 BEGIN \
+            INSERT INTO deep VALUES (new.x + 1); END",
+    ];
+    prepare.extend(indexes.iter().map(String::as_str));
+    let mut client = hurried(&prepare, 10 * SHORT).await;
+    client.all_ok(&["PRAGMA recursive_triggers = ON"]).await;
+    assert_stops_all(client, &["INSERT INTO deep VALUES (0)".to_owned()]).await;
+}
+
 /// The limit moves the moment of the jump through the statement.
 #[tokio::test(start_paused = true)]
 async fn a_write_that_is_stopped_or_abandoned_anywhere_is_applied_whole_or_not_at_all() {
