@@ -476,3 +476,41 @@ async fn a_vector_search_among_listed_keys_passes_over_those_that_are_absent() {
     ];
     assert_eq!(with_vectors(64 << 20).all(&sql).await, ["", "", "a;c"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_vector_search_compares_exactly_or_refuses() {
+    let mut client = with_vectors(64 << 20);
+    client
+        .all_ok(&[
+            "CREATE TABLE t(id INTEGER PRIMARY KEY, n INTEGER, x REAL, s TEXT, distance REAL)",
+            "INSERT INTO t VALUES (1, 0, 1e999, 'a', 1), (2, 1, 1 << 53, 'b', 2), \
+                (3, 2, 0, 'c', 3), ((1 << 32) + 1, 3, 0, 'd', 4), (~(1 << 63), ~(1 << 63), 0, 'e', 5)",
+            "CREATE VIRTUAL TABLE v USING vec0(id integer primary key, a float[1], n integer, x float, s text)",
+            "INSERT INTO v(id, n, x, s, a) SELECT id, n, x, s, json_array(distance) FROM t",
+        ])
+        .await;
+    let mut wrong = Vec::new();
+    for filter in [
+        "id IN (1, 3)",
+        "n < 9223372036854775808.0",
+        "x = 9007199254740993",
+        "x < 'word'",
+        "s < x'00'",
+        "s IN (x'61', 'b')",
+        "distance < 2.00000001",
+        "distance < 'word'",
+    ] {
+        let search = format!("SELECT id FROM v WHERE a MATCH '[0]' AND k = 5 AND {filter}");
+        let scan = format!("SELECT id FROM t WHERE {filter}");
+        wrong.extend((client.sql(&search).await != client.sql(&scan).await).then_some(filter));
+    }
+    assert_eq!(wrong, [""; 0]);
+
+    let collated = [
+        "CREATE VIRTUAL TABLE w USING vec0(id text primary key, a float[1])",
+        "INSERT INTO w VALUES ('a', '[1]')",
+        "SELECT id FROM w WHERE id = 'A' COLLATE NOCASE",
+        "SELECT id FROM v WHERE a MATCH '[0]' AND k = 5 AND s = 'A' COLLATE NOCASE",
+    ];
+    assert_eq!(client.all(&collated).await, ["", "", "a", "SQLITE_ERROR"]);
+}
