@@ -514,3 +514,17 @@ async fn a_vector_search_compares_exactly_or_refuses() {
     ];
     assert_eq!(client.all(&collated).await, ["", "", "a", "SQLITE_ERROR"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_write_to_a_vector_table_leaves_nothing_in_its_transaction() {
+    let mut client = with_vectors(64 << 20);
+    let create = "CREATE VIRTUAL TABLE v USING vec0(a float[1], m integer, n integer)";
+    client.all_ok(&[create, "BEGIN", "INSERT INTO v(a, m, n) VALUES ('[1]', 1, 1)"]).await;
+    for write in [
+        "INSERT INTO v(a, m, n) VALUES ('[2]', 2, 'word')",
+        "UPDATE v SET m = 3, n = 'word' WHERE rowid = 1",
+    ] {
+        assert_eq!(client.sql(write).await, "SQLITE_ERROR");
+    }
+    assert_eq!(client.all(&["COMMIT", "SELECT m, n FROM v"]).await, ["", "1,1"]);
+}
