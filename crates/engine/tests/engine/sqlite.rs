@@ -528,3 +528,24 @@ async fn a_failed_write_to_a_vector_table_leaves_nothing_in_its_transaction() {
     }
     assert_eq!(client.all(&["COMMIT", "SELECT m, n FROM v"]).await, ["", "1,1"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_view_that_reads_no_table_is_as_current_as_any_other() {
+    let db = TestDatabase::new();
+    let define = async |n: u32| {
+        let view = format!("CREATE VIEW v(a) AS SELECT * FROM (SELECT {n})");
+        db.client().all_ok(&["DROP VIEW IF EXISTS v", &view]).await;
+    };
+    let (mut client, query) = (db.client(), "SELECT a FROM v");
+    // So it keeps its connection, and the compiled query.
+    client.all_ok(&["CREATE TEMP TABLE kept(a)"]).await;
+    for n in 1..3 {
+        define(n).await;
+        assert_eq!(client.sql(query).await, n.to_string());
+    }
+
+    let mut reader = db.client();
+    assert_eq!(reader.all(&["BEGIN", query]).await, ["", "2"]);
+    define(3).await;
+    assert_eq!(reader.sql("SELECT a + 0 FROM v").await, "2", "it has taken its snapshot");
+}
