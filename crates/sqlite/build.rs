@@ -25,6 +25,7 @@ const PATCHES: &[&str] = &[
     "patches/long-numbers.patch",
     "patches/fts5-counters.patch",
     "patches/current-views.patch",
+    "patches/fts5-locale.patch",
     "patches/whole-vector-writes.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &["patches/sqlite-vec.patch", "patches/sqlite-vec-filters.patch"];

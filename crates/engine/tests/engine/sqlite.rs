@@ -549,3 +549,16 @@ async fn a_view_that_reads_no_table_is_as_current_as_any_other() {
     define(3).await;
     assert_eq!(reader.sql("SELECT a + 0 FROM v").await, "2", "it has taken its snapshot");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_text_keeps_its_locale_from_one_connection_to_the_next() {
+    let mut client = TestDatabase::new().client();
+    client
+        .all_ok(&[
+            "CREATE VIRTUAL TABLE f USING fts5(a, locale=1)",
+            "CREATE TABLE staged AS SELECT fts5_locale('en', 'word') AS a",
+        ])
+        .await;
+    let sql = ["INSERT INTO f SELECT a FROM staged", "SELECT a, fts5_get_locale(f, 0) FROM f"];
+    assert_eq!(client.all(&sql).await, ["", "word,en"]);
+}
