@@ -11,3 +11,5 @@
 **Test.** `a_full_text_table_does_not_count_the_searches_of_other_streams` in `crates/engine/tests/engine/sqlite.rs`, which failed before the fix.
 
 **Cost.** One look into a small hash table for each statement. It was not measured.
+
+**Attacked.** Its test was seen to fail without the patch. What else a full-text table keeps in its connection was tried: `rank`, `secure-delete` and `automerge` that were set and rolled back leave nothing. The mark of `fts5_locale()` did: see [fts5_locale](fts5_locale.md).

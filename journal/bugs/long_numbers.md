@@ -12,3 +12,5 @@ to stop. 1,999 additions to that text were stopped after 12.8 s and not 10.
 **Test.** `a_statement_that_reads_many_long_texts_as_numbers_is_stopped` in `crates/engine/tests/engine/sqlite.rs`, which failed before the fix.
 
 **Cost.** A subtraction for each text that is read as a number. It was not measured.
+
+**Attacked.** Its test was seen to fail without the patch. By reading: a conversion that gives up is always followed by an instruction that stops the statement, so its zero is never seen. Long texts under `max`, `printf` and `strftime`, and as keys, showed nothing here. Other attacks showed [b_tree_never_stops](b_tree_never_stops.md).

@@ -13,3 +13,5 @@ taints a connection too, as inserting and updating did. A stream that holds its 
 **Test.** `every_stream_plans_by_the_latest_statistics` in `crates/engine/tests/engine/sqlite.rs`, which failed before the fix.
 
 **Cost.** ANALYZE empties the database's pool. So does each later commit of that stream, if it keeps its connection for TEMP objects.
+
+**Attacked.** Its test was seen to fail without the check. `PRAGMA optimize`, and changes to `SQLITE_STAT1` in capitals, each reached another stream's next plan. Stock SQLite takes up changes made by hand only at `ANALYZE sqlite_schema`, and here the next request does. Nothing else was found.

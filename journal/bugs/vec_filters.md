@@ -16,5 +16,6 @@ In reading a list of keys it took an absent one for an error, and then lost that
 **Cost.** None. A text of digits still counts as a number where `sqlite-vec` compares, and as a text where SQLite does, since the table declares no types.
 
 **Attacked.** With values at the edges of each type, which showed more of the same. `id IN (...)` compared keys by the low 32 bits of their difference, and so found 2³² + 1 for 1.
-Numbers past 2⁵³ were rounded, as was a bound on `distance`. A stored infinity equalled any word, a blob was taken for a text, and `COLLATE` was ignored. The patch now compares those exactly,
+Numbers past 2⁵³ were rounded, as was a bound on `distance`. A stored infinity equalled any word, a blob was taken for a text, and `COLLATE` was ignored. Random writes and filters, held against an ordinary table, showed that texts were compared only up to a NUL. The patch now compares those exactly,
 and a search refuses a collation. `a_vector_search_compares_exactly_or_refuses` failed before that.
+Both earlier tests were seen to fail without the patch.

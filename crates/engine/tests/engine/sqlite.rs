@@ -484,7 +484,7 @@ async fn a_vector_search_compares_exactly_or_refuses() {
         .all_ok(&[
             "CREATE TABLE t(id INTEGER PRIMARY KEY, n INTEGER, x REAL, s TEXT, distance REAL)",
             "INSERT INTO t VALUES (1, 0, 1e999, 'a', 1), (2, 1, 1 << 53, 'b', 2), \
-                (3, 2, 0, 'c', 3), ((1 << 32) + 1, 3, 0, 'd', 4), (~(1 << 63), ~(1 << 63), 0, 'e', 5)",
+                (3, 2, 0, char(0, 99), 3), ((1 << 32) + 1, 3, 0, 'd', 4), (~(1 << 63), ~(1 << 63), 0, 'e', 5)",
             "CREATE VIRTUAL TABLE v USING vec0(id integer primary key, a float[1], n integer, x float, s text)",
             "INSERT INTO v(id, n, x, s, a) SELECT id, n, x, s, json_array(distance) FROM t",
         ])
@@ -497,6 +497,7 @@ async fn a_vector_search_compares_exactly_or_refuses() {
         "x < 'word'",
         "s < x'00'",
         "s IN (x'61', 'b')",
+        "s IN (char(0, 100), 'b')",
         "distance < 2.00000001",
         "distance < 'word'",
     ] {
