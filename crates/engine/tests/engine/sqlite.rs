@@ -563,3 +563,18 @@ async fn a_text_keeps_its_locale_from_one_connection_to_the_next() {
     let sql = ["INSERT INTO f SELECT a FROM staged", "SELECT a, fts5_get_locale(f, 0) FROM f"];
     assert_eq!(client.all(&sql).await, ["", "word,en"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_full_text_table_does_not_merge_by_a_setting_that_another_stream_rolled_back() {
+    let mut segments = Vec::new();
+    for other in ["SELECT 1", "INSERT INTO f(f) VALUES ('automerge=2')"] {
+        let db = TestDatabase::new();
+        let fill = format!("{ENDLESS} INSERT INTO f SELECT i || ' word' FROM n LIMIT 200");
+        db.client().all_ok(&["CREATE VIRTUAL TABLE f USING fts4(a)", &fill]).await;
+        db.client().all_ok(&["BEGIN", other, "ROLLBACK"]).await;
+        // Each row is written as a segment of its own.
+        let sql = ["UPDATE f SET docid = -docid", "SELECT count(*) FROM f_segdir"];
+        segments.push(db.client().all(&sql).await);
+    }
+    assert_eq!(segments[0], segments[1]);
+}
