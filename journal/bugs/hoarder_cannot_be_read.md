@@ -11,3 +11,5 @@
 **Test.** `a_sleeper_that_has_kept_large_replies_can_be_read_if_one_without_them_can`, in the simulator's `memory.rs`.
 
 **Cost.** The first write after such a wake waits for one read of each layer. A writer's query that begins with `WITH` counts as a write here. Replies that are still in a dead owner's log must be replayed, so that wake needs the memory as before.
+
+**Attacked.** Which requests could write was read from their first words, but FTS4's `SELECT optimize(f) FROM f` commits. That is now only a guess: one that turns out to write is rolled back, the replies are read, and it is sent again. The test has that case.

@@ -10,6 +10,8 @@
 
 **Test.** `no_copy_of_a_write_or_an_import_that_a_quota_refused_applies`, in the simulator's `repeats.rs`.
 
-**Cost.** Such a refusal takes a commit's time and a `txid`, and its key keeps getting it for ten minutes. So does a keyed read that is refused whole (quarantined, or too large), unless its first words show that it is one: a query after a `WITH`, a script or a stored statement cannot be told from a write without SQLite. A record's reply may now be a refusal.
+**Cost.** Such a refusal takes a commit's time and a `txid`, and its key keeps getting it for ten minutes. A keyed read that is refused whole (quarantined, or too large) pays that too, unless its token is read-only, since only SQLite could show that it would not have written. A record's reply may now be a refusal.
 
-**Attacked.** Every keyed read that was refused whole cost a commit, and our own clients put a key on all their reads. `Request::is_plainly_a_read` now spares those; `the_refusal_of_a_keyed_request_costs_a_commit_only_if_it_could_have_written` failed without it. A refusal's record costs an open transaction nothing, whether that has read or written (`the_record_of_a_refusal_overtakes_no_open_transaction`). By reading: the Python client and the command line draw a new key for each call, so neither meets its own refusal again. `IDEMPOTENCY_KEY_REUSED` binds nothing of its own, so a copy of the request that got it could apply once the key's first record has expired.
+**What failed.** Sparing the requests whose statements all begin with `SELECT`. FTS4's `SELECT optimize(f) FROM f` commits, and no decision about safety may rest on reading SQL. `the_refusal_of_a_keyed_request_costs_a_commit_only_if_it_could_have_written` fails with that shortcut.
+
+**Attacked.** A refusal's record costs an open transaction nothing, whether that has read or written (`the_record_of_a_refusal_overtakes_no_open_transaction`). By reading: the Python client and the command line draw a new key for each call, so neither meets its own refusal again. `IDEMPOTENCY_KEY_REUSED` binds nothing of its own, so a copy of the request that got it could apply once the key's first record has expired.

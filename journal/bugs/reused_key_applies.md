@@ -10,6 +10,6 @@
 
 **Test.** `no_copy_of_a_request_that_was_refused_for_its_key_applies_in_the_next_ten_minutes` and `a_reused_key_costs_one_write_for_each_request_that_could_write`, in the simulator's `repeats.rs`.
 
-**Cost.** One commit for each request that could write and is refused so, and none for its repeats. One more look in a hash table for every request.
+**Cost.** One commit for each request that is refused so, unless its token is read-only, and none for its repeats. One more look in a hash table for every request.
 
 **What failed.** Renewing the first record was rejected on paper: each small request would commit its reply again, and a client that went on reusing the key would never get through.

@@ -167,9 +167,9 @@ impl Request {
         })
     }
 
-    /// Whether no copy of it could commit, for a request that was refused before SQLite could say.
-    /// It goes by each statement's first word, and so misses some reads, such as those after a WITH.
-    pub fn is_plainly_a_read(&self) -> bool {
+    /// Another guess, by each statement's first word. Even a SELECT can commit, so it is fit only for
+    /// putting off work that is made up for if SQLite says otherwise.
+    pub fn looks_like_a_read(&self) -> bool {
         let reads = |statement: &Statement| {
             let is = |word| begins_with(&statement.sql, word);
             ["SELECT", "VALUES", "BEGIN", "ROLLBACK"].into_iter().any(is)

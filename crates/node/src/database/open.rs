@@ -29,7 +29,7 @@ use tokio_util::sync::CancellationToken;
 use super::memory::{Charges, until_room};
 use super::pins::Pins;
 use super::quota::Change;
-use super::repeats::FirstCopy;
+use super::repeats::{FirstCopy, read_old_records};
 use super::{Term, foreign_keys};
 use crate::request::Failure;
 use crate::runtime::scheduler::{Permit, Semaphores};
@@ -408,7 +408,7 @@ impl OpenDatabase {
 
     /// Runs a request, and hands whatever it committed to the log.
     pub async fn execute(
-        &self,
+        self: &Arc<Self>,
         term: &Arc<Term>,
         first: &FirstCopy,
         request: &roost_engine::Request,
@@ -433,6 +433,11 @@ impl OpenDatabase {
         let Some(write) = executed.write else {
             return Ok(Ungated { reply: executed.reply, needs, committed: false });
         };
+        if !first.may_commit {
+            drop(write);
+            Box::pin(read_old_records(term, self, request.holder())).await?;
+            return Err(Failure::retry("The request turned out to be a write"));
+        }
         let (holder, bytes) = (request.holder(), commit_bytes(write.page_bytes(), &executed.reply));
         if bytes <= PATIENT_COMMIT_BYTES && holder.check(Use::Writes, bytes).is_err() {
             let until = began + COMMIT_PATIENCE.min(patience);

@@ -39,6 +39,8 @@ pub(super) struct FirstCopy {
     key: RequestKey,
     hash: u64,
     step: Option<Step>,
+    /// Otherwise it looked like a read, and its key was not looked for in the layers that are unread.
+    pub may_commit: bool,
     _held: (HeldKey, Option<HeldKey>),
 }
 
@@ -56,18 +58,16 @@ impl FirstCopy {
         &self,
         term: &Term,
         database: &OpenDatabase,
-        (sql, request): (&Sql, &Request),
+        (sql, holder): (&Sql, &Holder),
         failure: Failure,
         deadline: Instant,
     ) -> Failure {
-        let binds = refusal_binds_key(sql, request);
+        let binds = refusal_binds_key(sql);
         // It takes no step: the transaction is lost, and its client still has to roll it back.
         match failure.record(self.key, self.hash).filter(|_| binds) {
-            Some(record) => database
-                .bind_key(term, record, request.holder(), deadline)
-                .await
-                .err()
-                .unwrap_or(failure),
+            Some(record) => {
+                database.bind_key(term, record, holder, deadline).await.err().unwrap_or(failure)
+            }
             None => failure,
         }
     }
@@ -75,12 +75,8 @@ impl FirstCopy {
 
 /// Only the router can have sent another copy of a keyless request, and it passes on no refusal
 /// while one could still commit.
-fn refusal_binds_key(sql: &Sql, request: &Request) -> bool {
-    sql.key_is_clients && could_write(sql, request) && !broken!(ARefusalBindsNoKey)
-}
-
-fn could_write(sql: &Sql, request: &Request) -> bool {
-    !sql.caller.read_only && !request.is_plainly_a_read()
+fn refusal_binds_key(sql: &Sql) -> bool {
+    sql.key_is_clients && !sql.caller.read_only && !broken!(ARefusalBindsNoKey)
 }
 
 /// Reads the idempotency records that the database's wake had no memory for, if there is some now.
@@ -160,12 +156,14 @@ pub(super) async fn recall(
     deadline: Instant,
 ) -> Result<Recalled, Failure> {
     let (step, issued) = request.transaction_step().unzip();
+    let looks_like_a_write = !sql.caller.read_only && !request.looks_like_a_read();
     // A step that is newer than the wake has left no record in the layers that the wake found.
     let needs_old_records =
-        could_write(sql, request) || issued.is_some_and(|issued| issued <= database.age_at_wake());
+        looks_like_a_write || issued.is_some_and(|issued| issued <= database.age_at_wake());
     if needs_old_records && !database.unread_layers().is_empty() {
         Box::pin(read_old_records(term, database, request.holder())).await?;
     }
+    let may_commit = database.unread_layers().is_empty();
     // A client that sets no key may still send a COMMIT twice, and should get the same reply.
     let stand_in = step.filter(|_| !sql.key_is_clients);
     let key = stand_in.map_or(sql.key, Step::key);
@@ -183,7 +181,7 @@ pub(super) async fn recall(
         KeyUse::ThisRequest(record) => return repeat(database, record),
         KeyUse::AnotherRequest if stand_in.is_some() => return Err(baton_reused()),
         KeyUse::AnotherRequest => {
-            if refusal_binds_key(sql, request) {
+            if refusal_binds_key(sql) {
                 let holder = request.holder();
                 Box::pin(bind_reused_key(term, database, holder, (key, hash), deadline)).await?;
             }
@@ -211,7 +209,7 @@ pub(super) async fn recall(
     {
         return Ok(Recalled::Repeat(Ungated { reply, needs: saw, committed: false }));
     }
-    Ok(Recalled::First(Box::new(FirstCopy { key, hash, step, _held: held })))
+    Ok(Recalled::First(Box::new(FirstCopy { key, hash, step, may_commit, _held: held })))
 }
 
 fn repeat(database: &OpenDatabase, record: IdempotencyRecord) -> Result<Recalled, Failure> {

@@ -128,7 +128,7 @@ async fn run(
                     Ok(ungated) => Ok(ungated),
                     Err(failure) => {
                         let refuse =
-                            first.refuse(term, &in_use, (sql, &request), failure, call.deadline);
+                            first.refuse(term, &in_use, (sql, &holder), failure, call.deadline);
                         Err(Box::pin(refuse).await)
                     }
                 }

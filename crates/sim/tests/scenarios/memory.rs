@@ -175,6 +175,9 @@ fn a_sleeper_that_has_kept_large_replies_can_be_read_if_one_without_them_can() {
             ..begin("t", 1, &[CREATE, LARGE_REPLY])
         };
         stage.unless_refused(NODE, begin("t", 0, &[CREATE])).await.unwrap();
+        let index = "INSERT INTO f VALUES ('word')";
+        let indexed = ["CREATE VIRTUAL TABLE f USING fts4", index, index];
+        stage.unless_refused(NODE, begin("t", 1, &indexed)).await.unwrap();
         for key in 0..7 {
             stage.unless_refused(NODE, write(key)).await.unwrap();
             stage.sim.sleep(seconds(2)).await;
@@ -196,7 +199,12 @@ fn a_sleeper_that_has_kept_large_replies_can_be_read_if_one_without_them_can() {
         stage.until_asleep(OTHERS + 1).await;
         assert!(stage.unless_refused(NODE, read()).await.is_some());
         assert!(stage.unless_refused(NODE, write(0)).await.is_none());
+        // Nor does a query commit whose key may be among them.
+        let optimize = || begin("t", 1, &["SELECT optimize(f) FROM f LIMIT 1"]);
+        assert!(stage.unless_refused(NODE, optimize()).await.is_none());
         drop(in_use);
+        let optimized = stage.unless_refused(NODE, optimize()).await.unwrap();
+        assert!(optimized.to_string().contains("Index optimized"), "{optimized}");
         stage.sim.sleep(seconds(2)).await;
         for _wake in 0..2 {
             for key in 0..8 {

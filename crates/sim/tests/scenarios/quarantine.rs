@@ -64,15 +64,18 @@ fn the_refusal_of_a_keyed_request_costs_a_commit_only_if_it_could_have_written()
             let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
             stage.call(Machine(0), describe).await.unwrap().unwrap().txid
         };
-        for (kind, sql, could_write) in [
-            ("execute", "\n select 1", false),
-            ("execute", "BEGIN", false),
-            ("execute", "WITH c AS (SELECT 1) DELETE FROM t", true),
-            ("sequence", "SELECT 1; DELETE FROM t", true),
+        for (sql, caller, could_write) in [
+            ("DELETE FROM t", Caller::ANY_WRITER, true),
+            // It rewrites the index of an FTS4 table.
+            ("SELECT optimize(f) FROM f", Caller::ANY_WRITER, true),
+            ("SELECT 1", Caller { read_only: true, ..Caller::ANY_WRITER }, false),
         ] {
-            let body = json!({"requests": [{"type": kind, "sql": sql, "stmt": {"sql": sql}}]});
-            let request =
-                Request { idempotency_key: Some(sql.into()), ..pipeline(0, body.to_string()) };
+            let body = json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}]});
+            let request = Request {
+                idempotency_key: Some(sql.into()),
+                caller,
+                ..pipeline(0, body.to_string())
+            };
             let before = txid().await;
             let answer = stage.request(Machine(0), request).await;
             assert!(format!("{answer:?}").contains("QUARANTINED"), "{answer:?}");
