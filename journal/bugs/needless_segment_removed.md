@@ -16,3 +16,5 @@ commit was in the bucket, and neither a node nor `export --bucket` would read on
 
 **What failed.** After a crash the error must stay. A segment is acknowledged as soon as it lands, even if the 31 before it have not, so the bucket is the same byte for byte whether
 the removed object was an old segment or a new one. Putting the old one back shows no more, since a backup taken a moment earlier holds it in both cases.
+
+**Attacked.** By reading only. The list is made after the log has been renounced, and a cell is marked as landed before any commit in it is acknowledged. So no listed cell holds an acknowledged commit. A swap that loses drops the list, and every rescuer reads the same one. An export past a loss still stops at a database's first missing commit. Nothing was found.

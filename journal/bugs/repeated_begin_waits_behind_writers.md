@@ -13,3 +13,5 @@ A second cause could keep such a stall going. A copy that came after its transac
 **Test.** `a_repeated_begin_passes_the_writers_that_wait_for_it_and_has_its_idle_time_anew`, in the simulator's `repeats.rs`. Without the fix the repeat gets no answer in time. Without the second, a writer waits 5 s in `a_late_copy_of_the_begin_of_a_committed_transaction_holds_up_no_writer`.
 
 **Cost.** A request that may open a transaction takes the database's lock once more. A client that begins a new transaction with the key and the body of one that has just committed gets 429 for up to 30 s.
+
+**Attacked.** By reading only. The early answer needs the same key and the same body, baton included, and passes the output gate with what its first copy saw. A commit that is refused is not noted, so its BEGIN can be sent again at once. Repeats cannot keep a transaction past its five minutes. Nothing was found.

@@ -13,3 +13,5 @@ that was. Each rescuer read the tail, began two uploads of its own, and fell sil
 **Test.** `a_sealer_on_a_very_narrow_bucket_is_not_crowded_out_by_rescuers`. It fails without the fix.
 
 **Cost.** A sealer whose reads took over 2 s, and whose route then swallows its pack, is relieved later: after twice the time of the reads, and not after 4 s.
+
+**Attacked.** By reading only. Overlapping seals, or a second pack, lengthen the time that an upload is believed, but only up to its limit on the narrowest link. A sealer that finds itself unwell stops asking to be left alone.
