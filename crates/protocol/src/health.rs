@@ -47,8 +47,9 @@ pub const TRIAL_REPEATS: usize = 4;
 /// A link that is merely full fails a trial too, so a peer does better only if it can also move
 /// what this node has in flight, up to this much.
 pub const MAX_BACKLOG_BYTES: u64 = 1 << 20;
-/// Background threads run at a low priority, in long steps. After this they are taken to be stuck.
-pub const BACKGROUND_STUCK: Duration = Duration::from_secs(8);
+/// Threads that have run nothing for this long are taken to be stuck. Those of the background run at a low
+/// priority, in long steps.
+pub const THREADS_STUCK: Duration = Duration::from_secs(8);
 
 /// The time between rounds while the answer is in doubt.
 pub const ROUND: Duration = Duration::from_millis(250);
@@ -98,7 +99,7 @@ pub enum Round {
     /// Or no peer could be asked, because this node alone cannot dial.
     OnlyPeerPassed,
     /// The process did not run for longer than a [`PAUSE`], or its background threads are stuck,
-    /// and a peer says that it is well.
+    /// and a peer says that it is well. Or its request threads are stuck, and it has a peer.
     Paused,
 }
 

@@ -108,12 +108,9 @@ impl Trouble {
             3..7 => Self::WholeBucket(lasting_bucket_fault(dice)),
             _ => {
                 let fault = NodeFault::draw(dice);
-                // Of two nodes that do not hear each other, neither can tell which is at fault. P5
+                // Of two nodes with a broken link between them, neither can tell which is at fault. P5
                 // assumes a healthy majority.
-                if matches!(
-                    fault,
-                    NodeFault::CannotDial(_) | NodeFault::RuntimeStuck(Runtime::Requests)
-                ) {
+                if let NodeFault::CannotDial(_) = fault {
                     plan.nodes = plan.nodes.max(3);
                 }
                 Self::OneNode(victim, fault)

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{Cell, Member, Reason, TermId, keys};
 use roost_protocol::health::{
-    ALLOWED, ALLOWED_TO_JOIN, Attempt, BACKGROUND_STUCK, Health, MAX_BACKLOG_BYTES, PAUSE,
-    PEERS_FOR_A_DECISION, ROUND, Round,
+    ALLOWED, ALLOWED_TO_JOIN, Attempt, Health, MAX_BACKLOG_BYTES, PAUSE, PEERS_FOR_A_DECISION,
+    ROUND, Round, THREADS_STUCK,
 };
 use tokio::sync::Notify;
 
@@ -110,9 +110,14 @@ pub(crate) async fn monitor(failover: Arc<Failover>) {
         let asleep_since = failover.tasks.now();
         failover.tasks.sleep(ROUND).await;
         let now = failover.tasks.now();
+        // No peer can be asked, since messages pass through those threads. And none could do worse.
+        if failover.service.scheduler.standstill() >= THREADS_STUCK && has_peers(&failover) {
+            record(&failover, Round::Paused, None, None);
+            continue;
+        }
         // With half a tick more, since a timer may be a little early or late.
         let since_last_round = now - last_round + ROUND / 2;
-        let is_stuck = background_lag(&failover) >= BACKGROUND_STUCK
+        let is_stuck = background_lag(&failover) >= THREADS_STUCK
             && !failover.service.scheduler.is_overloaded();
         if now - asleep_since >= PAUSE || is_stuck {
             if !is_stuck || since_last_round >= PAUSE {
@@ -140,6 +145,11 @@ pub(crate) async fn monitor(failover: Arc<Failover>) {
             });
         }
     }
+}
+
+fn has_peers(failover: &Failover) -> bool {
+    let terms = failover.cluster.roster.open_terms();
+    terms.iter().any(|peer| peer.member.address != failover.config.address)
 }
 
 /// How long the background threads have left a task waiting. If they have none, they are given one.
@@ -275,7 +285,7 @@ fn record(failover: &Arc<Failover>, round: Round, trial: Option<Trial>, peer: Op
     {
         let fault = match &trial {
             Some(trial) => format!("only the peer gets through to the bucket with {trial:?}"),
-            None => "this process keeps being paused, or its background threads are stuck".into(),
+            None => "this process keeps being paused, or some of its threads are stuck".into(),
         };
         tracing::warn!(
             fault,

@@ -164,9 +164,8 @@ fn a_node_that_has_given_up_answers_no_read_from_its_old_term() {
     });
 }
 
-/// A known issue: neither of two nodes can tell which of them is at fault.
+/// There is no majority to cut it off, so it must see that for itself.
 #[test]
-#[should_panic(expected = "too late for P5")]
 fn one_of_two_nodes_whose_request_threads_are_stuck_hands_over() {
     for sick in 0..2 {
         play(2, config(), move |stage| async move {
@@ -179,6 +178,25 @@ fn one_of_two_nodes_whose_request_threads_are_stuck_hands_over() {
             let healthy = Manner { via: Some(Machine(1 - sick)), ..Manner::DOGGED };
             let ((), longest) = join(heal, stage.write_all(DATABASES, healthy)).await;
             assert!(longest < seconds(20), "too late for P5: {longest:?}");
+            stage.until(|| stage.has_settled()).await;
+            assert_eq!(stage.times(Moment::SealBegun), 1);
+        });
+    }
+}
+
+#[test]
+fn nodes_whose_request_threads_are_all_stuck_serve_soon_after_those_run_again() {
+    for nodes in 1..=3 {
+        play(nodes, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let freeze = |it| stage.host(it).unwrap().freeze(Some(Runtime::Requests));
+            let stuck = Vec::from_iter(stage.running().into_iter().map(freeze));
+            stage.sim.sleep(seconds(30)).await;
+            drop(stuck);
+            let longest = stage.write_all(DATABASES, Manner::DOGGED).await;
+            assert!(longest < seconds(15), "{nodes}: {longest:?}");
+            assert!(nodes > 1 || stage.times(Moment::SealBegun) == 0);
+            stage.read_back(DATABASES).await;
         });
     }
 }

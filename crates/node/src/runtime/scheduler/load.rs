@@ -33,10 +33,14 @@ struct Probe {
 /// Call it on the log's runtime, which requests cannot hold up.
 pub(crate) async fn watch_load(scheduler: Arc<Scheduler>, tasks: Tasks) {
     let (mut saturated, mut lagging) = (Sustained::default(), Sustained::default());
-    let probe = Arc::default();
+    let probe = Arc::new(Mutex::new(Probe::default()));
     loop {
         tasks.sleep(SAMPLE_EVERY).await;
         let is_saturated = saturated.handle_sample(scheduler.had_long_wait.swap(false, Relaxed));
+        let has_run = scheduler.had_any_wait.swap(false, Relaxed) || probe.lock().sent.is_none();
+        // Counted in samples and not on a clock, so that a pause of the whole process adds nothing.
+        *scheduler.standstill.lock() =
+            if has_run { Duration::ZERO } else { scheduler.standstill() + SAMPLE_EVERY };
         let is_lagging = lagging.handle_sample(lag(&probe, &tasks) > LONGEST_LAG);
         *scheduler.load.lock() = match (is_lagging, is_saturated) {
             (true, _) => CpuLoad::Lagging,

@@ -37,6 +37,8 @@ pub(crate) struct Scheduler {
     load: Mutex<CpuLoad>,
     /// Since the load was last sampled.
     had_long_wait: AtomicBool,
+    had_any_wait: AtomicBool,
+    standstill: Mutex<Duration>,
 }
 
 impl Scheduler {
@@ -46,11 +48,14 @@ impl Scheduler {
             offload: OffloadThreads::new(tasks.clone(), meter.clone(), threads),
             load: Mutex::default(),
             had_long_wait: AtomicBool::new(false),
+            had_any_wait: AtomicBool::new(false),
+            standstill: Mutex::default(),
         })
     }
 
     /// A call has waited this long for its first turn.
     pub fn note_wait(&self, waited: Duration) {
+        self.had_any_wait.store(true, Ordering::Relaxed);
         if waited > TARGET_WAIT {
             self.had_long_wait.store(true, Ordering::Relaxed);
         }
@@ -58,6 +63,11 @@ impl Scheduler {
 
     pub fn load(&self) -> CpuLoad {
         *self.load.lock()
+    }
+
+    /// For how long the request threads have run nothing. Those that are only overloaded still run calls.
+    pub fn standstill(&self) -> Duration {
+        *self.standstill.lock()
     }
 
     /// Whether the node has been offered more than its request threads can do, for longer than a burst.
