@@ -161,8 +161,13 @@ pub fn is_majority(ours: &[TermId], theirs: &[TermId]) -> bool {
 /// Unlike a ranking by hash, that gives every node someone to watch, so even a last survivor
 /// finds all the dead.
 pub fn rank(me: TermId, subject: TermId, able: impl Iterator<Item = TermId>) -> usize {
-    let distance = |term: TermId| term.0.wrapping_sub(subject.0);
-    able.filter(|&other| other != subject && distance(other) < distance(me)).count()
+    let is_ahead = |other| distance(other, subject) < distance(me, subject);
+    able.filter(|&other| other != subject && is_ahead(other)).count()
+}
+
+/// How far `term` follows `subject` on the ring.
+pub fn distance(term: TermId, subject: TermId) -> u64 {
+    term.0.wrapping_sub(subject.0)
 }
 
 /// How long the node at `rank` leaves a seal to those before it. The turns are ever further apart,

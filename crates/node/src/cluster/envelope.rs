@@ -166,7 +166,7 @@ pub(crate) async fn relay(
     address: &str,
     envelope: Bytes,
 ) -> Result<Bytes, CallError> {
-    let is_ping = matches!(decode(&envelope), Some(Envelope { message: Message::Ping, .. }));
+    let is_ping = matches!(decode(&envelope), Some(Envelope { message: Message::Ping { .. }, .. }));
     let is_member =
         || cluster.roster.open_terms().iter().any(|peer| peer.member.address == address);
     if !is_ping && !is_member() {

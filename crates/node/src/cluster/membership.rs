@@ -12,11 +12,14 @@ use futures::{FutureExt, StreamExt};
 use roost_format::{
     Damage, FleetRecord, Member, PolicyRecord, Stored, TermId, TermRecord, TermState, keys,
 };
+use roost_protocol::health::PEERS_FOR_A_DECISION;
+use roost_protocol::padding;
 
 use super::Cluster;
 use super::envelope::ask;
 use super::messages::Message;
-use super::probe::ping;
+use super::probe::{padded_ping, ping};
+use super::roster::Peer;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
@@ -133,7 +136,9 @@ pub(crate) async fn wait_until_reachable(cluster: &Arc<Cluster>, us: &Member, ju
         let answers: FuturesUnordered<_> =
             peers.iter().map(|peer| confirms(&peer.member)).collect();
         let confirmed = answers.filter(|&yes| std::future::ready(yes)).take(needed).count();
-        if cluster.tasks.within(ANSWER_LIMIT, confirmed).await == Some(needed) {
+        if cluster.tasks.within(ANSWER_LIMIT, confirmed).await == Some(needed)
+            && (just_started || needed == 0 || do_large_messages_pass(cluster, us, &peers).await)
+        {
             // While this node was cut off it found everyone unreachable, and it has not probed since.
             peers.iter().for_each(|peer| peer.unreachable.store(false, Ordering::Relaxed));
             return;
@@ -147,6 +152,17 @@ pub(crate) async fn wait_until_reachable(cluster: &Arc<Cluster>, us: &Member, ju
         join_all(peers.iter().map(|peer| cluster.read_term(peer.member.term))).await;
         refresh(cluster).await;
     }
+}
+
+/// A node's last term may have been sealed because only those did not reach it.
+async fn do_large_messages_pass(cluster: &Arc<Cluster>, us: &Member, peers: &[Arc<Peer>]) -> bool {
+    let mut relays = Vec::from_iter(peers.iter().map(|peer| &peer.member));
+    relays.sort_by_cached_key(|_| cluster.tasks.random());
+    let through = |relay| padded_ping(cluster, us, Some(relay), padding::MOST_BYTES);
+    let pongs: FuturesUnordered<_> =
+        relays.into_iter().take(PEERS_FOR_A_DECISION).map(through).collect();
+    let any_passes = pongs.any(|pong| std::future::ready(pong.is_ok()));
+    cluster.tasks.within(ANSWER_LIMIT, any_passes).await == Some(true)
 }
 
 async fn until_listening(cluster: &Arc<Cluster>, us: &Member) {

@@ -49,8 +49,10 @@ pub(crate) enum Message {
     Reread(Excerpt),
     /// I have given up this term of mine, and shut its output gate. Seal it.
     TakeOver(TermId),
-    /// Answered with a [`Pong`].
-    Ping,
+    /// Answered with a [`Pong`] that has the same padding.
+    Ping { padding: Bytes },
+    /// This term has left a call of so many bytes unanswered, and a ping as large. You are ahead of me in line.
+    Overdue { term: TermId, bytes: usize },
     /// Pass this on for me. Answered with a `Result<Bytes, CallError>`.
     Relay { address: String, envelope: Bytes },
     /// An operator wants to know how you are.
@@ -92,7 +94,7 @@ fn from_stored<'de, D: Deserializer<'de>>(from: D) -> Result<DatabaseRecord, D::
     DatabaseRecord::decode(&Bytes::deserialize(from)?).map_err(serde::de::Error::custom)
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Pong {
     pub term: Option<TermId>,
     pub has_read_lease: bool,
@@ -106,6 +108,7 @@ pub(crate) struct Pong {
     pub placement_revision: u64,
     /// Its load, if it would take more databases.
     pub offer: Option<Loads>,
+    pub padding: Bytes,
 }
 
 /// A client's request, on its way to the database's owner.

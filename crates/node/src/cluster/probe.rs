@@ -25,12 +25,31 @@ pub(crate) async fn ping(
     to: &Member,
     relay: Option<&Member>,
 ) -> Result<Pong, CallError> {
-    ask(cluster, to, relay, &Message::Ping).await
+    padded_ping(cluster, to, relay, 0).await
+}
+
+/// [`roost_protocol::padding`] says why.
+pub(crate) async fn padded_ping(
+    cluster: &Arc<Cluster>,
+    to: &Member,
+    relay: Option<&Member>,
+    padding: usize,
+) -> Result<Pong, CallError> {
+    ask(cluster, to, relay, &Message::Ping { padding: vec![0; padding].into() }).await
+}
+
+pub(crate) fn padding_for(cluster: &Cluster, peer: &Peer) -> usize {
+    peer.padding.lock().bytes(cluster.tasks.now())
 }
 
 /// Asks a peer how it is, and leaves its route on a way that works, if there is one.
 pub(crate) async fn probe(cluster: &Arc<Cluster>, peer: &Peer) -> Probe {
-    let pong = find_way(cluster, peer).await;
+    padded_probe(cluster, peer, 0).await
+}
+
+/// The same, with no less than so much padding.
+pub(crate) async fn padded_probe(cluster: &Arc<Cluster>, peer: &Peer, padding: usize) -> Probe {
+    let pong = find_way(cluster, peer, padding.max(padding_for(cluster, peer))).await;
     let probe = match &pong {
         Ok(pong) if pong.gave_up == Some(peer.member.term) => Probe::GivenUp,
         Ok(pong) if pong.term != Some(peer.member.term) => Probe::Gone,
@@ -50,14 +69,15 @@ pub(crate) async fn probe(cluster: &Arc<Cluster>, peer: &Peer) -> Probe {
     probe
 }
 
-async fn find_way(cluster: &Arc<Cluster>, peer: &Peer) -> Result<Pong, CallError> {
+async fn find_way(cluster: &Arc<Cluster>, peer: &Peer, padding: usize) -> Result<Pong, CallError> {
     let through = async |relay: Option<Arc<Member>>| {
-        (ping(cluster, &peer.member, relay.as_deref()).await, relay)
+        (padded_ping(cluster, &peer.member, relay.as_deref(), padding).await, relay)
     };
     let mut pings: FuturesUnordered<_> = [through(None)].into_iter().collect();
     let mut refusals = 0;
     match cluster.tasks.within(HEAD_START, pings.next()).await.flatten() {
         Some((Ok(pong), _)) => {
+            peer.padding.lock().handle_passed(padding, cluster.tasks.now());
             peer.set_relay(None);
             return Ok(pong);
         }
@@ -86,7 +106,9 @@ async fn find_way(cluster: &Arc<Cluster>, peer: &Peer) -> Result<Pong, CallError
         Some((answer, relay)) => {
             let pong = answer?;
             // A relay that is in use stays, or every probe could cut its calls short.
-            if relay.is_none() || peer.route().relay.is_none() || !relay_works(cluster, peer).await
+            if relay.is_none()
+                || peer.route().relay.is_none()
+                || !relay_works(cluster, peer, padding).await
             {
                 peer.set_relay(relay);
             }
@@ -97,10 +119,10 @@ async fn find_way(cluster: &Arc<Cluster>, peer: &Peer) -> Result<Pong, CallError
     }
 }
 
-async fn relay_works(cluster: &Arc<Cluster>, peer: &Peer) -> bool {
+async fn relay_works(cluster: &Arc<Cluster>, peer: &Peer, padding: usize) -> bool {
     let relay = peer.route().relay;
-    let pong = cluster.tasks.within(HEAD_START, ping(cluster, &peer.member, relay.as_deref()));
-    matches!(pong.await, Some(Ok(_)))
+    let pong = padded_ping(cluster, &peer.member, relay.as_deref(), padding);
+    matches!(cluster.tasks.within(HEAD_START, pong).await, Some(Ok(_)))
 }
 
 fn choose_relays(cluster: &Cluster, target: &Peer) -> Vec<Arc<Member>> {

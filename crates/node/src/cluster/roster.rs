@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use roost_format::{
     DatabaseName, Member, PlacementRecord, SealNote, Slot, TermId, TermRecord, TermState,
 };
+use roost_protocol::padding::Padding;
 use roost_protocol::peer_clock::PeerClock;
 use roost_protocol::placement::Placement;
 use roost_protocol::rebalance::Outlook;
@@ -33,6 +34,7 @@ pub(crate) struct Peer {
     pub suspected: AtomicBool,
     /// By the latest probe, directly or through others.
     pub unreachable: AtomicBool,
+    pub padding: Mutex<Padding>,
     pub clock: Mutex<PeerClock>,
     pub throttle: Arc<Throttle>,
     /// How far its log had come when it last answered a probe.
@@ -60,6 +62,7 @@ impl Peer {
             over,
             suspected: AtomicBool::new(false),
             unreachable: AtomicBool::new(false),
+            padding: Mutex::default(),
             clock: Mutex::default(),
             throttle: Arc::default(),
             landed_to: Mutex::default(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::{join, join_all, join3, select};
+use futures::future::{join, join_all, join4, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -16,7 +16,9 @@ use roost_protocol::suspicion::{Probe, RANK_STEP, Reason, Suspicion, WATCHERS};
 use super::Failover;
 use super::look::look;
 use super::seal::{Leads, seal};
-use crate::cluster::probe::{HEAD_START, ping, probe};
+use crate::cluster::envelope::ask;
+use crate::cluster::messages::Message;
+use crate::cluster::probe::{HEAD_START, padded_ping, padded_probe, padding_for, probe};
 use crate::cluster::roster::Peer;
 use crate::runtime::scheduler::CpuLoad;
 use crate::runtime::tasks::{Tasks, unless};
@@ -27,6 +29,7 @@ use crate::world::Instant;
 const ROUND: Duration = Duration::from_millis(250);
 /// A term in doubt is pinged this often.
 const PING_EVERY: Duration = Duration::from_millis(400);
+const TELL_EVERY: Duration = Duration::from_secs(2);
 const JUDGE_EVERY: Duration = Duration::from_millis(50);
 /// A term in doubt has its record read this often, in case an announcement was missed.
 const READ_EVERY: Duration = Duration::from_secs(1);
@@ -150,7 +153,8 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     // A peer that is only overwhelmed answers long after a probe has given up on it.
     let keep_listening = async {
         loop {
-            if ping(&failover.cluster, &peer.member, None).await.is_ok() {
+            let padding = padding_for(&failover.cluster, peer);
+            if padded_ping(&failover.cluster, &peer.member, None, padding).await.is_ok() {
                 suspicion.lock().handle_late_answer(watcher.tasks.now());
             }
             watcher.tasks.sleep(PING_EVERY).await;
@@ -159,10 +163,21 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     let keep_counting = async {
         loop {
             if is_our_turn(watcher, subject, began) && suspicion.lock().is_unreachable() {
-                let outnumbered = is_outnumbered(watcher, subject).await;
+                let outnumbered = is_outnumbered(watcher, peer).await;
                 suspicion.lock().handle_count(outnumbered);
             }
             watcher.tasks.sleep(PING_EVERY).await;
+        }
+    };
+    let keep_telling = async {
+        loop {
+            let tell = async {
+                if suspicion.lock().is_unreachable() {
+                    tell_watchers(watcher, peer).await;
+                }
+                std::future::pending::<()>().await;
+            };
+            watcher.tasks.within(TELL_EVERY, tell).await;
         }
     };
     let keep_reading = async {
@@ -203,8 +218,25 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
         }
     };
     let (keep_probing, judge) = (std::pin::pin!(keep_probing), std::pin::pin!(judge));
-    let background = join3(keep_reading, keep_listening, keep_counting);
+    let background = join4(keep_reading, keep_listening, keep_counting, keep_telling);
     unless(background, select(keep_probing, judge)).await?.factor_first().0
+}
+
+/// The watchers ahead of this node may have no large call to make, and their bare pings may pass.
+async fn tell_watchers(watcher: &Watcher, subject: &Peer) {
+    let (cluster, term) = (&watcher.failover.cluster, subject.member.term);
+    let bytes = padding_for(cluster, subject);
+    if bytes == 0 {
+        return;
+    }
+    let mut line = cluster.roster.open_terms();
+    let ahead = rank(watcher, &line, term).min(WATCHERS);
+    line.retain(|peer| peer.is_reachable() && peer.member.term != term);
+    line.sort_by_key(|peer| suspicion::distance(peer.member.term, term));
+    let message = Message::Overdue { term, bytes };
+    let told = line.iter().take(ahead);
+    join_all(told.map(|to| ask::<()>(cluster, &to.member, to.route().relay.as_deref(), &message)))
+        .await;
 }
 
 /// Silence is counted from the first sight of a log's newest segment. So the first in line looks as
@@ -247,19 +279,22 @@ async fn listen_to_log(watcher: &Watcher, subject: TermId, suspicion: &Mutex<Sus
 /// Whether a peer refuses connections while most of the fleet takes them. It is asked once more after the
 /// others have answered, since a firewall of our own may have been lifted between its probe and theirs.
 async fn refuses_alone(watcher: &Watcher, peer: &Peer) -> bool {
-    is_outnumbered(watcher, peer.member.term).await
+    is_outnumbered(watcher, peer).await
         && matches!(probe(&watcher.failover.cluster, peer).await, Probe::Refused | Probe::Gone)
 }
 
 /// Probes everyone, and says whether this node is on the larger side and `subject` on the other.
-async fn is_outnumbered(watcher: &Watcher, subject: TermId) -> bool {
+async fn is_outnumbered(watcher: &Watcher, subject: &Peer) -> bool {
     // Answers come through the threads that are behind, so their silence may be our own.
     if watcher.failover.service.scheduler.load() == CpuLoad::Lagging {
         return false;
     }
     let mut peers = watcher.failover.cluster.roster.open_terms();
     peers.retain(|peer| peer.member.term != watcher.id);
-    let probes = join_all(peers.iter().map(|peer| probe(&watcher.failover.cluster, peer))).await;
+    // All get pings as large as the subject's, or a node whose own path drops those would blame each in turn.
+    let cluster = &watcher.failover.cluster;
+    let padding = padding_for(cluster, subject);
+    let probes = join_all(peers.iter().map(|peer| padded_probe(cluster, peer, padding))).await;
     let (mut ours, mut theirs) = (vec![watcher.id], Vec::new());
     for (peer, found) in peers.iter().zip(probes) {
         match found {
@@ -268,7 +303,7 @@ async fn is_outnumbered(watcher: &Watcher, subject: TermId) -> bool {
             _ => ours.push(peer.member.term),
         }
     }
-    theirs.contains(&subject) && suspicion::is_majority(&ours, &theirs)
+    theirs.contains(&subject.member.term) && suspicion::is_majority(&ours, &theirs)
 }
 
 /// Waits for someone else's seal to be finished, and finishes it if that takes too long.

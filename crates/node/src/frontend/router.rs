@@ -320,6 +320,7 @@ async fn forward(
         return Outcome::TermOver;
     }
     let is_guess = call.addressee == Addressee::Guessed;
+    let bytes = if let Work::Sql(sql) = &call.work { sql.body.len() } else { 0 };
     let sent = ask(&frontend.cluster, &peer.member, route.relay.as_deref(), &Message::Call(call));
     let mut sent = pin!(sent);
     let answered = async {
@@ -327,7 +328,7 @@ async fn forward(
             match frontend.tasks.within(if is_guess { SLOW_GUESS } else { SLOW }, &mut sent).await {
                 Some(answer) => return answer,
                 None if is_guess && !peer.is_reachable() => return Err(CallError::Broken),
-                None => frontend.cluster.roster.suspect(peer),
+                None => frontend.cluster.note_overdue(peer, bytes),
             }
         }
     };

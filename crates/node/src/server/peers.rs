@@ -56,7 +56,13 @@ impl Node {
                 Reply::of(&Box::pin(witness::answer(&server.cluster, excerpt)).await)
             }
             Message::TakeOver(term) => Reply::of(&health::take_over(&server.failover, term)),
-            Message::Ping => {
+            Message::Overdue { term, bytes } => {
+                if let Some(peer) = server.cluster.roster.peer(term) {
+                    server.cluster.note_overdue(&peer, bytes);
+                }
+                Reply::of(&())
+            }
+            Message::Ping { padding } => {
                 dialling::note_ping(&server.cluster, from);
                 let term = server.service.term();
                 let placement_revision = server.cluster.roster.placement().revision;
@@ -71,6 +77,7 @@ impl Node {
                     throttled: server.store.writes.is_throttled(),
                     gave_up: server.failover.health.gave_up(),
                     excused: server.failover.health.is_excused(server.tasks.now()),
+                    padding,
                 })
             }
             Message::Report(question) => Reply::of(&observe::report(server, question)),

@@ -46,6 +46,8 @@ struct Shared {
     cuts: Faults<(Machine, Machine, Cut)>,
     /// The same, but they let answers pass, as a firewall that tracks connections does.
     blocked_dials: Faults<(Machine, Machine, Cut)>,
+    /// Machines whose messages, in and out, are held if they are over so many bytes.
+    black_holes: Faults<(Machine, usize)>,
     /// The chance that a message is slow, and the same that its connection breaks.
     trouble: Mutex<f64>,
     /// With `None`, it is drawn for each call.
@@ -54,12 +56,13 @@ struct Shared {
 
 impl Network {
     pub(crate) fn new(sim: &Sim) -> Self {
-        let (listeners, cuts, blocked_dials, trouble, dropped) = Default::default();
+        let (listeners, cuts, blocked_dials, black_holes, trouble, dropped) = Default::default();
         Self(Arc::new(Shared {
             sim: sim.clone(),
             listeners,
             cuts,
             blocked_dials,
+            black_holes,
             trouble,
             dropped,
         }))
@@ -80,6 +83,11 @@ impl Network {
         let links = left.iter().flat_map(|&a| right.iter().map(move |&b| (a, b)));
         let links = links.filter(|(a, b)| a != b);
         links.flat_map(|(a, b)| [self.cut(a, b, how), self.cut(b, a, how)]).collect()
+    }
+
+    /// As on a path that drops large packets and does not say so.
+    pub fn hold_messages_over(&self, bytes: usize, machine: Machine) -> InForce {
+        self.0.black_holes.add(&self.0.sim, (machine, bytes))
     }
 
     pub fn set_trouble(&self, probability: f64) {
@@ -114,6 +122,7 @@ impl Network {
         message: Bytes,
         hang_up: HangUp,
     ) -> Result<Bytes, CallError> {
+        self.until_it_fits([from, to], message.len()).await;
         self.travel(from, to, &[&self.0.cuts, &self.0.blocked_dials]).await?;
         let answer = match self.listener(to) {
             None => Err(CallError::Refused),
@@ -126,7 +135,15 @@ impl Network {
             }
         };
         self.travel(to, from, &[&self.0.cuts]).await.or(Err(CallError::Broken))?;
+        self.until_it_fits([from, to], answer.as_ref().map_or(0, Bytes::len)).await;
         answer
+    }
+
+    async fn until_it_fits(&self, ends: [Machine; 2], bytes: usize) {
+        let holds = |&(machine, most): &_| (ends.contains(&machine) && bytes > most).then_some(());
+        while self.0.black_holes.find(holds).is_some() {
+            self.0.sim.sleep(self.0.sim.dice().seconds(0.2..3.0)).await;
+        }
     }
 
     async fn travel(

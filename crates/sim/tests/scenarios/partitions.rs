@@ -1,12 +1,15 @@
 //! Troubles that must not be taken for deaths, and cuts that must be settled once and not over and over.
 
+use std::time::Duration;
+
 use futures::future::join;
 use roost_protocol::placement::Placement;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::{BucketFault, Cut, Machine, Requests};
+use serde_json::json;
 
-use crate::stage::{ROUND_TRIP, ROW, config, name, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
 
 const DATABASES: usize = 20;
 const CUTS: [Cut; 3] = [Cut::Silent, Cut::Refused, Cut::Unroutable];
@@ -131,6 +134,54 @@ fn a_sleeper_does_not_wait_for_the_failover_of_a_node_that_is_only_guessed_to_ha
             let (written, took) = stage.timed(write).await;
             let limit = if cut_from_peers { 20 } else { 6 } * ROUND_TRIP;
             assert!(written.is_some() && took < limit, "{cut_from_peers}: {took:?}");
+        });
+    }
+}
+
+/// Sends a statement of some `bytes` that returns some more, until it is answered.
+async fn wait_for_large(stage: &Stage, via: Machine, [sent, returned]: [usize; 2]) -> Duration {
+    let sql = format!("SELECT zeroblob({returned}) -- {}", "x".repeat(sent));
+    let body = json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}]}).to_string();
+    let insist = async { while stage.request(via, pipeline(0, body.clone())).await.is_err() {} };
+    stage.timed(stage.sim.within(seconds(60), insist)).await.1
+}
+
+/// Only one node has such a call to make, and it need not be among the owner's watchers.
+#[test]
+fn a_node_whose_large_messages_hang_is_sealed_and_stays_away_until_they_pass() {
+    for (nodes, limit, bytes) in
+        [(3, 1400, [2000, 0]), (9, 8500, [0, 50_000]), (9, 40_000, [500_000, 0])]
+    {
+        play(nodes, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let owner = stage.owner(0);
+            let black_hole = stage.network.hold_messages_over(limit, owner);
+            let wait = wait_for_large(&stage, stage.all_but(owner)[0], bytes).await;
+            assert!(wait < seconds(20), "too late for P5: {wait:?}");
+            stage.sim.sleep(seconds(60)).await;
+            assert_eq!(stage.times(Moment::SealBegun), 1);
+            assert!(!stage.node(owner).unwrap().is_ready());
+            drop(black_hole);
+            stage.until(|| stage.has_settled()).await;
+            stage.read_back(DATABASES).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_whose_large_messages_hang_blames_no_peer() {
+    for everyones in [false, true] {
+        play(5, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let owner = stage.owner(0);
+            let sick = stage.all_but(owner)[0];
+            let _black_holes = Vec::from_iter(
+                (stage.running().into_iter().filter(|&it| everyones || it == sick))
+                    .map(|it| stage.network.hold_messages_over(1400, it)),
+            );
+            wait_for_large(&stage, sick, [2000, 0]).await;
+            assert_eq!(stage.times(Moment::SealBegun), 0);
+            assert!(stage.write_all(DATABASES, Manner::DOGGED).await < seconds(20));
         });
     }
 }

@@ -1,0 +1,80 @@
+//! How large the pings to a peer should be: the detection of black holes, as in RFC 8899.
+//!
+//! A path may carry small packets and silently drop large ones. Bare pings would then vouch for a peer
+//! that no real call reaches. So while a call is overdue, pings and their answers are padded to its size.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+/// More than a jumbo frame, since it may be the answer to a small call that hangs.
+const LEAST_BYTES: usize = 10 << 10;
+/// A larger message travels in parts, and so is no harder on the path. A ping must stay in one part, or
+/// it would queue behind tenants' large calls.
+pub const MOST_BYTES: usize = 60 << 10;
+/// Calls are mostly overdue for their SQL, or for load. Then this bounds what padding adds.
+const PASS_STANDS: Duration = Duration::from_secs(1);
+/// With no further overdue call. It is long enough for a peer to be sealed as isolated.
+const LAPSES_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Default)]
+pub struct Padding {
+    /// Each is a size, and when it ceases to count.
+    wanted: (usize, Instant),
+    passed: (usize, Instant),
+}
+
+impl Padding {
+    pub fn bytes(&self, now: Instant) -> usize {
+        current(self.wanted, now)
+    }
+
+    pub fn handle_overdue(&mut self, call_bytes: usize, now: Instant) {
+        let bytes = call_bytes.clamp(LEAST_BYTES, MOST_BYTES);
+        if bytes > current(self.passed, now) {
+            self.wanted = (bytes.max(self.bytes(now)), now + LAPSES_AFTER);
+        }
+    }
+
+    /// A ping with so much padding has been answered, with no relay.
+    pub fn handle_passed(&mut self, bytes: usize, now: Instant) {
+        if (1..=bytes).contains(&self.bytes(now)) {
+            *self = Self { passed: (bytes, now + PASS_STANDS), ..Self::default() };
+        }
+    }
+}
+
+fn current((bytes, until): (usize, Instant), now: Instant) -> usize {
+    if now < until { bytes } else { 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(seconds: u64) -> Instant {
+        Instant::from_origin(Duration::from_secs(seconds))
+    }
+
+    #[test]
+    fn padding_lasts_until_a_ping_as_large_has_passed_or_no_call_is_overdue() {
+        let mut padding = Padding::default();
+        padding.handle_overdue(1 << 30, at(1));
+        padding.handle_overdue(1, at(2));
+        padding.handle_passed(LEAST_BYTES, at(3));
+        assert_eq!([11, 12].map(|now| padding.bytes(at(now))), [MOST_BYTES, 0]);
+        padding.handle_passed(MOST_BYTES, at(4));
+        assert_eq!(padding.bytes(at(4)), 0);
+    }
+
+    #[test]
+    fn a_pass_stands_for_a_while_and_only_for_calls_that_are_no_larger() {
+        for (call_bytes, now, padded) in [(1, 1, 0), (20_000, 1, 20_000), (1, 2, LEAST_BYTES)] {
+            let mut padding = Padding::default();
+            padding.handle_overdue(1, at(1));
+            padding.handle_passed(LEAST_BYTES, at(1));
+            padding.handle_overdue(call_bytes, at(now));
+            assert_eq!(padding.bytes(at(now)), padded);
+        }
+    }
+}
