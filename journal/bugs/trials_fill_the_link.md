@@ -13,3 +13,5 @@ to make, and passed.
 **Test.** `a_node_whose_link_is_only_narrow_does_not_convict_itself_with_trials`. It fails without the fix.
 
 **Cost.** A route that swallows large writes is found out later if its link had been slow as well. Each of the ten rounds takes the time of a trial's bytes, where that is over half a second.
+
+**Attacked.** That cost was measured, and passes 20 s on a link of 1 MB/s: see [narrow_link_swallows](narrow_link_swallows.md).

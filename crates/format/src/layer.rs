@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Age, Damage, Epoch, IdempotencyBlock, PackedPage, PageNo, Stored};
 
-/// Just under 32 MB. Most layers are smaller, and are one object.
-pub const PART_BYTES: u32 = 30 << 20;
+/// An upload shows no progress until it ends, so a larger one that is lost would be missed too late.
+pub const PART_BYTES: u32 = 4 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LayerId {

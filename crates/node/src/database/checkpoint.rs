@@ -102,7 +102,9 @@ pub(super) async fn checkpoint(
         epoch: database.epoch,
         owner: (then == Then::Keep).then_some(term.id),
         revision: old.record.revision + 1,
-        has_marker: old.record.has_marker,
+        // A handover's pause has no time to look for it again.
+        has_marker: old.record.has_marker
+            || then == Then::HandOver && database.marked.is_cancelled(),
         txid: cut.txid,
         replaced: old.record.replaced,
         age: database.age(term.tasks.now()),

@@ -49,7 +49,7 @@ impl Drop for Unnamed {
 impl Spill {
     /// The margin is for the encoding, which `inline_bytes` does not count.
     pub fn is_needed(record: &DatabaseRecord, config: &Config) -> bool {
-        record.inline_bytes() > config.part_bytes as usize / 2
+        record.inline_bytes() > config.part_bytes as usize / 4 * 3
     }
 
     /// Moves the idempotency records and the colder pages of an oversized record to a new layer, on top of

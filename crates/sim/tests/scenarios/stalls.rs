@@ -189,22 +189,34 @@ fn reads_that_every_route_swallows_now_and_then_move_nothing() {
     }
 }
 
-/// The successor's claim has the large commit in it, and is the only write that its route swallows.
-/// A known issue: it hands over, but only after about 30 s.
+/// The successor's claim has 9 MB to write. No object is over the first limit, and it hands over at the second.
 #[test]
-#[should_panic(expected = "too late for P5")]
 fn a_successor_whose_route_swallows_only_a_very_large_claim_hands_over_in_time() {
-    for sick in 0..2 {
+    for (sick, bytes) in [(0, 8 << 20), (1, 8 << 20), (0, 3 << 20), (1, 3 << 20)] {
         play(3, config(), move |stage| async move {
             stage.write(0, ROW).await;
             let owner = stage.owner(0);
             let _no_checkpoint = stage.bucket.inject(Some(owner), StallUnder("layers/"));
             stage.write(0, Effect::Blob { bytes: 4_500_000 }).await;
             stage.crash(owner);
-            let fault = Hang(Requests::WritesOver { bytes: 8 << 20 });
+            let fault = Hang(Requests::WritesOver { bytes });
             let _fault = stage.bucket.inject(Some(stage.running()[sick]), fault);
             let wait = wait_for(&stage, ROW).await;
             assert!(wait < seconds(20), "too late for P5: {wait:?}");
         });
     }
+}
+
+/// A known issue: a trial that is lost cannot be told from one that crawls, until its time is up.
+#[test]
+#[should_panic(expected = "too late for P5")]
+fn a_node_whose_narrow_link_begins_to_swallow_large_writes_hands_over_in_time() {
+    play(3, config(), async |stage| {
+        stage.bucket.set_climate(Climate { link_bytes_per_s: 1e6, ..Climate::steady(ROUND_TRIP) });
+        stage.write(0, Effect::Blob { bytes: 400_000 }).await;
+        let fault = Hang(Requests::WritesOver { bytes: 1 << 20 });
+        let _fault = stage.bucket.inject(Some(stage.owner(0)), fault);
+        let wait = wait_for(&stage, Effect::Blob { bytes: 700_000 }).await;
+        assert!(wait < seconds(20), "too late for P5: {wait:?}");
+    });
 }

@@ -68,7 +68,8 @@ fn greedy(database: usize) -> Account {
 }
 
 fn unnamed_layers(stage: &Stage, database: usize) -> usize {
-    let named = stage.audit.record(&name(database)).unwrap().layers.len();
+    let layers = stage.audit.record(&name(database)).unwrap().layers;
+    let named = layers.iter().flat_map(|layer| layer.parts()).count();
     stage.bucket.keys(&keys::layers(&name(database))).len() - named
 }
 
