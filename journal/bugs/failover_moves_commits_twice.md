@@ -6,6 +6,13 @@
 
 **Cause.** A claim reads the commits since the last checkpoint, and writes them again, into the record or a layer, before it serves.
 
-**Fix.** None has been tried. The claim could leave them where they are, and a database's uncheckpointed bytes could be capped by the link's speed.
+**Fix.** None has been built. Four were weighed, and one measured:
+
+- *Cap a database's uncheckpointed bytes by the link's speed.* That cannot split one commit, and gains little for many. With one to eight writers of 1 MB commits, and the owner killed after 20 or 40 s,
+  the next write waited 3 to 9 s at 3 and 6 MB/s. At 1.25 MB/s it waited 8 to 23 s, over 20 in one run of four. A cap low enough for that would refuse calm writers whenever a link is congested.
+- *Acknowledge a large commit only after its checkpoint.* The test would pass, but a death during that checkpoint would cost the same 25 s.
+- *Let the claim name the dead term's overflow objects.* A record would then depend on two logs. The sweep deletes those objects on the evidence of a later epoch alone, and the inspector, salvage and transfers
+  all take a record and one log for the whole state. Missing any of them loses commits without a word, for a gain of a factor of two in the link's speed.
+- *Have the owner write a large commit as a layer,* which its successor need only name. That moves nothing, and is the one to build. It needs whole pages where commits have differences, a GC intent before the commit, and a model.
 
 **Test.** `a_database_with_a_large_commit_is_back_in_time_if_reading_that_once_allows_it`, in the simulator's `large.rs`, is expected to fail.

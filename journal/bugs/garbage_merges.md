@@ -10,6 +10,7 @@ Each page that it read also kept alive the whole chunk around it, garbage includ
 **Fix.** The guess is gone. The ledger is asked for the merge that was really planned, and a refusal halves it (`affordable_merge`). Pages are copied out of their chunks.
 
 **Test.** `a_small_write_that_sets_off_the_collection_of_garbage_is_charged_for_all_that_is_merged`, in the simulator's `merges.rs`. It fails without the fix.
+`garbage_is_collected_from_beneath_a_full_layer_and_no_row_or_reply_is_lost` has a node absorb a deep layer, and checks every row and kept reply.
 
 **Cost.** One more copy of each merged page. Garbage stays longer on a node that is short of memory.
 

@@ -10,7 +10,7 @@ dead node's databases down.
 **Fix.** A cut trial that passes has also measured the link. If the write is overdue even at that speed, it is tried at its full size, and the node stays out
 until that passes. A link that is only narrow does not get that far.
 
-What is left is [very_large_write_swallowed](very_large_write_swallowed.md).
+Larger writes were still found out too late: see [very_large_write_swallowed](very_large_write_swallowed.md).
 
 **Test.** `a_node_whose_route_swallows_only_its_largest_writes_hands_over`.
 
