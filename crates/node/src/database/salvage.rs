@@ -35,7 +35,6 @@ use crate::cluster::envelope::ask;
 use crate::cluster::membership;
 use crate::cluster::messages::{Call, Message};
 use crate::cluster::roster::Peer;
-use crate::failover::fence_without_record;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
@@ -43,6 +42,7 @@ use crate::storage::layer::Layer;
 use crate::storage::record::is_marked;
 use crate::storage::store::Written;
 use crate::wal::recovery::Unreadable;
+use crate::wal::taker::fence_without_record;
 use crate::world::{Condition, Instant, Runtime};
 
 /// What is left of a wake that found damage. It keeps the database's seat, so no other wake begins here.

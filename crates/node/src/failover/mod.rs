@@ -2,7 +2,6 @@
 //! what its successors leave.
 
 pub(crate) mod health;
-mod look;
 mod seal;
 mod slots;
 mod sweep;
@@ -17,7 +16,6 @@ use crate::database::Service;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::Store;
 pub(crate) use seal::{resign, seal_predecessors};
-pub(crate) use slots::fence_without_record;
 pub(crate) use sweep::{follow_members, sweep_own};
 pub(crate) use watch::watch;
 

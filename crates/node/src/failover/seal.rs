@@ -12,7 +12,6 @@ use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_protocol::suspicion::Reason;
 
 use super::Failover;
-use super::look::look;
 use super::slots::fence;
 use super::watch::SEAL_TIME;
 use crate::cluster::membership::{announce, say_still_sealing};
@@ -22,7 +21,7 @@ use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
 use crate::runtime::tasks::unless;
 use crate::storage::store::Written;
-use crate::wal::{Look, Remembered};
+use crate::wal::{Look, Remembered, look};
 use crate::world::{Condition, Runtime, Version};
 
 /// With less of the wait left than this, telling successors early would only delay the last swap.

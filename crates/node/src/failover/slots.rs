@@ -1,28 +1,21 @@
 //! The middle of a seal: taking every slot that the holder could still use, and packing what is in
 //! the others.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::StreamExt;
 use futures::channel::oneshot;
 use futures::future::join;
-use futures::stream::FuturesUnordered;
-use roost_breaks::broken;
-use roost_format::bundle::{self, Label};
-use roost_format::{Damage, LogRecord, Member, PackRef, Slot, TermId, TermRecord};
+use roost_format::{LogRecord, PackRef, Slot, TermId, TermRecord};
 use roost_protocol::seal::Tail;
 
 use super::Failover;
-use super::look::look;
-use crate::cluster::Cluster;
 use crate::cluster::membership::tell_all;
 use crate::cluster::messages::Message;
 use crate::request::Damaged;
-use crate::runtime::purpose::Purpose;
-use crate::storage::store::Written;
-use crate::wal::{Look, Remembered, is_free, pack_for_another, seal_for};
-use crate::world::{Condition, Instant, Object, Version};
+use crate::wal::taker::{Found, Taker, too_new};
+use crate::wal::{Look, Remembered, pack_for_another};
+use crate::world::Instant;
 
 /// Returns the record that names all of the log, and when the holder's last read lease will have run out.
 pub(super) async fn fence(
@@ -69,23 +62,6 @@ pub(super) async fn fence(
     Ok((record, newest_seen + tail.read_lease_outlasted()))
 }
 
-/// Ends the log of a term that cannot be sealed, because its record is lost. Its holder can get no new
-/// read lease after this. If the record is put back, a sealer finds these seals as it would a rival's.
-pub(crate) async fn fence_without_record(cluster: &Cluster, term: TermId) {
-    let nobody = Member { term, name: "".into(), address: "".into(), started_ms: 0 };
-    let record = TermRecord::open(nobody, cluster.config.ring);
-    let Look { sighting, free } = look(cluster, &record, None).await;
-    let tail = Tail::new(term, record.ring, sighting.newest.unwrap_or_default(), sighting.newest);
-    let mut found = Found { tail, newest_seen: sighting.at, versions: BTreeMap::new() };
-    let taker = Taker { cluster, sealing: &record, sighted: sighting.newest, free };
-    taker.take_all(&mut found, oneshot::channel().0).await;
-}
-
-/// It is no loss, though we cannot read it. A newer node will finish the seal.
-fn too_new(tail: &Tail) -> Option<(Slot, Damage)> {
-    tail.damage().find(|(_, damage)| matches!(damage, Damage::Newer(_)))
-}
-
 async fn pack_for_successors(
     failover: &Arc<Failover>,
     term: TermId,
@@ -94,100 +70,6 @@ async fn pack_for_successors(
     let objects = pack_for_another(&failover.cluster, term, records).await;
     objects.iter().for_each(|&object| foretell(failover, object));
     objects
-}
-
-struct Found {
-    tail: Tail,
-    /// A time by which the newest segment, or a watermark just above it, had been seen.
-    newest_seen: Instant,
-    versions: BTreeMap<Slot, Version>,
-}
-
-struct Taker<'a> {
-    cluster: &'a Cluster,
-    sealing: &'a TermRecord,
-    sighted: Option<Slot>,
-    free: BTreeMap<Slot, Condition>,
-}
-
-impl Taker<'_> {
-    fn is_used(&self, slot: Slot) -> bool {
-        Some(slot) <= self.sighted
-    }
-
-    /// `read` is given the records so far, once all slots up to the sighting are known.
-    async fn take_all(&self, found: &mut Found, read: oneshot::Sender<Vec<LogRecord>>) {
-        let take = async |slot| (slot, self.take(slot).await);
-        let (mut takes, mut begun, mut read) =
-            (FuturesUnordered::new(), BTreeSet::new(), Some(read));
-        loop {
-            let (open, tail) = (found.tail.open_slots(), &mut found.tail);
-            if !open.first().is_some_and(|&slot| self.is_used(slot))
-                && let Some(read) = read.take().filter(|_| too_new(tail).is_none())
-            {
-                let _ = read.send(tail.records().cloned().collect());
-            }
-            takes.extend(open.into_iter().filter(|&slot| begun.insert(slot)).map(&take));
-            let Some((slot, content)) = takes.next().await else { return };
-            let used_to = tail.used_to();
-            tail.handle_content(slot, &content.bytes);
-            found.versions.insert(slot, content.version);
-            if tail.used_to() > used_to {
-                found.newest_seen = self.cluster.tasks.now();
-            }
-        }
-    }
-
-    /// Puts a seal in the slot unless it is full.
-    async fn take(&self, slot: Slot) -> Object {
-        let (store, key) = (&self.cluster.store, self.sealing.key_of(slot));
-        let mut held = match self.free.get(&slot) {
-            Some(when) => Held::Nothing(when.clone()),
-            None => self.read(slot, &key).await,
-        };
-        loop {
-            let when = match held {
-                Held::Content(content) => return content,
-                Held::Nothing(_) if broken!(NoSeal) => {
-                    return Object { bytes: bundle::seal(), version: Version(String::new()) };
-                }
-                Held::Nothing(when) => when,
-            };
-            let bytes = seal_for(self.sealing, slot, &when);
-            held = match store.write(Purpose::Seal, &key, bytes.clone(), when).await {
-                Written::Won(version) => return Object { bytes, version },
-                // The write of an earlier round may land first, and then the slot is still free.
-                Written::Lost(instead) => self.judge(slot, instead),
-            };
-        }
-    }
-
-    async fn read(&self, slot: Slot, key: &str) -> Held {
-        let store = &self.cluster.store;
-        if !self.is_used(slot) {
-            let head = store.get(Purpose::Seal, key, Some(0..Label::BYTES)).await;
-            if let nothing @ Held::Nothing(_) = self.judge(slot, head) {
-                return nothing;
-            }
-        }
-        let found = store.get_checked(Purpose::Seal, key, None, bundle::check).await;
-        self.judge(slot, found.map(|(object, _)| object))
-    }
-
-    fn judge(&self, slot: Slot, found: Option<Object>) -> Held {
-        match found {
-            Some(full) if !is_free(self.sealing.member.term, slot, Some(&full)) => {
-                Held::Content(full)
-            }
-            free => Held::Nothing(Condition::of(free)),
-        }
-    }
-}
-
-enum Held {
-    Content(Object),
-    /// With the condition on which it can be written.
-    Nothing(Condition),
 }
 
 /// Lets successors read a term's last pack while the seal that will name it is finished.

@@ -14,7 +14,6 @@ use roost_protocol::suspicion;
 use roost_protocol::suspicion::{Probe, RANK_STEP, Reason, Suspicion, WATCHERS};
 
 use super::Failover;
-use super::look::look;
 use super::seal::{Leads, seal};
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::Message;
@@ -22,7 +21,7 @@ use crate::cluster::probe::{HEAD_START, padded_ping, padded_probe, padding_for, 
 use crate::cluster::roster::Peer;
 use crate::runtime::scheduler::CpuLoad;
 use crate::runtime::tasks::{Tasks, unless};
-use crate::wal::{Look, Wal};
+use crate::wal::{Look, Wal, look};
 use crate::world::Instant;
 
 /// Each round pings the terms that this node watches.

@@ -7,10 +7,12 @@ mod epochs;
 mod garbage;
 mod gate;
 mod lease;
+mod look;
 pub(crate) mod mend;
 mod overflow;
 pub(crate) mod recovery;
 mod shipper;
+pub(crate) mod taker;
 
 use std::sync::Arc;
 
@@ -28,6 +30,7 @@ use self::epochs::LoggedEpochs;
 use self::garbage::Series;
 pub(crate) use self::gate::Gate;
 use self::lease::Lease;
+pub(crate) use self::look::look;
 use self::overflow::Overflows;
 use self::shipper::Shipper;
 pub(crate) use self::shipper::{Look, Remembered};

@@ -10,13 +10,13 @@ use roost_format::{Slot, TermRecord};
 use roost_protocol::log::WINDOW;
 use roost_protocol::suspicion::Sighting;
 
+use super::{Look, is_free};
 use crate::cluster::Cluster;
 use crate::runtime::purpose::Purpose;
-use crate::wal::{Look, is_free};
 use crate::world::Condition;
 
 /// `known` is a segment that was seen before.
-pub(super) async fn look(cluster: &Cluster, record: &TermRecord, known: Option<Slot>) -> Look {
+pub(crate) async fn look(cluster: &Cluster, record: &TermRecord, known: Option<Slot>) -> Look {
     let reported = || *cluster.roster.peer(record.member.term)?.landed_to.lock();
     let near = known.or_else(|| Some(Slot(reported()?.0.saturating_sub(1))));
     let mut look = Look {

@@ -1,0 +1,128 @@
+//! Taking every slot of a log that its holder could still use: each is found full, or gets a seal.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::StreamExt;
+use futures::channel::oneshot;
+use futures::stream::FuturesUnordered;
+use roost_breaks::broken;
+use roost_format::bundle::{self, Label};
+use roost_format::{Damage, LogRecord, Member, Slot, TermId, TermRecord};
+use roost_protocol::seal::Tail;
+
+use super::{Look, is_free, look, seal_for};
+use crate::cluster::Cluster;
+use crate::runtime::purpose::Purpose;
+use crate::storage::store::Written;
+use crate::world::{Condition, Instant, Object, Version};
+
+/// Ends the log of a term that cannot be sealed, because its record is lost. Its holder can get no new
+/// read lease after this. If the record is put back, a sealer finds these seals as it would a rival's.
+pub(crate) async fn fence_without_record(cluster: &Cluster, term: TermId) {
+    let nobody = Member { term, name: "".into(), address: "".into(), started_ms: 0 };
+    let record = TermRecord::open(nobody, cluster.config.ring);
+    let Look { sighting, free } = look(cluster, &record, None).await;
+    let tail = Tail::new(term, record.ring, sighting.newest.unwrap_or_default(), sighting.newest);
+    let mut found = Found { tail, newest_seen: sighting.at, versions: BTreeMap::new() };
+    let taker = Taker { cluster, sealing: &record, sighted: sighting.newest, free };
+    taker.take_all(&mut found, oneshot::channel().0).await;
+}
+
+/// It is no loss, though we cannot read it. A newer node will finish the seal.
+pub(crate) fn too_new(tail: &Tail) -> Option<(Slot, Damage)> {
+    tail.damage().find(|(_, damage)| matches!(damage, Damage::Newer(_)))
+}
+
+pub(crate) struct Found {
+    pub tail: Tail,
+    /// A time by which the newest segment, or a watermark just above it, had been seen.
+    pub newest_seen: Instant,
+    pub versions: BTreeMap<Slot, Version>,
+}
+
+pub(crate) struct Taker<'a> {
+    pub cluster: &'a Cluster,
+    pub sealing: &'a TermRecord,
+    pub sighted: Option<Slot>,
+    pub free: BTreeMap<Slot, Condition>,
+}
+
+impl Taker<'_> {
+    fn is_used(&self, slot: Slot) -> bool {
+        Some(slot) <= self.sighted
+    }
+
+    /// `read` is given the records so far, once all slots up to the sighting are known.
+    pub async fn take_all(&self, found: &mut Found, read: oneshot::Sender<Vec<LogRecord>>) {
+        let take = async |slot| (slot, self.take(slot).await);
+        let (mut takes, mut begun, mut read) =
+            (FuturesUnordered::new(), BTreeSet::new(), Some(read));
+        loop {
+            let (open, tail) = (found.tail.open_slots(), &mut found.tail);
+            if !open.first().is_some_and(|&slot| self.is_used(slot))
+                && let Some(read) = read.take().filter(|_| too_new(tail).is_none())
+            {
+                let _ = read.send(tail.records().cloned().collect());
+            }
+            takes.extend(open.into_iter().filter(|&slot| begun.insert(slot)).map(&take));
+            let Some((slot, content)) = takes.next().await else { return };
+            let used_to = tail.used_to();
+            tail.handle_content(slot, &content.bytes);
+            found.versions.insert(slot, content.version);
+            if tail.used_to() > used_to {
+                found.newest_seen = self.cluster.tasks.now();
+            }
+        }
+    }
+
+    /// Puts a seal in the slot unless it is full.
+    async fn take(&self, slot: Slot) -> Object {
+        let (store, key) = (&self.cluster.store, self.sealing.key_of(slot));
+        let mut held = match self.free.get(&slot) {
+            Some(when) => Held::Nothing(when.clone()),
+            None => self.read(slot, &key).await,
+        };
+        loop {
+            let when = match held {
+                Held::Content(content) => return content,
+                Held::Nothing(_) if broken!(NoSeal) => {
+                    return Object { bytes: bundle::seal(), version: Version(String::new()) };
+                }
+                Held::Nothing(when) => when,
+            };
+            let bytes = seal_for(self.sealing, slot, &when);
+            held = match store.write(Purpose::Seal, &key, bytes.clone(), when).await {
+                Written::Won(version) => return Object { bytes, version },
+                // The write of an earlier round may land first, and then the slot is still free.
+                Written::Lost(instead) => self.judge(slot, instead),
+            };
+        }
+    }
+
+    async fn read(&self, slot: Slot, key: &str) -> Held {
+        let store = &self.cluster.store;
+        if !self.is_used(slot) {
+            let head = store.get(Purpose::Seal, key, Some(0..Label::BYTES)).await;
+            if let nothing @ Held::Nothing(_) = self.judge(slot, head) {
+                return nothing;
+            }
+        }
+        let found = store.get_checked(Purpose::Seal, key, None, bundle::check).await;
+        self.judge(slot, found.map(|(object, _)| object))
+    }
+
+    fn judge(&self, slot: Slot, found: Option<Object>) -> Held {
+        match found {
+            Some(full) if !is_free(self.sealing.member.term, slot, Some(&full)) => {
+                Held::Content(full)
+            }
+            free => Held::Nothing(Condition::of(free)),
+        }
+    }
+}
+
+enum Held {
+    Content(Object),
+    /// With the condition on which it can be written.
+    Nothing(Condition),
+}
