@@ -12,3 +12,5 @@ explains both failures, but was found by reading and has not been made to happen
 **Test.** The tests themselves, whose assertions are unchanged.
 
 **Cost.** None.
+
+**Attacked.** By reading. No assertion is weaker. A node can still end between the look and the request, but its port would have to be taken in that moment.

@@ -15,5 +15,8 @@ record lost, the members are listed afresh, and each whose term cannot be read i
 **Test.** `an_owner_whose_terms_record_is_lost_is_fenced_before_its_database_is_deleted`, seen to fail without the fix, and
 `a_term_that_was_fenced_without_its_record_loses_nothing_once_that_is_put_back`.
 
-**Cost.** The reads and writes of a seal's fence, for each such replacement. The watermark is lost with the record, so if the ring was all but full
-the seals overwrite segments that no pack has. That matters only if the record is put back, and that case was not run.
+**Cost.** The reads and writes of a seal's fence, for each such replacement. A log may run 480 slots ahead of its watermark, where it had 512.
+
+**Attacked.** The watermark is lost with the record, so on a full ring the seals overwrote the oldest segments, which no pack had. With the record put
+back, the term's other databases had lost commits. An owner now keeps a window of its ring clear.
+`fencing_a_full_log_without_its_record_costs_other_databases_nothing` fails without that.

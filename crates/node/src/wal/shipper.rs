@@ -10,7 +10,7 @@ use roost_format::bundle::Segment;
 use roost_format::{Cell, LogRecord, Slot, Tenant, TermRecord};
 use roost_protocol::health::Wait;
 use roost_protocol::intake::Intake;
-use roost_protocol::log::{Log, Step};
+use roost_protocol::log::{Log, Step, fillable};
 use roost_protocol::read_lease::{Needed, ReadLease};
 use roost_protocol::suspicion::Sighting;
 use tokio::sync::Notify;
@@ -45,7 +45,7 @@ struct State {
 
 impl Shipper {
     pub fn new(record: &TermRecord, tasks: Tasks, lease: Duration) -> Self {
-        let log = Log::new(record.ring, tasks.now());
+        let log = Log::new(fillable(record.ring), tasks.now());
         Self {
             state: Mutex::new(State {
                 intake: Intake::default(),

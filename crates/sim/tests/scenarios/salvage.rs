@@ -286,3 +286,28 @@ fn a_term_that_was_fenced_without_its_record_loses_nothing_once_that_is_put_back
         });
     }
 }
+
+#[test]
+fn fencing_a_full_log_without_its_record_costs_other_databases_nothing() {
+    play(1, config(), async |stage| {
+        stage.write_all(2, Manner::DOGGED).await;
+        let stall = stage.bucket.inject(None, BucketFault::StallUnder("packs/"));
+        let room = || stage.metric(stage.owner(0), "roost_ring_free_slots");
+        while room() > 8.0 {
+            stage.write_all(2, Manner::DOGGED).await;
+        }
+        stage.until(|| room() == 0.0).await;
+        let term = stage.bucket.keys("terms/").remove(0);
+        let mut intact = Vec::new();
+        let remove = || {
+            intact = stage.bucket.bytes(&term);
+            stage.bucket.tamper(&term, REMOVE);
+            drop(stall);
+        };
+        replace_the_node(&stage, remove).await;
+        stage.delete(0).await.unwrap();
+        stage.bucket.restore(&term, intact);
+        stage.sim.sleep(seconds(30)).await;
+        stage.clients.read_back(&name(1)).await;
+    });
+}
