@@ -39,7 +39,7 @@ node's own `Disk`, so the simulator's disk faults reach it. A list of dangerous 
 
 **`PRAGMA integrity_check` is not always whole.** A test that forged the count of free pages was accepted. In SQLite 3.55.0 the check takes a first root page of
 zero to mean that it is partial, and a view or virtual table has that root. It then leaves out the free list, unused pages and pointer maps. Which table comes first depends on a hash.
-So a file with any view or virtual table is rewritten, which makes all three anew.
+So a file with any view or virtual table was rewritten, which made all three anew, until [a patch](bugs/backup_refused.md) had the check cover them.
 
 ## What was deleted stayed in packs
 

@@ -27,6 +27,8 @@ const PATCHES: &[&str] = &[
     "patches/current-views.patch",
     "patches/fts5-locale.patch",
     "patches/whole-vector-writes.patch",
+    "patches/stale-indexes.patch",
+    "patches/check-by-table.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &["patches/sqlite-vec.patch", "patches/sqlite-vec-filters.patch"];
 

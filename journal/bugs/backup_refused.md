@@ -1,6 +1,6 @@
 # backup_refused: some exports could not be imported
 
-**Status:** fixed, but for one kind of index. **Kind:** wrong answer.
+**Status:** fixed, but for indexes that are too slow to check. **Kind:** wrong answer.
 
 **How it showed.** Five kinds of database that ordinary SQL makes were exported and then refused, and `verify` called one of them damaged. Trying more
 found three others: an FTS4 table whose content table was dropped, and a generated column that `ADD COLUMN` gave an unknown function, or that fails on
@@ -20,11 +20,14 @@ fail without the fix.
 
 **Cost.** One more patch to SQLite. Damage that only makes an FTS4 index differ from its external content is not noticed.
 
-**What failed.** A stale `UNIQUE` index that the rows now break cannot be rebuilt, and is still refused; a test marks it. A file with views is still
-rewritten by `VACUUM INTO`, whose time grows with the square of the number of tables. With 20,000 it took 21 s of the 50 that it may, so some 50,000 would probably be refused.
+**What failed.** An index on an expression can take ten seconds for each row that SQL adds, so no bound on a check admits them all, and with no bound
+a file of 12 KB holds a thread for hours. That export is still refused, with an error that says why; a test marks it.
 
 **Attacked.** Some seventy scripts were exported and imported, and five more kinds were refused. Two are [stored_like](stored_like.md) and
-[search_table_names](search_table_names.md). An FTS4 table with `compress=` is no longer held against its content. An index on an expression, or a
-partial one, goes stale when a new column captures a name in it or when it reads a JSON subtype: a file whose structure is sound now has those rebuilt,
-and is checked again. So damage that only such an index would have shown is no longer refused. And a schema near its limit ran the rewrite out of memory,
-so an import may now use half as much again. The tests of all five were seen to fail first.
+[search_table_names](search_table_names.md), and one is [stale_index](stale_index.md). An FTS4 table with `compress=` is no longer held against its content.
+And a schema near its limit ran the import out of memory, so that may now use half as much again. The tests of all five were seen to fail first.
+
+A second attack went for size. A file with a view was rewritten, in a time that grows with the square of the number of tables, only because SQLite's check
+could skip the free pages. And that check compiled one program for all tables, so that many typed columns or a long name ran it out of
+memory. `check-by-table.patch` has it walk all pages and then take one table at a time, and no export is rewritten any more. The cost is that each tree is
+walked once more. A file with a view and 60,000 tables was imported in 7 s. The tests are `an_export_with_views_and_virtual_tables_is_not_rewritten` and `checking_a_file_takes_little_more_memory_than_its_schema`.

@@ -8,8 +8,8 @@
 
 **Fix.** Those statements are gone with [backup_refused](backup_refused.md), and the schema's own are now read one at a time.
 
-**Test.** The script, which measures the node. `the_triggers_of_a_wide_table_are_checked_in_little_memory` imports the same file where a request may have
-32 MB of SQLite's memory, and an import 48.
+**Test.** The script, which measures the node. `the_triggers_of_a_wide_table_are_checked_in_little_memory` imports the same file where an import may have
+32 MB of SQLite's memory.
 
 **Cost.** None.
 

@@ -13,3 +13,6 @@ export could not be imported. Once that stream parsed the schema again, its stat
 `an_index_on_like_can_be_imported_whatever_its_writers_case_sensitivity`. Both fail without the fix.
 
 **Cost.** One more patch. Under the pragma, a query cannot use such an index.
+
+**Attacked.** Four forms of `LIKE`, in whole, partial and generated indexes, written and read under each setting, gave the rows of a scan. That is now
+`no_index_on_like_changes_the_rows_of_a_query`.

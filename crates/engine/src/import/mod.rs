@@ -2,8 +2,7 @@
 //!
 //! The file is judged by a connection like any other, with the same functions, modules and limits.
 //! It passes if its header is sound, a client could have made its schema with SQL, and SQLite's
-//! integrity check finds nothing, or only stale indexes on expressions, which are rebuilt. Only then
-//! is it rewritten, if it has to be.
+//! integrity check finds nothing. Only then is it rewritten, if its pages have another size.
 
 mod header;
 mod schema;
@@ -26,8 +25,6 @@ use crate::{Database, Engine, ExecuteError, Limits, Offload, PageReader, PageSou
 const BYTES_PER_STATEMENT_TIME: u64 = 16 << 20;
 /// As SQLite counts it. With the rounding of each page's block, it costs the importer under 8 MiB.
 const CACHE_KIB: usize = 6 << 10;
-const HAS_ROOTLESS_TABLE: &str = "SELECT EXISTS (SELECT 1 FROM sqlite_schema \
-    WHERE lower(type) != 'trigger' AND NOT coalesce(CAST(rootpage AS INTEGER), 0))";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ImportError {
@@ -65,7 +62,7 @@ impl Engine {
             statement_time: usual.statement_time * turns,
             // An import has no deadline to keep.
             queued_statement_time: Duration::MAX,
-            // A rewrite holds a second copy of the schema.
+            // A rewrite holds a second copy of the schema, and the check one of its names.
             memory_bytes: usual.memory_bytes + usual.schema_bytes(),
             ..usual.clone()
         };
@@ -119,24 +116,8 @@ fn examine(
         schema::replay(file, &sql::connect(empty, &Settings::default(), false)?, usual)?;
         #[cfg(feature = "deliberate-crashes")]
         vfs::deliberate::crash_if_table_exists(file, c"roost_crash_on_import");
-        // If the first table that SQLite comes to is a view or a virtual one, it takes a check for
-        // a partial one, and leaves out the free pages and the pointer maps. A copy has new ones.
-        let may_be_partial = sql::run_own(file, HAS_ROOTLESS_TABLE)? == Some(1);
-        let check_all = |pragma| {
-            check(file, pragma, "1")?;
-            if may_be_partial { check(file, pragma, "sqlite_schema") } else { Ok(()) }
-        };
-        if let Err(finding) = check_all("integrity_check") {
-            // SQL can leave an index on an expression stale: a new column may capture a name in
-            // it, for one. Nothing is written to a file whose structure is not sound.
-            let mend = || {
-                check_all("quick_check")?;
-                sql::run_own(file, "REINDEX EXPRESSIONS")?;
-                check_all("integrity_check")
-            };
-            mend().or(Err(finding))?;
-        }
-        let must_rewrite = may_be_partial || header.page_bytes as usize != PAGE_BYTES;
+        check_integrity(file)?;
+        let must_rewrite = header.page_bytes as usize != PAGE_BYTES;
         if must_rewrite {
             // Unlike a plain VACUUM, this keeps every rowid.
             sql::run_own(file, &format!("PRAGMA page_size = {PAGE_BYTES}"))?;
@@ -146,11 +127,13 @@ fn examine(
     })?
 }
 
-/// `scope` is the most errors to look for, or the one table to look at along with the free pages.
-fn check(file: &Connection, pragma: &str, scope: &str) -> Result<(), ImportError> {
-    match rows::<1>(file, &format!("PRAGMA {pragma}({scope})"))?.as_flattened().join("; ") {
-        verdict if verdict == "ok" => Ok(()),
-        verdict => Err(ImportError::BadFile(format!("it fails the integrity check: {verdict}"))),
+/// While `importing` is on, a finding is an error.
+fn check_integrity(file: &Connection) -> Result<(), ImportError> {
+    match sql::run_own(file, "PRAGMA integrity_check(1)") {
+        Err(error) if error.code() == codes::SQLITE_CORRUPT => {
+            Err(ImportError::BadFile(format!("it fails the integrity check: {}", error.message)))
+        }
+        other => Ok(other.map(drop)?),
     }
 }
 

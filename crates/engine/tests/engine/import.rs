@@ -162,10 +162,7 @@ async fn a_page_that_is_both_free_and_in_use_does_not_get_past_a_partial_integri
     let trunk = u32::from_be_bytes(given[32..36].try_into().unwrap()) as usize;
     // The first free leaf becomes the root of the table that is kept.
     given[(trunk - 1) * PAGE_BYTES + 8..][..4].copy_from_slice(&2u32.to_be_bytes());
-    match import(given).await {
-        Ok(imported) => assert_eq!(imported[32..40], [0; 8], "no page is free"),
-        Err(refusal) => assert!(matches!(refusal, ImportError::BadFile(_))),
-    }
+    assert_refused(given, "2nd reference").await;
 }
 
 #[tokio::test]
@@ -244,6 +241,10 @@ async fn export_of(script: &str) -> Vec<u8> {
     let db = TestDatabase::new();
     let made = db.client().send(&[json!({ "type": "sequence", "sql": script })]).await;
     assert_eq!(made[0]["type"], "ok", "{made:?}");
+    pages_of(&db)
+}
+
+fn pages_of(db: &TestDatabase) -> Vec<u8> {
     Vec::from_iter(db.recover().values().flat_map(|page| page.to_vec()))
 }
 
@@ -307,27 +308,88 @@ async fn an_index_on_like_can_be_imported_whatever_its_writers_case_sensitivity(
 }
 
 #[tokio::test]
-async fn an_index_that_sql_has_left_stale_is_rebuilt() {
+async fn sql_leaves_no_index_stale() {
     for script in [
-        r#"CREATE INDEX i ON t (x || "y"); INSERT INTO t VALUES (1); ALTER TABLE t ADD y"#,
+        r#"CREATE INDEX i ON t (x || "y"); INSERT INTO t VALUES (1); ALTER TABLE t ADD Y"#,
         r#"CREATE INDEX i ON t (x) WHERE x = "y"; INSERT INTO t VALUES ('y'); ALTER TABLE t ADD y"#,
+        r#"ALTER TABLE t ADD v AS (x || "y"); CREATE INDEX i ON t (v); INSERT INTO t VALUES (1);
+           ALTER TABLE t ADD y"#,
+        "CREATE INDEX i ON t (x + true); INSERT INTO t VALUES (1); ALTER TABLE t ADD [true]",
+        "CREATE INDEX i ON t (x + true); INSERT INTO t VALUES (5); ALTER TABLE t RENAME x TO [true]",
+        "ALTER TABLE t ADD [false]; CREATE INDEX i ON t (x + false); INSERT INTO t VALUES (1, 2);
+         ALTER TABLE t DROP [false]",
         "CREATE INDEX i ON t (json_quote(x)); INSERT INTO t VALUES (json('[1]'))",
-        "CREATE INDEX i ON t (json_quote(x)); INSERT INTO t VALUES (json('[1]')); CREATE VIEW v AS SELECT 1",
+        "CREATE INDEX i ON t (x) WHERE json_quote(x) = '[1]'; INSERT INTO t VALUES (1);
+         UPDATE t SET x = json('[1]')",
+        "ALTER TABLE t ADD s AS (json(x)) STORED; ALTER TABLE t ADD v AS (json_array(x, s));
+         CREATE INDEX i ON t (v); INSERT INTO t VALUES (json('[1]'))",
+        "ALTER TABLE t ADD s AS (json_array(x)) STORED; ALTER TABLE t ADD y; CREATE INDEX i ON t (s);
+         INSERT INTO t (x) VALUES (json('[1]')); UPDATE t SET y = 1",
+        r#"ALTER TABLE t ADD s AS ("y") STORED; CREATE INDEX i ON t (x) WHERE s IS NULL;
+           INSERT INTO t VALUES (1); ALTER TABLE t ADD y; ALTER TABLE t ADD z; UPDATE t SET z = 2"#,
     ] {
-        let imported = import(export_of(&format!("CREATE TABLE t (x); {script}")).await).await;
-        let mut client = TestDatabase::new().neighbour_from("copy", &imported.unwrap()).client();
-        let found = client.all(&["PRAGMA integrity_check", "SELECT count(*) FROM t"]).await;
-        assert_eq!(found, ["ok", "1"], "{script}");
+        let export = export_of(&format!("CREATE TABLE t (x); {script}")).await;
+        assert!(import(export.clone()).await == Ok(export), "{script}");
     }
 }
 
-/// A known issue. The rows now break the constraint, so the index cannot be rebuilt.
 #[tokio::test]
-#[should_panic(expected = "missing from index")]
-async fn a_unique_index_that_sql_has_left_stale_can_be_imported() {
-    let script = r#"CREATE TABLE t (x); CREATE UNIQUE INDEX i ON t (x) WHERE "y" IS NULL;
-        INSERT INTO t VALUES (1), (1); ALTER TABLE t ADD y"#;
-    import(export_of(script).await).await.unwrap();
+async fn a_column_that_would_make_the_rows_break_a_unique_index_is_not_added() {
+    for (begin, commit) in [("SELECT 1", "SELECT 1"), ("BEGIN", "COMMIT")] {
+        let db = TestDatabase::new();
+        let mut client = db.client();
+        let index = r#"CREATE UNIQUE INDEX i ON t (x) WHERE "y" IS NULL"#;
+        client.all_ok(&[begin, "CREATE TABLE t (x)", index, "INSERT INTO t VALUES (1), (1)"]).await;
+        assert!(client.sql("ALTER TABLE t ADD y").await.starts_with("SQLITE_CONSTRAINT"));
+        assert_eq!(client.sql("SELECT count(*) FROM pragma_table_info('t')").await, "1");
+        client.all_ok(&["INSERT INTO t VALUES (1)", commit, "ALTER TABLE t ADD z"]).await;
+        import(pages_of(&db)).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_row_is_found_by_any_index() {
+    for index in ["(x)", r#"("x")"#, "(lower(x))", "(x) WHERE x IS NOT NULL", "(json_quote(x))"] {
+        let mut given = file(&format!(
+            "CREATE TABLE t (x); CREATE INDEX i ON t {index}; INSERT INTO t VALUES ('owes 100')"
+        ));
+        let row = given.windows(8).position(|bytes| bytes == b"owes 100").unwrap();
+        given[row + 5] = b'9';
+        assert_refused(given, "missing from index").await;
+    }
+}
+
+/// A rewrite takes time by the square of the number of tables.
+#[tokio::test]
+async fn an_export_with_views_and_virtual_tables_is_not_rewritten() {
+    let export = export_of(
+        "CREATE TABLE t (x); INSERT INTO t VALUES (zeroblob(9000)); DELETE FROM t;
+         CREATE VIRTUAL TABLE f USING fts5(x); CREATE VIEW v AS SELECT 1",
+    )
+    .await;
+    assert!(import(export.clone()).await == Ok(export));
+}
+
+#[tokio::test(start_paused = true)]
+async fn checking_a_file_takes_little_more_memory_than_its_schema() {
+    let many = |count, each: &dyn Fn(usize) -> String| Vec::from_iter((0..count).map(each));
+    let columns = many(1000, &|n| format!("c{n} INT NOT NULL")).join(",");
+    let statement_time = Duration::from_secs(3600);
+    let limits = Limits { memory_bytes: 16 << 20, statement_time, ..Limits::default() };
+    let mut refusals = Vec::new();
+    for statements in [
+        many(50, &|n| format!("CREATE TABLE t{n} ({columns})")),
+        many(1, &|_| format!("CREATE TABLE {} ({columns})", "t".repeat(50_000))),
+    ] {
+        let db = TestDatabase::with_limits(limits.clone());
+        for statement in &statements {
+            db.client().all_ok(&[statement]).await;
+        }
+        if let Err(refusal) = import_within(limits.clone(), pages_of(&db)).await {
+            refusals.push(format!("{:.30}: {refusal}", statements[0]));
+        }
+    }
+    assert_eq!(refusals, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -335,7 +397,6 @@ async fn a_schema_as_large_as_sql_can_make_it_is_imported() {
     let statement_time = Duration::from_secs(3600);
     let limits = Limits { memory_bytes: 32 << 20, statement_time, ..Limits::default() };
     let db = TestDatabase::with_limits(limits.clone());
-    // So that the file is rewritten.
     db.client().all_ok(&["CREATE VIEW v AS SELECT 1"]).await;
     let columns = format!("x DEFAULT '{}'", "x".repeat(400_000));
     for n in 0.. {
@@ -345,8 +406,7 @@ async fn a_schema_as_large_as_sql_can_make_it_is_imported() {
             break;
         }
     }
-    let export = Vec::from_iter(db.recover().values().flat_map(|page| page.to_vec()));
-    import_within(limits, export).await.unwrap();
+    import_within(limits, pages_of(&db)).await.unwrap();
 }
 
 #[tokio::test]
@@ -369,7 +429,10 @@ async fn the_triggers_of_a_wide_table_are_checked_in_little_memory() {
     };
     let triggers = String::from_iter((0..2000).map(trigger));
     let given = file(&format!("CREATE TABLE abcdefghijklmn ({}); {triggers}", columns.join(",")));
-    import_within(Limits { memory_bytes: 32 << 20, ..Limits::default() }, given).await.unwrap();
+    // An import has half as much again, which makes 32 MB.
+    import_within(Limits { memory_bytes: (32 << 20) / 3 * 2, ..Limits::default() }, given)
+        .await
+        .unwrap();
 }
 
 #[tokio::test]
@@ -439,4 +502,24 @@ async fn an_abandoned_import_stops_and_gives_back_its_thread() {
     );
     assert!(import.now_or_never().is_none());
     assert_eq!(db.client().sql("SELECT length(randomblob(100000))").await, "100000");
+}
+
+/// A known issue: each row had a statement's time, and the check has that for all of them.
+#[tokio::test]
+#[should_panic(expected = "checking it takes too long")]
+async fn an_export_with_a_slow_index_can_be_imported() {
+    let limits = Limits { statement_time: Duration::from_millis(50), ..Limits::default() };
+    let db = TestDatabase::with_limits(limits.clone());
+    let schema =
+        ["CREATE TABLE t (n)", "CREATE INDEX i ON t (instr(printf('%.*c', n, 'a'), 'ab'))"];
+    for sql in schema.into_iter().chain(["INSERT INTO t VALUES (500000)"; 1000]) {
+        // A busy machine may use up the time of any one.
+        while !db
+            .client()
+            .attempt(&[sql], db.new_key())
+            .await
+            .is_ok_and(|made| db.client().accept(made)[0]["type"] == "ok")
+        {}
+    }
+    import_within(limits, pages_of(&db)).await.unwrap();
 }

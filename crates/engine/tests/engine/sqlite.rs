@@ -578,3 +578,35 @@ async fn a_full_text_table_does_not_merge_by_a_setting_that_another_stream_rolle
     }
     assert_eq!(segments[0], segments[1]);
 }
+
+#[tokio::test]
+async fn no_index_on_like_changes_the_rows_of_a_query() {
+    let calls = ["x LIKE 'a%'", "x NOT LIKE 'a%'", "like('a%', x)", "x LIKE 'a%' ESCAPE '!'"];
+    for (call, setting) in calls.into_iter().flat_map(|call| [(call, "ON"), (call, "OFF")]) {
+        let mut client = TestDatabase::new().client();
+        let schema = [
+            &format!("PRAGMA case_sensitive_like = {setting}"),
+            &format!("CREATE TABLE t (x TEXT, v AS ({call}), s AS ({call}) STORED)"),
+            &format!("CREATE INDEX whole ON t (({call}), x)"),
+            &format!("CREATE INDEX part ON t (x) WHERE {call}"),
+            "CREATE INDEX generated ON t (v, s)",
+            "INSERT INTO t VALUES ('ab'), ('Ab'), ('AB'), ('b'), (NULL)",
+        ];
+        client.all_ok(&schema).await;
+        for setting in ["ON", "OFF"] {
+            client.all_ok(&[&format!("PRAGMA case_sensitive_like = {setting}")]).await;
+            for filter in [call, &format!("({call}) = 1"), &format!("({call}) = 0"), "v", "s = 1"] {
+                let query = |how| {
+                    let sums = format!("total(rowid), total({call}), total(v), total(s)");
+                    format!("SELECT json_array({sums}) FROM t {how} WHERE {filter}")
+                };
+                let expected = client.sql(&query("NOT INDEXED")).await;
+                assert!(expected.starts_with('['), "{expected}");
+                for how in ["", "INDEXED BY whole", "INDEXED BY generated"] {
+                    assert_eq!(client.sql(&query(how)).await, expected, "{}", query(how));
+                }
+            }
+            assert_eq!(client.sql("PRAGMA integrity_check").await, "ok");
+        }
+    }
+}

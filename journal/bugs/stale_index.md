@@ -1,0 +1,21 @@
+# stale_index: SQL could leave an index that disagreed with its table
+
+**Status:** fixed. **Kind:** wrong answer.
+
+**How it showed.** After `CREATE INDEX i ON t (x || "y")` and `ALTER TABLE t ADD y`, the index held other keys than its rows gave. So did one on
+`json_quote(x)`, once `json('[1]')` was inserted. Neither export could be imported.
+
+**Cause.** As in stock SQLite. `"y"`, `TRUE` and `FALSE` are constants only while no column has that name. And a value has its JSON subtype while it is
+being written, but not when it is read back. For the same two reasons an `UPDATE` can change a stored column whose inputs it has not touched.
+
+**Fix.** `stale-indexes.patch`. An `ALTER TABLE` that changes what such a name means rebuilds the table's indexes, an index sees no subtype on a column, and
+an `UPDATE` keeps up every index that may read a stored column. An import again refuses any index that disagrees with its table.
+
+**Test.** `sql_leaves_no_index_stale`, `a_column_that_would_make_the_rows_break_a_unique_index_is_not_added` and `a_damaged_row_is_found_by_any_index`.
+Random scripts of tables, indexes, triggers and `ALTER`s, with the import's check after each, found the case of stored columns, and then no other in 58,000.
+
+**Cost.** One more patch. Such an `ALTER TABLE` reads the whole table, and fails if a `UNIQUE` index would break. A `CHECK` sees no subtype either. In a table
+with a stored column, every `UPDATE` rewrites the row's entries in the indexes that have an expression, a `WHERE` or a generated column.
+
+**What failed.** At first an import rebuilt such indexes. That left the live database wrong, could not mend a `UNIQUE` one, and let in a file with a damaged
+row whenever only an index on an expression showed the damage.
