@@ -24,5 +24,4 @@ would have lost commits that a repair could have brought back.
 
 **Attacked.** An owner that was frozen when its term's record was lost broke it: see [unfenced_owner](unfenced_owner.md). A lost segment under a
 deletion, a fork onto a damaged target and two imports at once all held, and are now tests. By reading: a newer format is never written off, and a read is
-confirmed before it counts as damage, within the known gap of a bad cache. The epoch could go back only if a record were lost twice within the difference
-between two nodes' clocks.
+confirmed before it counts as damage, within the known gap of a bad cache. For a clock that is wrong, see [epoch_goes_back](epoch_goes_back.md).

@@ -110,6 +110,24 @@ impl Stored for DatabaseRecord {
     const KIND: [u8; 4] = *b"enty";
 }
 
+/// What a creation marker holds once its database has been replaced with its last commits unknown.
+/// Until then it is empty.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CreationMarker {
+    /// The epoch that the latest such replacement jumped to.
+    pub jumped_to: Epoch,
+}
+
+impl Stored for CreationMarker {
+    const KIND: [u8; 4] = *b"mark";
+}
+
+impl CreationMarker {
+    pub fn of(bytes: &[u8]) -> Result<Self, crate::Damage> {
+        if bytes.is_empty() { Ok(Self::default()) } else { Self::decode(bytes) }
+    }
+}
+
 /// The first fields of a [`DatabaseRecord`]. No checksum covers them alone, so they are good only
 /// for a listing, which cannot afford to read every record whole.
 #[derive(Debug, Deserialize)]

@@ -146,6 +146,7 @@ fn specimens() -> Vec<(String, Bytes)> {
         (keys::overflow_object(TERM, 5), overflow.remove(0)),
         (keys::database(&name()), database().encode()),
         (keys::creation_marker(&name()), Bytes::new()),
+        (keys::creation_marker(&name()), CreationMarker { jumped_to: Epoch(7) }.encode()),
         (keys::part(&name(), part), layer),
         ("crash".into(), CrashRecord { crashes: crashes() }.encode()),
     ]

@@ -14,7 +14,8 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::join_all;
 use roost_format::{
-    Damage, DatabaseName, DatabaseRecord, Epoch, Stored, TermId, TermRecord, TermState, TxId, keys,
+    CreationMarker, Damage, DatabaseName, DatabaseRecord, Epoch, Stored, TermId, TermRecord,
+    TermState, TxId, keys,
 };
 use roost_protocol::idempotency::IdempotencyIndex;
 use roost_protocol::ownership::{begin_epoch, predecessor};
@@ -44,6 +45,9 @@ use crate::storage::store::Written;
 use crate::wal::recovery::Unreadable;
 use crate::wal::taker::fence_without_record;
 use crate::world::{Condition, Instant, Runtime};
+
+/// More claims than any database sees between two losses, and in thousands, more commits.
+const LEAST_JUMP: u64 = 1 << 30;
 
 /// What is left of a wake that found damage. It keeps the database's seat, so no other wake begins here.
 pub(super) struct Wreck(Arc<Mutex<Option<Standing>>>);
@@ -119,7 +123,8 @@ pub(super) async fn serve(
     };
 
     remains.wait_out_owner(term, &account).await?;
-    let last_epoch = remains.last_epoch(service);
+    let jump = remains.jump(service, &account).await?;
+    let last_epoch = jump.as_ref().map_or(remains.record.epoch, |jump| jump.epoch);
     ask_to_replace(service, &account, last_epoch, contents, call.deadline)
         .await
         .map_err(unbound)?;
@@ -132,7 +137,7 @@ pub(super) async fn serve(
     // A task of its own, because a swap must be seen through even if its client leaves.
     let (send, sent) = oneshot::channel();
     term.tasks.spawn(Runtime::Background, async move {
-        let answer = remains.replace(&owner, &account, &replacement, &contents).await;
+        let answer = remains.replace(&owner, &account, &replacement, &contents, jump).await;
         // The old record may be too damaged to say which its layers are.
         gc_intent.search_at(owner.tasks.now());
         if let Some(mut standing) = seat.take()
@@ -174,6 +179,15 @@ enum Lost {
     Term,
     /// Its own record, so nothing says who owns it.
     Record,
+}
+
+/// `epoch` and `txid` never start again, so where their last values are lost they jump past any that they
+/// can have had. The creation marker keeps the jump, for the next. Should that be lost too, the wall
+/// clock is left: no database has had a claim in each millisecond, or a commit in each microsecond.
+struct Jump {
+    epoch: Epoch,
+    /// Of the marker.
+    when: Condition,
 }
 
 impl Remains {
@@ -283,16 +297,26 @@ impl Remains {
         Ok(())
     }
 
-    /// `epoch` and `txid` never start again. Where their last values are lost, the wall clock gives
-    /// greater ones, since no database has had a claim in each millisecond or a commit in each microsecond.
-    fn last_epoch(&self, service: &Service) -> Epoch {
-        let ceiling = Epoch(service.tasks.wall_clock().as_millis() as u64);
-        if self.lost == Lost::Layers { self.record.epoch } else { ceiling.max(self.record.epoch) }
-    }
-
-    fn last_txid(&self, service: &Service) -> TxId {
-        let ceiling = TxId(service.tasks.wall_clock().as_micros() as u64);
-        if self.lost == Lost::Layers { self.record.txid } else { ceiling.max(self.record.txid) }
+    /// `None` if the last `epoch` and `txid` are known.
+    async fn jump(&self, service: &Service, account: &Account) -> Result<Option<Jump>, Failure> {
+        if self.lost == Lost::Layers {
+            return Ok(None);
+        }
+        let (why, key) = (Purpose::Client(account), keys::creation_marker(&self.record.name));
+        let found = service.store.get_checked(why, &key, None, |it| CreationMarker::of(it)).await;
+        let (read, when) = match found {
+            Some((object, read)) => (read, Condition::Matches(object.version)),
+            None => (Err(Damage::Missing), Condition::Absent),
+        };
+        let earlier = match read {
+            Ok(marker) => marker.jumped_to,
+            Err(damage) => {
+                write_off(service, why, Damaged { key, damage }).await.map(|()| Epoch(0))?
+            }
+        };
+        let by_the_clock = service.tasks.wall_clock().as_millis() as u64;
+        let past_the_known = earlier.max(self.record.epoch).0.saturating_add(LEAST_JUMP);
+        Ok(Some(Jump { epoch: Epoch(by_the_clock.max(past_the_known)), when }))
     }
 
     /// `None` unless the swap is known to have won.
@@ -302,10 +326,20 @@ impl Remains {
         account: &Account,
         replacement: &Replacement,
         contents: &Contents,
+        jump: Option<Jump>,
     ) -> Option<Answer> {
         let (service, why) = (&term.service, Purpose::Client(account));
-        let (epoch, txid) = (self.last_epoch(service), self.last_txid(service));
         let Self { record: old, when, lost } = self;
+        let (mut epoch, mut txid) = (old.epoch, old.txid);
+        if let Some(jump) = jump {
+            (epoch, txid) = (jump.epoch, txid.max(TxId(jump.epoch.0.saturating_mul(1000))));
+            let (key, marker) =
+                (keys::creation_marker(&old.name), CreationMarker { jumped_to: epoch });
+            let Written::Won(_) = service.store.write(why, &key, marker.encode(), jump.when).await
+            else {
+                return None;
+            };
+        }
         let own_serial = (old.owner == Some(term.id)).then_some(old.serial);
         let existed = lost != Lost::Layers || old.exists_with(old.page_count);
         let own = own_record(replacement, existed);

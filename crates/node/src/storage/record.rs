@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use roost_breaks::broken;
 use roost_format::{
-    Changes, Damage, DatabaseName, DatabaseRecord, LogRecord, PackedPage, Page, PageNo, keys,
+    Changes, CreationMarker, Damage, DatabaseName, DatabaseRecord, LogRecord, PackedPage, Page,
+    PageNo, keys,
 };
 use roost_protocol::idempotency::IdempotencyIndex;
 use rustc_hash::FxHashSet;
@@ -23,8 +24,8 @@ const COMMITS_PER_TURN: usize = 128;
 const PAGES_PER_TURN: usize = 64;
 
 pub(crate) async fn is_marked(store: &Store, why: Purpose<'_>, name: &DatabaseName) -> bool {
-    // A mark is empty, so anything else may be a proxy's page.
-    let check = |mark: &Bytes| if mark.is_empty() { Ok(()) } else { Err(Damage::Malformed) };
+    // Anything else may be a proxy's page.
+    let check = |mark: &Bytes| CreationMarker::of(mark);
     store.get_checked(why, &keys::creation_marker(name), None, check).await.is_some()
 }
 

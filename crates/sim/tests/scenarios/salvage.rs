@@ -311,3 +311,26 @@ fn fencing_a_full_log_without_its_record_costs_other_databases_nothing() {
         stage.clients.read_back(&name(1)).await;
     });
 }
+
+#[test]
+fn epoch_and_txid_never_go_back_whatever_the_clocks_say() {
+    for kind in ["entities/", "terms/"] {
+        play(1, config(), move |stage| async move {
+            let backup = fill(&stage).await;
+            for key in ["a", "b", "c", "d", "e", "f"] {
+                stage.run(0, &["CREATE TABLE more (x)"]).await;
+                stage.run(0, &["DROP TABLE more"]).await;
+                let before = stage.describe().await.unwrap();
+                let lost = match kind {
+                    "terms/" => keys::term(stage.audit.record(&name(0)).unwrap().owner.unwrap()),
+                    _ => keys::database(&name(0)),
+                };
+                replace_the_node(&stage, || stage.bucket.tamper(&lost, REMOVE)).await;
+                stage.host(stage.running()[0]).unwrap().jump_wall_clock();
+                stage.import(own(), key, &backup).await.unwrap();
+                let after = stage.describe().await.unwrap();
+                assert!(after.epoch > before.epoch && after.txid > before.txid, "{after:?}");
+            }
+        });
+    }
+}

@@ -1,0 +1,14 @@
+# epoch_goes_back: a database that was restored twice could get a lower epoch and txid
+
+**Status:** fixed. **Kind:** wrong answer.
+
+**How it showed.** A database's record was lost and its backup imported. When that happened again on a node whose wall clock was behind, `epoch` and `txid` went back.
+
+**Cause.** Where the last values are lost, the new ones came from the wall clock alone.
+
+**Fix.** The creation marker keeps the epoch of the latest such jump, and is swapped before the record is. The next jump is at least 2^30 epochs, and a thousand
+times as many transactions, past both that and the record. The clock decides only if it is ahead, or if the marker is lost as well.
+
+**Test.** `epoch_and_txid_never_go_back_whatever_the_clocks_say`, seen to fail without the fix.
+
+**Cost.** Format: a marker may have a body. One read and one write for each such replacement.
