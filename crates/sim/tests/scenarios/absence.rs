@@ -223,6 +223,20 @@ fn a_name_that_was_given_up_never_gets_its_old_commits_back() {
     }
 }
 
+/// A known issue: a node has no third witness that the name was used.
+#[test]
+#[should_panic(expected = "the database is called unused")]
+fn a_record_that_is_removed_with_its_creation_marker_is_missed() {
+    play(1, sleepy(), async |stage| {
+        stage.write(0, ROW).await;
+        stage.until_asleep(0).await;
+        remove_all(&stage, &[&keys::database(&name(0)), &keys::creation_marker(&name(0))]);
+        let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
+        let described = stage.call(Machine(0), describe).await;
+        assert!(!matches!(described, Ok(None)), "the database is called unused");
+    });
+}
+
 #[test]
 fn no_name_is_unused_while_the_fleets_record_has_expired() {
     play(1, sleepy(), async |stage| {

@@ -7,10 +7,11 @@ use roost_format::bundle::Index;
 use roost_format::{DatabaseRecord, IdempotencyBlock, Stored, keys};
 use roost_node::{Account, Config};
 use roost_sim::check::Moment;
-use roost_sim::clients::Manner;
-use roost_sim::world::BucketFault;
+use roost_sim::clients::{Effect, Manner};
+use roost_sim::world::{BucketFault, Refuser, Requests};
 use serde_json::json;
 
+use crate::damage::FLIP_FIRST;
 use crate::stage::{Stage, config, name, pipeline, play, seconds};
 
 const GONE_WITHIN: Duration = Duration::from_secs(15 * 60);
@@ -172,5 +173,48 @@ fn a_deleted_layer_goes_again_although_the_node_that_deleted_it_has_ended() {
         stage.grow(1).await;
         stage.sim.sleep(GONE_WITHIN).await;
         assert!(stage.bucket.keys("layers/").is_empty(), "the late layer stays");
+    });
+}
+
+/// A known issue: to make room in the term's list of GC intents, they are left to the node's memory.
+#[test]
+#[should_panic(expected = "the refused layers stay")]
+fn deleted_layers_go_although_deletes_were_refused_until_their_node_ended() {
+    play(1, Config { max_gc_intents: 8, ..wakeful() }, async |stage| {
+        for database in 0..DATABASES {
+            stage.write(database, Effect::Blob { bytes: 300_000 }).await;
+            stage.export(database).await.unwrap();
+            stage.sim.sleep(seconds(10)).await;
+        }
+        let refused = BucketFault::Errors(Requests::Deletes, Refuser::Policy);
+        let refused = stage.bucket.inject(None, refused);
+        for database in 0..DATABASES {
+            stage.delete(database).await.unwrap();
+            stage.sim.sleep(seconds(10)).await;
+        }
+        stage.crash(stage.running()[0]);
+        drop(refused);
+        stage.grow(1).await;
+        stage.sim.sleep(GONE_WITHIN).await;
+        assert!(stage.bucket.keys("layers/").is_empty(), "the refused layers stay");
+    });
+}
+
+/// A known issue: the packs are kept for a repair, and nothing rewrites them.
+#[test]
+#[should_panic(expected = "the deleted rows stay in a pack")]
+fn deleted_data_leaves_the_packs_of_a_term_whose_record_is_damaged() {
+    play(1, wakeful(), async |stage| {
+        spread_the_secret(&stage).await;
+        delete(&stage).await;
+        stage.crash(stage.running()[0]);
+        stage.sim.sleep(seconds(1)).await;
+        stage.bucket.tamper(&stage.bucket.keys("terms/")[0], FLIP_FIRST);
+        stage.grow(1).await;
+        stage.sim.sleep(GONE_WITHIN).await;
+        assert!(
+            !hiding_places(&stage).contains(&"packs".into()),
+            "the deleted rows stay in a pack"
+        );
     });
 }

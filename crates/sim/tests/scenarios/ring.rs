@@ -4,7 +4,8 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use roost_format::Ring;
 use roost_format::bundle::{Index, Label};
-use roost_node::{Account, Config, Inspector};
+use roost_node::{Account, Config, Failure, Inspector};
+use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::{BucketFault, Climate, Machine, Refuser, Requests};
@@ -152,6 +153,31 @@ fn a_logs_last_segments_are_missed_until_they_are_put_back() {
         }
         stage.sim.sleep(seconds(5)).await;
         stage.read_back(4).await;
+    });
+}
+
+/// A known issue: in the first round, a cell that was emptied looks like one that was never written.
+#[test]
+#[should_panic(expected = "an acknowledged row is gone")]
+fn a_logs_last_segments_are_missed_before_it_has_gone_round() {
+    play(1, config(), async |stage| {
+        stage.run(0, &["CREATE TABLE t (x)"]).await;
+        stage.sim.sleep(seconds(10)).await;
+        let earlier = segments(&stage).len();
+        stage.run(0, &["INSERT INTO t VALUES (1)"]).await;
+        assert_eq!(stage.times(Moment::CellReused), 0);
+        let remove_the_later =
+            || segments(&stage)[earlier..].iter().for_each(|key| stage.bucket.tamper(key, REMOVE));
+        replace_the_node(&stage, remove_the_later).await;
+        stage.start(Machine(0));
+        stage.until(|| stage.has_settled()).await;
+        match stage.sql(0, &["SELECT count(*) FROM t"]).await {
+            Ok(found) => {
+                let count = found["response"]["result"]["rows"][0][0]["value"].as_str().unwrap();
+                assert_eq!(count, "1", "an acknowledged row is gone");
+            }
+            Err(error) => assert!(matches!(error, Unanswered::Failed(Failure::Damaged(_)))),
+        }
     });
 }
 
