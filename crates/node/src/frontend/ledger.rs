@@ -178,11 +178,46 @@ impl Frontend {
 
     /// Sets each database's charge to what it holds. One that is asleep stays so. False if a raise
     /// for a later state kept one from being set.
-    pub async fn recount(
+    async fn recount(
         self: &Arc<Self>,
         quota: &StorageQuota,
         names: Vec<DatabaseName>,
     ) -> Result<bool, Failure> {
+        let statements = self.charges_of(quota, names).await?;
+        Ok(run(self, quota, statements).await?.iter().all(has_a_row))
+    }
+
+    /// The same for one page of an operator's recount. Only that may give up a damaged ledger, since
+    /// the tenant has too much room until all its databases have been measured again.
+    pub async fn recount_page(
+        self: &Arc<Self>,
+        quota: &StorageQuota,
+        names: Vec<DatabaseName>,
+        is_first: bool,
+    ) -> Result<(), Failure> {
+        let charges = self.charges_of(quota, names).await;
+        // The ledger is tried all the same: a damaged database cannot be restored without it.
+        let statements = charges.clone().unwrap_or_else(|_| vec![statement(READ, [text("")])]);
+        match run(self, quota, statements).await {
+            Err(Failure::Damaged(_)) => {
+                self.delete(&Account::own(&quota.ledger()), BOOKKEEPER, None).await?;
+                if !is_first {
+                    let message =
+                        "The ledger was damaged, and is now empty. Recount from the start.";
+                    return Err(Failure::Damaged(message.into()));
+                }
+                run(self, quota, charges?).await.map(drop)
+            }
+            other => other.and(charges).map(drop),
+        }
+    }
+
+    /// The statements that set them.
+    async fn charges_of(
+        self: &Arc<Self>,
+        quota: &StorageQuota,
+        names: Vec<DatabaseName>,
+    ) -> Result<Vec<Value>, Failure> {
         let set = |name: DatabaseName| async move {
             let account = Account { tenant: quota.tenant.clone(), database: name.clone() };
             let found = self.measure(&account).await?;
@@ -190,8 +225,7 @@ impl Frontend {
             let entry = Entry { name, bytes: charge(found.size_bytes), epoch: found.epoch, txid };
             Ok::<_, Failure>(statement(SET, row(&entry)))
         };
-        let statements = stream::iter(names).map(set).buffered(MEASURED_AT_ONCE).try_collect();
-        Ok(run(self, quota, statements.await?).await?.iter().all(has_a_row))
+        stream::iter(names).map(set).buffered(MEASURED_AT_ONCE).try_collect().await
     }
 }
 
@@ -230,7 +264,9 @@ async fn send(
         strict: false,
     };
     let reply = frontend.request(request).await.map_err(|failure| match failure {
-        damaged @ Failure::Damaged(_) => damaged,
+        Failure::Damaged(why) => Failure::Damaged(format!(
+            "The ledger of the tenant's quota is damaged, and `roost tenant recount` makes a new one. Or: {why}"
+        )),
         _ => unusable("it did not answer"),
     })?;
     let mut reply: Value =

@@ -76,12 +76,13 @@ impl Node {
         let none =
             || Failure::bad_request("BAD_REQUEST", format!("{tenant} has no quota on storage."));
         let quota = self.in_force().storage_quota_of(tenant).ok_or_else(none)?;
-        let own = after.is_none().then(|| tenant.as_name().clone());
+        let is_first = after.is_none();
+        let own = is_first.then(|| tenant.as_name().clone());
         let prefix = quota.prefix.to_string();
         let query = ListingQuery { prefix, after, limit: RECOUNTED_PER_PAGE, deleted: true };
         let Listing { mut databases, next } = self.list(&query).await?;
         databases.extend(own);
-        self.0.frontend.recount(&quota, databases).await?;
+        self.0.frontend.recount_page(&quota, databases, is_first).await?;
         Ok(next)
     }
 }

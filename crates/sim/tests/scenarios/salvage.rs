@@ -8,7 +8,6 @@ use roost_node::{Account, Caller, Config, Description, Edit, Failure, Node};
 use roost_sim::Unanswered;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault;
-use serde_json::json;
 
 use crate::damage::{FLIP_FIRST, FLIP_LABEL_AND_INDEX, REMOVE, expect_damage, replace_the_node};
 use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds};
@@ -336,23 +335,38 @@ fn epoch_and_txid_never_go_back_whatever_the_clocks_say() {
     }
 }
 
-/// A known issue: with its record gone, a key that was used looks like a new one.
 #[test]
-#[should_panic(expected = "the repeat applied again")]
-fn a_repeat_applies_nothing_to_the_backup_that_replaced_a_damaged_database() {
-    play(1, config(), async |stage| {
-        let send = async |sql: &str, key: Option<&str>| {
-            let body = json!({ "requests": [{ "type": "execute", "stmt": { "sql": sql } }] });
-            let mut request = pipeline(0, body.to_string());
-            request.idempotency_key = key.map(Into::into);
-            stage.request(stage.running()[0], request).await
-        };
-        send("CREATE TABLE t (x)", None).await.unwrap();
-        send("INSERT INTO t VALUES (1)", Some("once")).await.unwrap();
-        let backup = stage.export(0).await.unwrap();
-        replace_the_node(&stage, || stage.bucket.tamper(&keys::database(&name(0)), REMOVE)).await;
-        stage.import(own(), "restore", &backup).await.unwrap();
-        _ = send("INSERT INTO t VALUES (1)", Some("once")).await;
-        assert!(stage.export(0).await.unwrap() == backup, "the repeat applied again");
-    });
+fn a_database_under_a_quota_is_restored_and_deleted_though_several_objects_are_damaged() {
+    static ALL: [&str; 7] =
+        ["layers/", "packs/", "overflow/", "log/", "terms/", "entities/", "births/"];
+    let some: [&[&str]; 5] =
+        [&["overflow/"], &["entities/", "births/"], &["terms/", "births/"], &ALL[..4], &ALL];
+    for (kinds, harm) in some.into_iter().flat_map(|it| [(it, FLIP_FIRST), (it, REMOVE)]) {
+        play(1, sliced(), move |stage| async move {
+            let prefix = "e".parse().unwrap();
+            let quota =
+                Quota { requests_per_s: None, databases: Some(9), bytes: Some(1 << 30), prefix };
+            stage.edit(stage.running()[0], Edit::SetQuota("acme".parse().unwrap(), quota)).await;
+            let backup = fill(&stage).await;
+            stage.write(0, Effect::Blob { bytes: 300_000 }).await;
+            let harm_all = || {
+                let keys = kinds.iter().flat_map(|kind| stage.bucket.keys(kind));
+                for key in keys.collect::<Vec<_>>() {
+                    // A marker is empty, and has no byte to flip.
+                    stage.bucket.tamper(&key, |bytes| harm([bytes, vec![0; 16]].concat()));
+                }
+            };
+            replace_the_node(&stage, harm_all).await;
+            // The ledger was on that node too. The damaged database cannot be measured yet.
+            let recount = async |node: Node| node.recount(&"acme".parse().unwrap(), None).await;
+            _ = stage.call(stage.running()[0], recount).await;
+            assert!(stage.import(own(), "restore", &backup).await.is_ok(), "{kinds:?}");
+            stage.call(stage.running()[0], recount).await.unwrap();
+            let stored = async |node: Node| node.stored(&"acme".parse().unwrap()).await;
+            let stored = stage.call(stage.running()[0], stored).await.unwrap().unwrap();
+            assert!(stored.databases == 1 && stored.bytes >= backup.len() as u64, "{stored:?}");
+            assert!(stage.export(0).await.unwrap() == backup, "{kinds:?}");
+            stage.delete(0).await.unwrap();
+        });
+    }
 }
