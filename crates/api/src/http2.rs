@@ -352,7 +352,7 @@ mod tests {
     fn frames_are_charged_while_their_answers_cannot_be_written() {
         let held_after = |written: Poll<io::Result<usize>>| {
             let ledger = Ledger::new(1 << 30);
-            let meter = Meter::new(&connections(&ledger, 10)(), false);
+            let meter = Meter::new(&connections(&ledger, 10)(), false, CancellationToken::new());
             let mut state = meter.0.lock();
             state.handle_read(PREFACE);
             for _ in 0..100 {
