@@ -11,3 +11,5 @@
 **Test.** `a_rollback_leaves_no_snapshot_behind` in the engine's `losses.rs`, seen to fail without the fix.
 
 **Cost.** None.
+
+**Attacked.** Its test fails with the fix undone. The way through a lost transaction is now closed twice, since [that stream keeps no connection](temp_outlives_its_loss.md).

@@ -15,3 +15,6 @@
 **What failed.** At first that second BEGIN was refused too, which broke a reader that tries BEGIN IMMEDIATE and then BEGIN. It may now run if nothing was refused between the two.
 
 **Attacked.** Statements still committed one by one behind a BEGIN that SQLite never came to: one that was too long or had a NUL, a stored text that was missing, and a script such as `COMMIT; BEGIN` whose COMMIT was told `TRANSACTION_LOST`. Now a text that fails and leaves the stream in autocommit halts its pipeline if its statements' first words would have left a transaction open (`would_begin`), and so does a missing text. On a socket that costs the stream. `nothing_runs_behind_a_begin_that_sqlite_never_saw` and `nothing_runs_behind_a_script_that_lost_its_transaction_before_the_next_began` failed before.
+
+Nine texts that only look like the end of a lost transaction, such as `EXPLAIN COMMIT` and `ROLLBACK TO`, were sent and described on a socket, and nothing ran behind them (`only_its_true_ending_ends_a_lost_transaction`).
+The true ending had [a flaw](deferral_outlives_transaction.md).

@@ -13,3 +13,6 @@
 **Cost.** A byte in the baton. A stream whose TEMP objects were all dropped, or made in the lost transaction, is told all the same.
 
 **Attacked.** By reading, by the differential test on 2,500 seeds, and with a script that ends a lost transaction. Nothing ran before the news.
+
+A second attack found [temp_outlives_its_loss](temp_outlives_its_loss.md). With that mended, three real nodes played 60 cases, and no statement ran before the news: a transaction, a savepoint or TEMP objects,
+over pipelines, cursors, a socket and its cursors, lost to an import, a drain or a kill.

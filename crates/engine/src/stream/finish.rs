@@ -227,7 +227,7 @@ fn finish(
         _ if trace.status == Status::LostTransaction => Hold::LostTransaction,
         _ => Hold::Nothing,
     };
-    baton.has_temp_objects = trace.lost_temp || connection.context().sandbox.used_temp();
+    baton.has_temp_objects = trace.lost_temp || keeps_temp(&connection, trace);
     let baton = (trace.status != Status::Closed)
         .then(|| shared.engine.baton_key.sign(&shared.name, caller, &baton));
     // Replies are kept for repeats, so none should carry spare capacity.
@@ -244,6 +244,10 @@ fn finish(
         None
     };
     Ok(Some(Executed { reply, saw, write, foreign_keys: trace.foreign_keys }))
+}
+
+fn keeps_temp(connection: &Connection, trace: Trace) -> bool {
+    connection.context().sandbox.used_temp() && !trace.disowns_temp
 }
 
 /// Or a transaction could build, over many requests, a schema that no one request can parse.
@@ -272,8 +276,8 @@ fn destination(
     // Whoever has it next pays for all of it.
     connection.context().borrowed_memory = None;
     let kept_before = connection.context().kept_memory.take();
-    let used_temp = connection.context().sandbox.used_temp();
-    if trace.status == Status::Open && (used_temp || !connection.is_autocommit()) {
+    let is_needed = keeps_temp(connection, trace) || !connection.is_autocommit();
+    if trace.status == Status::Open && is_needed {
         // A request's memory is bounded, but a stream could keep more with each. It keeps its reply too.
         let kept_bytes = connection.context().memory_bytes() + reply.bytes();
         let mut kept = kept_before.unwrap_or_else(|| ticket.holder.charge(Use::Writes, 0));

@@ -37,6 +37,8 @@ pub struct Trace {
     pub status: Status,
     /// The stream's TEMP objects are gone, and no statement has yet failed for that.
     pub lost_temp: bool,
+    /// They were gone at some time in the run. So what the connection has, or seems to, is not kept.
+    pub disowns_temp: bool,
     pub ended_transaction: bool,
     /// Something in the reply may depend on the database.
     pub touched_data: bool,
@@ -94,6 +96,7 @@ impl<'a> Runner<'a> {
         let trace = Trace {
             status,
             lost_temp,
+            disowns_temp: lost_temp,
             ended_transaction: false,
             touched_data,
             tried_to_write: false,
@@ -523,6 +526,9 @@ impl<'a> Runner<'a> {
     fn lose_transaction(&mut self) {
         self.roll_back();
         self.trace.status = Status::LostTransaction;
+        // Any of them may have been made in it.
+        self.trace.lost_temp |= self.connection.context().sandbox.used_temp();
+        self.trace.disowns_temp |= self.trace.lost_temp;
     }
 
     /// Ends what SQLite has left of a transaction, after a failure that may have struck anywhere.
@@ -663,6 +669,8 @@ impl<'a> Runner<'a> {
             (Status::LostTransaction, _) => {
                 if kind == Kind::Commit && has_compiled {
                     self.trace.status = Status::Open;
+                    // SQLite does so at the end of a transaction that it has seen.
+                    self.own("PRAGMA defer_foreign_keys = OFF");
                 }
                 Err(self.transaction_lost())
             }

@@ -132,8 +132,11 @@ async fn a_rollback_leaves_no_snapshot_behind() {
         let db = database(&setup, small_transactions()).await;
         let mut client = db.client();
         client.all_ok(&["CREATE TEMP TABLE scratch(x)"]).await;
-        client.all(sql).await;
+        let is_lost = client.all(sql).await.iter().any(|outcome| outcome == LOST);
         db.client().all_ok(&["INSERT INTO t VALUES (2)"]).await;
+        if is_lost {
+            assert_eq!(client.sql(SUM).await, EXPIRED);
+        }
         stale.extend((client.sql(SUM).await != "3").then(|| sql.join("; ")));
     }
     assert!(stale.is_empty(), "{stale:?}");
@@ -168,6 +171,67 @@ async fn temp_objects_that_go_with_a_failed_transaction_are_missed_too() {
     let outcomes = client.all(&["INSERT INTO main.t VALUES (zeroblob(1000000))", SUM]).await;
     assert_eq!(outcomes, ["SQLITE_FULL", LOST]);
     assert_eq!(client.all(&["ROLLBACK", "DELETE FROM t"]).await, ["", EXPIRED]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_runs_behind_a_commit_whose_temp_table_went_with_its_transaction() {
+    let too_much = "INSERT INTO main.t VALUES (zeroblob(1000000))";
+    let sql = ["BEGIN", "CREATE TEMP TABLE t(y)", too_much, "COMMIT", "DELETE FROM t"];
+    for per_call in 1..=sql.len() {
+        let db = database(&[], small_transactions()).await;
+        let outcomes = Socket::new(&db).all(&sql, per_call).await;
+        assert_eq!(outcomes[2..4], ["SQLITE_FULL", LOST]);
+        assert_eq!(db.client().sql(SUM).await, "1", "{per_call} in a call");
+    }
+}
+
+/// Compiling that statement makes the new connection look as if it had the stream's TEMP objects.
+#[tokio::test(start_paused = true)]
+async fn describing_a_temp_table_does_not_hide_the_loss_of_others() {
+    let db = TestDatabase::with_table().await;
+    let mut client = db.client();
+    client.all_ok(&["CREATE TEMP TABLE t(y)", "BEGIN"]).await;
+    client.db = db.fail_over();
+    client.send(&[describe("CREATE TEMP TABLE u(y)"), execute("ROLLBACK")]).await;
+    assert_eq!(client.sql("DELETE FROM t").await, EXPIRED);
+    client.all_ok(&["CREATE TEMP TABLE t(y)", "DELETE FROM t"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn foreign_keys_are_not_deferred_beyond_a_lost_transaction() {
+    for ending in ["ROLLBACK", "COMMIT"] {
+        let db = database(&["CREATE TABLE c(x REFERENCES t(x))"], Limits::default()).await;
+        let mut client = db.client();
+        client.all_ok(&["BEGIN", "PRAGMA defer_foreign_keys = ON"]).await;
+        client.db = db.fail_over();
+        let outcomes = client.all(&[ending, "BEGIN", "INSERT INTO c VALUES (2)"]).await;
+        assert_eq!(outcomes[2], "SQLITE_CONSTRAINT", "{ending}");
+    }
+}
+
+/// None of them ends a transaction or begins one, though each has the word for that.
+#[tokio::test(start_paused = true)]
+async fn only_its_true_ending_ends_a_lost_transaction() {
+    for sql in [
+        "EXPLAIN COMMIT",
+        "EXPLAIN QUERY PLAN ROLLBACK",
+        "ROLLBACK TO s",
+        "RELEASE s",
+        "COMMIT; SELECT 1",
+        "ROLLBACK; BEGIN",
+        "ROLLBACK TRANSACTION a b",
+        "END TRANSACTION a b",
+        "BEGIN",
+    ] {
+        for first in [execute(sql), describe(sql), describe("COMMIT")] {
+            let db = TestDatabase::with_table().await;
+            let mut socket = Socket::new(&db);
+            socket.all(&["SAVEPOINT s"], 1).await;
+            socket.db = db.fail_over();
+            socket.send(&[first.clone(), execute("DELETE FROM t"), execute("COMMIT")], 2).await;
+            assert_eq!(socket.db.client().sql(SUM).await, "1", "{first}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
