@@ -5,6 +5,7 @@ use std::fmt;
 use roost_format::{Activity, Evidence, Sender, Tenant};
 use roost_protocol::scheduler::Account;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Callers that differ in subject or role share no baton and no idempotency key, so neither can take over the other's
 /// stream or be given the other's reply.
@@ -78,6 +79,15 @@ impl Caller {
             database: account.database.clone(),
             activity,
         }
+    }
+
+    /// For the hash by which a repeat is told from another request with its key.
+    ///
+    /// Tokens that name no subject and no tenant are one caller. If their scopes differ, so that
+    /// another pays, one may be the other's renewal or a neighbour's. Its request must then be neither
+    /// run again nor taken for a repeat, so it counts as a reuse of the key.
+    pub fn seed(self, payer: &Tenant) -> u64 {
+        if self.subject == Subject::NOBODY { xxh3_64(payer.as_str().as_bytes()) } else { 0 }
     }
 
     /// Of one length, so that it can be hashed with other things unambiguously.

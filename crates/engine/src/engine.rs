@@ -94,6 +94,11 @@ impl Engine {
             Some(text) => self.0.baton_key.verify(name, caller, text)?,
             None => Baton::default(),
         };
+        // Whoever has the baton of a held stream is its client.
+        let seed = match baton.hold {
+            Hold::Connection { .. } => 0,
+            Hold::Nothing | Hold::LostTransaction => caller.seed(&holder.account().tenant),
+        };
         Ok(Request {
             name: name.clone(),
             holder: holder.clone(),
@@ -101,7 +106,7 @@ impl Engine {
             endpoint,
             baton,
             requests: Arc::new(pipeline.requests),
-            body_hash: xxhash_rust::xxh3::xxh3_64(body),
+            body_hash: xxhash_rust::xxh3::xxh3_64_with_seed(body, seed ^ endpoint as u64),
             expects_keys_off: false,
         })
     }
@@ -135,6 +140,11 @@ pub struct Request {
 }
 
 impl Request {
+    /// The same for all its repeats.
+    pub fn body_hash(&self) -> u64 {
+        self.body_hash
+    }
+
     pub fn caller(&self) -> Caller {
         self.caller
     }

@@ -118,7 +118,8 @@ impl Failure {
     }
 
     pub(crate) fn key_reused() -> Self {
-        let message = "This Idempotency-Key was used for another request. Use a new key.";
+        let message = "This Idempotency-Key was used for another request, so use a new one. But if this \
+            is a repeat, and its token names no subject or tenant, send it with one of the first copy's scope.";
         Self::bad_request("IDEMPOTENCY_KEY_REUSED", message)
     }
 

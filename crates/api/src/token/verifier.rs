@@ -39,15 +39,6 @@ pub fn id_of(token: &str) -> TokenId {
     TokenId(*blake3::hash(signed.as_bytes()).as_bytes().first_chunk().expect("32 bytes"))
 }
 
-/// A token that names its holder may be renewed with another scope. One that does not has only its
-/// tenant to tell it from others, even if that is just its scope.
-fn subject_of(claims: &Claims) -> Subject {
-    match claims.subject.as_deref() {
-        Some(name) => Subject::of(claims.tenant.as_ref(), Some(name)),
-        None => Subject::of(claims.effective_tenant().as_ref(), None),
-    }
-}
-
 impl Verifier {
     pub fn new(keys: PublicKeys, max_life: Option<Duration>) -> Self {
         let (keys, removed) = (RwLock::new(Arc::new(keys)), RwLock::default());
@@ -74,7 +65,7 @@ impl Verifier {
             None => {
                 let keys = self.keys.read().clone();
                 let (key, claims) = keys.verify(token)?;
-                let subject = subject_of(&claims);
+                let subject = Subject::of(claims.tenant.as_ref(), claims.subject.as_deref());
                 let signed =
                     Arc::new(Signed { key, claims, subject, sender: Sender::Token(id_of(token)) });
                 self.signed.insert(hash, signed.clone());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_engine::Caller;
-use roost_format::{DatabaseRecord, Epoch, LayerRef, PackedPage, PageNo, RequestKey};
+use roost_format::{DatabaseRecord, Epoch, LayerRef, PackedPage, PageNo, RequestKey, Tenant};
 use serde::{Deserialize, Serialize};
 
 use crate::request::Failure;
@@ -53,9 +53,16 @@ pub(crate) enum AdminKind {
 
 impl Replacement {
     /// `source` tells this request from another of its kind.
-    pub fn new(caller: Caller, key: RequestKey, kind: AdminKind, source: &[u8]) -> Self {
-        // The seeds of SQL requests count up from zero.
-        let request = xxhash_rust::xxh3::xxh3_64_with_seed(source, !(kind as u64));
+    pub fn new(
+        caller: Caller,
+        payer: &Tenant,
+        key: RequestKey,
+        kind: AdminKind,
+        source: &[u8],
+    ) -> Self {
+        // The endpoints of SQL requests count up from zero.
+        let seed = caller.seed(payer) ^ !(kind as u64);
+        let request = xxhash_rust::xxh3::xxh3_64_with_seed(source, seed);
         Self { caller, key, kind, request }
     }
 }

@@ -175,7 +175,7 @@ pub(super) async fn recall(
         },
     );
     database.note_request(term.tasks.now());
-    let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&sql.body, sql.endpoint as u64);
+    let hash = request.body_hash();
     match key_use(term, request.holder(), |key| database.look_up(key), key, hash).await? {
         KeyUse::Nothing => {}
         KeyUse::ThisRequest(record) => return repeat(database, record),

@@ -104,26 +104,47 @@ async fn two_tenants_of_one_database_have_keys_of_their_own() {
     assert_eq!(count.executed().await.column(), ["4"]);
 }
 
+/// With no subject, a token of another scope may be a renewal or another tenant's.
 #[tokio::test]
-async fn tenants_that_only_their_scopes_tell_apart_have_keys_of_their_own() {
+async fn a_key_under_another_scope_is_neither_applied_again_nor_taken_for_a_repeat() {
     let issuer = Issuer::new().await;
     let fleet = Fleet::start_with_keys(1, &issuer).await;
     let (db, admin) = (fleet.db(0, "a.b"), issuer.token("--admin").await);
     db.call(&["CREATE TABLE notes (body)"]).token(&admin).executed().await.column();
-    // The last two are one holder, whose token was renewed with a wider scope.
-    for (holder, rows) in [
-        ("--db a.b", "1"),
-        ("--db a.b --expires-in 2h", "1"),
-        ("--prefix a.", "2"),
-        ("--admin", "3"),
-        ("--db a.b --subject ann", "4"),
-        ("--prefix a. --subject ann", "4"),
+    for (holder, is_answered, rows) in [
+        ("--db a.b", true, "1"),
+        ("--db a.b --expires-in 2h", true, "1"),
+        ("--prefix a.", false, "1"),
+        // It acts as the database's own tenant.
+        ("--admin", true, "1"),
+        ("--db a.b --subject ann", true, "2"),
+        ("--prefix a. --subject ann", true, "2"),
     ] {
         let write = db.call(&["INSERT INTO notes VALUES ('x')"]).key("turn-1");
-        write.token(&issuer.token(holder).await).executed().await.column();
+        let reply = write.token(&issuer.token(holder).await).executed().await;
         let count = db.call(&["SELECT count(*) FROM notes"]).token(&admin);
         assert_eq!(count.executed().await.column(), [rows], "{holder}");
+        if is_answered {
+            reply.column();
+        } else {
+            assert_eq!(reply.refusal(), (400, "IDEMPOTENCY_KEY_REUSED".into()));
+        }
     }
+}
+
+#[tokio::test]
+async fn a_token_that_is_renewed_with_another_scope_keeps_its_transaction() {
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys(1, &issuer).await;
+    let (narrow, wide) = (issuer.token("--db a.b").await, issuer.token("--prefix a.").await);
+    let db = fleet.db(0, "a.b");
+    let begin = db.stream(None, &["BEGIN", "CREATE TABLE notes (body)"]).token(&narrow);
+    let baton = begin.executed().await.baton();
+    let commit =
+        async |token| db.stream(Some(&baton), &["COMMIT"]).key("k").token(token).executed().await;
+    let committed = commit(&wide).await;
+    committed.column();
+    assert_eq!(commit(&narrow).await.text, committed.text);
 }
 
 #[tokio::test]

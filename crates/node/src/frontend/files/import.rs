@@ -46,9 +46,9 @@ impl Frontend {
             hash.update(&chunk);
             spool.write(spool.len_bytes(), &chunk).await.map_err(|_| disk_failed())?;
         }
-        let hash = hash.finalize();
+        let (hash, key) = (hash.finalize(), frontend.request_key(key));
         let replacement =
-            Replacement::new(caller, frontend.request_key(key), AdminKind::Import, hash.as_bytes());
+            Replacement::new(caller, &account.tenant, key, AdminKind::Import, hash.as_bytes());
         let print =
             Fingerprint(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")));
         let evidence = caller.evidence(&account, Activity::Import(print));
@@ -86,6 +86,7 @@ impl Frontend {
         let turn = self.transfers.take(&self.tasks, &from).await?;
         let replacement = Replacement::new(
             caller,
+            &from.tenant,
             frontend.request_key(key),
             AdminKind::Fork,
             from.database.as_str().as_bytes(),

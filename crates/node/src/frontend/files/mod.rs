@@ -35,7 +35,8 @@ impl Frontend {
         caller: Caller,
         key: Option<&str>,
     ) -> Result<(), Failure> {
-        let replacement = Replacement::new(caller, self.request_key(key), AdminKind::Delete, b"");
+        let key = self.request_key(key);
+        let replacement = Replacement::new(caller, &account.tenant, key, AdminKind::Delete, b"");
         let answer = ask(self, account, AdminOp::Replace(replacement, Arc::default())).await?;
         conclude(&account.database, &answer)?;
         self.policy.release_database(&account.database).await;
