@@ -8,9 +8,9 @@
 //! honest one hardly does. That counts against strangers, and against all once the process is near its limit.
 //!
 //! Whoever filled it pays. A connection belongs to the first tenant that was admitted on it, and those
-//! that have shown no token all belong to one stranger. The largest holder loses its largest
-//! connection, but last of all one that others have used too, as a proxy's. It is cut, because a
-//! refusal would be one more reply for it to leave unread.
+//! that have shown no token all belong to one stranger. Those of a tenant that others have used too,
+//! as a proxy's, are a holder apart, so that neither kind pays for the other. The largest holder loses
+//! its largest connection. It is cut, because a refusal would be one more reply for it to leave unread.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashMap};
@@ -145,12 +145,11 @@ impl Connections {
             let size @ 1.. = size_of(&standing) else { continue };
             // Cutting it leaves no write in doubt. An idle stranger may be a client that has just come.
             let is_idle = standing.tenant.is_some() && place.requests.load(Relaxed) == 0;
-            let connections = holders.entry(standing.tenant.clone()).or_default();
-            let rank = (!standing.is_shared, size / SIZE_STEP_BYTES, is_idle);
-            connections.push((rank, Reverse(id), size));
+            let connections = holders.entry((standing.tenant.clone(), standing.is_shared));
+            connections.or_default().push(((size / SIZE_STEP_BYTES, is_idle), Reverse(id), size));
         }
         let (mut largest, mut holdings) = (BinaryHeap::new(), Vec::new());
-        for (tenant, connections) in holders {
+        for ((tenant, _), connections) in holders {
             let weight = if tenant.is_none() { STRANGER_WEIGHT } else { 1 };
             let held: usize = connections.iter().map(|&(.., size)| size).sum();
             largest.push((held * weight, holdings.len()));
@@ -467,6 +466,17 @@ pub mod tests {
         let proxies = [busy(&["calm", "greedy"]), busy(&["greedy", "calm", "greedy"])];
         let _own = Vec::from_iter((0..100).map(|_| busy(&["greedy"])));
         assert!(proxies.iter().all(|proxy| !proxy.connection().cut().is_cancelled()));
+    }
+
+    #[test]
+    fn what_a_proxy_holds_does_not_get_its_first_tenants_own_connections_cut() {
+        let connect = connections(&Ledger::new(64 << 20), 100);
+        let (own, proxy) = (connect(), connect());
+        for (connection, tenant) in [(&own, "calm"), (&proxy, "calm"), (&proxy, "greedy")] {
+            connection.belongs_to(&tenant.parse().unwrap());
+        }
+        let _held = (own.hold(32 << 10), proxy.hold(64 << 20));
+        assert!(proxy.cut().is_cancelled() && !own.cut().is_cancelled());
     }
 
     #[test]
