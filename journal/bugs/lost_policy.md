@@ -10,6 +10,6 @@
 
 **Test.** The simulator's `rules_that_are_lost_while_no_node_runs_are_not_taken_for_none`, and `verify_names_each_object_that_is_damaged_or_missing`. It fails without the fix.
 
-**Cost.** Availability: a fleet with no node running stays down until an operator puts the object back. Format: the object always exists. A fleet's first start takes two more round trips. An older copy that is put back is still believed, since nothing in the bucket contradicts it.
+**Cost.** Availability: a fleet with no node running stays down until an operator puts the object back. Format: the object always exists. A fleet's first start takes two more round trips. An older copy that is put back was [another bug](older_policy_put_back.md).
 
 **Attacked.** By reading: several first starts at once, and a death between the two creations, are harmless, since both writes are conditional on absence and both objects are read afterwards.

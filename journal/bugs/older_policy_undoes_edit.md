@@ -12,4 +12,6 @@
 
 **Cost.** An edit takes one more round trip among the nodes, or a second more if one is silent.
 
-**What is left.** The new node believes the older copy until a running one has mended it and it has read again, some 10 s. And the edit is still lost if, in the 5 s before the mending, it can reach no peer that knows better.
+**Attacked.** The new wait for the peers came before the edit's time limit began. A node that was frozen there for a minute then carried out an old order to resume a tenant, over a later suspension.
+The limit now covers all of an edit, and is looked at before each swap (`an_edit_whose_node_is_frozen_while_it_asks_its_peers_does_not_undo_a_later_one`, which failed before).
+The new node also believed the older copy for some 10 s, and could lose an edit if it reached no peer: see [older_policy_put_back](older_policy_put_back.md).

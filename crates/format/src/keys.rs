@@ -4,6 +4,7 @@ use crate::{Cell, DatabaseName, Epoch, LayerId, LayerRef, PackId, PartId, TermId
 
 pub const FLEET: &str = "fleet";
 pub const POLICY: &str = "policy";
+pub const RULES: &str = "rules/";
 pub const PLACEMENT: &str = "placement";
 pub const MEMBERS: &str = "members/";
 pub const TERMS: &str = "terms/";
@@ -13,6 +14,7 @@ pub const CREATION_MARKERS: &str = "births/";
 pub const ROOTS: &[&str] = &[
     FLEET,
     POLICY,
+    RULES,
     PLACEMENT,
     MEMBERS,
     TERMS,
@@ -23,6 +25,15 @@ pub const ROOTS: &[&str] = &[
     CREATION_MARKERS,
     "layers/",
 ];
+
+/// A copy of one revision of the rules in [`POLICY`].
+pub fn rules(revision: u64) -> String {
+    format!("{RULES}{revision}")
+}
+
+pub fn revision_of(key: &str) -> Option<u64> {
+    key.strip_prefix(RULES)?.parse().ok().filter(|&revision| key == rules(revision))
+}
 
 pub fn term(term: TermId) -> String {
     format!("{TERMS}{term}")

@@ -26,6 +26,8 @@ pub enum Change<'a> {
     Fleet,
     /// Nor on the homes that are chosen by load.
     Placement,
+    /// A copy of this revision.
+    Rules(u64),
     Deletion(&'a str),
 }
 
@@ -55,6 +57,7 @@ impl<'a> Change<'a> {
             Some("overflow") => Self::Overflow(key),
             Some("members") => Self::Member(term()?),
             Some(keys::FLEET | keys::POLICY) => Self::Fleet,
+            Some("rules") => Self::Rules(keys::revision_of(key).ok_or(Damage::Misplaced)?),
             Some(keys::PLACEMENT) => PlacementRecord::decode(bytes).map(|_| Self::Placement)?,
             _ => return Err(Damage::Misplaced),
         })
@@ -99,6 +102,8 @@ pub struct Ledger {
     pub packs: BTreeMap<String, Bundle>,
     pub layers: BTreeSet<String>,
     pub overflow: BTreeMap<String, Bytes>,
+    /// The latest revision of the rules that has a copy.
+    pub copied_rules: u64,
 }
 
 impl Ledger {
@@ -130,6 +135,7 @@ impl Ledger {
             Change::Layer(key) => drop(self.layers.insert(key.to_owned())),
             Change::Overflow(key) => drop(self.overflow.insert(key.to_owned(), bytes.clone())),
             Change::Member(term) => drop(self.members.insert(term)),
+            Change::Rules(revision) => self.copied_rules = self.copied_rules.max(revision),
             Change::Fleet | Change::Placement => {}
             Change::Deletion(key) => {
                 if let Some((term, cell)) = cell_of(key) {
@@ -224,6 +230,7 @@ impl Ledger {
             Some("members") => {
                 term.is_some_and(|t| t.state != TermState::Sealed || !t.packs.is_empty())
             }
+            Some("rules") => keys::revision_of(key).is_none_or(|it| it >= self.copied_rules),
             _ => true,
         }
     }

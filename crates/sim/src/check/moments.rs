@@ -78,7 +78,11 @@ pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
         Change::Layer(_) => Moment::LayerWritten,
         Change::Overflow(_) => Moment::OverflowWritten,
         Change::Deletion(key) if key.starts_with("layers/") => Moment::LayerDeleted,
-        Change::Deletion(_) | Change::Birth(_) | Change::Member(_) | Change::Fleet => {
+        Change::Deletion(_)
+        | Change::Birth(_)
+        | Change::Member(_)
+        | Change::Fleet
+        | Change::Rules(_) => {
             return Vec::new();
         }
     };

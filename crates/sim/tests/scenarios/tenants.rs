@@ -473,6 +473,69 @@ fn an_edit_through_a_node_that_started_from_an_older_policy_is_not_undone_by_its
 }
 
 #[test]
+fn an_edit_whose_node_is_frozen_while_it_asks_its_peers_does_not_undo_a_later_one() {
+    play(2, config(), async |stage| {
+        let (frozen, other) = (Machine(0), Machine(1));
+        let silent = stage.host(other).unwrap().freeze(None);
+        let resume = async move |node: Node| {
+            node.edit_rules(&Edit::Resume(tenant()), Caller::ANY_WRITER, None).await
+        };
+        let overtake = async {
+            stage.sim.sleep(Duration::from_millis(100)).await;
+            let _freeze = stage.host(frozen).unwrap().freeze(None);
+            drop(silent);
+            stage.sim.sleep(seconds(60)).await;
+            stage.edit(other, Edit::Suspend(tenant())).await;
+        };
+        let _ = join(stage.call(frozen, resume), overtake).await;
+        stage.sim.sleep(seconds(15)).await;
+        assert!(stage.is_suspended_at(other));
+    });
+}
+
+#[test]
+fn an_older_policy_that_is_put_back_while_no_node_runs_undoes_no_edit() {
+    play(1, config(), async |stage| {
+        stage.edit(Machine(0), Edit::Suspend(name(1).into())).await;
+        let older = stage.bucket.bytes(keys::POLICY);
+        stage.edit(Machine(0), Edit::Resume(name(1).into())).await;
+        stage.edit(Machine(0), Edit::Suspend(tenant())).await;
+        stage.sim.sleep(seconds(1)).await;
+        stage.crash(Machine(0));
+        stage.sim.sleep(seconds(5)).await;
+        stage.bucket.restore(keys::POLICY, older.clone());
+        stage.start(Machine(0));
+        while stage.node(Machine(0)).is_none() {
+            stage.sim.sleep(Duration::from_millis(1)).await;
+        }
+        assert!(stage.node(Machine(0)).unwrap().in_force().rules.suspended.iter().eq([&tenant()]));
+        stage.until(|| stage.bucket.bytes(keys::POLICY) != older).await;
+        assert_eq!(stage.bucket.keys("rules/").len(), 1);
+    });
+}
+
+#[test]
+fn a_node_that_was_frozen_through_an_edit_is_not_misled_by_an_older_policy() {
+    play(2, config(), async |stage| {
+        let (frozen, editor) = (Machine(0), Machine(1));
+        let older = stage.bucket.bytes(keys::POLICY);
+        let freeze = stage.host(frozen).unwrap().freeze(None);
+        let _cut = stage.network.cut(editor, frozen, Cut::Refused);
+        stage.sim.sleep(seconds(30)).await;
+        stage.edit(editor, Edit::Suspend(tenant())).await;
+        stage.crash(editor);
+        stage.sim.sleep(seconds(5)).await;
+        stage.bucket.restore(keys::POLICY, older);
+        drop(freeze);
+        let consult = async |node: Node| {
+            node.until_rules_are_fresh().await;
+            Ok(node.in_force().rules.suspended.len())
+        };
+        assert!(matches!(stage.call(frozen, consult).await, Ok(1)));
+    });
+}
+
+#[test]
 fn a_running_node_writes_a_lost_policy_again_though_it_has_no_rules() {
     play(1, config(), async |stage| {
         stage.bucket.tamper(keys::POLICY, |_| None);
@@ -572,8 +635,10 @@ fn a_write_that_waits_out_a_failover_does_not_commit_once_its_key_is_removed() {
             is_removed.store(true, Relaxed);
         };
         assert!(join(stage.request(via, Request { caller, ..write }), remove).await.0.is_err());
-        let counted = stage.sql(0, &["SELECT count(*) FROM rows"]).await.ok().unwrap();
-        assert_eq!(counted["response"]["result"]["rows"][0][0]["value"], "0");
+        let count = json!({ "type": "execute", "stmt": { "sql": "SELECT count(*) FROM rows" } });
+        let counted = stage.request(via, pipeline(0, json!({ "requests": [count] }).to_string()));
+        let counted: Value = serde_json::from_slice(&counted.await.ok().unwrap()).unwrap();
+        assert_eq!(counted["results"][0]["response"]["result"]["rows"][0][0]["value"], "0");
     });
 }
 

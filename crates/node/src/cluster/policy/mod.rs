@@ -11,7 +11,9 @@
 //! The object is created before `fleet`, so in a fleet that exists its absence is damage, and never
 //! means "no rules". A [`Policy`] is made only from a [`FirstRead`] that found the object intact, and
 //! a node needs one to start. So every node that serves knows the rules, and may write them again.
+//! It also looks among the rules' [copies], in case the object is an older one that was put back.
 
+mod copies;
 pub(crate) mod quarantine;
 mod rules;
 
@@ -19,7 +21,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use roost_engine::{Engine, Signer};
 use roost_format::{Damage, PolicyRecord, Stored, keys};
@@ -86,8 +88,12 @@ pub(crate) struct FirstRead {
 impl FirstRead {
     pub async fn attempt(store: &Store, tasks: &Tasks) -> Result<Self, Damaged> {
         let asked = tasks.now();
-        let found = store.read(Purpose::Lease, keys::POLICY).await?;
-        let (record, _) = found.ok_or_else(|| Damaged::at(keys::POLICY)(Damage::Missing))?;
+        let read = store.read::<PolicyRecord>(Purpose::Lease, keys::POLICY);
+        let (found, revisions) = join(read, copies::revisions(store)).await;
+        let (mut record, _) = found?.ok_or_else(|| Damaged::at(keys::POLICY)(Damage::Missing))?;
+        if let Some(later) = copies::read_later(store, &revisions, record.rules.revision).await? {
+            record.rules = later;
+        }
         Ok(Self { record, asked })
     }
 
@@ -126,7 +132,8 @@ impl Policy {
                 let before: Vec<Arc<Peer>> = std::mem::replace(&mut open, roster.open_terms());
                 before.iter().any(|peer| peer.over.is_cancelled()).then_some(())
             };
-            let due = self.known.lock().confirmed + READ_EVERY;
+            let confirmed = self.known.lock().confirmed;
+            let due = confirmed + READ_EVERY;
             let ended =
                 tasks.within(due - tasks.now(), until(&roster.changed, has_one_ended)).await;
             let asked = tasks.now();
@@ -135,7 +142,13 @@ impl Policy {
                     self.reconcile(store).await;
                 }
             };
-            unless(self.ask_peers_for_rules(), read).await;
+            let look_back = async {
+                // An edit may have been made and hidden again while this node had no news.
+                if asked - confirmed >= STALE_AFTER {
+                    self.learn_latest_copy().await;
+                }
+            };
+            unless(self.ask_peers_for_rules(), join(read, look_back)).await;
             self.confirm(asked);
         }
     }

@@ -2,21 +2,21 @@
 
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use roost_engine::Caller;
 use roost_format::{Damage, PolicyRecord, Rules, Sender, Stored, Tenant, keys};
 use roost_protocol::rules::{Edit, InForce, edited};
 use tokio::sync::watch;
 
-use super::{ANSWER_LIMIT, Policy, read_stored};
+use super::{ANSWER_LIMIT, Policy, copies, read_stored};
 use crate::cluster::Cluster;
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::Message;
 use crate::cluster::roster::Peer;
-use crate::request::Failure;
+use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
-use crate::world::Condition;
+use crate::world::{Condition, Instant, Runtime};
 
 impl Policy {
     pub fn in_force(&self) -> Arc<InForce> {
@@ -70,16 +70,39 @@ impl Policy {
         by: Caller,
         tenant: Option<&Tenant>,
     ) -> Result<(), Failure> {
-        let Cluster { tasks, config, network, .. } = &*self.cluster;
-        // The bucket may hold an older copy that someone has put back. An edit of that would be
-        // undone by any peer that knows a later revision.
-        join_all(self.peers().iter().map(|peer| self.ask_for_rules(peer))).await;
-        let stored = tasks.within(config.patience, self.store_edit(edit, by, tenant)).await;
-        let rules =
-            stored.ok_or_else(|| Failure::unknown("The bucket did not answer in time"))??;
-        self.learn_rules(rules.clone());
-        self.tell_peers(Message::Rules(Box::new(rules)), tasks, &**network).await;
+        let Cluster { tasks, config, network, store, .. } = &*self.cluster;
+        let deadline = tasks.now() + config.patience;
+        let work = async {
+            // `policy` may be an older one that someone has put back. An edit of that would be
+            // undone by any peer or copy with a later revision.
+            let peers = self.peers();
+            let asked = join_all(peers.iter().map(|peer| self.ask_for_rules(peer)));
+            join(asked, self.learn_latest_copy()).await;
+            let rules = self.store_edit(edit, by, tenant, deadline).await?;
+            self.learn_rules(rules.clone());
+            let revision = rules.revision;
+            let told = self.tell_peers(Message::Rules(Box::new(rules.clone())), tasks, &**network);
+            join(told, copies::write(store, rules)).await;
+            Ok::<_, Failure>(revision)
+        };
+        let revision = tasks.within(config.patience, work).await.ok_or_else(too_late)??;
+        let cluster = self.cluster.clone();
+        tasks.spawn(Runtime::Background, async move {
+            let deleted = copies::delete_before(&cluster.store, revision);
+            cluster.tasks.within(cluster.config.patience, deleted).await;
+        });
         Ok(())
+    }
+
+    pub(super) async fn learn_latest_copy(&self) {
+        let store = &self.cluster.store;
+        let revisions = copies::revisions(store).await;
+        match copies::read_later(store, &revisions, self.in_force().rules.revision).await {
+            Ok(later) => self.learn_rules(later.unwrap_or_default()),
+            // A later edit has deleted it.
+            Err(Damaged { damage: Damage::Missing, .. }) => {}
+            Err(damaged) => store.report_damage(&damaged, "this node goes by `policy` alone"),
+        }
     }
 
     /// Nobody hears of a revision before the bucket has it, so no two differ that have one number.
@@ -91,11 +114,16 @@ impl Policy {
         edit: &Edit,
         by: Caller,
         tenant: Option<&Tenant>,
+        deadline: Instant,
     ) -> Result<Rules, Failure> {
         let mut may_have_landed = false;
         let Cluster { tasks, store, .. } = &*self.cluster;
         loop {
             let found = read_stored(store).await;
+            // After a pause of this process, the timer may be the last to know.
+            if tasks.now() >= deadline {
+                return Err(too_late());
+            }
             if let Err(Damage::Newer(_)) = self.learn_stored(found.as_ref()) {
                 return Err(Failure::retry("A newer node has written the rules, so use that one"));
             }
@@ -161,4 +189,8 @@ impl Policy {
         self.learn_rules(newer.unwrap_or_default());
         true
     }
+}
+
+fn too_late() -> Failure {
+    Failure::unknown("The bucket did not answer in time")
 }
