@@ -15,3 +15,6 @@ the database, so a write that waited for the writer's turn is stopped too. An ed
 
 **Attacked.** Every route was read for a wait after its last check. A replacement could still wait for a GC intent, so its check now follows that wait; no test shows the difference. A COMMIT that a revocation stopped, and that is sent again with a new token, is rightly told that it was lost
 (`a_commit_that_a_revocation_stopped_is_not_acknowledged_to_a_new_token`). A read that is already running is still answered, as documented. Its Rust tests fail with the fix undone.
+
+A second attack found [stopped_caller_creates](stopped_caller_creates.md). On three real nodes, 42 writes were then stopped by a revocation, a suspension or a key's removal while they waited for the writer's turn or had a transaction open:
+pipelines, scripts, cursors, sockets and their cursors, at the owner and forwarded. None committed.

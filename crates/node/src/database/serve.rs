@@ -90,7 +90,7 @@ async fn run(
     let mut inside = term.admission.admit(&holder, body_bytes)?;
     // Parsed before the claim, so that bad input creates nothing.
     let mut request = parse(term, &holder, sql, feedback).await?;
-    admit(term, request.in_transaction(), call.deadline).await?;
+    admit(term, call, request.in_transaction()).await?;
     let read_lease = term.wal.log.need_read_lease(sql.strict && !broken!(StrictReadsTrustTheClock));
     let (database, ungated) = {
         let if_unused = match () {
@@ -213,22 +213,20 @@ async fn first_turn(
     may_begin
 }
 
-pub(super) async fn admit(
-    term: &Term,
-    in_transaction: bool,
-    deadline: Instant,
-) -> Result<(), Failure> {
+pub(super) async fn admit(term: &Term, call: &Call, in_transaction: bool) -> Result<(), Failure> {
     // A transaction that is open is better finished than lost.
     if !in_transaction && term.admission.is_closed() {
         return Err(Failure::retry("The database's owner is shutting down"));
     }
     // Refused in good time, while it can still be said not to have run.
-    let wait = READ_LEASE_WAIT.min((deadline - term.tasks.now()) / 2);
+    let wait = READ_LEASE_WAIT.min((call.deadline - term.tasks.now()) / 2);
     let proven = term
         .tasks
         .within(wait, term.wal.log.until_leased(term.wal.log.need_read_lease(false)))
         .await;
-    proven.ok_or_else(|| Failure::retry("The database's owner cannot reach the bucket"))
+    proven.ok_or_else(|| Failure::retry("The database's owner cannot reach the bucket"))?;
+    // The wake that comes next may create the database.
+    call.work.caller().map_or(Ok(()), |it| term.service.policy.authorize(it, Some(&call.tenant)))
 }
 
 /// The one way out: what a reply was computed from is durable, and the database is still ours.

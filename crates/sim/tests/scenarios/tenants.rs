@@ -536,6 +536,26 @@ fn a_node_that_was_frozen_through_an_edit_is_not_misled_by_an_older_policy() {
 }
 
 #[test]
+fn an_owner_creates_no_database_for_a_caller_that_it_knows_to_be_stopped() {
+    play(2, config(), async |stage| {
+        let (via, owner) = (Machine(0), Machine(1));
+        stage.node(owner).unwrap().follow_keys(|_| true);
+        let (signer, pauses) = (Some(Signer([1; 4])), stage.node(via).unwrap().pauses());
+        let admitted = Some(Admitted { signer, is_suspendable: true, pauses });
+        let caller = Caller { admitted, ..Caller::ANY_WRITER };
+        let mut refusals = 0;
+        for database in 0..NAMES {
+            let request = Request { caller, ..pipeline(database, r#"{"requests":[]}"#) };
+            let is_refused = stage.request(via, request).await.is_err();
+            let has_record = !stage.bucket.keys(&keys::database(&name(database))).is_empty();
+            assert_ne!(is_refused, has_record);
+            refusals += usize::from(is_refused);
+        }
+        assert!(refusals > 0);
+    });
+}
+
+#[test]
 fn a_running_node_writes_a_lost_policy_again_though_it_has_no_rules() {
     play(1, config(), async |stage| {
         stage.bucket.tamper(keys::POLICY, |_| None);
