@@ -13,3 +13,6 @@
 **Cost.** Availability: after such a rule is added, nodes that restart stay down until it is removed or the flag is given. A start waits up to 3 s for a store that is slow to tell its settings. A rule that is added later is not noticed.
 
 **Attacked.** A stall of the bucket for the first 4 s let the node serve for good, and a busy machine could have failed the test in that way. Now a node that learns of the rule late drains and exits. The test plays that too, and failed before.
+
+So did errors in place of a stall: the node gave up after 1.4 s of 503s, and took the rules for unknown. It now asks for half an hour, with doubling pauses. The test plays that as well, and failed before.
+The cost is that a store which always answers that question with a 5xx makes each start wait the whole 3 s.

@@ -16,7 +16,7 @@ use clap::value_parser;
 use futures::FutureExt;
 use roost_cli::Place;
 use roost_format::keys;
-use roost_host::settings::{Finding, Grade, Review, Survey, Witness};
+use roost_host::settings::{Finding, Grade, MANY_ATTEMPTS, Review, Survey, Witness};
 use roost_host::{
     CloudBucket, Handles, Location, OnProbation, PeerServer, Port, Runtimes, ScratchFile,
     TcpNetwork, memory_limit_bytes,
@@ -196,14 +196,9 @@ async fn check_settings(args: &Args) -> Result<()> {
 /// Says in the log if the bucket is set to lose data, or to keep too much. Returns what it found of
 /// the lifecycle rules.
 async fn report_settings(bucket: Location, endpoint: Option<String>) -> Finding {
-    let survey = async || {
-        Survey::begin(&bucket, endpoint.as_deref(), Witness::Existing(keys::FLEET.into())).await
-    };
-    // At a fleet's first start, the object to look at may not have been there yet.
-    let surveyed = match survey().await {
-        Err(_) => survey().await,
-        found => found,
-    };
+    // The store may be failing for now. And at a fleet's first start, this object is not there yet.
+    let witness = Witness::Existing(keys::FLEET.into());
+    let surveyed = Survey::begin(&bucket, endpoint.as_deref(), witness, MANY_ATTEMPTS).await;
     let review = match surveyed {
         Ok(survey) => survey.review(keys::ROOTS),
         Err(why) => Review::unknown(&why),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use roost_format::keys;
 use roost_host::probe::persist;
-use roost_host::settings::{Review, Survey, Witness};
+use roost_host::settings::{FEW_ATTEMPTS, Review, Survey, Witness};
 use roost_node::world::{Bucket, Runtime};
 use tokio::time::timeout;
 
@@ -16,7 +16,8 @@ const LISTING_TIME: Duration = Duration::from_secs(5);
 
 pub(super) async fn review(scratch: &Scratch, place: &Place) -> Review {
     let first = Witness::New(scratch.new_key());
-    let mut survey = match Survey::begin(&place.bucket, place.endpoint.as_deref(), first).await {
+    let begun = Survey::begin(&place.bucket, place.endpoint.as_deref(), first, FEW_ATTEMPTS);
+    let mut survey = match begun.await {
         Ok(survey) => survey,
         Err(why) => return Review::unknown(&why),
     };

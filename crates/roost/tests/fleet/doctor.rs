@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_bucket::{Callers, Fault, Settings};
+use roost_bucket::{Callers, Fault, Requests, Settings};
 use serde_json::Value;
 
 use crate::harness::{Fleet, run, until};
@@ -118,12 +118,14 @@ async fn a_node_does_not_start_on_a_bucket_with_an_expiry_unless_told_to() {
 
     // Nor does it go on, if the store says so only after the node has stopped waiting.
     let control = fleet.bucket.control();
-    let stall = control.inject(Callers::All, Fault::Stall).await.unwrap();
-    let lift = async {
-        tokio::time::sleep(Duration::from_secs(4)).await;
-        control.lift(stall).await.unwrap();
-    };
-    tokio::join!(refuses(), lift);
+    for fault in [Fault::Stall, Fault::ProxyErrors { requests: Requests::Reads, status: 503 }] {
+        let fault = control.inject(Callers::All, fault).await.unwrap();
+        let lift = async {
+            tokio::time::sleep(Duration::from_secs(4)).await;
+            control.lift(fault).await.unwrap();
+        };
+        tokio::join!(refuses(), lift);
+    }
 }
 
 /// A new prefix that was left out would be open to a lifecycle rule, unnoticed.

@@ -23,7 +23,10 @@ pub use self::review::{Finding, Grade, Review};
 use self::review::{Sample, Settings};
 use super::location::{Cloud, Location};
 
-const ATTEMPTS: u32 = 4;
+/// They are over within seconds, since "unknown" is an answer too.
+pub const FEW_ATTEMPTS: u32 = 4;
+/// They go on for about half an hour.
+pub const MANY_ATTEMPTS: u32 = 15;
 const ATTEMPT_TIME: Duration = Duration::from_secs(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 
@@ -47,15 +50,17 @@ pub enum Witness {
 
 impl Survey {
     /// Looks at one object, whose reply also shows where the bucket is, and then asks for the settings.
+    /// `attempts` are for that look and for the lifecycle rules.
     pub async fn begin(
         location: &Location,
         endpoint: Option<&str>,
         witness: Witness,
+        attempts: u32,
     ) -> Known<Self> {
         let client = Client::new(location, endpoint).map_err(|error| error.to_string())?;
-        let (sample, reply) = look(&client, &witness).await?;
+        let (sample, reply) = look(&client, &witness, attempts).await?;
         let settings = match location.cloud {
-            Cloud::Amazon | Cloud::Google => s3_settings(&client, &reply).await,
+            Cloud::Amazon | Cloud::Google => s3_settings(&client, &reply, attempts).await,
             Cloud::Azure => azure_settings(&client, &reply, &sample).await,
         };
         Ok(Self { client, location: location.clone(), settings, samples: vec![sample] })
@@ -68,7 +73,9 @@ impl Survey {
 
     /// Passes over any that cannot be written or read.
     pub async fn look_at(&mut self, witnesses: &[Witness]) {
-        let looks = join_all(witnesses.iter().map(|witness| look(&self.client, witness))).await;
+        let looks =
+            join_all(witnesses.iter().map(|witness| look(&self.client, witness, FEW_ATTEMPTS)))
+                .await;
         self.samples.extend(looks.into_iter().flatten().map(|(sample, _)| sample));
     }
 
@@ -78,19 +85,19 @@ impl Survey {
     }
 }
 
-async fn look(client: &Client, witness: &Witness) -> Known<(Sample, Reply)> {
+async fn look(client: &Client, witness: &Witness, attempts: u32) -> Known<(Sample, Reply)> {
     let (Witness::Existing(key) | Witness::New(key)) = witness;
     let mut headers = match witness {
-        Witness::New(_) => retry(|| client.write(key)).await?.headers,
+        Witness::New(_) => retry(attempts, || client.write(key)).await?.headers,
         Witness::Existing(_) => http::HeaderMap::new(),
     };
-    let reply = retry(|| client.read(key)).await?;
+    let reply = retry(attempts, || client.read(key)).await?;
     headers.extend(reply.headers.clone());
     Ok((Sample { key: key.clone(), headers }, reply))
 }
 
 /// Google's XML API has the same three requests.
-async fn s3_settings(client: &Client, reply: &Reply) -> Settings {
+async fn s3_settings(client: &Client, reply: &Reply, attempts: u32) -> Settings {
     #[derive(Default, Deserialize)]
     struct Switch {
         #[serde(rename = "Status", alias = "ObjectLockEnabled")]
@@ -98,9 +105,9 @@ async fn s3_settings(client: &Client, reply: &Reply) -> Settings {
     }
     let is_on = |switch: Switch| switch.state.is_some_and(|state| state == "Enabled");
     let (lifecycle, versioning, object_lock) = tokio::join!(
-        document::<Lifecycle>(client, reply, "lifecycle", "LifecycleConfiguration"),
-        document::<Switch>(client, reply, "versioning", "VersioningConfiguration"),
-        document::<Switch>(client, reply, "object-lock", "ObjectLockConfiguration"),
+        document::<Lifecycle>(client, reply, "lifecycle", "LifecycleConfiguration", attempts),
+        document::<Switch>(client, reply, "versioning", "VersioningConfiguration", FEW_ATTEMPTS),
+        document::<Switch>(client, reply, "object-lock", "ObjectLockConfiguration", FEW_ATTEMPTS),
     );
     Settings { lifecycle, versioning: versioning.map(is_on), object_lock: object_lock.map(is_on) }
 }
@@ -111,7 +118,7 @@ async fn azure_settings(client: &Client, reply: &Reply, sample: &Sample) -> Sett
         "x-ms-has-legal-hold",
         "x-ms-immutable-storage-with-versioning-enabled",
     ];
-    let container = retry(|| client.ask_bucket(reply, "restype=container")).await;
+    let container = retry(FEW_ATTEMPTS, || client.ask_bucket(reply, "restype=container")).await;
     let object_lock = container.and_then(|container| match container.status() {
         StatusCode::OK => {
             Ok(LOCKS.iter().any(|name| container.headers().get(*name).is_some_and(|v| v == "true")))
@@ -131,8 +138,9 @@ async fn document<T: Default + DeserializeOwned>(
     reply: &Reply,
     query: &str,
     root: &str,
+    attempts: u32,
 ) -> Known<T> {
-    let answer = retry(|| client.ask_bucket(reply, query)).await?;
+    let answer = retry(attempts, || client.ask_bucket(reply, query)).await?;
     parse(answer.status(), answer.body(), root)
 }
 
@@ -155,12 +163,14 @@ fn parse<T: Default + DeserializeOwned>(status: StatusCode, body: &str, root: &s
     }
 }
 
-/// It gives up within seconds, since "unknown" is an answer too.
-async fn retry<T, F: Future<Output = Known<T>>>(request: impl Fn() -> F) -> Known<T> {
+async fn retry<T, F: Future<Output = Known<T>>>(
+    attempts: u32,
+    request: impl Fn() -> F,
+) -> Known<T> {
     let attempt = async || {
         timeout(ATTEMPT_TIME, request()).await.unwrap_or_else(|_| Err("no answer in time".into()))
     };
-    for failures in 0..ATTEMPTS - 1 {
+    for failures in 0..attempts - 1 {
         match attempt().await {
             Ok(answer) => return Ok(answer),
             Err(_) => sleep(FIRST_PAUSE * 2u32.pow(failures)).await,
