@@ -12,7 +12,7 @@
 
 **Cost.** An application that sends the pragma alone, by habit, now gets an error. So does a migration that sends its statements one by one: it must send them as a script.
 
-**Attacked.** With other tasks sharing one JavaScript client's socket, 5 of 800 rebuilds still lost their rows, since the refusal went to a bystander's stream. Now a socket refuses the pragma itself if the close comes before the answer goes, and keeps that answer back for 250 ms; none of 2,000 then lost any. A `describe` or `get_autocommit` after the pragma also made a socket forget it. `a_socket_that_sees_the_close_before_it_answers_refuses_the_pragma_itself` and `a_question_does_not_make_a_socket_forget_the_pragma` failed before. The test of the wait, in `sockets.rs`, was not run without it.
+**Attacked.** With other tasks sharing one JavaScript client's socket, 5 of 800 rebuilds still lost their rows, since the refusal went to a bystander's stream. Now a socket refuses the pragma itself if the close comes before the answer goes, and keeps that answer back for 250 ms; none of 2,000 then lost any. A `describe` or `get_autocommit` after the pragma also made a socket forget it. `a_socket_that_sees_the_close_before_it_answers_refuses_the_pragma_itself` and `a_question_does_not_make_a_socket_forget_the_pragma` failed before. The test of the wait, in `sockets.rs`, fails without it.
 
 **The second fix.** Two ways remained: another statement could come between the pragma and the close, and Python's `Connection.executescript` discards the refusal. The first stream cannot be refused, since it is just what a proper script sends. So the harm is refused instead. The owner keeps each caller's latest setting as an idempotency record (`database/foreign_keys.rs`), and while that says "off", a `DROP TABLE` for which SQLite compiles a foreign key's action on another table fails with the same code. A pragma inside a transaction counts too: SQLite ignores it there, and the old message advised a batch, which clients wrap in one. The simulator's `foreign_keys.rs` plays it across a failover and a sleep, and takes the place of an expected failure in `losses.rs`.
 

@@ -16,3 +16,5 @@ A request is refused with 503 if the count has changed. That is checked after th
 **Attacked.** Two kinds of request still ran after a pause of any length. One was an operator's, so that an old order to resume a tenant could undo a later suspension. The other was a WebSocket's write, which could land on top of its client's later ones.
 Both are now refused, and a paused node closes its WebSockets too (`an_operators_order_that_waited_through_a_long_pause_is_not_carried_out`, `a_sockets_write_that_waited_through_a_long_pause_is_not_run`).
 By reading, a node that is short of CPU is taken for paused only if no request and no timer runs for over a second at a time. Its Rust tests fail with the fix undone.
+
+Both scripts were played again after that, and hold. The two tests fail with those checks undone. A later change let an edit of the rules [outlast a pause](older_policy_undoes_edit.md) once more.

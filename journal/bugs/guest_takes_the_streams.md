@@ -13,3 +13,5 @@
 **Cost.** A tenant with more than an equal share of the streams can lose one, and is told as for any other loss.
 
 **Attacked.** With the readers' half counted for each tenant, the read-only tokens of many tenants could take every place, and refuse a writer that used to have room. A writer now ends a reader's idle stream while readers have over half. `readers_of_many_tenants_leave_half_the_streams_to_writers` failed before.
+
+That test was seen to fail again by another hand. By reading, a writer ends a reader's stream even if it holds more itself, but only while readers have over half.

@@ -12,3 +12,5 @@ The meter now also runs for a WebSocket. The same attack reaches 137 MiB.
 **Test.** `a_message_that_is_begun_after_the_handshake_is_charged_and_data_is_not` and `an_encrypted_connection_is_charged_for_its_buffers_until_it_shows_a_token`.
 
 **Cost.** Two more locks for each read over TLS. A node near its limit may cut idle TLS connections, if it has over about five for each MiB of its ledger.
+
+**Attacked.** 4,500 strangers shook hands with a node of 256 MB and left a record unfinished: alone, behind 60 KB of a head, and behind a WebSocket's unfinished message. It peaked at 75 MiB, and answered a newcomer each time. Both tests fail with the fix undone.

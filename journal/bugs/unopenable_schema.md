@@ -13,3 +13,5 @@
 **Cost.** A request that commits a CREATE, an ALTER or an ANALYZE parses the schema once more, with the writer's turn, and holds a second copy meanwhile. Not measured.
 
 **Attacked.** The second parse shared the request's limit on memory, so a schema was refused a little below 128 MiB, and further below it if the request held a large reply. It now has a limit of its own (`what_else_a_request_holds_does_not_lower_the_limit_on_its_schema`, which failed before). On a busy machine a CREATE among 5,000 tables took 133 ms, against 66 ms with no second parse; among 1,000, 22 against 20. By reading, an import is refused if its schema takes the whole 10 s, so it leaves no margin for a slower owner.
+
+That test was seen to fail again by another hand. By reading, the renewed limit lets one request hold up to twice as much, and its account pays for all of it.

@@ -462,6 +462,8 @@ fn an_edit_through_a_node_that_started_from_an_older_policy_is_not_undone_by_its
         }
         let stall = stage.bucket.inject(Some(knowing), BucketFault::StallUnder(keys::POLICY));
         stage.bucket.restore(keys::POLICY, older);
+        // Only the peer is to know better.
+        stage.bucket.keys(keys::RULES).iter().for_each(|key| stage.bucket.tamper(key, |_| None));
         stage.grow(1).await;
         stage.edit(newcomer, Edit::Suspend(tenant())).await;
         drop(stall);
