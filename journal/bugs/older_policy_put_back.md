@@ -14,5 +14,8 @@ A node lists that prefix when it starts, before an edit, and when it has had no 
 **Cost.** Format: a new prefix, in which a node must be allowed to delete. A start makes one more listing, beside its other reads. An edit makes two listings, a write and a deletion more, and waits for two more round trips.
 Rules can no longer be rolled back by restoring `policy` alone.
 
+**What failed.** The new listing gave every seed another run, and two tests had passed by luck. One read through a machine that it had crashed. In the other, the checker of P3 took a term for fenced
+while a slot was unreadable and so unsealed, though the scenario itself has that owner commit there. The checker now counts such a seal once the loss is taken back, before which nobody can claim.
+
 **What is left.** If `rules/` is rolled back too, the bucket is byte for byte as it once rightly was. Nodes share nothing else, so a new one cannot tell, and no fix is possible.
 A running node that missed an edit's message also stays ignorant, until the next edit or start, if `policy` is put back and all who knew die within the 5 s before it reads.

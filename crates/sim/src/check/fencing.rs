@@ -43,7 +43,12 @@ impl Fencing {
         let (term, ended) =
             self.epochs.get(&epoch).ok_or_else(|| format!("{epoch:?} is no claim"))?;
         let cut_off = self.last_landing.get(term).map_or(Duration::ZERO, |&last| last + lease);
-        let ends = [("ended", *ended), ("sealed", ledger.sealed_at.get(term).copied())];
+        // A slot that its sealer could not read has no seal, so the owner may fill it and earn a read
+        // lease. None of its databases can be claimed until that loss is taken back.
+        let mut losses = ledger.terms.get(term).into_iter().flat_map(|record| &record.losses);
+        let stops_claims = losses.any(|loss| loss.database.is_none());
+        let sealed = ledger.sealed_at.get(term).copied().filter(|_| !stops_claims);
+        let ends = [("ended", *ended), ("sealed", sealed)];
         ends.into_iter().chain([("cut off", Some(cut_off))]).try_for_each(|(how, at)| {
             let evidence =
                 || format!("{epoch:?} of {term}, {how} at {at:?}, was asked at {asked:?}");
