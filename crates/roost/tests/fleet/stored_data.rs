@@ -313,13 +313,13 @@ async fn a_layer_in_parts_outlives_two_owners_and_is_verified_and_deleted_whole(
     let record =
         DatabaseRecord::decode(&objects.get(&keys::database(&name)).await.unwrap()).unwrap();
     let parts: Vec<_> = record.layers[0].parts().map(|part| keys::part(&name, part)).collect();
-    assert_eq!(parts.len(), 2);
+    assert_eq!(parts.len(), 9);
     let saved = objects.get(&parts[1]).await;
     objects.set(&parts[1], None).await;
-    assert_eq!(fleet.damaged_objects().await, parts[1..]);
+    assert_eq!(fleet.damaged_objects().await, parts[1..2]);
     objects.set(&parts[1], saved).await;
 
     fleet.roost(&["delete", "large", &format!("--url=http://{}", fleet.address(last))]).await.ok();
     let are_gone = async || !objects.keys("layers/").await.iter().any(|key| parts.contains(key));
-    until("both parts to go", are_gone).await;
+    until("all parts to go", are_gone).await;
 }
