@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use roost_format::TermId;
+use rustc_hash::FxHashSet;
 
 /// Some stores refuse to write one key more often.
 pub const MIN_SWAP_GAP: Duration = Duration::from_secs(1);
@@ -64,6 +65,14 @@ pub enum Job {
     Checkpoint,
     Sleep,
     MoveTo(TermId),
+}
+
+/// Keeps each database's first job. A second one's swap would lose to the first's, and end the term.
+pub fn one_job_each(
+    jobs: impl Iterator<Item = (usize, Job)>,
+) -> impl Iterator<Item = (usize, Job)> {
+    let mut has_a_job = FxHashSet::default();
+    jobs.filter(move |&(index, _)| has_a_job.insert(index))
 }
 
 /// The jobs that are due, most pressing first, each with its index in `databases`.
@@ -177,6 +186,12 @@ mod tests {
         let jobs = plan(&[50, 90, 20, 80, 60].map(with_bytes), &LIMITS, 0);
         assert_eq!(jobs, [(1, Job::Checkpoint), (3, Job::Checkpoint)]);
         assert_eq!(plan(&[30, 101].map(with_bytes), &LIMITS, 0), [(1, Job::Checkpoint)]);
+    }
+
+    #[test]
+    fn a_database_that_is_wanted_for_its_memory_is_not_checkpointed_too() {
+        let jobs = [(0, Job::Sleep), (1, Job::Checkpoint), (0, Job::Checkpoint)];
+        assert_eq!(one_job_each(jobs.into_iter()).collect::<Vec<_>>(), jobs[..2]);
     }
 
     #[test]

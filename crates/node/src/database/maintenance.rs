@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roost_protocol::maintenance::{self, Home, Job, Limits};
-use rustc_hash::FxHashSet;
 
 use super::Term;
 use super::checkpoint::{Then, checkpoint, has_large_merge_due, room_for};
@@ -113,8 +112,7 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
     // A handover seldom touches layers.
     let due =
         due.filter(|&(index, job)| matches!(job, Job::MoveTo(_)) || is_ready(&databases[index]));
-    let mut has_a_job = FxHashSet::default();
-    let jobs = urgent.into_iter().chain(due).filter(|&(index, _)| has_a_job.insert(index));
+    let jobs = maintenance::one_job_each(urgent.into_iter().chain(due));
     jobs.map(|(index, job)| (databases[index].clone(), job)).collect()
 }
 
