@@ -11,6 +11,14 @@ have waited for CPU, and run again with the turn in hand. Writers that wait only
 
 A stream with TEMP objects cannot be run again, so its write keeps its place. Over 32 of those can still hold up a read.
 
-**Test.** `a_read_does_not_wait_for_the_writers_that_wait_for_a_transaction`, in the simulator's `backlog.rs`, with 70 writers and with 2,000. Only the script was seen to fail without the fix.
+**Test.** `a_read_does_not_wait_for_the_writers_that_wait_for_a_transaction`, in the simulator's `backlog.rs`, with 70 writers and with 2,000. It and the script fail without the fix.
 
 **Cost.** Such a writer runs twice as far as its first write, and waits at the owner, where it used to wait at the node that took it.
+
+**Attacked.** Two flaws were found and mended, each with a test in the simulator that fails without its change.
+
+- Those that had stepped aside all stood in line for the turn. So a transaction that had begun, and cannot step aside, waited behind the whole crowd and got `SQLITE_BUSY`, where at most 64 used to be ahead of it.
+  While more than 64 wait, every other turn now goes to those that have begun (`a_transaction_that_has_begun_does_not_wait_behind_a_whole_crowd_to_write`).
+- Writers in line opened transactions while a move was waiting for quiet, so the database never moved. That flaw is older than the fix. They are now turned away like new requests (`a_crowd_of_short_transactions_does_not_put_a_move_off`).
+
+By reading: a run that steps aside has published nothing and frees its ticket, while the node still holds its key and its stream, so no copy can run meanwhile.

@@ -115,6 +115,12 @@ impl Database {
         }
     }
 
+    /// While it is, writers that are in line and have not begun fail as if it were closed. A move
+    /// could not wait for a whole line of transactions.
+    pub fn set_quiescing(&self, is_quiescing: bool) {
+        self.0.turn.set_quiescing(is_quiescing);
+    }
+
     async fn run(
         &self,
         request: &Request,

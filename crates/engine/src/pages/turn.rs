@@ -2,13 +2,17 @@
 //!
 //! The queue is first come, first served, by when a request's first copy came. One that gives up and
 //! is sent again would otherwise go to the back each time, and could wait for ever.
+//!
+//! A transaction that has begun holds a snapshot and a stack, and may not wait as long as a crowd that
+//! has stepped aside. So while there is such a crowd, every other turn goes to those that have begun.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
 use parking_lot::Mutex;
+use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
 use tokio::sync::oneshot;
 
 use crate::ExecuteError;
@@ -35,10 +39,15 @@ pub struct TurnQueue(Mutex<Places>);
 struct Places {
     holder: Option<Place>,
     waiting: BTreeMap<Place, oneshot::Sender<()>>,
+    /// Those of them that cannot step aside.
+    begun: BTreeSet<Place>,
+    /// The latest turn was given out of order.
+    was_passed: bool,
     /// Of those who gave up, and about when.
     kept: VecDeque<(Waiter, Place, Duration)>,
     last: Place,
     is_closed: bool,
+    is_quiescing: bool,
 }
 
 impl Places {
@@ -53,11 +62,20 @@ impl Places {
         self.kept.remove(index).map(|(_, place, _)| place)
     }
 
+    fn leave(&mut self, place: Place) -> Option<oneshot::Sender<()>> {
+        self.begun.remove(&place);
+        self.waiting.remove(&place)
+    }
+
     fn serve_next(&mut self) {
-        if self.holder.is_none()
-            && let Some((place, wake)) = self.waiting.pop_first()
-        {
-            self.holder = Some(place);
+        if self.holder.is_some() {
+            return;
+        }
+        let may_pass = self.waiting.len() > RUNNING_PER_DATABASE && !self.was_passed;
+        let passing = self.begun.first().filter(|_| may_pass);
+        self.was_passed = passing.is_some();
+        self.holder = passing.or(self.waiting.keys().next()).copied();
+        if let Some(wake) = self.holder.and_then(|place| self.leave(place)) {
             // If it has just given up, it is about to pass the turn on.
             let _ = wake.send(());
         }
@@ -68,6 +86,10 @@ impl TurnQueue {
     /// Nobody gets the turn from now on.
     pub fn close(&self) {
         *self.0.lock() = Places { is_closed: true, ..Places::default() };
+    }
+
+    pub fn set_quiescing(&self, is_quiescing: bool) {
+        self.0.lock().is_quiescing = is_quiescing;
     }
 
     pub fn is_closed(&self) -> bool {
@@ -86,7 +108,7 @@ pub struct Turn {
 impl Drop for Turn {
     fn drop(&mut self) {
         let mut places = self.queue.0.lock();
-        places.waiting.remove(&self.place);
+        places.leave(self.place);
         if let Some((waiter, seen)) = self.waiter {
             if places.kept.len() == MAX_KEPT_PLACES {
                 places.kept.pop_front();
@@ -116,12 +138,13 @@ impl Turn {
     }
 
     /// The receiver hears when the turn has come, and fails if the database is closed first.
-    fn queue_up(shared: &Shared, waiter: Waiter) -> (Self, oneshot::Receiver<()>) {
+    fn queue_up(shared: &Shared, waiter: Waiter, has_begun: bool) -> (Self, oneshot::Receiver<()>) {
         let (now, (wake, woken)) = (shared.engine.env.now(), oneshot::channel());
         let mut places = shared.turn.0.lock();
         let place = places.kept_for(waiter, now).unwrap_or_else(|| places.at_the_back());
         if !places.is_closed {
             places.waiting.insert(place, wake);
+            places.begun.extend(has_begun.then_some(place));
             places.serve_next();
         }
         (Self { queue: shared.turn.clone(), place, waiter: Some((waiter, now)) }, woken)
@@ -146,7 +169,7 @@ impl Turn {
             let excused = state.page_waits - page_waits_before;
             stays.then(|| began + limits.turn_wait + excused.min(limits.longer_turn_wait))
         };
-        Self::wait_until(shared, waiter, deadline).await
+        Self::wait_until(shared, waiter, !may_step_aside, deadline).await
     }
 
     /// For a request that has no stack.
@@ -155,17 +178,18 @@ impl Turn {
         waiter: Waiter,
         deadline: Duration,
     ) -> Result<Self, ExecuteError> {
-        Self::wait_until(shared, waiter, |_| Some(deadline)).await?.ok_or(ExecuteError::Busy)
+        Self::wait_until(shared, waiter, false, |_| Some(deadline)).await?.ok_or(ExecuteError::Busy)
     }
 
     /// Waiters evict a holder whose client has gone quiet, so no database needs a timer of its own.
     async fn wait_until(
         shared: &Shared,
         waiter: Waiter,
+        has_begun: bool,
         mut deadline: impl FnMut(&State) -> Option<Duration>,
     ) -> Result<Option<Self>, ExecuteError> {
         let Common { env, limits, .. } = &*shared.engine;
-        let (mut turn, mut woken) = Self::queue_up(shared, waiter);
+        let (mut turn, mut woken) = Self::queue_up(shared, waiter, has_begun);
         loop {
             let Some(deadline) = deadline(&shared.state.lock()) else { return Ok(None) };
             let now = env.now();
@@ -179,7 +203,8 @@ impl Turn {
             let pause = env.sleep(pause.min(deadline - now));
             if let Either::Left((woken, _)) = select(&mut woken, pause).await {
                 turn.waiter = None;
-                return woken.map(|()| Some(turn)).or(Err(ExecuteError::Closed));
+                let may_write = woken.is_ok() && (has_begun || !shared.turn.0.lock().is_quiescing);
+                return may_write.then_some(Some(turn)).ok_or(ExecuteError::Closed);
             }
         }
     }

@@ -335,7 +335,7 @@ impl OpenDatabase {
     /// Closes it for a handover, at a moment when that loses no work. A database that is always in use
     /// has no such moment of its own accord, so new requests are turned away for up to `limit`.
     pub async fn close_when_quiet(&self, tasks: &Tasks, limit: Duration) -> bool {
-        self.state.lock().is_quiescing = true;
+        self.set_quiescing(true);
         let close = until(&self.key_freed, || {
             let mut state = self.state.lock();
             // Neither a transfer nor a stream's TEMP objects would end for being waited for.
@@ -347,8 +347,13 @@ impl OpenDatabase {
             (state.is_over || is_pinned).then_some(state.is_over)
         });
         let is_closed = tasks.within(limit, close).await == Some(true);
-        self.state.lock().is_quiescing = is_closed;
+        self.set_quiescing(is_closed);
         is_closed
+    }
+
+    fn set_quiescing(&self, is_quiescing: bool) {
+        self.state.lock().is_quiescing = is_quiescing;
+        self.engine.set_quiescing(is_quiescing);
     }
 
     pub fn put_off_move(&self, now: Instant) {

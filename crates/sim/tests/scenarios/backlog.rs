@@ -67,6 +67,19 @@ fn a_read_does_not_wait_for_the_writers_that_wait_for_a_transaction() {
 }
 
 #[test]
+fn a_transaction_that_has_begun_does_not_wait_behind_a_whole_crowd_to_write() {
+    play(1, config(), async |stage| {
+        stage.run(0, &["CREATE TABLE late(x)"]).await;
+        stage.write(0, ROW).await;
+        // Together they take longer than a writer may wait for the turn, but not than a request may wait.
+        let pause = seconds(1) / 10;
+        let hold = |_| stage.step_by_step(Machine(0), &["BEGIN IMMEDIATE", "ROLLBACK"], pause);
+        let late = ["BEGIN", "INSERT INTO late VALUES (1)", "ROLLBACK"];
+        join(stage.step_by_step(Machine(0), &late, pause * 5), join_all((0..125).map(hold))).await;
+    });
+}
+
+#[test]
 fn a_tenant_whose_waiting_writers_want_every_stack_leaves_some_for_its_neighbour() {
     let mut config = config();
     config.limits.requests_per_node = 200;

@@ -80,6 +80,23 @@ fn a_database_that_always_has_a_transaction_open_moves_and_loses_none() {
 }
 
 #[test]
+fn a_crowd_of_short_transactions_does_not_put_a_move_off() {
+    play(3, config(), async |stage| {
+        let home = away_from_home(&stage).await;
+        let (via, end) = (stage.owner(0), stage.sim.now() + seconds(10));
+        let (database, pause) = (name(0), seconds(1) / 200);
+        let transact = async |_| {
+            while stage.audit.owner(&database) != Some(home) {
+                assert!(stage.sim.now() < end, "it has not moved");
+                stage.step_by_step(via, &["BEGIN IMMEDIATE", "ROLLBACK"], pause).await;
+            }
+        };
+        stage.start(home);
+        join_all((0..500).map(&transact)).await;
+    });
+}
+
+#[test]
 fn a_long_transaction_puts_a_move_off_and_is_not_lost() {
     play(3, config(), async |stage| {
         let home = away_from_home(&stage).await;

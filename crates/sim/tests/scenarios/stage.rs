@@ -91,6 +91,20 @@ pub fn play_seeds<F>(
 }
 
 impl Stage {
+    /// Sends each statement by itself on one stream of the first database, and pauses after it. None may fail.
+    pub async fn step_by_step(&self, via: Machine, statements: &[&str], pause: Duration) {
+        let mut baton = Value::Null;
+        for sql in statements {
+            let execute = json!({"type": "execute", "stmt": {"sql": sql}});
+            let body = json!({"baton": baton, "requests": [execute]}).to_string();
+            let reply = self.request(via, pipeline(0, body)).await.unwrap();
+            let mut reply: Value = serde_json::from_slice(&reply).unwrap();
+            assert_eq!(reply["results"][0]["type"], "ok", "{reply}");
+            baton = reply["baton"].take();
+            self.sim.sleep(pause).await;
+        }
+    }
+
     /// The value of one series of a node's metrics.
     pub fn metric(&self, machine: Machine, series: &str) -> f64 {
         let metrics = self.node(machine).unwrap().metrics();
