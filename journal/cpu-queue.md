@@ -68,6 +68,8 @@ The capacities of 500 and 1,000 are estimates from the cost of a scan, and not `
 
 ## What is left
 
+This was written before floods were [shed](bugs/overload_all.md), which is the second way out below, for connections that carry nothing else.
+
 **Goodput under a long overload depends on what a request costs.** The lab's clients try every 3 s for a minute. At three times capacity that settles at about 45 attempts for each request that the node could serve, and each attempt
 costs about 20 µs before and after the node learns whose it is. The profile is flat, and more than half of it is HTTP/2, tokio and the kernel. So goodput stays above 80% only for requests of 2 ms or more.
 For small commits the attempts alone would fill the threads. We weighed three ways out:

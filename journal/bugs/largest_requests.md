@@ -14,3 +14,5 @@
 **Cost.** One request can hold half of what is free, where it held a quarter. A tenant with many databases could always hold more.
 
 **What failed.** Giving that half to a database, and not to one request, let it hoard twice as many unread replies.
+
+**Attacked.** By reading, which found nothing: two requests that grow together stay within half of what is free. The test fails without the fix.

@@ -10,9 +10,11 @@ And slow clients were cut short by their tenant's holding alone, while charges w
 **Fix.** A commit of up to 256 KB that finds no room waits for it, until it is 2 s old. While less than a sixteenth is free, slow clients are cut short by the measure that refuses.
 
 **Test.** `a_small_commit_waits_for_its_databases_checkpoint_when_others_take_memory_suddenly`, in the simulator's `memory.rs`, and
-`replies_that_were_granted_in_plenty_are_taken_back_before_a_smaller_holder_is_refused`, in `protocol`. Neither was run without its fix.
+`replies_that_were_granted_in_plenty_are_taken_back_before_a_smaller_holder_is_refused`, in `protocol`. Each fails without its half of the fix.
 The workload was not run with the fix. One run just before it, on a busy machine, happened to refuse nothing.
 
 **Cost.** A small commit that is refused in the end holds the writer's turn for up to 2 s first. A large tenant's slow readers are cut sooner on a node that is nearly full.
 
 **What failed.** Cutting slow clients whenever *writes* are short. While requests are within their reserve, that frees nothing which a commit could have.
+
+**Attacked.** By reading, which found nothing. The wait counts from when a request began, so writers in line do not add theirs up, and the deadline and the token are checked again after it.

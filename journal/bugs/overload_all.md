@@ -6,16 +6,31 @@
 
 **Cause.** Clients try every 3 s for a minute, so attempts rise to about 45,000 a second for each thread. Each costs about 20 µs before it is parked, and they leave SQL nothing.
 
-**Fix.** None yet. An attempt must cost far less. The next thing to try is to begin requests newest first while a connection is behind, with the wait inside the service's future. `hyper` then drops one
-that is reset meanwhile, before it has had timers, a body or a journey. That may save half, which would not reach the mark of 0.8.
+[Turns at reading](small_request_flood.md) then made it last. The backlog stood in the sockets and in the clients, and a node read only requests that had been given up.
+The lab's HTTP/2 library, once it cannot send all it has, also sends every new head before any body or reset. The node then saw no sign that anything was being given up.
 
-**Test.** The fault test. A smaller form shows the same in three minutes on four cores: one node, `--capacity 450`, a spike of 50 s from second 10, and 130 s in all.
+**Fix.** In part. A connection can be *shed*: its new requests are skipped frame by frame, before the library decodes them, and GOAWAY then tells the client that they never began (`api/src/shedding.rs`).
+A connection that stays behind is shed at once, so that what is read is fresh. In a flood, one that brings only throttled work is shed after a thousand requests, so that little more is read than can be run.
 
-**What failed.** In that form, one run each:
+**What is left.**
 
-| | goodput | after the spike |
-|---|---|---|
-| as it was | 0.27 | commits were answered again after 45 s |
-| with [turns at reading](small_request_flood.md) alone | 0.27 | none was answered in the 70 s that were left |
+- Nobody knows whose a skipped request is. So a flood from an address that a calm tenant also uses is still read, until it falls behind. Goodput then drops to about a tenth, and that tenant waits too.
+- The mark of 55 s for recovery is still missed. A node cannot tell a retry from a first attempt, so each waiting request has the same chance. By a fluid model, two minutes at three times capacity then take 85 s to clear
+  at full goodput, and 60 s at 1.6 times that. The 53 s in the test's comment holds only if the oldest are never served, which would leave requests of `spike.toml` unanswered.
 
-On cores that are shared with other work every build falls to nothing, so such runs compare nothing.
+**Test.** The fault test, which is expected to fail and has not been run at its full size since. The tests in `shedding.rs` and `http2.rs` read no clock. Those of skipping fail without it.
+
+A smaller form shows the same in three minutes on four cores: one node, 80 databases, a spike of 50 s from second 10, and 130 s in all. One run each, on a machine whose other cores were busy, so that it could do about 430 commits a second:
+
+| | `--capacity` | commits a second in the worst 10 s | after the spike |
+|---|---|---|---|
+| `b536d18` | 450 | 15 | over 200 a second again after 40 s |
+| with turns and GOAWAY alone | 450 | 0 | next to none in the 70 s that were left |
+| with shedding, beside a calm tenant on the same connections | 450 | 36 | over 200 a second again after 40 s |
+| with shedding | 380 | 329 | waits were normal after 66 s |
+
+**Cost.** A lock and a reading of the clock for each HTTP/2 request. A client whose request is skipped hears sooner than it would have timed out, so it may try more often.
+On a connection that is shed, a step of a transaction can be skipped like any other request, and a body that was still arriving may never end.
+
+**What failed.** GOAWAY with no skipping, since the library reads all that came before it. Asking that the database be throttled at that very moment, since it catches up while its requests are skipped:
+two nodes then stopped shedding, and answered nothing more. On cores that are shared with other work every build falls to nothing, so such runs compare nothing.

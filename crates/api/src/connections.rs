@@ -29,6 +29,7 @@ use roost_protocol::scheduler::tuning::memory::{REQUEST_BYTES, connections_bytes
 use tokio_util::sync::CancellationToken;
 
 use crate::handler::Reply;
+use crate::shedding::{Floods, Shedder};
 use crate::socket::Upgrade;
 
 /// What strangers hold counts this many times. It leaves them some, since every client begins as one.
@@ -51,6 +52,7 @@ pub struct Connections {
     suspected_bytes: AtomicUsize,
     max_bytes: usize,
     memory: Holder,
+    floods: Arc<Floods>,
 }
 
 /// What [`Connections`] knows of each.
@@ -70,7 +72,7 @@ struct Standing {
 }
 
 impl Connections {
-    pub fn new(max_connections: usize, memory: Holder) -> Arc<Self> {
+    pub fn new(max_connections: usize, memory: Holder, threads: usize) -> Arc<Self> {
         let (open, next_id, held_bytes, suspected_bytes) = Default::default();
         let max_bytes = connections_bytes(memory.ledger_bytes());
         Arc::new(Self {
@@ -81,6 +83,7 @@ impl Connections {
             suspected_bytes,
             max_bytes,
             memory,
+            floods: Floods::new(threads),
         })
     }
 
@@ -114,6 +117,7 @@ impl Connections {
             transfers,
             unread_bodies,
             upgrade,
+            shedder: self.floods.shedder(client),
         })
     }
 
@@ -193,6 +197,7 @@ pub struct Connection {
     unread_bodies: Arc<()>,
     /// What it is to become, once HTTP has finished with it.
     pub upgrade: Mutex<Option<Upgrade>>,
+    pub shedder: Shedder,
 }
 
 impl Connection {
@@ -275,6 +280,10 @@ impl Connection {
         self.transfers.clone()
     }
 
+    pub fn has_transfer(&self) -> bool {
+        Arc::strong_count(&self.transfers) > 1
+    }
+
     /// For a body that has to wait before it is read.
     pub fn leave_body_unread(&self) -> impl Send + use<> {
         self.unread_bodies.clone()
@@ -286,7 +295,7 @@ impl Connection {
 
     /// Whether there has been any since the last call.
     pub fn take_use(&self) -> bool {
-        self.was_used.swap(false, Relaxed) || Arc::strong_count(&self.transfers) > 1
+        self.was_used.swap(false, Relaxed) || self.has_transfer()
     }
 }
 
@@ -400,7 +409,7 @@ pub mod tests {
     }
 
     pub fn connections(ledger: &Arc<Ledger>, most: usize) -> impl Fn() -> Arc<Connection> + use<> {
-        let all = Connections::new(most, holder(ledger, "connections"));
+        let all = Connections::new(most, holder(ledger, "connections"), 1);
         move || all.add(Ipv4Addr::LOCALHOST.into(), 0)
     }
 

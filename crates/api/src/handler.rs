@@ -158,6 +158,13 @@ impl Handler {
         Ok(match Route::find(&head.method, head.uri.path())? {
             Route::Hrana(name, endpoint) => {
                 let pass = pass(name, Access::read, 0)?;
+                // A transfer might not be done by the time that a shed connection is closed.
+                if head.version == Version::HTTP_2 && !connection.has_transfer() {
+                    let (account, open) = (pass.holder.account(), connection.requests());
+                    connection
+                        .shedder
+                        .note_request(account, open, || self.node.is_throttled(account));
+                }
                 let sql = SqlHead {
                     endpoint,
                     idempotency_key: idempotency_key(headers, pass.access.caller())?,

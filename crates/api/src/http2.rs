@@ -5,8 +5,8 @@
 //! each poll of the connection is a *round*, which reads only so much.
 //!
 //! A connection is read in order. If it stays behind while its client gives up on requests, those that
-//! are read may all have been given up already, and their retries keep it so. It is then asked to close
-//! (GOAWAY). What has begun is finished, and newer requests come by a new connection.
+//! are read may all have been given up already, and their retries keep it so. It is then
+//! [shed](crate::shedding). What has begun is finished, and newer requests come by a new connection.
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
@@ -15,26 +15,35 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
 
 use crate::connections::{Connection, Held};
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+const FRAME_HEADER_BYTES: usize = 9;
+const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
 const PUSH_PROMISE: u8 = 5;
 const CONTINUATION: u8 = 9;
+const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
 
 const ROUND_FRAMES: usize = 128;
 const ROUND_BYTES: usize = 256 << 10;
+/// What a [`Sieve`] reads at a time.
+const SIEVE_BYTES: usize = 16 << 10;
 
 /// A connection is stale once it has had bytes waiting for this long on end, with so many resets among them.
+/// A new connection has none for some seconds, so in a flood its throttled requests count too.
 const STALE_AFTER: Duration = Duration::from_secs(1);
 const STALE_RESETS: usize = 1024;
+/// Or so many heads with no bodies. A client that cannot send all it has may put every new head first,
+/// and then neither a body nor a reset ever comes.
+const STALE_HEADS: usize = 16 << 10;
 
 /// Its buffers for frames and its tables of headers.
 const CONNECTION_BYTES: usize = 32 << 10;
@@ -78,9 +87,16 @@ struct State {
     unanswered: usize,
     most_places: usize,
     resets: usize,
-    /// Since when it has had bytes waiting, from the first of its client's resets, and how many there were.
-    behind: Option<(Instant, usize)>,
-    closing: CancellationToken,
+    behind: Option<Behind>,
+    /// Once it is being shed.
+    sieve: Option<Sieve>,
+}
+
+/// What has been read since a connection last had no bytes waiting.
+struct Behind {
+    since: Instant,
+    resets: usize,
+    heads_without_bodies: usize,
 }
 
 #[derive(Default)]
@@ -88,15 +104,13 @@ struct Traffic {
     frames: usize,
     read_bytes: usize,
     written_bytes: usize,
+    sifted_bytes: usize,
+    /// The requests that were reset or skipped.
+    wasted: usize,
 }
 
 impl Meter {
-    /// It cancels `closing` if the connection goes stale.
-    pub fn new(
-        connection: &Arc<Connection>,
-        is_encrypted: bool,
-        closing: CancellationToken,
-    ) -> Self {
+    pub fn new(connection: &Arc<Connection>, is_encrypted: bool) -> Self {
         Self(Arc::new(Mutex::new(State {
             held: connection.hold(0),
             is_encrypted,
@@ -112,7 +126,7 @@ impl Meter {
             most_places: 0,
             resets: 0,
             behind: None,
-            closing,
+            sieve: None,
         })))
     }
 
@@ -141,20 +155,61 @@ impl State {
             return;
         }
         self.round.read_bytes += rest.len();
+        let shedder = &self.held.connection().shedder;
+        let new = || Behind { since: Instant::now(), resets: 0, heads_without_bodies: 0 };
+        let Behind { since, resets, heads_without_bodies: heads } =
+            self.behind.get_or_insert_with(new);
+        *resets += shedder.take_throttled();
         self.incoming.scan(rest, |kind, flags| {
             self.round.frames += 1;
             if matches!(kind, HEADERS | PUSH_PROMISE | CONTINUATION) {
                 self.is_in_head = flags & END_HEADERS == 0;
             }
-            if kind == RST_STREAM {
-                self.behind.get_or_insert_with(|| (Instant::now(), 0)).1 += 1;
+            match (kind, flags & END_STREAM) {
+                (HEADERS, 0) => *heads += 1,
+                (DATA, END_STREAM) => *heads = heads.saturating_sub(1),
+                (RST_STREAM, _) => {
+                    *resets += 1;
+                    self.round.wasted += 1;
+                }
+                _ => {}
             }
         });
-        if let Some((since, STALE_RESETS..)) = self.behind
-            && since.elapsed() >= STALE_AFTER
-        {
-            self.closing.cancel();
+        if (*resets >= STALE_RESETS || *heads >= STALE_HEADS) && since.elapsed() >= STALE_AFTER {
+            shedder.begin();
         }
+    }
+
+    /// Reads from `stream`, through the sieve if there is one, until the round is over.
+    fn poll_read(
+        &mut self,
+        mut stream: Pin<&mut impl AsyncRead>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.sieve.is_none() && self.is_http2() && self.held.connection().shedder.has_begun() {
+            self.sieve = Sieve::after(&self.incoming);
+        }
+        let round = &mut self.round;
+        while round.frames < ROUND_FRAMES && round.read_bytes.max(round.sifted_bytes) < ROUND_BYTES
+        {
+            let Some(sieve) = &mut self.sieve else {
+                let read = stream.poll_read(context, buffer);
+                self.behind.take_if(|_| read.is_pending());
+                return read;
+            };
+            let room = buffer.remaining();
+            round.wasted += sieve.sift(buffer);
+            if buffer.remaining() < room {
+                return Poll::Ready(Ok(()));
+            }
+            match ready!(sieve.poll_fill(stream.as_mut(), context))? {
+                0 => return Poll::Ready(Ok(())),
+                read_bytes => round.sifted_bytes += read_bytes,
+            }
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
     }
 
     fn handle_write(&mut self, slices: &[IoSlice<'_>], written: &Poll<io::Result<usize>>) {
@@ -170,6 +225,9 @@ impl State {
 
     fn end_round(&mut self) {
         let round = std::mem::take(&mut self.round);
+        if round.wasted > 0 {
+            self.held.connection().shedder.note_waste(round.wasted);
+        }
         let buffers = usize::from(self.is_http2()) + usize::from(self.is_encrypted);
         let mut bytes = usize::from(self.is_blocked) * buffers * BLOCKED_BYTES;
         let mut suspected_bytes = usize::from(self.is_encrypted) * TLS_BYTES;
@@ -177,6 +235,7 @@ impl State {
             suspected_bytes += self.count_pinned(&round);
             bytes += CONNECTION_BYTES + self.count_places(&round) * STREAM_BYTES;
             bytes += usize::from(self.is_in_head) * HEAD_BYTES;
+            bytes += usize::from(self.sieve.is_some()) * 2 * SIEVE_BYTES;
         }
         match self.held.connection() {
             _ if suspected_bytes == 0 => {}
@@ -209,32 +268,122 @@ impl State {
     }
 }
 
+#[derive(Clone, Copy, Default)]
+struct FrameHeader([u8; FRAME_HEADER_BYTES]);
+
+impl FrameHeader {
+    /// With the header itself.
+    fn frame_bytes(self) -> usize {
+        let [high, middle, low, ..] = self.0;
+        FRAME_HEADER_BYTES + u32::from_be_bytes([0, high, middle, low]) as usize
+    }
+
+    fn kind(self) -> u8 {
+        self.0[3]
+    }
+
+    fn flags(self) -> u8 {
+        self.0[4]
+    }
+
+    fn stream(self) -> u32 {
+        let [.., a, b, c, d] = self.0;
+        u32::from_be_bytes([a & 0x7f, b, c, d])
+    }
+}
+
 /// Finds where frames end, in bytes that come in any pieces.
 #[derive(Default)]
 struct Frames {
-    header: [u8; 9],
+    header: FrameHeader,
     /// Of the present frame, with its header.
     seen_bytes: usize,
+    /// The latest that has begun.
+    last_stream: u32,
 }
 
 impl Frames {
     /// `ended` is given the kind and the flags of each.
     fn scan(&mut self, mut bytes: &[u8], mut ended: impl FnMut(u8, u8)) {
         while !bytes.is_empty() {
-            if let Some(header) = self.header.get_mut(self.seen_bytes..) {
+            if let Some(header) = self.header.0.get_mut(self.seen_bytes..) {
                 let len = header.len().min(bytes.len());
                 header[..len].copy_from_slice(&bytes[..len]);
             }
             // Until the header is whole this may be wrong, but is then more than has come.
-            let [high, middle, low, kind, flags, ..] = self.header;
-            let frame_bytes =
-                self.header.len() + u32::from_be_bytes([0, high, middle, low]) as usize;
+            let frame_bytes = self.header.frame_bytes();
             let taken = (frame_bytes - self.seen_bytes).min(bytes.len());
             (self.seen_bytes, bytes) = (self.seen_bytes + taken, &bytes[taken..]);
+            if self.seen_bytes >= FRAME_HEADER_BYTES && self.header.kind() == HEADERS {
+                self.last_stream = self.last_stream.max(self.header.stream());
+            }
             if self.seen_bytes == frame_bytes {
                 self.seen_bytes = 0;
-                ended(kind, flags);
+                ended(self.header.kind(), self.header.flags());
             }
+        }
+    }
+}
+
+/// Keeps all new requests from the library, whose GOAWAY will then say that they were never begun.
+///
+/// A head may change the table by which later ones are decoded. So once one is skipped all must be,
+/// trailers too. Nor is the client given back the window that skipped bodies took. Either can leave
+/// an earlier request with a body that never ends, and that is then refused as too slow.
+struct Sieve {
+    last_stream: u32,
+    input: BytesMut,
+    /// Of the present frame.
+    left_bytes: usize,
+    is_skipping: bool,
+}
+
+impl Sieve {
+    /// `None` in the middle of a frame's header.
+    fn after(frames: &Frames) -> Option<Self> {
+        let left_bytes = match frames.seen_bytes {
+            0 => 0,
+            1..FRAME_HEADER_BYTES => return None,
+            seen_bytes => frames.header.frame_bytes() - seen_bytes,
+        };
+        let last_stream = frames.last_stream;
+        Some(Self { last_stream, input: BytesMut::new(), left_bytes, is_skipping: false })
+    }
+
+    fn poll_fill(
+        &mut self,
+        stream: Pin<&mut impl AsyncRead>,
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<usize>> {
+        let mut bytes = [0; SIEVE_BYTES];
+        let mut read = ReadBuf::new(&mut bytes);
+        ready!(stream.poll_read(context, &mut read))?;
+        self.input.extend_from_slice(read.filled());
+        Poll::Ready(Ok(read.filled().len()))
+    }
+
+    /// Moves what passes to `output`, as far as that has room. Returns how many requests it skipped.
+    fn sift(&mut self, output: &mut ReadBuf<'_>) -> usize {
+        let mut skipped = 0;
+        loop {
+            let mut len = self.left_bytes.min(self.input.len());
+            if !self.is_skipping {
+                len = len.min(output.remaining());
+                output.put_slice(&self.input[..len]);
+            }
+            self.input.advance(len);
+            self.left_bytes -= len;
+            let (0, Some(&header)) = (self.left_bytes, self.input.first_chunk()) else {
+                return skipped;
+            };
+            let header = FrameHeader(header);
+            self.left_bytes = header.frame_bytes();
+            self.is_skipping = match header.kind() {
+                HEADERS => true,
+                CONTINUATION => self.is_skipping,
+                _ => header.stream() > self.last_stream,
+            };
+            skipped += usize::from(header.kind() == HEADERS);
         }
     }
 }
@@ -250,15 +399,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
     ) -> Poll<io::Result<()>> {
         let Self(stream, meter) = &mut *self;
         let (mut state, before) = (meter.0.lock(), buffer.filled().len());
-        if state.round.frames >= ROUND_FRAMES || state.round.read_bytes >= ROUND_BYTES {
-            context.waker().wake_by_ref();
-            return Poll::Pending;
-        }
-        let read = Pin::new(stream).poll_read(context, buffer);
-        if read.is_pending() {
-            state.behind = None;
-        }
-        ready!(read)?;
+        ready!(state.poll_read(Pin::new(stream), context, buffer))?;
         state.handle_read(&buffer.filled()[before..]);
         Poll::Ready(Ok(()))
     }
@@ -298,16 +439,102 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
 
 #[cfg(test)]
 mod tests {
+    use std::convert::Infallible;
+
     use futures::FutureExt;
+    use http::Response;
+    use hyper::server::conn::http2::Builder;
+    use hyper::service::service_fn;
+    use hyper_util::rt::{TokioExecutor, TokioIo};
     use roost_protocol::scheduler::memory::{Ledger, Use};
+    use roost_protocol::scheduler::tuning::cpu::FLOOD_PER_THREAD_S;
     use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 
     use super::*;
     use crate::connections::tests::connections;
 
+    const SETTINGS: u8 = 4;
+    const PING: u8 = 6;
+    const GOAWAY: u8 = 7;
+
     fn frame(kind: u8, flags: u8, len: u16) -> Vec<u8> {
-        let [high, low] = len.to_be_bytes();
-        [vec![0, high, low, kind, flags, 0, 0, 0, 1], vec![HEADERS; len.into()]].concat()
+        frame_of(1, kind, flags, &vec![HEADERS; len.into()])
+    }
+
+    fn frame_of(stream: u8, kind: u8, flags: u8, payload: &[u8]) -> Vec<u8> {
+        let [high, low] = (payload.len() as u16).to_be_bytes();
+        [&[0, high, low, kind, flags, 0, 0, 0, stream], payload].concat()
+    }
+
+    #[tokio::test]
+    async fn shedding_skips_exactly_the_new_requests_wherever_it_begins_and_however_it_is_read() {
+        let begun = [frame_of(3, HEADERS, 0, &[1; 5]), frame_of(3, CONTINUATION, 4, &[2; 5])];
+        let later = [
+            (frame_of(5, HEADERS, 0, &[3; 5]), false),
+            (frame_of(5, CONTINUATION, END_HEADERS, &[4; 5]), false),
+            (frame_of(3, DATA, 0, &[5; 20]), true),
+            (frame_of(5, DATA, 0, &[6; 2 * SIEVE_BYTES]), false),
+            (frame_of(0, SETTINGS, 1, &[]), true),
+            (frame_of(5, RST_STREAM, 0, &[7; 4]), false),
+            (frame_of(3, HEADERS, END_HEADERS, &[8; 5]), false),
+            (frame_of(1, RST_STREAM, 0, &[9; 4]), true),
+        ];
+        let bytes = |all: bool| {
+            let later = later.iter().filter(|(_, passes)| all || *passes);
+            [PREFACE.to_vec(), begun.concat(), later.flat_map(|it| it.0.clone()).collect()].concat()
+        };
+        for (begins_at, piece) in (1..20).flat_map(|at| [(at, 1), (at, 5)]) {
+            let (connection, sent) = (connections(&Ledger::new(1 << 30), 10)(), bytes(true));
+            let meter = Meter::new(&connection, false);
+            let (mut near, mut buffer) = (Metered(&sent[..], meter.clone()), vec![0; piece]);
+            let mut read = vec![0; PREFACE.len() + begins_at];
+            near.read_exact(&mut read).await.unwrap();
+            connection.shedder.begin();
+            while let len @ 1.. = meter.drive(near.read(&mut buffer)).await.unwrap() {
+                read.extend(&buffer[..len]);
+            }
+            assert_eq!(read, bytes(false), "{begins_at} {piece}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_client_that_is_shed_is_told_which_requests_never_began() {
+        let connection = connections(&Ledger::new(1 << 30), 10)();
+        let (meter, (near, mut far)) = (Meter::new(&connection, false), duplex(1 << 20));
+        let get = |stream| frame_of(stream, HEADERS, END_HEADERS | 1, b"\x82\x86\x84\x01\x01a");
+        let service = service_fn(|_| {
+            assert!(!connection.shedder.has_begun(), "a second request was begun");
+            connection.shedder.begin();
+            async { Ok::<_, Infallible>(Response::new(String::new())) }
+        });
+        let server = meter.drive(async {
+            let (builder, near) =
+                (Builder::new(TokioExecutor::new()), Metered(near, meter.clone()));
+            let mut http = pin!(builder.serve_connection(TokioIo::new(near), service));
+            tokio::select! {
+                ended = &mut http => panic!("{ended:?}"),
+                () = connection.shedder.until_time_to_close(|| 0) => {}
+            }
+            http.as_mut().graceful_shutdown();
+            http.await.unwrap();
+        });
+        let client = async {
+            let (mut header, mut last_begun) = (FrameHeader::default(), None);
+            far.write_all(&[PREFACE, &frame_of(0, SETTINGS, 0, &[]), &get(1)].concat()).await?;
+            while far.read_exact(&mut header.0).await.is_ok() {
+                let mut payload = vec![0; header.frame_bytes() - FRAME_HEADER_BYTES];
+                far.read_exact(&mut payload).await?;
+                match header.kind() {
+                    PING => {
+                        far.write_all(&[get(3), frame_of(0, PING, 1, &payload)].concat()).await?
+                    }
+                    GOAWAY => last_begun = Some(payload[3]),
+                    _ => {}
+                }
+            }
+            io::Result::Ok(last_begun)
+        };
+        assert_eq!(tokio::join!(server, client).1.unwrap(), Some(1));
     }
 
     #[tokio::test(start_paused = true)]
@@ -315,18 +542,50 @@ mod tests {
         for (kind, catches_up, is_stale) in
             [(RST_STREAM, false, true), (RST_STREAM, true, false), (HEADERS, false, false)]
         {
-            let (closing, (near, mut far)) = (CancellationToken::new(), duplex(1 << 20));
-            let meter =
-                Meter::new(&connections(&Ledger::new(1 << 30), 10)(), false, closing.clone());
+            let connection = connections(&Ledger::new(1 << 30), 10)();
+            let (meter, (near, mut far)) = (Meter::new(&connection, false), duplex(1 << 20));
             let (mut near, mut buffer) = (Metered(near, meter.clone()), vec![0; 1 << 20]);
             far.write_all(PREFACE).await.unwrap();
-            for _ in 0..4 {
+            for _ in (0..4).take_while(|_| !connection.shedder.has_begun()) {
                 far.write_all(&frame(kind, END_HEADERS, 4).repeat(STALE_RESETS)).await.unwrap();
                 assert!(meter.drive(near.read(&mut buffer)).await.unwrap() > 0);
                 assert!(!catches_up || near.read(&mut buffer).now_or_never().is_none());
                 tokio::time::sleep(STALE_AFTER / 2).await;
             }
-            assert_eq!(closing.is_cancelled(), is_stale);
+            assert_eq!(connection.shedder.has_begun(), is_stale);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn in_a_flood_a_connection_that_stays_behind_with_throttled_requests_needs_no_resets() {
+        for is_throttled in [true, false] {
+            let connection = connections(&Ledger::new(1 << 30), 10)();
+            let (meter, shedder) = (Meter::new(&connection, false), &connection.shedder);
+            shedder.note_waste(FLOOD_PER_THREAD_S);
+            meter.0.lock().handle_read(PREFACE);
+            for _ in 0..4 {
+                meter.0.lock().handle_read(&frame(HEADERS, END_HEADERS, 4).repeat(STALE_RESETS));
+                let account = connection.account();
+                (0..STALE_RESETS).for_each(|_| shedder.note_request(&account, 0, || is_throttled));
+                tokio::time::sleep(STALE_AFTER / 2).await;
+            }
+            assert_eq!(shedder.has_begun(), is_throttled);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_that_stays_behind_with_nothing_but_heads_is_shed() {
+        for has_bodies in [true, false] {
+            let connection = connections(&Ledger::new(1 << 30), 10)();
+            let (meter, mut request) =
+                (Meter::new(&connection, false), frame(HEADERS, END_HEADERS, 4));
+            request.extend(frame(DATA, has_bodies.into(), 0));
+            meter.0.lock().handle_read(PREFACE);
+            for _ in 0..4 {
+                meter.0.lock().handle_read(&request.repeat(STALE_HEADS / 2));
+                tokio::time::sleep(STALE_AFTER / 2).await;
+            }
+            assert_eq!(connection.shedder.has_begun(), !has_bodies);
         }
     }
 
@@ -334,7 +593,7 @@ mod tests {
     fn a_head_is_charged_until_it_ends_however_its_bytes_are_cut() {
         for piece in [1, 2, 8, 10, 1000] {
             let ledger = Ledger::new(1 << 30);
-            let meter = Meter::new(&connections(&ledger, 10)(), false, CancellationToken::new());
+            let meter = Meter::new(&connections(&ledger, 10)(), false);
             let is_charged_after = |bytes: &[u8]| {
                 bytes.chunks(piece).for_each(|piece| meter.0.lock().handle_read(piece));
                 meter.0.lock().end_round();
@@ -352,7 +611,7 @@ mod tests {
     fn frames_are_charged_while_their_answers_cannot_be_written() {
         let held_after = |written: Poll<io::Result<usize>>| {
             let ledger = Ledger::new(1 << 30);
-            let meter = Meter::new(&connections(&ledger, 10)(), false, CancellationToken::new());
+            let meter = Meter::new(&connections(&ledger, 10)(), false);
             let mut state = meter.0.lock();
             state.handle_read(PREFACE);
             for _ in 0..100 {
@@ -370,7 +629,7 @@ mod tests {
     fn an_encrypted_connection_is_charged_for_its_buffers_until_it_shows_a_token() {
         let ledger = Ledger::new(1 << 30);
         let connection = connections(&ledger, 10)();
-        let meter = Meter::new(&connection, true, CancellationToken::new());
+        let meter = Meter::new(&connection, true);
         meter.0.lock().end_round();
         assert_eq!(ledger.held_bytes(Use::Requests), TLS_BYTES);
         connection.belongs_to(&"tenant".parse().unwrap());

@@ -17,6 +17,7 @@ mod read_buffer;
 mod route;
 mod rules;
 mod server;
+mod shedding;
 mod socket;
 mod tls;
 pub mod token;

@@ -97,8 +97,9 @@ async fn accept(
     tasks: TaskTracker,
 ) {
     let memory = read_buffer::holder(handler.node.memory());
-    let connections = Connections::new(listener.max_connections(), memory);
-    let turns = Turns::new(tokio::runtime::Handle::current().metrics().num_workers());
+    let threads = tokio::runtime::Handle::current().metrics().num_workers();
+    let connections = Connections::new(listener.max_connections(), memory, threads);
+    let turns = Turns::new(threads);
     let generation_after = |pauses| Generation { pauses, closing: closing.child_token() };
     let mut generation = generation_after(handler.node.pauses());
     let (mut last_pauses, mut taken_since) = (generation.pauses, 0);
@@ -169,7 +170,7 @@ impl Client {
 
     async fn serve(&self, stream: impl Stream, is_encrypted: bool) {
         let Self { connection, handler, closing, .. } = self;
-        let meter = Meter::new(connection, is_encrypted, closing.clone());
+        let meter = Meter::new(connection, is_encrypted);
         let http = Box::pin(meter.drive(self.serve_http(Metered(stream, meter.clone()))));
         let served = connection.cut().run_until_cancelled(self.turns.read(connection, http)).await;
         let upgrade = connection.upgrade.lock().take();
@@ -224,6 +225,7 @@ impl Client {
             }
             () = closing.cancelled() => {}
             () = idle => {}
+            () = connection.shedder.until_time_to_close(|| connection.requests()) => {}
         }
         http.as_mut().graceful_shutdown();
         timeout(CLOSING_TIMEOUT, socket.drive(http)).await.ok();

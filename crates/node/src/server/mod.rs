@@ -231,6 +231,13 @@ impl Node {
         Some([self.0.config.name.clone(), home])
     }
 
+    /// Whether the account's requests wait here, since they want more than its share of its home's CPU.
+    pub fn is_throttled(&self, account: &Account) -> bool {
+        let view = self.0.cluster.roster.view();
+        let now = self.0.tasks.now();
+        view.home(&account.database).is_some_and(|home| home.throttle.holds_back(account, now))
+    }
+
     /// Whether a client would do well to send its requests here.
     pub fn is_ready(&self) -> bool {
         self.0.service.is_serving() && !self.0.cluster.outbound.is_blocked()

@@ -49,6 +49,16 @@ pub const SMALLEST_WINDOW: f64 = 4.0;
 /// client's timeout.
 pub const REFUSAL_DELAY: Duration = Duration::from_millis(1500);
 
+/// Clients that give up on this many requests a second take a sixth of a thread just to be read.
+pub const FLOOD_PER_THREAD_S: usize = 8_000;
+/// A flood is watched for this long before any of it is shed, and what was seen is kept as long.
+pub const FLOOD_MEMORY: Duration = Duration::from_secs(10);
+/// A connection is shed after so many throttled requests in a row. So one is spared on which a
+/// hundredth are not, and each that is shed has first brought about a second's work.
+pub const THROTTLED_IN_A_ROW: usize = 1024;
+/// Under what clients give an attempt, so that more work comes before they have left the last.
+pub const LONGEST_SHEDDING: Duration = Duration::from_millis(2500);
+
 /// How often the node looks at its own load.
 pub const SAMPLE_EVERY: Duration = Duration::from_millis(50);
 /// A runtime that takes longer to run a task is too slow to judge whether peers answer.
