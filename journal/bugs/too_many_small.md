@@ -1,6 +1,6 @@
 # too_many_small: a node with too many active databases collapsed while its peers had room
 
-**Status:** fixed in part. **Kind:** hang.
+**Status:** fixed. **Kind:** hang.
 
 **How it showed.** One node of three was home to 7,500 active databases, and had memory for about 2,700. Thousands of commits had no answer in a minute, those of ten busy databases among them.
 
@@ -10,13 +10,23 @@ And with nothing free every database seemed near refusal, so tiny early checkpoi
 **Fix.** Memory for open databases is a third pool that placement balances. A node that is short of memory puts to sleep what is away from home, unless it is busy. Wakes leave a 32nd of the ledger to commits.
 An early checkpoint needs 256 KB.
 
-In one run of the script's workload nothing then went unanswered, and the busy databases' p99 was 169 ms. **What is left:** that workload fills 85% of the whole fleet's memory, and some of the crowd still
-waited up to 24 s for a wake on the first node. `tests/faults/too-many.toml` has not been run at its full size since.
+After that nothing went unanswered, but some of the crowd still waited 24 to 27 s. The shards were spread evenly by then, and the fleet was simply full, so each wake needed a sleep. Sleeps took their turns at the bucket as checkpoints,
+and a wake that is refused waits in no queue. So no client seemed to be waiting: the log kept its pace, no node borrowed from its peers' shares, and a fifth of the bucket's limit lay unused.
+Now, while memory is crowded, checkpoints and sleeps take their turns as clients do.
+
+| the script's workload, one run each | commit p99 | longest wait | attempts refused |
+|---|---|---|---|
+| before | 11 s | 27 s | 5,705 |
+| after | 0.5 s | 1.2 s | 0 |
+
+`tests/faults/too-many.toml` has not been run at its full size since.
 
 **Test.** `a_node_whose_memory_is_full_of_databases_passes_shards_on_and_does_not_take_them_back`, `a_node_that_is_short_of_memory_puts_to_sleep_all_but_the_busy_of_what_is_away_from_home` and
 `wakes_leave_room_for_the_commits_of_databases_that_are_open`, all in `protocol`. The script was seen to fail without the last two of those changes. The floor of 256 KB has no test of its own.
+`sleeps_that_make_room_for_wakes_borrow_the_writes_that_peers_do_not_use`, in the simulator's `memory.rs`, has a quarter of its requests refused without the turns.
 
 **Cost.** A ping's answer has a third load. A node holds a 32nd of its ledger less in open databases. A database that leaves a full node wakes cold.
+While memory is crowded the log may slow, as it does for wakes, and the bucket answers some 503s.
 
 **What failed.** Balancing memory alone left 74 to 89 commits unanswered in three runs: the trickle of handovers kept the peers unsettled, so they never offered room again.
 With sleeps in place of handovers all were answered, but the busy databases' p99 was still 13 s, until wakes left them room.

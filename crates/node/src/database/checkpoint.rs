@@ -37,9 +37,13 @@ pub(super) enum Then {
 
 /// Waits for a turn at the bucket, and takes the memory, that a checkpoint must keep until it has ended.
 /// `None` if there is no memory for it.
+///
+/// While memory is crowded, wakes are refused until checkpoints and sleeps have made room. So clients are
+/// waiting for those, and the log and the peers should yield to them as they do to clients.
 pub(super) async fn room_for(term: &Term, database: &OpenDatabase) -> Option<impl Sized + use<>> {
     let bytes = database.standing(term.tasks.now()).uncheckpointed_bytes;
-    let turn = term.service.store.turn(Purpose::Checkpoint(&database.account), bytes).await;
+    let why = if term.service.memory.is_crowded() { Purpose::Client } else { Purpose::Checkpoint };
+    let turn = term.service.store.turn(why(&database.account), bytes).await;
     Some((turn, database.memory_to_checkpoint().ok()?))
 }
 

@@ -10,7 +10,7 @@ use roost_sim::clients::Manner;
 use roost_sim::world::{Cut, Machine};
 use serde_json::{Value, json};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, seconds};
 
 const MIB: usize = 1 << 20;
 const NODE: Machine = Machine(0);
@@ -255,6 +255,24 @@ fn a_node_with_too_many_databases_puts_the_idlest_to_sleep_and_refuses_none() {
         let is_awake = |database| stage.audit.owner(&name(OTHERS + database)).is_some();
         assert!(!is_awake(0) && is_awake(399) && epoch() == first_epoch);
         assert_eq!(stage.count_rows(NODE, 0).await, "1");
+    });
+}
+
+#[test]
+fn sleeps_that_make_room_for_wakes_borrow_the_writes_that_peers_do_not_use() {
+    let (sleep_after, bucket_writes_per_s) = (Duration::MAX, 60.0);
+    let config = Config { sleep_after, bucket_writes_per_s, rebalance: false, ..cramped() };
+    play_seeds(1, 3, config, async |stage| {
+        let way_to = |database| stage.node(NODE).unwrap().way_to(&name(OTHERS + database));
+        let at_home = (0..).filter(|&it| way_to(it).is_some_and(|[here, home]| here == home));
+        let (per_s, fill) = (14, "INSERT INTO t VALUES (randomblob(10000))");
+        let create = async |(number, database): (u32, usize)| {
+            stage.sim.sleep(seconds(1) * number / per_s).await;
+            let create = begin(&format!("t{database}"), database, &[CREATE, fill]);
+            stage.unless_refused(NODE, create).await
+        };
+        let ends = join_all((0..60 * per_s).zip(at_home).map(create)).await;
+        assert_eq!(ends.iter().filter(|end| end.is_none()).count(), 0);
     });
 }
 
