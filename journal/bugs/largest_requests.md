@@ -15,4 +15,5 @@
 
 **What failed.** Giving that half to a database, and not to one request, let it hoard twice as many unread replies.
 
-**Attacked.** By reading, which found nothing: two requests that grow together stay within half of what is free. The test fails without the fix.
+**Attacked.** The exception ignored what the request's own database held in TEMP tables and open transactions, so a database that hoarded those was no longer refused, and the engine's
+`the_streams_of_a_database_share_one_account` failed. That must now be under a 32nd of the ledger too. The fix's own test fails without the fix.

@@ -298,14 +298,16 @@ impl Charge {
     }
 
     /// A request holds several times its largest value, which on a small node is more than a database's
-    /// part. So while little else is held for requests than its own body, it may grow to half of what is
-    /// free. Once one has, no second can.
+    /// part. So while little else is held for requests than its own body, and its database holds little
+    /// besides, it may grow to half of what is free. Once one has, no second can.
     fn fits_alone(&self, bytes: usize) -> bool {
         let [node, tenant, database] = self.holder.balances().map(Balance::read);
         let (ledger, more) = (&self.holder.0.parent.ledger, bytes - self.bytes);
         let [everyones, ours] = [&node, &database].map(|it| it.of(Use::Requests));
+        let little = ledger.capacity_bytes / LITTLE;
         self.purpose == Use::Requests
-            && everyones.saturating_sub(ours) <= ledger.capacity_bytes / LITTLE
+            && everyones.saturating_sub(ours) <= little
+            && database.sum() - ours <= little
             && ours.saturating_sub(self.bytes) <= LARGEST_BODY_HOLDS_BYTES
             && tenant.sum() + more <= ledger.free_for(Use::Requests, &node).saturating_sub(more)
     }
