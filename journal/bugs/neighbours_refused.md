@@ -11,7 +11,7 @@ And slow clients were cut short by their tenant's holding alone, while charges w
 
 **Test.** `a_small_commit_waits_for_its_databases_checkpoint_when_others_take_memory_suddenly`, in the simulator's `memory.rs`, and
 `replies_that_were_granted_in_plenty_are_taken_back_before_a_smaller_holder_is_refused`, in `protocol`. Each fails without its half of the fix.
-The workload was not run with the fix. One run just before it, on a busy machine, happened to refuse nothing.
+At its full size the workload refused nothing in three runs with the fix, and 11, 0 and 0 at `b536d18`.
 
 **Cost.** A small commit that is refused in the end holds the writer's turn for up to 2 s first. A large tenant's slow readers are cut sooner on a node that is nearly full.
 

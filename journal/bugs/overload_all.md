@@ -29,6 +29,9 @@ A smaller form shows the same in three minutes on four cores: one node, 80 datab
 | with shedding, beside a calm tenant on the same connections | 450 | 36 | over 200 a second again after 40 s |
 | with shedding | 380 | 329 | waits were normal after 66 s |
 
+At full size, with `--capacity 1000` and before shedding, goodput was 0.16 to 0.29 at `b536d18` and 0.12 to 0.16 with turns, in three runs each. With shedding, two nodes on eight cores of a busy machine, which could do
+about 700 commits a second, were offered 3,000 for a minute. They did 477, and about 250 in the worst ten seconds, but had not caught up 70 s later. The generator was up to 1.7 s late in that run.
+
 **Cost.** A lock and a reading of the clock for each HTTP/2 request. A client whose request is skipped hears sooner than it would have timed out, so it may try more often.
 On a connection that is shed, a step of a transaction can be skipped like any other request, and a body that was still arriving may never end.
 
