@@ -8,7 +8,7 @@
 
 **Fix.** Before an edit, the node asks each peer for later rules.
 
-**Test.** The simulator's `an_edit_through_a_node_that_started_from_an_older_policy_is_not_undone_by_its_peer`. It fails without the fix.
+**Test.** The simulator's `an_edit_through_a_node_that_started_from_an_older_policy_is_not_undone_by_its_peer`. It fails without the fix, and so does `tests/repro/older_policy_undoes_edit.py` on real nodes.
 
 **Cost.** An edit takes one more round trip among the nodes, or a second more if one is silent.
 

@@ -13,7 +13,7 @@ owner was not even asked.
 record lost, the members are listed afresh, and each whose term cannot be read is fenced in the same way.
 
 **Test.** `an_owner_whose_terms_record_is_lost_is_fenced_before_its_database_is_deleted`, seen to fail without the fix, and
-`a_term_that_was_fenced_without_its_record_loses_nothing_once_that_is_put_back`.
+`a_term_that_was_fenced_without_its_record_loses_nothing_once_that_is_put_back`. On real nodes, `tests/repro/unfenced_owner.py`, which also fails without the fix.
 
 **Cost.** The reads and writes of a seal's fence, for each such replacement. A log may run 480 slots ahead of its watermark, where it had 512.
 
