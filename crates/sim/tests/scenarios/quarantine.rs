@@ -64,13 +64,17 @@ fn the_refusal_of_a_keyed_request_costs_a_commit_only_if_it_could_have_written()
             let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
             stage.call(Machine(0), describe).await.unwrap().unwrap().txid
         };
-        for (sql, caller, could_write) in [
-            ("DELETE FROM t", Caller::ANY_WRITER, true),
+        let (writer, reader) =
+            (Caller::ANY_WRITER, Caller { read_only: true, ..Caller::ANY_WRITER });
+        for (kind, sql, caller, could_write) in [
+            ("execute", "WITH c AS (SELECT 1) DELETE FROM t", writer, true),
+            ("sequence", "SELECT 1; DELETE FROM t", writer, true),
             // It rewrites the index of an FTS4 table.
-            ("SELECT optimize(f) FROM f", Caller::ANY_WRITER, true),
-            ("SELECT 1", Caller { read_only: true, ..Caller::ANY_WRITER }, false),
+            ("execute", "SELECT optimize(f) FROM f", writer, true),
+            ("execute", "SELECT 1", reader, false),
+            ("execute", "DELETE FROM t", reader, false),
         ] {
-            let body = json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}]});
+            let body = json!({"requests": [{"type": kind, "sql": sql, "stmt": {"sql": sql}}]});
             let request = Request {
                 idempotency_key: Some(sql.into()),
                 caller,

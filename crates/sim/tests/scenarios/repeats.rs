@@ -512,9 +512,13 @@ fn no_copy_of_a_request_that_was_refused_for_its_key_applies_in_the_next_ten_min
 fn a_reused_key_costs_one_write_for_each_request_that_could_write() {
     play(1, config(), async |stage| {
         stage.send(&batch(Some("k"), NEW, &[CREATE])).await.unwrap();
-        for (sql, writes) in [("SELECT 1", 1), (INSERT, 1), (INSERT, 0)] {
+        for (sql, read_only, writes) in
+            [("SELECT 2", true, 0), ("SELECT 1", false, 1), (INSERT, false, 1), (INSERT, false, 0)]
+        {
+            let caller = Caller { read_only, ..Caller::ANY_WRITER };
+            let request = Request { caller, ..batch(Some("k"), NEW, &[sql]) };
             let before = stage.txid().await;
-            assert_eq!(told(&stage.send(&batch(Some("k"), NEW, &[sql])).await), KEY_REUSED);
+            assert_eq!(told(&stage.send(&request).await), KEY_REUSED);
             assert_eq!(stage.txid().await, before + writes);
         }
     });
