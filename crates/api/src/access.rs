@@ -62,12 +62,10 @@ impl Access {
     /// An admin token that names no tenant is never suspended, so that it can look into a tenant that is.
     pub(crate) fn new(claims: &Claims, subject: Subject, sender: Sender, key: &KeyId) -> Self {
         let (scope, mode, tenant) = (claims.scope.clone(), claims.mode, claims.effective_tenant());
-        let admitted = Some(Admitted {
-            signer: Some(key.signer()),
-            is_suspendable: tenant.is_some(),
-            pauses: 0,
-        });
-        let caller = Caller { subject, read_only: mode == Mode::ReadOnly, sender, admitted };
+        let (read_only, has_tenant) = (mode == Mode::ReadOnly, tenant.is_some());
+        let admitted =
+            Some(Admitted { signer: Some(key.signer()), is_suspendable: has_tenant, pauses: 0 });
+        let caller = Caller { subject, read_only, sender, has_tenant, admitted };
         Self { scope, mode, tenant, caller }
     }
 

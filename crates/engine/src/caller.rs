@@ -16,6 +16,9 @@ pub struct Caller {
     pub read_only: bool,
     /// Who is quarantined if its SQL crashes a node. Batons and keys do not depend on it.
     pub sender: Sender,
+    /// Whether its token has a tenant, if only by its scope. Otherwise the tenant that pays stands for
+    /// the database, and says nothing of the caller.
+    pub has_tenant: bool,
     /// `None` for the fleet's own requests, which nothing can take back.
     pub admitted: Option<Admitted>,
 }
@@ -65,16 +68,14 @@ impl Caller {
         subject: Subject::NOBODY,
         read_only: false,
         sender: Sender::LOCALHOST,
+        has_tenant: false,
         admitted: None,
     };
 
     pub fn evidence(self, account: &Account, activity: Activity) -> Evidence {
-        // Otherwise the account's tenant only stands for its database, and says nothing of the caller.
-        let has_tenant =
-            self.subject != Subject::NOBODY && self.admitted.is_none_or(|it| it.is_suspendable);
         Evidence {
             sender: self.sender,
-            tenant: has_tenant.then(|| account.tenant.clone()),
+            tenant: self.has_tenant.then(|| account.tenant.clone()),
             read_only: self.read_only,
             database: account.database.clone(),
             activity,

@@ -1,0 +1,14 @@
+# quarantine_loses_tenant: tokens that named only a scope were quarantined with the operators
+
+**Status:** fixed. **Kind:** false refusal.
+
+**How it showed.** Two tokens for one database each crashed a node with one request. That request was then refused to a token for a prefix, which is another tenant.
+
+**Cause.** The evidence of a crash took a caller with no subject for one with no tenant. Tokens that name neither were later made one subject, for the sake of their repeats.
+Their crashes then counted against no tenant, and their histories were held for admins too.
+
+**Fix.** The caller says whether its token has a tenant.
+
+**Test.** `two_agents_cannot_get_an_applications_request_held`, on real nodes. It fails without the fix.
+
+**Cost.** Protocol: one more byte in a request between nodes.
