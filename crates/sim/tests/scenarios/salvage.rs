@@ -8,6 +8,7 @@ use roost_node::{Account, Caller, Config, Description, Edit, Failure, Node};
 use roost_sim::Unanswered;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault;
+use serde_json::json;
 
 use crate::damage::{FLIP_FIRST, FLIP_LABEL_AND_INDEX, REMOVE, expect_damage, replace_the_node};
 use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds};
@@ -369,4 +370,25 @@ fn a_database_under_a_quota_is_restored_and_deleted_though_several_objects_are_d
             stage.delete(0).await.unwrap();
         });
     }
+}
+
+/// A known issue: with its record gone, a key that was used looks like a new one.
+#[test]
+#[should_panic(expected = "the repeat applied again")]
+fn a_repeat_applies_nothing_to_the_backup_that_replaced_a_damaged_database() {
+    play(1, config(), async |stage| {
+        let send = async |sql: &str, key: Option<&str>| {
+            let body = json!({ "requests": [{ "type": "execute", "stmt": { "sql": sql } }] });
+            let mut request = pipeline(0, body.to_string());
+            request.idempotency_key = key.map(Into::into);
+            stage.request(stage.running()[0], request).await
+        };
+        send("CREATE TABLE t (x)", None).await.unwrap();
+        send("INSERT INTO t VALUES (1)", Some("once")).await.unwrap();
+        let backup = stage.export(0).await.unwrap();
+        replace_the_node(&stage, || stage.bucket.tamper(&keys::database(&name(0)), REMOVE)).await;
+        stage.import(own(), "restore", &backup).await.unwrap();
+        _ = send("INSERT INTO t VALUES (1)", Some("once")).await;
+        assert!(stage.export(0).await.unwrap() == backup, "the repeat applied again");
+    });
 }
