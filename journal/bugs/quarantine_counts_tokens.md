@@ -13,7 +13,7 @@ A crash in closing isolates the whole tenant. A history is held only within the 
 **Test.** On real nodes, `a_tenant_with_many_tokens_ends_no_more_nodes_than_one_token_could` and `two_agents_cannot_get_an_applications_request_held`. In `protocol`,
 `a_tenant_is_held_at_its_fourth_crash_and_never_for_one_token_or_for_its_readers`, `a_history_is_not_held_for_the_crashes_of_other_tenants` and `a_hold_outlasts_thousands_of_later_crashes`.
 
-**Cost.** Format: the evidence has a tenant. Two agents of one tenant can get all its writers held. A statement that many named tenants send ends nodes for each of them, where it used to end two in all.
+**Cost.** Format: the evidence has a tenant. Two agents of one tenant can get all its writers held. A statement that many named tenants send ends nodes for three of them, where it used to end two in all.
 
 **What is left.** A token that names one database and no tenant is its own tenant, and one application may have millions. When two have crashed with one history, a third that sends it is either refused for
 the crashes of others, or let through to end a third node, and so on without bound: nothing tells beforehand whether its rows and arguments crash too. So those tokens still share that hold.
@@ -21,3 +21,6 @@ the crashes of others, or let through to end a third node, and so on without bou
 
 A kill for memory still blames nobody. A note in a mapped file would say what was running, but the kernel kills whoever touches the next page, and the next process cannot tell that kill from an operator's.
 It would hold bystanders, which `nobody_is_held_when_owners_are_killed_in_the_midst_of_a_request` forbids. It was not built.
+
+**Attacked.** The fix took away the bound across tenants: one request from fifty tenants ended fifty nodes, as it would in an application that has a tenant for each customer.
+A history that has crashed for three is now held for all (`a_history_is_held_for_all_once_it_has_crashed_for_three_tenants`). The price is that three tenants can get a request held for the rest, where two senders once could.

@@ -12,7 +12,7 @@ A stream with TEMP objects is blamed as before, since the view may be its own.
 
 **Test.** `a_crash_in_a_view_or_a_trigger_is_held_on_that_database_alone` on real nodes, and `a_trap_holds_its_victim_on_that_database_alone_until_there_are_three`. The first fails without the fix.
 
-**Cost.** Format: one more kind of evidence. A statement that crashes through a view or a `WITH` table can end three nodes, one for each database, where it used to end one.
+**Cost.** Format: one more kind of evidence. A statement that crashes through a view or a `WITH` table can end two nodes, one for each database, where it used to end one.
 Its first crash holds all of its sender's SQL on that database, and not only that text.
 
 **Defaults, `CHECK`s and rows.** The authorizer is not asked about those, so every statement is now taken to depend on its database (`Activity::OnTables`), unless SQLite has compiled it
@@ -20,5 +20,12 @@ and found a query that reads no table. Its text is held on that database, and on
 That is one short of what holds it everywhere, and replacing the database does not end it. `a_crash_in_a_default_a_check_or_a_row_is_held_on_that_database_alone` and
 `no_traps_in_one_database_get_anything_held_on_another` test this. The cost is that such a statement can end two nodes where it ended one, and its sender three where it ended two.
 
-**What is left.** Traps in two databases, or in three if all are views or triggers, still hold the victim, because a sender that lays them for itself looks the same, and must be stopped.
-The authorizer is not told of a table that a query only joins by `USING` or `NATURAL`, so a query that reads no other column is blamed as its sender's own.
+**What is left.** Each of these has a test that is expected to fail.
+
+- Traps in two databases still hold the victim, because a sender that lays them for itself looks the same, and must be stopped: `traps_in_two_databases_get_nothing_held_on_a_third`.
+- A crash in closing a connection is its sender's own. Held on one database first, its statement could end three nodes: `a_trap_that_crashes_a_later_close_gets_nothing_held_on_another_database`.
+- The authorizer is not told of a table that a query only joins by `USING` or `NATURAL`, so a query that reads no other column is blamed as its sender's own:
+  `a_crash_in_the_rows_of_a_natural_join_is_held_on_that_database_alone`. A patch of SQLite's `tag-select-0410` could tell it, and has not been tried.
+
+**Attacked.** One statement through a view or a `WITH` table ended three nodes, where two are promised. Its text is now held on all after a second database, like any other:
+`a_statement_through_a_view_ends_two_nodes_however_many_databases_it_is_sent_to`. It can still end a third if the first database is replaced, which ends the hold there, and crashes it again.

@@ -8,8 +8,9 @@
 //! | a statement that uses no table, or a file being imported | that text or file, for that sender, on every database |
 //! | a second one of the same sender | all of the sender's SQL and imports |
 //! | any other statement, or a commit | that text, for that sender, on that database; after a second database, on all |
-//! | a statement, through a view or a trigger | all of the sender's SQL, on that database alone |
+//! | a statement, through a view or a trigger | all of the sender's SQL, on that database alone; after a second database, that text on all |
 //! | the same history, for a second sender | that history, for their group (for its readers, if both were) |
+//! | the same history, for a third group | that history, for everyone (for readers, if all were) |
 //! | opening a database | all SQL on that database |
 //! | anything, for a sender's third time, or a tenant's fourth | all of its SQL and imports |
 //! | one database, once less than that | all of its SQL, on that database alone |
@@ -42,6 +43,8 @@ const OWN_CRASHES_TO_HOLD_A_SENDER: usize = 2;
 const CRASHES_TO_HOLD_A_SENDER: usize = 3;
 /// So that one agent cannot stop all the others.
 const CRASHES_TO_HOLD_A_TENANT: usize = CRASHES_TO_HOLD_A_SENDER + 1;
+/// An application may have a tenant for each customer, and its one bad request must not end a node for each.
+const GROUPS_TO_HOLD_A_HISTORY_FOR_ALL: usize = 3;
 
 /// The crashes that a node knows of. Copies converge in whatever order they are merged (it is a
 /// state-based CRDT), so news may come from the bucket, a peer or a disk, late or twice, and the
@@ -94,15 +97,15 @@ fn held_database(crash: &Crash) -> Option<&DatabaseName> {
     is_held.then_some(&crash.evidence.database)
 }
 
-/// The text that its sender may not repeat, if that is to blame, and the history that others may share.
-fn fingerprints(activity: Activity) -> Option<(Option<Fingerprint>, Fingerprint)> {
+/// The text that its sender may not repeat, and the history that others may share.
+fn fingerprints(activity: Activity) -> Option<(Fingerprint, Fingerprint)> {
     match activity {
         Activity::Statement(sql)
         | Activity::OnTables(sql)
         | Activity::Request(sql)
-        | Activity::Closing(_, Some(sql)) => Some((Some(sql.text), sql.history)),
-        Activity::Indirect(sql) => Some((None, sql.history)),
-        Activity::Import(file) => Some((Some(file), file)),
+        | Activity::Indirect(sql)
+        | Activity::Closing(_, Some(sql)) => Some((sql.text, sql.history)),
+        Activity::Import(file) => Some((file, file)),
         Activity::Opening | Activity::Closing(_, None) => None,
     }
 }
@@ -156,7 +159,7 @@ impl Party {
     }
 }
 
-/// The senders for whom a history is held once it has crashed for two of them.
+/// The senders for whom a history is held once it has crashed for enough of them.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Group {
     Tenant(Tenant),
@@ -165,6 +168,8 @@ enum Group {
     LoneDatabases,
     /// Admins, and all the clients of a fleet without keys.
     Operators,
+    /// All of those together.
+    All,
 }
 
 impl Group {
@@ -175,6 +180,14 @@ impl Group {
             None => Self::Operators,
         }
     }
+
+    fn is_held_after(&self, crashes: &[&Evidence]) -> bool {
+        if *self == Self::All {
+            let groups = BTreeSet::from_iter(crashes.iter().map(|it| Self::of(it)));
+            return groups.len() >= GROUPS_TO_HOLD_A_HISTORY_FOR_ALL;
+        }
+        crashes.iter().any(|it| it.sender != crashes[0].sender)
+    }
 }
 
 /// How much a hold refuses.
@@ -182,7 +195,7 @@ impl Group {
 pub enum Scope {
     /// One statement, request or file, of one sender.
     Statement,
-    /// One history, of any sender of a tenant, or of all that name none.
+    /// One history, of any sender of a tenant, of all that name none, or of the whole fleet.
     Everyone,
     Sender,
     /// All of its readers, or all of its writers.
@@ -266,8 +279,7 @@ struct Tally<'a> {
     holds: Holds,
     /// Where each text of each sender crashed first.
     texts: BTreeMap<(Sender, Fingerprint), Place>,
-    /// The first crash of each history, and whether a writer has had one.
-    histories: BTreeMap<(Group, Fingerprint), (&'a Evidence, bool)>,
+    histories: BTreeMap<(Group, Fingerprint), Vec<&'a Evidence>>,
     totals: BTreeMap<Party, usize>,
     by_place: BTreeMap<(Party, Place), usize>,
 }
@@ -283,7 +295,7 @@ impl<'a> Tally<'a> {
             self.holds.isolated = self.holds.isolated.union(senders);
         }
         if let Some((text, history)) = fingerprints(evidence.activity) {
-            text.into_iter().for_each(|text| self.hold_text(text, evidence, id));
+            self.hold_text(text, evidence, id);
             self.hold_history(history, evidence, id);
         }
         match held_database(crash).cloned() {
@@ -319,18 +331,23 @@ impl<'a> Tally<'a> {
         let place = place_of(evidence);
         let first = self.texts.entry((evidence.sender, text)).or_insert_with(|| place.clone());
         let place = place.filter(|name| first.as_ref() == Some(name));
-        self.holds.statements.insert((evidence.sender, text, place), id);
+        // After a view or a trigger the pair is held there instead, until the database is replaced.
+        if place.is_none() || !matches!(evidence.activity, Activity::Indirect(_)) {
+            self.holds.statements.insert((evidence.sender, text, place), id);
+        }
     }
 
     fn hold_history(&mut self, history: Fingerprint, evidence: &'a Evidence, id: CrashId) {
-        let group = Group::of(evidence);
-        let (first, has_writer) =
-            self.histories.entry((group.clone(), history)).or_insert((evidence, false));
-        // Readers alone must never get anything held against a writer.
-        *has_writer |= !evidence.read_only;
-        if first.sender != evidence.sender {
-            let place = place_of(evidence).filter(|name| *name == first.database);
-            self.holds.histories.insert((group, history, place), (id, *has_writer));
+        for group in [Group::of(evidence), Group::All] {
+            let seen = self.histories.entry((group.clone(), history)).or_default();
+            seen.push(evidence);
+            if group.is_held_after(seen) {
+                let is_the_only = |name: &DatabaseName| seen.iter().all(|it| it.database == *name);
+                let place = place_of(evidence).filter(is_the_only);
+                // Readers alone must never get anything held against a writer.
+                let has_writer = seen.iter().any(|it| !it.read_only);
+                self.holds.histories.insert((group, history, place), (id, has_writer));
+            }
         }
     }
 }
@@ -368,11 +385,13 @@ impl Holds {
         }
         let Some((text, history)) = fingerprints(intended.activity) else { return found };
         for place in places() {
-            let key = text.map(|text| (intended.sender, text, place.clone()));
-            add(Scope::Statement, key.and_then(|key| self.statements.get(&key)));
-            let shared = self.histories.get(&(Group::of(intended), history, place));
-            let shared = shared.filter(|(_, holds_writers)| *holds_writers || intended.read_only);
-            add(Scope::Everyone, shared.map(|(crash, _)| crash));
+            add(Scope::Statement, self.statements.get(&(intended.sender, text, place.clone())));
+            for group in [Group::of(intended), Group::All] {
+                let shared = self.histories.get(&(group, history, place.clone()));
+                let shared =
+                    shared.filter(|(_, holds_writers)| *holds_writers || intended.read_only);
+                add(Scope::Everyone, shared.map(|(crash, _)| crash));
+            }
         }
         found
     }

@@ -215,6 +215,49 @@ fn a_history_is_not_held_for_the_crashes_of_other_tenants() {
     assert_eq!(refusal(&crashes, request(3, "x", "c")), Some(Scope::Everyone));
 }
 
+#[test]
+fn a_history_is_held_for_all_once_it_has_crashed_for_three_tenants() {
+    for activity in [statement(1, 10), on_tables(1, 10)] {
+        let request = |n| of(&format!("tenant{n}"), writer(n, &format!("db{n}"), activity));
+        assert_eq!(after_trying((0..50).map(request)).all().len(), 3);
+
+        let readers = after_trying((0..50).map(|n| Evidence { read_only: true, ..request(n) }));
+        assert_eq!((readers.all().len(), refusal(&readers, request(99))), (3, None));
+    }
+    let visit = |n, name| of(&format!("tenant{n}"), writer(n, name, on_tables(1, 10)));
+    let crashes = after_trying((0..50).map(|n| visit(n, "trap")));
+    assert_eq!((crashes.all().len(), refusal(&crashes, visit(0, "other"))), (3, None));
+}
+
+#[test]
+fn a_statement_through_a_view_ends_two_nodes_however_many_databases_it_is_sent_to() {
+    let sql = |history| SqlPrint { text: Fingerprint(1), history: Fingerprint(history) };
+    let attempt = |n| writer(1, &format!("db{n}"), Activity::Indirect(sql(n)));
+    let crashes = after_trying((0..9).map(attempt));
+    assert_eq!(crashes.all().len(), 2);
+    assert_eq!(refusal(&crashes, writer(1, "other", statement(2, 20))), None);
+}
+
+/// A known issue: a sender that lays them for itself looks the same, and must be stopped.
+#[test]
+#[should_panic(expected = "held on a sound database")]
+fn traps_in_two_databases_get_nothing_held_on_a_third() {
+    let visit = |name| writer(1, name, on_tables(1, 10));
+    let crashes = after_trying(["a", "b"].map(visit));
+    assert_eq!(refusal(&crashes, visit("c")), None, "held on a sound database");
+}
+
+/// A known issue: held only there, its statement could end a third node.
+#[test]
+#[should_panic(expected = "held on a sound database")]
+fn a_trap_that_crashes_a_later_close_gets_nothing_held_on_another_database() {
+    let sql = SqlPrint { text: Fingerprint(1), history: Fingerprint(10) };
+    let visit = |name| writer(1, name, Activity::OnTables(sql));
+    let activity = Activity::Closing(visit("a").senders(), Some(sql));
+    let crashes = after([Evidence { activity, ..visit("a") }]);
+    assert_eq!(refusal(&crashes, visit("b")), None, "held on a sound database");
+}
+
 /// A known issue: it is the price of one statement ending only two nodes, however many such tokens send it.
 #[test]
 #[should_panic(expected = "held for the crashes of others")]

@@ -249,6 +249,20 @@ async fn a_crash_in_a_default_a_check_or_a_row_is_held_on_that_database_alone() 
     }
 }
 
+/// A known issue: SQLite's authorizer is not told of a column that is read only for such a join.
+#[tokio::test]
+#[should_panic(expected = "held on another database")]
+async fn a_crash_in_the_rows_of_a_natural_join_is_held_on_that_database_alone() {
+    let mut fleet = Fleet::start(2).await;
+    let table = "CREATE TABLE log (x)";
+    let join = "SELECT roost_crash('segv') FROM log NATURAL JOIN log AS again";
+    fleet.db(0, "a").run(&[table, "INSERT INTO log VALUES (1)"]).await;
+    assert_held(&fleet.insist_on("", "a", &[join]).await, "roost quarantine lift");
+    fleet.expect_crashes(1).await;
+    let elsewhere = fleet.insist_on("", "b", &[table, join]).await;
+    assert_eq!(elsewhere.status, 200, "held on another database");
+}
+
 #[tokio::test]
 async fn a_tenant_with_many_tokens_ends_no_more_nodes_than_one_token_could() {
     let issuer = Issuer::new().await;
