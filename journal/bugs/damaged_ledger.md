@@ -11,3 +11,5 @@
 **Test.** `a_database_under_a_quota_is_restored_and_deleted_though_several_objects_are_damaged`, seen to fail without the fix.
 
 **Cost.** None on a sound bucket.
+
+**Attacked.** Damage that is first met on a later page of a recount gives the error that says to begin again, and the count is then true: `a_recount_that_finds_the_ledger_damaged_on_a_later_page_has_to_begin_again`.

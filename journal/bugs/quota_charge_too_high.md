@@ -1,6 +1,6 @@
 # quota_charge_too_high: a fault could leave a tenant charged for storage that it had freed
 
-**Status:** fixed. **Kind:** false refusal.
+**Status:** fixed; open for a deletion or a failed import in a tenant of over 32 databases. **Kind:** false refusal.
 
 **How it showed.** A database of 1 MB was emptied, and its node killed at once. After a wake and a sleep the tenant was still charged the megabyte.
 
@@ -14,4 +14,9 @@ and `a_tenant_is_not_refused_for_a_database_whose_deletion_was_never_refunded`.
 
 **Cost.** Only under a quota: one more commit to the ledger for such an epoch, and a refusal can take up to 2 s longer.
 
-**What is left.** The 32 are chosen at random, so in a tenant of thousands a lost refund for a deletion or a failed import is found only after many refusals.
+**What is left.** In a tenant of thousands a lost refund for a deletion or a failed import is found only after many refusals.
+`a_tenant_of_many_databases_is_not_refused_for_a_lost_refund_either` is expected to fail.
+
+**Attacked.** The 32 were chosen by `ORDER BY random()`, so each audit read the whole ledger, idle databases and all, and no number of them was sure to find a lost refund. They now go round the ledger from a place
+that it keeps, at the cost of one more commit (`audits_go_round_the_ledger_and_so_find_every_lost_refund`). One damaged database among them also made the whole audit fail
+(`a_damaged_database_keeps_no_audit_from_finding_a_lost_refund`).

@@ -5,8 +5,8 @@
 //! durable. So whatever fails, and whenever, the ledger never says less than is stored.
 //!
 //! A fault can leave it saying more. So the true size is stated again at the end of each epoch
-//! in which the charge was changed, or which began with
-//! the death of an owner. What that misses is found when the ledger is about to refuse the tenant.
+//! in which the charge was changed, or which began with the death of an owner. What that misses is
+//! found when the ledger is about to refuse the tenant.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

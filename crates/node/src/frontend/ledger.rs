@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_engine::Caller;
@@ -34,6 +35,7 @@ const SCHEMA: &str = "
     BEGIN IMMEDIATE;
     CREATE TABLE IF NOT EXISTS charges (name PRIMARY KEY, bytes, version) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS totals AS SELECT 0 AS databases, 0 AS bytes;
+    CREATE TABLE IF NOT EXISTS audit AS SELECT '' AS start;
     CREATE TRIGGER IF NOT EXISTS added AFTER INSERT ON charges BEGIN
         UPDATE totals SET databases = databases + sign(new.bytes), bytes = bytes + new.bytes;
     END;
@@ -61,8 +63,14 @@ const SET: &str = "
 const READ: &str = "
     SELECT databases, bytes, (SELECT coalesce(sum(bytes), 0) FROM charges WHERE name = ?1) FROM totals";
 
-/// Some of the databases that are charged for.
-const SAMPLE: &str = "SELECT name FROM charges WHERE bytes > 0 ORDER BY random() LIMIT ?1";
+/// The databases that are next to be audited. All nodes share the place, and go round the ledger.
+const DUE: &str = "
+    SELECT name FROM charges WHERE bytes > 0 AND name >= (SELECT start FROM audit) ORDER BY name LIMIT ?1";
+
+/// Moves that place past them.
+const ADVANCE: &str = "
+    UPDATE audit SET start = coalesce(
+        (SELECT name FROM charges WHERE bytes > 0 AND name >= start ORDER BY name LIMIT 1 OFFSET ?1), '')";
 
 /// It answers to no token, so that no client's quarantine can stop it.
 const BOOKKEEPER: Caller = Caller { sender: Sender::Token(TokenId([0; 8])), ..Caller::ANY_WRITER };
@@ -134,7 +142,7 @@ impl Ledgers for Frontend {
         self.tasks.spawn(Runtime::Requests, async move {
             let mut done = Some(done);
             for _ in 0..REFUND_ATTEMPTS {
-                let is_set = frontend.recount(&quota, vec![name.clone()]).await == Ok(true);
+                let is_set = frontend.recount(&quota, name.clone()).await == Ok(true);
                 drop(done.take());
                 if is_set {
                     return;
@@ -154,7 +162,7 @@ impl Frontend {
         Ok(Stored { databases, bytes })
     }
 
-    /// Recounts a sample of the databases before their tenant is refused, since one that is deleted or
+    /// Recounts a few of the databases before their tenant is refused, since one that is deleted or
     /// stays asleep has no owner to mend its charge. False if it is too soon for another audit.
     async fn audit(self: &Arc<Self>, quota: &StorageQuota) -> bool {
         {
@@ -166,25 +174,27 @@ impl Frontend {
             audits.insert(quota.tenant.clone(), now);
         }
         let recount = async {
-            let sample = statement(SAMPLE, [integer(MEASURED_AT_ONCE as u64)]);
-            let results = run(self, quota, vec![sample]).await?;
+            let due = [DUE, ADVANCE].map(|sql| statement(sql, [integer(MEASURED_AT_ONCE as u64)]));
+            let results = run(self, quota, due.into()).await?;
             let rows = results[0]["rows"].as_array().into_iter().flatten();
             let names = rows.filter_map(|row| row[0]["value"].as_str()?.parse().ok());
-            self.recount(quota, names.collect()).await
+            // One that is damaged must not keep the others from being mended.
+            let charges = join_all(names.map(|name| self.charge_of(quota, name))).await;
+            run(self, quota, charges.into_iter().flatten().collect()).await
         };
         self.tasks.within(RECOUNT_AWAITED, recount).await;
         true
     }
 
-    /// Sets each database's charge to what it holds. One that is asleep stays so. False if a raise
-    /// for a later state kept one from being set.
+    /// Sets a database's charge to what it holds. One that is asleep stays so. False if a raise
+    /// for a later state kept it from being set.
     async fn recount(
         self: &Arc<Self>,
         quota: &StorageQuota,
-        names: Vec<DatabaseName>,
+        name: DatabaseName,
     ) -> Result<bool, Failure> {
-        let statements = self.charges_of(quota, names).await?;
-        Ok(run(self, quota, statements).await?.iter().all(has_a_row))
+        let set = self.charge_of(quota, name).await?;
+        Ok(has_a_row(&run(self, quota, vec![set]).await?[0]))
     }
 
     /// The same for one page of an operator's recount. Only that may give up a damaged ledger, since
@@ -195,7 +205,8 @@ impl Frontend {
         names: Vec<DatabaseName>,
         is_first: bool,
     ) -> Result<(), Failure> {
-        let charges = self.charges_of(quota, names).await;
+        let charges = stream::iter(names).map(|name| self.charge_of(quota, name));
+        let charges: Result<Vec<_>, _> = charges.buffered(MEASURED_AT_ONCE).try_collect().await;
         // The ledger is tried all the same: a damaged database cannot be restored without it.
         let statements = charges.clone().unwrap_or_else(|_| vec![statement(READ, [text("")])]);
         match run(self, quota, statements).await {
@@ -212,20 +223,17 @@ impl Frontend {
         }
     }
 
-    /// The statements that set them.
-    async fn charges_of(
+    /// The statement that sets it.
+    async fn charge_of(
         self: &Arc<Self>,
         quota: &StorageQuota,
-        names: Vec<DatabaseName>,
-    ) -> Result<Vec<Value>, Failure> {
-        let set = |name: DatabaseName| async move {
-            let account = Account { tenant: quota.tenant.clone(), database: name.clone() };
-            let found = self.measure(&account).await?;
-            let txid = if found.owner.is_some() { found.txid } else { Entry::LAST };
-            let entry = Entry { name, bytes: charge(found.size_bytes), epoch: found.epoch, txid };
-            Ok::<_, Failure>(statement(SET, row(&entry)))
-        };
-        stream::iter(names).map(set).buffered(MEASURED_AT_ONCE).try_collect().await
+        name: DatabaseName,
+    ) -> Result<Value, Failure> {
+        let account = Account { tenant: quota.tenant.clone(), database: name.clone() };
+        let found = self.measure(&account).await?;
+        let txid = if found.owner.is_some() { found.txid } else { Entry::LAST };
+        let entry = Entry { name, bytes: charge(found.size_bytes), epoch: found.epoch, txid };
+        Ok(statement(SET, row(&entry)))
     }
 }
 

@@ -15,6 +15,7 @@ use roost_sim::clients::Effect;
 use roost_sim::world::{BucketFault, Cut, Machine, Verb};
 use serde_json::{Value, json};
 
+use crate::damage::FLIP_FIRST;
 use crate::stage::{ROUND_TRIP, Stage, config, name, pipeline, play, seconds, sleepy};
 
 const NAMES: usize = 12;
@@ -225,6 +226,78 @@ fn a_tenant_is_not_refused_for_a_database_whose_deletion_was_never_refunded() {
         let (counted, truth) = stage.counted_and_true().await;
         assert_ne!(counted, truth);
         assert_eq!(stage.sql(1, &FILL).await.expect("refused")["type"], "ok");
+    });
+}
+
+/// Leaves the tenant full, by the charge for a deleted database whose name sorts after all the others.
+async fn lose_a_refund_among(stage: &Stage, databases: usize) {
+    let limit = Stored { databases: databases as u64, bytes: 1 << 30 };
+    stage.edit(Machine(0), quota(Some(limit), None)).await;
+    for database in 100..100 + databases {
+        stage.sql(database, &[CREATE]).await.unwrap();
+    }
+    stage.until_asleep(99 + databases).await;
+    stage.sim.sleep(seconds(10)).await;
+    stage.edit(Machine(0), quota(None, Some(1000))).await;
+    stage.delete(99 + databases).await.unwrap();
+    stage.edit(Machine(0), quota(Some(limit), None)).await;
+}
+
+#[test]
+fn audits_go_round_the_ledger_and_so_find_every_lost_refund() {
+    play(1, config(), async |stage| {
+        lose_a_refund_among(&stage, 4 * 32).await;
+        for _ in 0..4 {
+            if stage.sql(0, &[CREATE]).await.is_ok() {
+                return;
+            }
+            stage.sim.sleep(seconds(11)).await;
+        }
+        panic!("it is still refused");
+    });
+}
+
+#[test]
+fn a_damaged_database_keeps_no_audit_from_finding_a_lost_refund() {
+    play(1, config(), async |stage| {
+        lose_a_refund_among(&stage, 2).await;
+        stage.bucket.tamper(&keys::database(&name(100)), FLIP_FIRST);
+        assert!(stage.sql(0, &[CREATE]).await.is_ok(), "refused within its quota");
+    });
+}
+
+/// A known issue: one audit measures 32.
+#[test]
+#[should_panic(expected = "refused within its quota")]
+fn a_tenant_of_many_databases_is_not_refused_for_a_lost_refund_either() {
+    play(1, config(), async |stage| {
+        lose_a_refund_among(&stage, 33).await;
+        assert!(stage.sql(0, &[CREATE]).await.is_ok(), "refused within its quota");
+    });
+}
+
+#[test]
+fn a_recount_that_finds_the_ledger_damaged_on_a_later_page_has_to_begin_again() {
+    play(1, config(), async |stage| {
+        stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
+        for database in 0..3 {
+            stage.sql(database, &[CREATE]).await.unwrap();
+        }
+        let in_force = stage.node(Machine(0)).unwrap().in_force();
+        let ledger = in_force.storage_quota_of(&tenant()).unwrap().ledger();
+        stage.until_asleep(2).await;
+        stage.sim.sleep(seconds(5)).await;
+        stage.until(|| stage.audit.owner(&ledger).is_none()).await;
+        stage.bucket.tamper(&keys::database(&ledger), FLIP_FIRST);
+
+        let recount = async |after| {
+            stage.call(Machine(0), async |node: Node| node.recount(&tenant(), after).await).await
+        };
+        let later = recount(Some(name(1))).await;
+        assert!(format!("{later:?}").contains("Recount from the start"), "{later:?}");
+        assert_eq!(recount(None).await.unwrap(), None);
+        let (counted, truth) = stage.counted_and_true().await;
+        assert_eq!((counted, truth.databases), (truth, 3));
     });
 }
 
