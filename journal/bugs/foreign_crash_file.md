@@ -11,3 +11,5 @@
 **Test.** `a_report_that_another_fleet_left_in_the_directory_holds_nobody`, with a real crash, and `tests/repro/foreign_crash_file.py`.
 
 **Cost.** None.
+
+**Attacked.** The script wrote its report under a name that no node read any more, so it could not fail. It now watches which name the old fleet looks for, and checks that this fleet still acts on the report after another has used the directory.
