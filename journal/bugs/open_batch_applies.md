@@ -13,3 +13,5 @@
 **Cost.** Such a step of a transaction waits for the writer's turn and the bucket, and its key cannot begin the transaction anew. Each write in a transaction has its program read through once.
 
 **What is left.** The schema is this copy's. A trigger with `RAISE(ROLLBACK)` that is created between two copies is not foreseen.
+
+**Attacked.** With 80,000 random pipelines of batches, scripts, conditions and savepoints, each run on three states, in and out of a transaction, and after a failover. No way out of an open transaction was missed. They did find [idle_drop_applies](idle_drop_applies.md).

@@ -28,7 +28,7 @@ pub fn intent(connection: &Connection, sql: &str) -> Intent {
         (Err(error), _) if may_leave_a_trace(&error) => Intent::Write,
         (_, Kind::Commit | Kind::Savepoint { opens: false }) => Intent::Commit,
         (_, Kind::Rollback) => Intent::Rollback,
-        (Ok(()), _) | (_, Kind::Begin { .. } | Kind::Savepoint { .. }) => Intent::Harmless,
+        (Ok(None), _) | (_, Kind::Begin { .. } | Kind::Savepoint { .. }) => Intent::Harmless,
         _ if is_query(connection, sql) => Intent::Harmless,
         _ => Intent::Write,
     }
@@ -41,11 +41,12 @@ fn is_query(connection: &Connection, sql: &str) -> bool {
         .is_err_and(|error| !is_syntax_error(&error) && !may_leave_a_trace(&error))
 }
 
-/// Only a COMMIT, a ROLLBACK or a blank text compiles.
-fn try_denied(connection: &Connection, sql: &str) -> Result<(), SqliteError> {
+/// Only a control of transactions compiles, or what finds nothing to do, as a DROP ... IF EXISTS may.
+/// `None` if the text is blank.
+fn try_denied(connection: &Connection, sql: &str) -> Result<Option<()>, SqliteError> {
     connection.context().sandbox.forget_asked();
     connection.context().sandbox.only_controls = true;
-    let compiled = connection.compile(sql).map(drop);
+    let compiled = connection.compile(sql).map(|(statement, _)| statement.map(drop));
     let sandbox = &mut connection.context().sandbox;
     sandbox.only_controls = false;
     if compiled.as_ref().is_err_and(may_leave_a_trace) {

@@ -3,6 +3,7 @@
 #![expect(clippy::disallowed_methods, reason = "the tests are the outside world")]
 
 mod batons;
+mod copies;
 mod differential;
 mod differential_streams;
 mod harness;
