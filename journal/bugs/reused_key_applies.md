@@ -13,3 +13,5 @@
 **Cost.** One commit for each request that is refused so, unless its token is read-only, and none for its repeats. One more look in a hash table for every request.
 
 **What failed.** Renewing the first record was rejected on paper: each small request would commit its reply again, and a client that went on reusing the key would never get through.
+
+**Attacked.** By reading only, for a request that applied and is then called a reuse. The one way found went through [unread replies](hoarder_cannot_be_read.md), and is mended there.

@@ -102,7 +102,7 @@ async fn reserve(term: &Term, account: &Account) {
 /// Does `work` for a replacement, unless another copy has settled it. If that refuses it for good,
 /// the refusal binds the key.
 async fn settle<F: Future<Output = Result<Answer, Failure>>>(
-    term: &Term,
+    term: &Arc<Term>,
     call: &Call,
     database: &Arc<OpenDatabase>,
     replacement: &Replacement,

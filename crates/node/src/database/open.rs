@@ -29,13 +29,13 @@ use tokio_util::sync::CancellationToken;
 use super::memory::{Charges, until_room};
 use super::pins::Pins;
 use super::quota::Change;
-use super::repeats::{FirstCopy, read_old_records};
+use super::repeats::{FirstCopy, read_for_next_copy};
 use super::{Term, foreign_keys};
 use crate::request::Failure;
 use crate::runtime::scheduler::{Permit, Semaphores};
 use crate::runtime::tasks::{Tasks, until};
 use crate::storage::image::Image;
-use crate::storage::layer::Layer;
+use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::wal::Gate;
 use crate::world::{Instant, Version};
 
@@ -275,6 +275,12 @@ impl OpenDatabase {
         let mut state = self.state.lock();
         state.idempotency_records.expire(self.age(now));
         state.idempotency_records.trim(self.age(now), retried_for);
+        // All at once, since an older layer's blocks must not be numbered after a newer one's.
+        let State { base, unread, .. } = &mut *state;
+        let mut layers = base.image.record.layers.iter().filter(|it| unread.contains(&it.id));
+        if !layers.any(|layer| has_live_idempotency_records(layer, self.age(now))) {
+            unread.clear();
+        }
         state.charge_writes();
     }
 
@@ -440,8 +446,7 @@ impl OpenDatabase {
         };
         if !first.may_commit {
             drop(write);
-            Box::pin(read_old_records(term, self, request.holder())).await?;
-            return Err(Failure::retry("The request turned out to be a write"));
+            return Err(read_for_next_copy(term, self, request.holder()).await);
         }
         let (holder, bytes) = (request.holder(), commit_bytes(write.page_bytes(), &executed.reply));
         if bytes <= PATIENT_COMMIT_BYTES && holder.check(Use::Writes, bytes).is_err() {

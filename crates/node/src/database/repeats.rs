@@ -16,11 +16,12 @@ use roost_protocol::idempotency::{Kept, has_expired};
 use roost_protocol::scheduler::memory::{Holder, Use};
 
 use super::Term;
+use super::checkpoint::{Then, checkpoint, room_for};
 use super::open::{HeldKey, MaintenanceLock, OpenDatabase, Ungated};
 use crate::cluster::messages::Sql;
 use crate::request::Failure;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
-use crate::world::Instant;
+use crate::world::{Instant, Runtime};
 
 /// A repeat waits here this long for its first copy, and is then sent back to be sent again. Only
 /// the node that took it knows whether its client is still there, and one that has gone must not
@@ -56,8 +57,8 @@ impl FirstCopy {
     /// Binds the key if `failure` is final. Returns what the client is to be told.
     pub async fn refuse(
         &self,
-        term: &Term,
-        database: &OpenDatabase,
+        term: &Arc<Term>,
+        database: &Arc<OpenDatabase>,
         (sql, holder): (&Sql, &Holder),
         failure: Failure,
         deadline: Instant,
@@ -65,6 +66,7 @@ impl FirstCopy {
         let binds = refusal_binds_key(sql);
         // It takes no step: the transaction is lost, and its client still has to roll it back.
         match failure.record(self.key, self.hash).filter(|_| binds) {
+            Some(_) if !self.may_commit => read_for_next_copy(term, database, holder).await,
             Some(record) => {
                 database.bind_key(term, record, holder, deadline).await.err().unwrap_or(failure)
             }
@@ -79,9 +81,19 @@ fn refusal_binds_key(sql: &Sql) -> bool {
     sql.key_is_clients && !sql.caller.read_only && !broken!(ARefusalBindsNoKey)
 }
 
+/// For a request that needs a commit after all, while a record of its key may lie unread.
+pub(super) async fn read_for_next_copy(
+    term: &Arc<Term>,
+    database: &Arc<OpenDatabase>,
+    holder: &Holder,
+) -> Failure {
+    let read = Box::pin(read_old_records(term, database, holder)).await;
+    read.err().unwrap_or_else(|| Failure::retry("The request turned out to be a write"))
+}
+
 /// Reads the idempotency records that the database's wake had no memory for, if there is some now.
 pub(super) async fn read_old_records(
-    term: &Term,
+    term: &Arc<Term>,
     database: &Arc<OpenDatabase>,
     holder: &Holder,
 ) -> Result<(), Failure> {
@@ -102,12 +114,22 @@ pub(super) async fn read_old_records(
             Err(damaged) => {
                 // A successor may have merged it away, unless this term is still unsealed after the read.
                 term.wal.log.until_leased(term.wal.log.need_read_lease(true)).await;
-                return Err(damaged.into());
+                term.service.store.report_damage(&damaged, "its database is being put to sleep");
+                term.tasks.spawn(Runtime::Background, release_damaged(term.clone(), lock));
+                return Err(ExecuteError::Closed.into());
             }
         }
     }
     database.add_unread(&lock, read);
     Ok(())
+}
+
+/// Only a wake that meets the damage leads to [salvage](super::salvage), and reads could keep this one going.
+async fn release_damaged(term: Arc<Term>, lock: MaintenanceLock) {
+    let Some(_room) = room_for(&term, &lock).await else { return };
+    lock.close_unless(|_| false);
+    let release = async { checkpoint(&term, &lock, Then::Release).await.is_ok() };
+    term.databases.evict(&lock, None, release).await;
 }
 
 /// What a request's key has been used for.
@@ -149,7 +171,7 @@ pub(super) async fn bind_reused_key(
 /// Finds the reply to an earlier copy of a request, waiting for one that has not ended. It needs
 /// no turn, so retries add nothing to the queue for CPU.
 pub(super) async fn recall(
-    term: &Term,
+    term: &Arc<Term>,
     database: &Arc<OpenDatabase>,
     sql: &Sql,
     request: &Request,

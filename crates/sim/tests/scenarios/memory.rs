@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use roost_node::{Account, Config, Failure, Request};
+use roost_format::Quota;
+use roost_node::{Account, Caller, Config, Edit, Failure, Request};
 use roost_protocol::scheduler::memory::Use;
 use roost_sim::Unanswered;
 use roost_sim::clients::Manner;
@@ -214,6 +215,82 @@ fn a_sleeper_that_has_kept_large_replies_can_be_read_if_one_without_them_can() {
             assert_eq!(stage.count_rows(NODE, 1).await, "8");
             stage.until_asleep(OTHERS + 1).await;
         }
+    });
+}
+
+fn hoard(key: usize) -> Request {
+    Request { idempotency_key: Some(key.to_string()), ..begin("t", 1, &[CREATE, LARGE_REPLY]) }
+}
+
+impl Stage {
+    /// Leaves database 1 with seven rows, awake without their replies, and room to read those.
+    async fn wake_without_replies(&self, while_asleep: impl FnOnce()) {
+        for key in 0..7 {
+            self.unless_refused(NODE, hoard(key)).await.unwrap();
+            self.sim.sleep(seconds(2)).await;
+        }
+        self.until_asleep(OTHERS + 1).await;
+        self.sim.sleep(seconds(10)).await;
+        while_asleep();
+        let ledger = self.node(NODE).unwrap().memory().clone();
+        let take = |database| {
+            let account = Account { tenant: "t".parse().unwrap(), database: name(database) };
+            ledger.holder(&account).try_charge(Use::Writes, MIB / 16).ok()
+        };
+        let _in_use = Vec::from_iter((0..).map_while(take));
+        assert_eq!(self.count_rows(NODE, 1).await, "7");
+    }
+}
+
+#[test]
+fn the_refusal_of_a_query_takes_no_key_from_a_write_whose_reply_is_unread() {
+    play(1, cramped(), async |stage| {
+        stage.wake_without_replies(|| ()).await;
+        stage.sim.sleep(seconds(1)).await;
+        let begun = stage.unless_refused(NODE, begin("t", 1, &["BEGIN"])).await.unwrap();
+        let query = |sql_text| sql("t", 1, &begun["baton"], &[sql_text]);
+        stage.unless_refused(NODE, query("SELECT 1")).await.unwrap();
+        let stale = Request { idempotency_key: hoard(0).idempotency_key, ..query("SELECT 2") };
+        assert!(stage.request(NODE, stale).await.is_err());
+        stage.unless_refused(NODE, hoard(0)).await.unwrap();
+        assert_eq!(stage.count_rows(NODE, 1).await, "7");
+    });
+}
+
+#[test]
+fn a_database_whose_unread_replies_are_damaged_can_be_deleted() {
+    play(1, cramped(), async |stage| {
+        let damage_replies = || {
+            for key in stage.bucket.keys("layers/") {
+                stage.bucket.tamper(&key, |mut bytes| {
+                    bytes[200_000] ^= 1;
+                    Some(bytes)
+                });
+            }
+        };
+        stage.wake_without_replies(damage_replies).await;
+        stage.delete(OTHERS + 1).await.unwrap();
+    });
+}
+
+#[test]
+fn replies_that_expire_unread_do_not_keep_layers_from_being_merged() {
+    play(1, cramped(), async |stage| {
+        let pages = begin("t", 1, &["CREATE TABLE u AS SELECT randomblob(300000)"]);
+        stage.unless_refused(NODE, pages).await.unwrap();
+        stage.wake_without_replies(|| ()).await;
+        let (requests_per_s, databases, prefix) = (None, None, "e".parse().unwrap());
+        let quota = Quota { requests_per_s, databases, bytes: Some(10_000_000), prefix };
+        let edit = Edit::SetQuota("t".parse().unwrap(), quota);
+        let set = stage
+            .call(NODE, async move |node| node.edit_rules(&edit, Caller::ANY_WRITER, None).await);
+        assert!(set.await.is_ok());
+        stage.sim.sleep(seconds(640)).await;
+        stage.until_asleep(OTHERS + 1).await;
+        stage.sim.sleep(seconds(30)).await;
+        let layers = stage.bucket.keys("layers/").into_iter();
+        let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
+        assert!(stored_bytes < 500_000, "{stored_bytes}");
     });
 }
 
