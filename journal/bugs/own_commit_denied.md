@@ -11,3 +11,5 @@
 **Test.** `test_an_unanswered_commit_of_the_blocks_own_is_not_called_lost` and `test_a_batch_that_fails_has_applied_nothing_even_with_an_ending_of_its_own`, in `test_retries.py`.
 
 **Cost.** The client scans the text of each statement of a batch or a transaction.
+
+**Attacked.** With twenty spellings in a batch, on real nodes. `ROLLBACK TRANSACTION "to"` passed for a rollback to a savepoint, and the rest of its batch committed. `TO` now counts only where the grammar has it, and the test has that case.

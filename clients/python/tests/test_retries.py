@@ -92,7 +92,9 @@ def test_an_unanswered_commit_of_the_blocks_own_is_not_called_lost(
     assert db.execute(COUNT).rows == [(1,)]
 
 
-@pytest.mark.parametrize("ending", ["COMMIT", "-- done\n End;", "ROLLBACK /* to nothing */"])
+@pytest.mark.parametrize(
+    "ending", ["COMMIT", "-- done\n End;", "ROLLBACK /* to nothing */", 'ROLLBACK TRANSACTION "to"']
+)
 def test_a_batch_that_fails_has_applied_nothing_even_with_an_ending_of_its_own(
     db: roost.Database, ending: str
 ) -> None:

@@ -21,7 +21,10 @@ CLOSE: Json = {"type": "close"}
 GET_AUTOCOMMIT: Json = {"type": "get_autocommit"}
 
 _COMMENT = re.compile(r"--[^\n]*|/\*.*?(?:\*/|\Z)", re.DOTALL)
-_ENDING = re.compile(r"[\s;\ufeff]*(COMMIT|END|ROLLBACK(?!.*\bTO\b))\b", re.DOTALL | re.IGNORECASE)
+_TO_SAVEPOINT = r"""(\s+TRANSACTION(\s+\w+)?)?\s+TO[\s"'`\[]"""
+_ENDING = re.compile(
+    rf"[\s;\ufeff]*(COMMIT|END|ROLLBACK(?!{_TO_SAVEPOINT}))\b", re.ASCII | re.IGNORECASE
+)
 
 
 @dataclass(frozen=True)
