@@ -11,3 +11,5 @@
 **Test.** `a_repeat_keeps_its_place_in_the_queue_for_the_writers_turn`, in the simulator's `repeats.rs`.
 
 **Cost.** Up to 32 KB for a database whose writers have given up. Keyless requests with one body share their places. The queue does not outlast a failover.
+
+**Attacked.** On real nodes, 40 clients incremented one counter in transactions for 12 s, beside four that kept giving up after 50 ms. No increment was lost, and none took 2 s. By reading: a place is never in the queue twice, and one that is granted as its waiter leaves is passed on.
