@@ -31,3 +31,6 @@ A second attack went for size. A file with a view was rewritten, in a time that 
 could skip the free pages. And that check compiled one program for all tables, so that many typed columns or a long name ran it out of
 memory. `check-by-table.patch` has it walk all pages and then take one table at a time, and no export is rewritten any more. The cost is that each tree is
 walked once more. A file with a view and 60,000 tables was imported in 7 s. The tests are `an_export_with_views_and_virtual_tables_is_not_rewritten` and `checking_a_file_takes_little_more_memory_than_its_schema`.
+
+A third attack flipped bits, and found that the new check [passed a malformed row](import_undecodable_row.md). Of some ninety more scripts, two made an export that was refused:
+see [stale_index](stale_index.md) and [vec_inner_table](vec_inner_table.md).

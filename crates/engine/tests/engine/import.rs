@@ -359,6 +359,15 @@ async fn a_damaged_row_is_found_by_any_index() {
     }
 }
 
+#[tokio::test]
+async fn a_row_that_cannot_be_decoded_is_found() {
+    let mut given = file("CREATE TABLE t (x NOT NULL); INSERT INTO t VALUES ('owes 100')");
+    let row = given.windows(8).position(|bytes| bytes == b"owes 100").unwrap();
+    // The text is now said to be longer than its row.
+    given[row - 1] += 2;
+    assert_refused(given, "malformed").await;
+}
+
 /// A rewrite takes time by the square of the number of tables.
 #[tokio::test]
 async fn an_export_with_views_and_virtual_tables_is_not_rewritten() {

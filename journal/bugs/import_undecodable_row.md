@@ -1,0 +1,13 @@
+# import_undecodable_row: a file with a row that cannot be decoded was imported
+
+**Status:** fixed. **Kind:** wrong answer.
+
+**How it showed.** Of 12,000 files with one bit flipped, 295 were imported and then failed `PRAGMA integrity_check`.
+
+**Cause.** It came with `check-by-table.patch`, which makes each finding an error and reads no rows. SQLite reports a malformed record by another way, as a row.
+
+**Fix.** In an import that is an error too. None of the same 12,000 is now imported and then found damaged.
+
+**Test.** `a_row_that_cannot_be_decoded_is_found` in `crates/engine/tests/engine/import.rs`.
+
+**Cost.** None.
