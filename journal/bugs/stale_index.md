@@ -19,3 +19,8 @@ with a stored column, every `UPDATE` rewrites the row's entries in the indexes t
 
 **What failed.** At first an import rebuilt such indexes. That left the live database wrong, could not mend a `UNIQUE` one, and let in a file with a damaged
 row whenever only an index on an expression showed the damage.
+
+**Attacked.** Rowid aliases, `TRUE`, quoted names, defaults, affinities and `WITHOUT ROWID` tables held. An `UPDATE OR REPLACE` did not: deleting the row in its way can fire a foreign key's
+action on the row that is being updated. As in stock SQLite, the old values were then written back, but not to their indexes, and the key was left dangling. Such an `UPDATE` now fails with
+`SQLITE_CONSTRAINT`, which costs it a second look at its row. Of 6,000 random scripts of keys, triggers and conflicts, six had left an index stale; of those and 30,000 more, none does.
+The test is `a_replace_that_would_change_the_row_that_it_updates_is_refused`.

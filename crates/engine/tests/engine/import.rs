@@ -368,6 +368,27 @@ async fn a_row_that_cannot_be_decoded_is_found() {
     assert_refused(given, "malformed").await;
 }
 
+#[tokio::test]
+async fn a_replace_that_would_change_the_row_that_it_updates_is_refused() {
+    for (shape, taken) in [("", "u = 1"), ("", "k = 1"), ("WITHOUT ROWID", "u = 1")] {
+        let db = TestDatabase::new();
+        let mut client = db.client();
+        let columns = "k INTEGER PRIMARY KEY, u UNIQUE, parent REFERENCES t ON DELETE SET NULL";
+        client
+            .all_ok(&[
+                &format!("CREATE TABLE t ({columns}) {shape}"),
+                "CREATE INDEX i ON t (parent)",
+                "INSERT INTO t VALUES (1, 1, NULL), (2, 2, 1), (3, 3, NULL)",
+            ])
+            .await;
+        let replace = |row| format!("UPDATE OR REPLACE t SET {taken} WHERE k = {row}");
+        let parents = "SELECT sum(parent), count(*) FROM t";
+        let sql = ["BEGIN", &replace(2), parents, &replace(3), parents, "COMMIT"];
+        assert_eq!(client.all(&sql).await, ["", "SQLITE_CONSTRAINT", "1,3", "", "null,2", ""]);
+        import(pages_of(&db)).await.unwrap();
+    }
+}
+
 /// A rewrite takes time by the square of the number of tables.
 #[tokio::test]
 async fn an_export_with_views_and_virtual_tables_is_not_rewritten() {
