@@ -610,3 +610,20 @@ async fn no_index_on_like_changes_the_rows_of_a_query() {
         }
     }
 }
+
+/// No import would accept the trigger.
+#[tokio::test(start_paused = true)]
+async fn the_inner_table_that_holds_vectors_is_as_closed_as_the_others() {
+    let mut client = with_vectors(64 << 20);
+    client.all_ok(&["CREATE VIRTUAL TABLE v USING vec0(a float[1])"]).await;
+    for sql in [
+        "CREATE TRIGGER g AFTER INSERT ON v_vector_chunks00 BEGIN SELECT 1; END",
+        "DELETE FROM v_vector_chunks00",
+        "DROP TABLE v_vector_chunks00",
+    ] {
+        assert_eq!(client.sql(sql).await, "SQLITE_ERROR", "{sql}");
+    }
+    for sql in ["INSERT INTO v(a) VALUES ('[1]')", "VACUUM", "DELETE FROM v", "DROP TABLE v"] {
+        client.all_ok(&[sql]).await;
+    }
+}
