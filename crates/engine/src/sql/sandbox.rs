@@ -92,6 +92,8 @@ pub(super) struct Asked {
     pub kind: Kind,
     /// Some pragmas do their work while they are compiled.
     pub pragma: bool,
+    /// It is such a one, and was compiled as if it did nothing.
+    pub sets_flag: bool,
     pub stand_in: Option<StandIn>,
     /// Whether it wants them on, if it sets them.
     pub foreign_keys: Option<bool>,
@@ -259,10 +261,14 @@ impl Sandbox {
             _ if HARMLESS_PRAGMAS.contains(&name) => self.allow_and_taint(),
             _ if HABIT_PRAGMAS.contains(&name) => Verdict::Ignore,
             _ if settings::is_flag(name) => {
-                self.flags_touched = true;
                 if name == "foreign_keys" {
                     self.asked.foreign_keys = value.map(settings::is_on);
                 }
+                if self.compiling {
+                    self.asked.sets_flag = true;
+                    return Verdict::Ignore;
+                }
+                self.flags_touched = true;
                 self.allow_and_taint()
             }
             ("page_size", Some("4096")) => Verdict::Ignore,

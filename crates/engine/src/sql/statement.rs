@@ -99,11 +99,6 @@ pub fn compile_first<'c, 's>(
     let compiled = connection.compile(sql);
     connection.context().sandbox.compiling = false;
     let asked = connection.context().sandbox.asked;
-    // A flag changes when its pragma is compiled, but SQLite retires the statements that were
-    // compiled under the old one only if the pragma then runs.
-    if asked.pragma && connection.context().sandbox.flags_touched {
-        connection.forget_statements();
-    }
     let (own, rest) = compiled?;
     let empty = || invalid(NO_STATEMENT, "the SQL is empty");
     let mut statement = own.ok_or_else(empty)?;
@@ -173,12 +168,19 @@ fn find_named(named: &[NamedArg], parameter: &[u8], hint: usize) -> Option<usize
 }
 
 /// Runs a statement to its end. Its columns go to `out`, and its rows too if they are wanted.
-pub fn run(
-    connection: &Connection,
-    mut statement: Statement<'_>,
+pub fn run<'c>(
+    connection: &'c Connection,
+    mut statement: Statement<'c>,
     out: Option<(&mut Rows<'_>, bool)>,
 ) -> Result<Effect, Failure> {
     let kind = statement.kind();
+    if std::mem::take(&mut connection.context().sandbox.asked.sets_flag) {
+        // A flag changes when its pragma is compiled, so that is done only now. Behind an EXPLAIN,
+        // SQLite would not retire the statements that were compiled under the old one.
+        connection.forget_statements();
+        let sql = statement.into_sql();
+        statement = connection.compile(&sql)?.0.ok_or_else(|| stopped(codes::SQLITE_NOMEM))?;
+    }
     // A virtual table that is connected for a query may compile changes of its own.
     let changes_rows = matches!(kind, Kind::Delete | Kind::Change) && !statement.is_readonly();
     let may_add = !statement.is_readonly() && !kind.controls_transaction() && kind != Kind::Delete;

@@ -115,6 +115,12 @@ impl Statement<'_> {
         self.compiled.as_mut().expect("present until dropped").kind = kind;
     }
 
+    pub fn into_sql(self) -> String {
+        // SAFETY: the statement is live, and keeps its text.
+        let sql = unsafe { text(ffi::sqlite3_sql(self.raw())) };
+        String::from_utf8_lossy(sql.unwrap_or_default()).into_owned()
+    }
+
     pub fn is_readonly(&self) -> bool {
         // SAFETY: the statement is live.
         unsafe { ffi::sqlite3_stmt_readonly(self.raw()) != 0 }

@@ -94,6 +94,23 @@ async fn a_pooled_connection_keeps_nothing_of_its_last_stream() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pragma_that_is_refused_or_only_described_sets_nothing() {
+    let (execute, off) = (crate::harness::execute, "PRAGMA foreign_keys = OFF");
+    for request in [
+        execute(&format!("{off}; SELECT 1")),
+        execute(&format!("{off} please")),
+        json!({"type": "sequence", "sql": format!("{off} please")}),
+        json!({"type": "execute", "stmt": {"sql": off, "args": [{"type": "null"}]}}),
+        json!({"type": "describe", "sql": off}),
+    ] {
+        let mut client = TestDatabase::new().client();
+        client.send(std::slice::from_ref(&request)).await;
+        let sql = ["PRAGMA foreign_keys", off, "PRAGMA foreign_keys"];
+        assert_eq!(client.all(&sql).await, ["1", "", "0"], "{request}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_connection_answers_from_an_old_schema() {
     let db = TestDatabase::with_table().await;
     let mut early = db.client();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roost_protocol::scheduler::memory::Use;
 use serde_json::json;
 
-use crate::harness::{TestDatabase, describe, execute, outcome};
+use crate::harness::{TestDatabase, execute, outcome};
 
 /// Two databases on one node. They differ only in `$`, so even SQLite's change counters agree.
 async fn twins(setup: &[&str]) -> [Arc<TestDatabase>; 2] {
@@ -137,8 +137,8 @@ async fn a_statement_that_was_compiled_without_its_checks_is_not_run_for_another
     let twins = twins(&["CREATE TABLE t(x CHECK (x > 0))"]).await;
     answers(&twins, "SELECT * FROM t").await;
     let insert = "INSERT INTO t VALUES (0)";
-    // Described, a pragma takes effect but never runs.
-    let ignore_checks = |on: bool| json!({"type": "describe", "sql": format!("PRAGMA ignore_check_constraints = {on}")});
+    // Explained, a pragma takes effect but never runs.
+    let ignore_checks = |on| execute(&format!("EXPLAIN PRAGMA ignore_check_constraints = {on}"));
     twins[0].client().send(&[ignore_checks(true), execute(insert), ignore_checks(false)]).await;
     assert_eq!(twins[1].client().sql(insert).await, "SQLITE_CONSTRAINT");
 }
@@ -159,7 +159,7 @@ async fn a_reader_cannot_switch_off_a_writers_checks_however_it_spells_the_pragm
     let insert = "INSERT INTO t VALUES (0)";
     for space in ["", " \x0b", "\u{feff}", ";/**/\x0c"] {
         let ignore_checks =
-            |on| describe(&format!("{space}PRAGMA ignore_check_constraints = {on}"));
+            |on| execute(&format!("{space}EXPLAIN PRAGMA ignore_check_constraints = {on}"));
         let automatic_index = execute("PRAGMA automatic_index = ON");
         let requests = [automatic_index, ignore_checks(1), execute(insert), ignore_checks(0)];
         db.reader().send(&requests).await;
