@@ -31,7 +31,9 @@ pub struct Limits {
     pub statement_time: Duration,
     /// The same with its waits for a thread, so that it is stopped before its request's deadline.
     pub queued_statement_time: Duration,
-    /// After either, for it to fail by itself and free its memory. Then it is abandoned with its connection.
+    /// One that has run for less is no runaway, and is not stopped however long others keep it waiting.
+    pub cheap_statement_time: Duration,
+    /// Once it is to stop, for it to fail by itself and free its memory. Then it is abandoned with its connection.
     pub time_to_stop: Duration,
     pub turn_wait: Duration,
     /// The writers that may keep their stacks while they wait for an interactive transaction.
@@ -93,6 +95,7 @@ impl Default for Limits {
 
             statement_time: Duration::from_secs(10),
             queued_statement_time: Duration::from_secs(15),
+            cheap_statement_time: Duration::from_secs(1),
             time_to_stop: Duration::from_secs(1),
             turn_wait: Duration::from_secs(10),
             seated_writers: RUNNING_PER_DATABASE / 2,

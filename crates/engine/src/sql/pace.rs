@@ -86,7 +86,8 @@ impl Pace {
         let limits = &view.shared().engine.limits;
         let is_past = |time: Duration, limit: Duration| time >= limit.saturating_add(grace);
         is_past(self.statement_spent, limits.statement_time)
-            || is_past(self.statement_spent + self.thread_waits, limits.queued_statement_time)
+            || is_past(self.statement_spent, limits.cheap_statement_time)
+                && is_past(self.statement_spent + self.thread_waits, limits.queued_statement_time)
     }
 }
 

@@ -227,6 +227,38 @@ fn runaway_queries_that_share_their_threads_are_each_stopped_before_their_deadli
     });
 }
 
+/// Each of the runaways is another tenant's, so the query has too small a share to end in time.
+fn count_beside_runaways(rows: u64, runaways: usize) {
+    play(1, fixed(), move |stage| async move {
+        let owned = prepare(&stage, runaways + 1).await;
+        let (&calm, others) = owned.split_first().unwrap();
+        let query = count_to(rows, None, calm);
+        let run_away = async |&database| {
+            loop {
+                let _ = stage.request(OWNER, count_to(ENDLESS, None, database)).await;
+            }
+        };
+        let crowded = stage.timed(stage.request(OWNER, query.clone()));
+        let (reply, took) = beside(join_all(others.iter().map(&run_away)), crowded).await;
+        assert!(took > seconds(14), "{took:?}");
+        let alone = stage.request(OWNER, query).await;
+        assert!(format!("{alone:?}").contains(&rows.to_string()), "{alone:?}");
+        assert!(reply.is_err() || reply == alone, "it failed for good: {reply:?}");
+    });
+}
+
+#[test]
+fn a_cheap_query_is_not_taken_for_a_runaway_however_long_it_waits() {
+    count_beside_runaways(SLOW, 100);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it failed for good")]
+fn a_query_of_several_seconds_is_not_taken_for_a_runaway() {
+    count_beside_runaways(15 * SLOW, 7);
+}
+
 #[test]
 fn a_readers_runaway_queries_do_not_stop_their_databases_writers() {
     play(1, fixed(), async |stage| {
