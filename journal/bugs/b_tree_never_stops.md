@@ -17,3 +17,6 @@ Those that neither count, burn fuel nor allocate were judged, mostly by what the
 **Test.** `work_in_a_b_tree_is_stopped` in `crates/engine/tests/engine/runaway.rs`, which failed before the fix.
 
 **Cost.** Under Cachegrind, in a small C program, once each: 3.9% more instructions for 3,000 small inserts, each compiled anew, and 13% more for loading, scanning and sorting 50,000 rows.
+
+**Attacked.** Fourteen statements, among them `VACUUM`, `ALTER TABLE` and large sorts, were run 2,100 times in all, with random limits, in and out of transactions and savepoints, on warm and cold pages.
+Some were dropped, or lost the bucket, in their midst. Each applied whole or not at all, the database went on serving, and it passed the integrity check after a failover. No sanitizer was used.

@@ -11,3 +11,5 @@
 **Test.** `a_text_keeps_its_locale_from_one_connection_to_the_next` in `crates/engine/tests/engine/sqlite.rs`, which failed before the fix.
 
 **Cost.** SQL can now write such a value by hand, as it could before by copying the bytes from another.
+
+**Attacked.** Such values, cut short at several lengths, were inserted, searched for and read as external content. Nothing crashed, and the exports were imported.

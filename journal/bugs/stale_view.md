@@ -12,3 +12,5 @@ The same query went on giving the old constants, even after the first stream had
 **Test.** `a_view_that_reads_no_table_is_as_current_as_any_other` in `crates/engine/tests/engine/sqlite.rs`, which failed before the fix.
 
 **Cost.** Such a query now reads the database's first page.
+
+**Attacked.** By renames and a trigger over such a view and a TEMP one. Nothing was found.

@@ -19,3 +19,4 @@ In reading a list of keys it took an absent one for an error, and then lost that
 Numbers past 2⁵³ were rounded, as was a bound on `distance`. A stored infinity equalled any word, a blob was taken for a text, and `COLLATE` was ignored. Random writes and filters, held against an ordinary table, showed that texts were compared only up to a NUL. The patch now compares those exactly,
 and a search refuses a collation. `a_vector_search_compares_exactly_or_refuses` failed before that.
 Both earlier tests were seen to fail without the patch.
+A second attack held 6,000 searches, with edge values and texts near 12 bytes or with a NUL, against an ordinary table. None differed.

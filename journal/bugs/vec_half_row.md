@@ -11,3 +11,5 @@
 **Test.** `a_failed_write_to_a_vector_table_leaves_nothing_in_its_transaction` in `crates/engine/tests/engine/sqlite.rs`, which failed before the fix.
 
 **Cost.** In a transaction, such a write first copies the pages that it changes. It was not measured.
+
+**Attacked.** By `OR IGNORE`, `OR FAIL`, a failing `UPDATE` and `RETURNING` in one transaction. Nothing was found.
