@@ -235,7 +235,7 @@ A window that refuses after 6 s and not 15 was **not caught**: the crowd was thr
 | the rule `tidiness`, `a_creation_costs_…`, three more old seeds, six new scenarios | Stricter. |
 | the lab's checker and load, the workloads, the audit's checks, the other scenarios, the breaks | Unchanged, or only moved. |
 
-### After this round's last fixes
+### At `1e251f9` and `a114e40`
 
 Each was run once, side by side with the others of its commit. All 32 checks passed, and all 59 forgeries were caught.
 

@@ -94,7 +94,7 @@ on one machine this code costs less than that did. Up to 0.6 of a machine's two 
 
 The median read had been 3.8 ms. Since then request threads rest for up to 4 ms between rounds, and this time the load's machines were full. We did not separate the two.
 
-**The four faults** (`2909ef5`, with the wider limit on calls of [lab-faults.md](lab-faults.md#a-short-freeze-of-a-busy-entitys-owner)). Every request was answered, P1 to P4 held in 148,633 databases, no healthy node lost its term, and none
+**The four faults** (`2909ef5`, with the wider limit on calls of [lab-faults.md](lab-faults.md#a-short-freeze-of-a-busy-databases-owner)). Every request was answered, P1 to P4 held in 148,633 databases, no healthy node lost its term, and none
 stayed overloaded long enough to shed. **The run failed all the same**, with 36 breaches of P5 and a longest wait of 35 s (20), after the loss of ten.
 
 | fault | seal begun after | sealed after |

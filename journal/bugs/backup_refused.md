@@ -21,7 +21,7 @@ fail without the fix.
 **Cost.** One more patch to SQLite. Damage that only makes an FTS4 index differ from its external content is not noticed.
 
 **What failed.** An index on an expression can take ten seconds for each row that SQL adds, so no bound on a check admits them all, and with no bound
-a file of 12 KB holds a thread for hours. That export is still refused, with an error that says why; a test marks it.
+a file of 12 KB holds a thread for hours. That export is still refused, with an error that says why; `an_export_with_a_slow_index_can_be_imported` is expected to fail.
 
 **Attacked.** Some seventy scripts were exported and imported, and five more kinds were refused. Two are [stored_like](stored_like.md) and
 [search_table_names](search_table_names.md), and one is [stale_index](stale_index.md). An FTS4 table with `compress=` is no longer held against its content.

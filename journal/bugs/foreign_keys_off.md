@@ -1,6 +1,6 @@
 # foreign_keys_off: a rebuild of a table deleted every child row, after a pragma that had been forgotten
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed for `DROP TABLE`; open for a `DELETE` or `REPLACE` on a later stream. **Kind:** lost data.
 
 **How it showed.** Python's `libsql` sent `PRAGMA foreign_keys=OFF` and closed its stream in one pipeline, and was told OK. The DROP on its next stream cascaded.
 
@@ -18,6 +18,6 @@
 
 It costs a commit when a writer leaves foreign keys off, at most once in 30 s, and one when it turns them on again. A caller that did so in a proper script, and then wants a `DROP` to cascade, must say `PRAGMA foreign_keys = ON` first, even if the child table is empty.
 
-**What is left, and why.** A `DELETE` or a `REPLACE` on a later stream still cascades (an expected failure in `foreign_keys.rs`). One client that takes the pragma to last, and two of which the first loads a dump and the second relies on its cascades, send the same bytes with the same token. The first needs the rows kept, and the second needs them deleted and no error, so no server can satisfy both. For a `DROP` the second is rare enough to be asked; for a `DELETE` it is any application. For the same reason, another client's `ON` under the same token ends the protection.
+**What is left, and why.** A `DELETE` or a `REPLACE` on a later stream still cascades (`a_delete_on_a_later_stream_than_the_pragmas_keeps_children` is expected to fail). One client that takes the pragma to last, and two of which the first loads a dump and the second relies on its cascades, send the same bytes with the same token. The first needs the rows kept, and the second needs them deleted and no error, so no server can satisfy both. For a `DROP` the second is rare enough to be asked; for a `DELETE` it is any application. For the same reason, another client's `ON` under the same token ends the protection.
 
 **The second fix, attacked.** The `DROP` was refused when it was quoted, qualified, repeated, stored, in a script, or of a renamed table. Tables with triggers, and FTS and R-tree tables, could still be dropped, and the JavaScript and Python clients' tests of libSQL passed. Refusing a `DELETE` only after a stream that wrote nothing with its pragma was weighed too. That spares a dump, but one refused `drizzle-kit push` would stop every cascading `DELETE` of the application that shares its token.

@@ -9,7 +9,7 @@
 **Fix.** The node that deletes a database searches its layers again after 7, 14 and 28 minutes, and so on for a day. That covers any writer's copies,
 and the script's case. It is kept in memory, so a copy stays if it lands over six minutes late and that node ends before its next search.
 
-**Test.** `a_deleted_layer_goes_again_when_a_copy_of_its_write_lands_very_late`, and an expected failure beside it for what is left.
+**Test.** `a_deleted_layer_goes_again_when_a_copy_of_its_write_lands_very_late`, and for what is left `a_deleted_layer_goes_again_although_the_node_that_deleted_it_has_ended`, which is expected to fail.
 
 **Cost.** Nine listings for each deletion.
 
