@@ -2,8 +2,9 @@
 
 use futures::future::{join, join_all};
 use roost_format::{Ring, Stored, TermId, TermRecord, keys};
-use roost_node::Config;
+use roost_node::{Account, Caller, Config, Node};
 use roost_protocol::log::READ_LEASE_OUTLASTED;
+use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault::{
@@ -11,7 +12,8 @@ use roost_sim::world::BucketFault::{
 };
 use roost_sim::world::{Cut, Machine};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds, sleepy};
+use crate::damage::{FLIP_FIRST, REMOVE};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 
 const DATABASES: usize = 6;
 const GARBLED: Machine = Machine(0);
@@ -76,6 +78,92 @@ fn what_a_deposed_owner_commits_in_a_slot_that_its_sealer_could_not_read_is_kept
         stage.read_back(DATABASES).await;
         expect_a_whole_sweep(&stage, term).await;
     });
+}
+
+/// The ring has come round, and the owner is sealed while it is frozen and no node can read its log.
+/// Then another node is asked to delete its database, and it thaws and is sent a write.
+async fn delete_behind_a_frozen_owner(stage: Stage, cut: Cut, lost: Option<&str>) {
+    stage.run(0, &["CREATE TABLE t (x)"]).await;
+    stage.sim.sleep(seconds(50)).await;
+    let (owner, term) = (stage.owner(0), term_of_the_first(&stage));
+    let _cut = stage.network.split(&[owner], &stage.all_but(owner), cut);
+    let _unaware = stage.bucket.inject(Some(owner), StallUnder("terms/"));
+    let frozen = stage.host(owner).unwrap().freeze(None);
+    let garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
+    if lost == Some(keys::TERMS) {
+        stage.bucket.tamper(&keys::term(term), REMOVE);
+    }
+    stage.sim.sleep(seconds(30)).await;
+    if lost == Some(keys::DATABASES) {
+        stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
+    }
+    // This ends the audit, which allows for no replacement of a damaged database.
+    stage.bucket.tamper(keys::FLEET, Some);
+    let deleted = delete_through(&stage, stage.all_but(owner)[0]).await;
+    drop((garbling, frozen));
+    let insert = r#"{"requests":[{"type":"execute","stmt":{"sql":"INSERT INTO t VALUES (1)"}}]}"#;
+    let reply = stage.request(owner, pipeline(0, insert)).await;
+    let has_written = reply.is_ok_and(|reply| !String::from_utf8_lossy(&reply).contains("error"));
+    assert!(!(deleted.is_ok() && has_written), "a write to a deleted database was acknowledged");
+}
+
+async fn delete_through(stage: &Stage, via: Machine) -> Result<(), Unanswered> {
+    let delete =
+        async |node: Node| node.delete(&Account::own(&name(0)), Caller::ANY_WRITER, None).await;
+    stage.call(via, delete).await
+}
+
+fn small_ring() -> Config {
+    Config { ring: Ring::of(40), sleep_after: seconds(600), ..config() }
+}
+
+#[test]
+fn a_database_is_not_deleted_while_its_owner_can_fill_a_slot_that_nobody_can_read() {
+    play(2, small_ring(), |stage| delete_behind_a_frozen_owner(stage, Cut::Silent, None));
+}
+
+#[test]
+fn nor_is_one_whose_record_is_damaged_too() {
+    let lost = Some(keys::DATABASES);
+    play(2, small_ring(), move |stage| delete_behind_a_frozen_owner(stage, Cut::Silent, lost));
+}
+
+#[test]
+#[should_panic(expected = "a write to a deleted database was acknowledged")]
+fn nor_is_one_whose_owner_is_behind_a_firewall_that_refuses_connections() {
+    play(2, small_ring(), |stage| delete_behind_a_frozen_owner(stage, Cut::Refused, None));
+}
+
+#[test]
+#[should_panic(expected = "a write to a deleted database was acknowledged")]
+fn nor_is_one_whose_owners_term_has_lost_its_record() {
+    let lost = Some(keys::TERMS);
+    play(2, small_ring(), move |stage| delete_behind_a_frozen_owner(stage, Cut::Silent, lost));
+}
+
+#[test]
+fn a_database_with_an_unreadable_log_is_deleted_once_its_owner_is_gone_or_its_slots_are_full() {
+    for is_silent in [false, true] {
+        play(2, small_ring(), move |stage| async move {
+            stage.run(0, &["CREATE TABLE t (x)"]).await;
+            stage.sim.sleep(seconds(50)).await;
+            let (owner, term) = (stage.owner(0), term_of_the_first(&stage));
+            let other = stage.all_but(owner)[0];
+            let _cut = is_silent.then(|| stage.network.split(&[owner], &[other], Cut::Silent));
+            let overwrite = |bytes: &[u8]| {
+                let cells = stage.bucket.keys(&format!("log/{term}/"));
+                cells.iter().for_each(|key| stage.bucket.tamper(key, |_| Some(bytes.to_vec())));
+            };
+            stage.crash(owner);
+            overwrite(b"noise");
+            stage.sim.sleep(seconds(30)).await;
+            if is_silent {
+                assert!(delete_through(&stage, other).await.is_err());
+                overwrite(b"");
+            }
+            delete_through(&stage, other).await.unwrap();
+        });
+    }
 }
 
 fn expect_no_alarm(stage: &Stage) {
