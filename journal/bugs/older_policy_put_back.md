@@ -7,7 +7,7 @@
 **Cause.** The rules had one key, so a restore overwrote the only evidence of later ones.
 
 **Fix.** An edit also writes the rules to `rules/<revision>` before it is acknowledged, and then deletes the older copies. A restore cannot overwrite a key that its backup never had.
-A node lists that prefix when it starts, before an edit, and when it has had no news for 7 s. It takes the later rules, and mends `policy`. A starting node waits if that copy is damaged.
+A node lists that prefix when it starts, before an edit, when a term ends, and when it has had no news for 7 s. It takes the later rules, and mends `policy`. A starting node waits if that copy is damaged.
 
 **Test.** The simulator's `an_older_policy_that_is_put_back_while_no_node_runs_undoes_no_edit` and `a_node_that_was_frozen_through_an_edit_is_not_misled_by_an_older_policy`. Both failed before. Its checker also forbids deleting the latest copy.
 
@@ -15,7 +15,11 @@ A node lists that prefix when it starts, before an edit, and when it has had no 
 Rules can no longer be rolled back by restoring `policy` alone.
 
 **What failed.** The new listing gave every seed another run, and two tests had passed by luck. One read through a machine that it had crashed. In the other, the checker of P3 took a term for fenced
-while a slot was unreadable and so unsealed, though the scenario itself has that owner commit there. The checker now counts such a seal once the loss is taken back, before which nobody can claim.
+while a slot was unreadable and so unsealed, though the scenario itself has that owner commit there. While that loss stands, the checker now lets the owner answer for one read lease after its last segment.
+The test was wrong, since nobody can claim meanwhile. But a deletion needs no claim: see [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md).
 
 **What is left.** If `rules/` is rolled back too, the bucket is byte for byte as it once rightly was. Nodes share nothing else, so a new one cannot tell, and no fix is possible.
-A running node that missed an edit's message also stays ignorant, until the next edit or start, if `policy` is put back and all who knew die within the 5 s before it reads.
+
+**Attacked.** A node that had missed an edit's message stayed ignorant if `policy` was put back and all who knew died before it read. It now also looks when a term ends, which costs each node a listing
+(`a_node_that_missed_an_edit_finds_it_though_its_editor_dies_and_an_older_policy_is_put_back`, which failed before). Nine edits that raced through three nodes, while writes landed late,
+lost nothing that was acknowledged when only the copies were left (`edits_that_race_and_land_late_are_all_kept_by_the_copies_alone`).

@@ -611,6 +611,48 @@ fn a_node_that_was_frozen_through_an_edit_is_not_misled_by_an_older_policy() {
 }
 
 #[test]
+fn a_node_that_missed_an_edit_finds_it_though_its_editor_dies_and_an_older_policy_is_put_back() {
+    play(2, config(), async |stage| {
+        let (unaware, editor) = (Machine(0), Machine(1));
+        let older = stage.bucket.bytes(keys::POLICY);
+        let cut = stage.network.cut(editor, unaware, Cut::Refused);
+        stage.edit(editor, Edit::Suspend(tenant())).await;
+        stage.crash(editor);
+        stage.bucket.restore(keys::POLICY, older);
+        drop(cut);
+        stage.sim.sleep(seconds(20)).await;
+        assert!(stage.is_suspended_at(unaware));
+    });
+}
+
+#[test]
+fn edits_that_race_and_land_late_are_all_kept_by_the_copies_alone() {
+    crate::stage::play_seeds(30, 3, config(), async |stage| {
+        let older = stage.bucket.bytes(keys::POLICY);
+        let late = [keys::POLICY, keys::RULES]
+            .map(|prefix| stage.bucket.inject(None, BucketFault::LateWrites(prefix)));
+        let edit = async |number: usize| {
+            let edit = Edit::Suspend(name(number).into());
+            let work =
+                async move |node: Node| node.edit_rules(&edit, Caller::ANY_WRITER, None).await;
+            stage.call(stage.running()[number % 3], work).await.ok().map(|()| number)
+        };
+        let acknowledged = futures::future::join_all((0..9).map(&edit)).await;
+        assert!(acknowledged.iter().any(Option::is_some));
+        stage.running().into_iter().for_each(|machine| stage.crash(machine));
+        drop(late);
+        stage.sim.sleep(seconds(400)).await;
+        stage.bucket.restore(keys::POLICY, older);
+        stage.start(Machine(0));
+        stage.until(|| stage.node(Machine(0)).is_some()).await;
+        let in_force = stage.node(Machine(0)).unwrap().in_force();
+        for number in acknowledged.into_iter().flatten() {
+            assert!(in_force.rules.suspended.contains(&name(number).into()));
+        }
+    });
+}
+
+#[test]
 fn an_owner_creates_no_database_for_a_caller_that_it_knows_to_be_stopped() {
     play(2, config(), async |stage| {
         let (via, owner) = (Machine(0), Machine(1));

@@ -143,8 +143,9 @@ impl Policy {
                 }
             };
             let look_back = async {
-                // An edit may have been made and hidden again while this node had no news.
-                if asked - confirmed >= STALE_AFTER {
+                // An edit may have been made and hidden again while this node had no news, or by
+                // a node that is no longer there to put it back.
+                if ended.is_some() || asked - confirmed >= STALE_AFTER {
                     self.learn_latest_copy().await;
                 }
             };
