@@ -16,4 +16,4 @@
 (`a_newcomers_handshake_outlasts_older_strangers_that_each_hold_less`). Its Rust tests fail with the fix undone.
 
 A connection that several tenants share was its first tenant's, and the last of that tenant's to be cut. So whatever a greedy neighbour made a proxy's connection hold got all of a calm tenant's own connections cut first.
-Shared connections are now a holder apart (`what_a_proxy_holds_does_not_get_its_first_tenants_own_connections_cut`, which failed before). A tenant that has used a proxy first, and marks its own connections as shared with a second token, can still get that proxy's cut.
+Shared connections are now a holder apart (`what_a_proxy_holds_does_not_get_its_first_tenants_own_connections_cut`, which failed before). A tenant that has used a proxy first, and marks its own connections as shared with a second token, can [still](proxy_cut_by_two_tokens.md) get that proxy's cut.

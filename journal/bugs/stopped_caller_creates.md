@@ -11,3 +11,5 @@
 **Test.** The simulator's `an_owner_creates_no_database_for_a_caller_that_it_knows_to_be_stopped`, which failed before.
 
 **Cost.** One more look-up for each call. A wake that is already under way when the news comes still ends, and leaves an empty database.
+
+**Attacked.** By reading. The check now comes before the look for a repeat's reply, but a node whose earlier attempt is in doubt passes on no refusal, so no committed write is called refused.

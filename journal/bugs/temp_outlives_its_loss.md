@@ -13,3 +13,6 @@ And after a failover, a `describe` of a `CREATE TEMP TABLE`, sent with the ROLLB
 One case of `a_rollback_leaves_no_snapshot_behind` relied on the kept connection, and now first expects `STREAM_EXPIRED`.
 
 **Cost.** TEMP objects from before a lost transaction used to outlast it if it was ended in the same pipeline. Now they never do, which is what docs/api.md says.
+
+**Attacked.** All 4,802 stories of four steps, out of BEGIN, COMMIT, ROLLBACK, a write that is too large, making and describing a TEMP table, and a change of owner. None reached the hidden table
+before its client was told (`no_story_reaches_a_hidden_table_before_its_client_is_told`).

@@ -478,6 +478,20 @@ pub mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the proxy was cut")]
+    fn nor_does_one_that_used_the_proxy_first_and_has_a_second_tenants_token() {
+        let connect = connections(&Ledger::new(1 << 30), 50);
+        let busy = |tenants: [&str; 2]| {
+            let connection = connect();
+            tenants.iter().for_each(|tenant| connection.belongs_to(&tenant.parse().unwrap()));
+            connection.begin_request()
+        };
+        let proxy = busy(["greedy", "calm"]);
+        let _own = Vec::from_iter((0..100).map(|_| busy(["greedy", "accomplice"])));
+        assert!(!proxy.connection().cut().is_cancelled(), "the proxy was cut");
+    }
+
+    #[test]
     fn what_a_proxy_holds_does_not_get_its_first_tenants_own_connections_cut() {
         let connect = connections(&Ledger::new(64 << 20), 100);
         let (own, proxy) = (connect(), connect());

@@ -197,6 +197,45 @@ async fn describing_a_temp_table_does_not_hide_the_loss_of_others() {
     client.all_ok(&["CREATE TEMP TABLE t(y)", "DELETE FROM t"]).await;
 }
 
+/// Every story of four steps, in one pipeline or in one each, after a TEMP table has hidden `t`.
+#[tokio::test(start_paused = true)]
+async fn no_story_reaches_a_hidden_table_before_its_client_is_told() {
+    const CREATE: &str = "CREATE TEMP TABLE IF NOT EXISTS t(y)";
+    let steps = [
+        Some(execute("BEGIN")),
+        Some(execute("COMMIT")),
+        Some(execute("ROLLBACK")),
+        Some(execute("INSERT INTO main.t VALUES (zeroblob(1000000))")),
+        Some(execute(CREATE)),
+        Some(describe("CREATE TEMP TABLE u(y)")),
+        // The database moves.
+        None,
+    ];
+    for story in 0..2 * steps.len().pow(4) {
+        let mut client = database(&[], small_transactions()).await.client();
+        client.all_ok(&[CREATE]).await;
+        let step = |place| steps[story / 2 / steps.len().pow(place) % steps.len()].clone();
+        let told = Vec::from_iter((0..4).map(step).chain([Some(execute("DELETE FROM t"))]));
+        let mut knows = false;
+        for pipeline in told.chunk_by(|a, b| story % 2 == 0 && a.is_some() && b.is_some()) {
+            let Some(requests) = pipeline.iter().cloned().collect::<Option<Vec<_>>>() else {
+                client.db = client.db.fail_over_to(small_transactions());
+                continue;
+            };
+            let knew = knows;
+            for (request, result) in requests.iter().zip(client.send(&requests).await) {
+                let code = result["error"]["code"].as_str();
+                knows |= code == Some(EXPIRED) && *request != execute("ROLLBACK");
+                // In a transaction, a ROLLBACK may yet take it away.
+                knows &=
+                    !(code.is_none() && *request == execute(CREATE) && !told.contains(&steps[2]));
+            }
+            let is_intact = client.db.client().sql("SELECT count(*) FROM t").await == "1";
+            assert!(is_intact || knew && knows, "{}: {told:?}", story % 2);
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn foreign_keys_are_not_deferred_beyond_a_lost_transaction() {
     for ending in ["ROLLBACK", "COMMIT"] {
