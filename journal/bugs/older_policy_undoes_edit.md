@@ -15,3 +15,5 @@
 **Attacked.** The new wait for the peers came before the edit's time limit began. A node that was frozen there for a minute then carried out an old order to resume a tenant, over a later suspension.
 The limit now covers all of an edit, and is looked at before each swap (`an_edit_whose_node_is_frozen_while_it_asks_its_peers_does_not_undo_a_later_one`, which failed before).
 The new node also believed the older copy for some 10 s, and could lose an edit if it reached no peer: see [older_policy_put_back](older_policy_put_back.md).
+
+Its test was changed so that only the peer knows better. It still fails with the question to the peers taken out.
