@@ -40,10 +40,13 @@ pub(super) enum Then {
 ///
 /// While memory is crowded, wakes are refused until checkpoints and sleeps have made room. So clients are
 /// waiting for those, and the log and the peers should yield to them as they do to clients.
+/// But a checkpoint never holds clients' room on the link, since it waits for commits and reads that need it.
 pub(super) async fn room_for(term: &Term, database: &OpenDatabase) -> Option<impl Sized + use<>> {
     let bytes = database.standing(term.tasks.now()).uncheckpointed_bytes;
-    let why = if term.service.memory.is_crowded() { Purpose::Client } else { Purpose::Checkpoint };
-    let turn = term.service.store.turn(why(&database.account), bytes).await;
+    let why = Purpose::Checkpoint(&database.account);
+    let token =
+        if term.service.memory.is_crowded() { Purpose::Client(&database.account) } else { why };
+    let turn = term.service.store.turn_as(token, why, bytes).await;
     Some((turn, database.memory_to_checkpoint().ok()?))
 }
 

@@ -8,7 +8,7 @@ use roost_node::{Account, Caller, Config, Edit, Failure, Request};
 use roost_protocol::scheduler::memory::Use;
 use roost_sim::Unanswered;
 use roost_sim::clients::Manner;
-use roost_sim::world::{Cut, Machine};
+use roost_sim::world::{Climate, Cut, Machine};
 use serde_json::{Value, json};
 
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, seconds};
@@ -350,6 +350,25 @@ fn sleeps_that_make_room_for_wakes_borrow_the_writes_that_peers_do_not_use() {
         };
         let ends = join_all((0..60 * per_s).zip(at_home).map(create)).await;
         assert_eq!(ends.iter().filter(|end| end.is_none()).count(), 0);
+    });
+}
+
+#[test]
+fn checkpoints_on_a_crowded_node_leave_room_on_the_link_for_what_they_wait_for() {
+    play_seeds(1, 1, Config { memory_bytes: 16 << 30, ..config() }, async |stage| {
+        let node = stage.node(NODE).unwrap();
+        let crowd = node.memory().holder(&Account::own(&name(0)));
+        let _held = crowd.charge(Use::Databases, crowd.ledger_bytes() / 20 * 9);
+        assert!(node.memory().is_crowded());
+        stage.bucket.set_climate(Climate { link_bytes_per_s: 5e6, ..Climate::steady(ROUND_TRIP) });
+        let write = async |database| {
+            for _ in 0..12 {
+                let write =
+                    begin("t", database, &[CREATE, "INSERT INTO t VALUES (randomblob(6e5))"]);
+                assert!(stage.unless_refused(NODE, write).await.is_some());
+            }
+        };
+        join_all((0..8).map(&write)).await;
     });
 }
 

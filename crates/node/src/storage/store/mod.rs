@@ -153,7 +153,12 @@ impl Store {
     /// Waits as a write of `bytes` would. It is for work that must not begin, or cannot be given up,
     /// until its write may be sent.
     pub async fn turn(&self, why: Purpose<'_>, bytes: u64) -> Turn {
-        self.writes.take(why.priority(), self.payer(why), 1).await;
+        self.turn_as(why, why, bytes).await
+    }
+
+    /// The same, for work that waits for its token as if it were for the purpose `token`.
+    pub async fn turn_as(&self, token: Purpose<'_>, why: Purpose<'_>, bytes: u64) -> Turn {
+        self.writes.take(token.priority(), self.payer(token), 1).await;
         let mut turn = Turn { writes: self.writes.clone(), permit: None };
         turn.permit = Some(self.permit(why, bytes).await);
         turn
