@@ -33,7 +33,12 @@ At full size, with `--capacity 1000` and before shedding, goodput was 0.16 to 0.
 about 700 commits a second, were offered 3,000 for a minute. They did 477, and about 250 in the worst ten seconds, but had not caught up 70 s later. The generator was up to 1.7 s late in that run.
 
 **Cost.** A lock and a reading of the clock for each HTTP/2 request. A client whose request is skipped hears sooner than it would have timed out, so it may try more often.
-On a connection that is shed, a step of a transaction can be skipped like any other request, and a body that was still arriving may never end.
+On a connection that is shed, a step of a transaction can be skipped like any other request, and a request whose trailers had yet to come never ends.
 
 **What failed.** GOAWAY with no skipping, since the library reads all that came before it. Asking that the database be throttled at that very moment, since it catches up while its requests are skipped:
 two nodes then stopped shedding, and answered nothing more. On cores that are shared with other work every build falls to nothing, so such runs compare nothing.
+
+**Attacked,** with raw frames on a real node whose connections were shed for their resets. In four of them, of 122 to 1,839 inserts, exactly those up to GOAWAY's last stream were answered and applied.
+Random and oversized frames after shedding had begun did not end or hold up the node. One flaw was found and mended: skipped bodies used up the connection's window, and nothing gave it back.
+So a request that had begun, whoever's it was, could not send the rest of its body, and hung. The node now sends that WINDOW_UPDATE itself (`the_window_that_skipped_bodies_took_is_given_back_between_two_frames`).
+The rule that sheds throttled work in a flood was only read.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, BufMut, BytesMut};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
@@ -28,6 +28,7 @@ const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
 const PUSH_PROMISE: u8 = 5;
+const WINDOW_UPDATE: u8 = 8;
 const CONTINUATION: u8 = 9;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
@@ -212,6 +213,31 @@ impl State {
         Poll::Pending
     }
 
+    /// Gives the client back the window that skipped bodies took, or those that have begun could never
+    /// end. The library knows nothing of them, so this goes between two of its frames.
+    fn poll_update_window(
+        &mut self,
+        mut stream: Pin<&mut impl AsyncWrite>,
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Some(Sieve { owed_bytes, output, .. }) = &mut self.sieve else {
+            return Poll::Ready(Ok(()));
+        };
+        if *owed_bytes > 0 && output.is_empty() && self.outgoing.may_be_interrupted() {
+            output.put_slice(&[0, 0, 4, WINDOW_UPDATE, 0, 0, 0, 0, 0]);
+            output.put_u32(std::mem::take(owed_bytes));
+        }
+        while !output.is_empty() {
+            let written = stream.as_mut().poll_write(context, output);
+            self.is_blocked = written.is_pending();
+            match ready!(written)? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                sent => output.advance(sent),
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
     fn handle_write(&mut self, slices: &[IoSlice<'_>], written: &Poll<io::Result<usize>>) {
         self.is_blocked = written.is_pending();
         let (&Poll::Ready(Ok(mut left)), true) = (written, self.is_http2()) else { return };
@@ -303,6 +329,11 @@ struct Frames {
 }
 
 impl Frames {
+    fn may_be_interrupted(&self) -> bool {
+        let is_head = matches!(self.header.kind(), HEADERS | CONTINUATION);
+        self.seen_bytes == 0 && (!is_head || self.header.flags() & END_HEADERS != 0)
+    }
+
     /// `ended` is given the kind and the flags of each.
     fn scan(&mut self, mut bytes: &[u8], mut ended: impl FnMut(u8, u8)) {
         while !bytes.is_empty() {
@@ -328,14 +359,18 @@ impl Frames {
 /// Keeps all new requests from the library, whose GOAWAY will then say that they were never begun.
 ///
 /// A head may change the table by which later ones are decoded. So once one is skipped all must be,
-/// trailers too. Nor is the client given back the window that skipped bodies took. Either can leave
-/// an earlier request with a body that never ends, and that is then refused as too slow.
+/// trailers too. An earlier request that has those is left with a body that never ends, and is then
+/// refused as too slow.
+#[derive(Default)]
 struct Sieve {
     last_stream: u32,
     input: BytesMut,
     /// Of the present frame.
     left_bytes: usize,
     is_skipping: bool,
+    /// Of the connection's window.
+    owed_bytes: u32,
+    output: BytesMut,
 }
 
 impl Sieve {
@@ -346,8 +381,7 @@ impl Sieve {
             1..FRAME_HEADER_BYTES => return None,
             seen_bytes => frames.header.frame_bytes() - seen_bytes,
         };
-        let last_stream = frames.last_stream;
-        Some(Self { last_stream, input: BytesMut::new(), left_bytes, is_skipping: false })
+        Some(Self { last_stream: frames.last_stream, left_bytes, ..Self::default() })
     }
 
     fn poll_fill(
@@ -384,6 +418,10 @@ impl Sieve {
                 _ => header.stream() > self.last_stream,
             };
             skipped += usize::from(header.kind() == HEADERS);
+            if self.is_skipping && header.kind() == DATA {
+                let body_bytes = (self.left_bytes - FRAME_HEADER_BYTES) as u32;
+                self.owed_bytes = self.owed_bytes.saturating_add(body_bytes);
+            }
         }
     }
 }
@@ -419,8 +457,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.0).poll_write_vectored(context, slices);
-        self.1.0.lock().handle_write(slices, &written);
+        let Self(stream, meter) = &mut *self;
+        ready!(meter.0.lock().poll_update_window(Pin::new(stream), context))?;
+        let written = Pin::new(stream).poll_write_vectored(context, slices);
+        meter.0.lock().handle_write(slices, &written);
         written
     }
 
@@ -429,7 +469,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
+        let Self(stream, meter) = &mut *self;
+        ready!(meter.0.lock().poll_update_window(Pin::new(stream), context))?;
+        Pin::new(stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -494,6 +536,30 @@ mod tests {
                 read.extend(&buffer[..len]);
             }
             assert_eq!(read, bytes(false), "{begins_at} {piece}");
+        }
+    }
+
+    #[tokio::test]
+    async fn the_window_that_skipped_bodies_took_is_given_back_between_two_frames() {
+        let reply = [frame(HEADERS, 0, 3), frame(CONTINUATION, END_HEADERS, 3)].concat();
+        let update = frame_of(0, WINDOW_UPDATE, 0, &300_u32.to_be_bytes());
+        let [begun, skipped] = [1, 3].map(|stream| frame_of(stream, DATA, 0, &[0; 300]));
+        for cut in 1..reply.len() {
+            let connection = connections(&Ledger::new(1 << 30), 10)();
+            let (meter, (narrow, mut far)) = (Meter::new(&connection, false), duplex(5));
+            meter.0.lock().handle_read(&[PREFACE, &frame(HEADERS, END_HEADERS, 3)].concat());
+            connection.shedder.begin();
+            let (sent, mut heard) = ([&begun[..], &skipped].concat(), Vec::new());
+            let server = async {
+                let mut near = Metered(tokio::io::join(&sent[..], narrow), meter);
+                near.write_all(&reply[..cut]).await?;
+                near.read_to_end(&mut Vec::new()).await?;
+                near.flush().await?;
+                near.write_all(&reply[cut..]).await?;
+                near.flush().await
+            };
+            tokio::try_join!(server, far.read_to_end(&mut heard)).unwrap();
+            assert_eq!(heard, [&reply[..], &update].concat(), "{cut}");
         }
     }
 
