@@ -22,3 +22,6 @@ A stream with TEMP objects cannot be run again, so its write keeps its place. Ov
 - Writers in line opened transactions while a move was waiting for quiet, so the database never moved. That flaw is older than the fix. They are now turned away like new requests (`a_crowd_of_short_transactions_does_not_put_a_move_off`).
 
 By reading: a run that steps aside has published nothing and frees its ticket, while the node still holds its key and its stream, so no copy can run meanwhile.
+
+Those two mends were attacked in turn. A writer that comes after the crowd may find a seat, and then waits 10 s where the crowd may wait 15. In the simulator it got a true 429, which keeps its place for a repeat, so that was left.
+By reading, a writer that a move turns away has had no turn, and so has published nothing.

@@ -244,6 +244,13 @@ async def a_slow_route_while_nobody_may_delete(faults, a, *others):
 
 
 @scene
+async def a_slow_route_while_nobody_may_write_packs(faults, a, *others):
+    """No seal can end without packs, so P5's clock stands while they are denied. All else must hold."""
+    denial = faults.meddle([a, *others], answer(403, DENIED), LASTING_S + 5, verbs="PUT", keys="packs")
+    await gather(denial, after(5, on_route("slow-by-5-s", 1)(faults, a)))
+
+
+@scene
 async def peers_restart_while_a_node_cannot_list(faults, a, b, c):
     restarts = after(2, faults.kill(b, 0, wipe=True)), after(6, faults.kill(c, 0, wipe=True))
     await gather(on_route("listings-fail", 1)(faults, a), *restarts)

@@ -70,12 +70,12 @@ class Client:
         return writer
 
 
-def scene(clients, must_be=(SERVED, REFUSED)):
+def scene(clients, must_be=(SERVED, REFUSED), tenants=3):
     """Unless some of the greedy requests end in each of those ways, the scene has not filled a working node.
 
     Some scenes ask only for more than can be served, and some never read an answer.
     """
-    return lambda behave: SCENES.setdefault(behave.__name__, (behave, clients, must_be))[0]
+    return lambda behave: SCENES.setdefault(behave.__name__, (behave, clients, must_be, tenants))[0]
 
 
 @scene(32)
@@ -183,6 +183,12 @@ async def everything(client):
     await behaviours[int(client.db.split(".")[1]) % len(behaviours)](client)
 
 
+@scene(180, tenants=180)
+async def many_tenants(client):
+    """The calm tenant's small databases take less than a 181st of the ledger."""
+    await [blobs, keyed_replies, transactions][int(client.db.split(".")[1]) % 3](client)
+
+
 def file_of_blobs(made=[]):
     if not made:
         with contextlib.closing(sqlite3.connect(":memory:")) as db:
@@ -226,7 +232,8 @@ async def watch(node, peaks):
 
 
 async def play(name, args, data):
-    behave, clients, must_be = SCENES[name]
+    behave, clients, must_be, tenants = SCENES[name]
+    tenants = args.tenants or tenants
     flags = ["--threads=2", "--disk-mb=256", f"--memory-mb={args.memory_mb}"]
     fleet = Fleet(args.binaries, data, args.out / name, args.nodes, node_flags=flags, bucket_flags=["--latency=cloud"])
     peaks, calm, greedy = Counter(), Counter(), Counter()
@@ -235,13 +242,13 @@ async def play(name, args, data):
         living = fleet.nodes[1:] if args.kill else fleet.nodes
         node_of, is_over = lambda n: living[n % len(living)], asyncio.Event()
         token = fleet.token("--prefix=calm.")
-        tokens = [fleet.token(f"--prefix=greedy{n}.") for n in range(args.tenants)]
+        tokens = [fleet.token(f"--prefix=greedy{n}.") for n in range(tenants)]
         before = asyncio.all_tasks()
         waits = asyncio.gather(*(stay_calm(Client(node_of(n), f"calm.{n}", token, calm), is_over) for n in range(16)))
         lasting = [asyncio.create_task(watch(node, peaks)) for node in living]
         await asyncio.sleep(1)
         attacks = [
-            asyncio.create_task(behave(Client(node_of(n), f"greedy{n % args.tenants}.{n}", tokens[n % args.tenants], greedy)))
+            asyncio.create_task(behave(Client(node_of(n), f"greedy{n % tenants}.{n}", tokens[n % tenants], greedy)))
             for n in range(clients)
         ]
         await asyncio.sleep(args.seconds)
@@ -275,7 +282,7 @@ def main():
     parser.add_argument("scenes", nargs="*", default=["*"], metavar="PATTERN", help=f"of {', '.join(SCENES)}")
     parser.add_argument("--memory-mb", type=int, default=1024)
     parser.add_argument("--nodes", type=int, default=1)
-    parser.add_argument("--tenants", type=int, default=3, help="among which the greedy clients are divided")
+    parser.add_argument("--tenants", type=int, help="among which the greedy clients are divided")
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--kill", action="store_true", help="then kill a node, and go on for as long again")
     parser.add_argument("--rest", type=float, default=0, help="seconds without load before the last figure")
