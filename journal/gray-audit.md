@@ -49,5 +49,5 @@ On `d453456` all 214 scenes were played once, and 213 passed. The other is the w
 - The first load fitted in the caches, so faults of reads and of `layers/` met almost nothing. Now there are cold databases, and a check that each fault met a request.
 - `a_sick_node_says_so` began with waits of 5 s, and failed on a route that was only 1.1 s slower, where a wake takes that long though no request is late. It is 10 s.
 - A chore waited 30 s for its first node, so one that was sent to a node just before it lost its links failed the check. It now tries another after 8 s, as a client would.
-- One scene denied packs to everyone and slowed one node. No seal can end without packs, which is a known gap, so the scene now denies deletes.
+- One scene denied packs to everyone and slowed one node. No seal can end without packs, which is a known gap, so the scene now denies deletes. The first form is played too, with P5's clock stopped during the denial, and passed its one run.
 - The long form hung after its last scene, because its workers were told to die with their parent, and that was a thread of the pool's which ended first.

@@ -44,3 +44,4 @@ The scenes of 1 to 9 passed once their fixes were in, but 8 is not wholly gone: 
 
 Its nodes are small and its attackers are written in Python, so a flood of requests is the lab's to measure. It has no TLS, no more than three nodes, and no run of over three minutes.
 A fault is aimed at a move only to within a second. With 180 greedy tenants on a node of 768 MB the calm one was refused too, but it was then among the largest holders, so that scene was dropped.
+With a smaller calm tenant it is now `many_tenants` in `greed.py`, and [found a bug](bugs/many_tenants.md).

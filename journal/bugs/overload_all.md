@@ -15,6 +15,7 @@ A connection that stays behind is shed at once, so that what is read is fresh. I
 **What is left.**
 
 - Nobody knows whose a skipped request is. So a flood from an address that a calm tenant also uses is still read, until it falls behind. Goodput then drops to about a tenth, and that tenant waits too.
+  On the same connection its requests are then skipped with the rest (`a_calm_tenant_is_not_shed_with_a_flood_on_the_same_connection` is expected to fail).
 - The mark of 55 s for recovery is still missed. A node cannot tell a retry from a first attempt, so each waiting request has the same chance. By a fluid model, two minutes at three times capacity then take 85 s to clear
   at full goodput, and 60 s at 1.6 times that. The 53 s in the test's comment holds only if the oldest are never served, which would leave requests of `spike.toml` unanswered.
 
@@ -38,7 +39,7 @@ On a connection that is shed, a step of a transaction can be skipped like any ot
 **What failed.** GOAWAY with no skipping, since the library reads all that came before it. Asking that the database be throttled at that very moment, since it catches up while its requests are skipped:
 two nodes then stopped shedding, and answered nothing more. On cores that are shared with other work every build falls to nothing, so such runs compare nothing.
 
-**Attacked,** with raw frames on a real node whose connections were shed for their resets. In four of them, of 122 to 1,839 inserts, exactly those up to GOAWAY's last stream were answered and applied.
+**Attacked,** with raw frames on a real node whose connections were shed for their resets. In six of them, of 57 to 1,839 inserts, exactly those up to GOAWAY's last stream were answered and applied.
 Random and oversized frames after shedding had begun did not end or hold up the node. One flaw was found and mended: skipped bodies used up the connection's window, and nothing gave it back.
 So a request that had begun, whoever's it was, could not send the rest of its body, and hung. The node now sends that WINDOW_UPDATE itself (`the_window_that_skipped_bodies_took_is_given_back_between_two_frames`).
 The rule that sheds throttled work in a flood was only read.

@@ -639,6 +639,22 @@ mod tests {
         }
     }
 
+    /// A known issue: nobody knows whose a skipped request is.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the calm tenant's requests are skipped")]
+    async fn a_calm_tenant_is_not_shed_with_a_flood_on_the_same_connection() {
+        let connection = connections(&Ledger::new(1 << 30), 10)();
+        let (meter, shedder) = (Meter::new(&connection, false), &connection.shedder);
+        shedder.note_waste(FLOOD_PER_THREAD_S);
+        meter.0.lock().handle_read(PREFACE);
+        for _ in 0..4 {
+            shedder.note_request(&connection.account(), 1, || false);
+            meter.0.lock().handle_read(&frame(RST_STREAM, 0, 4).repeat(STALE_RESETS));
+            tokio::time::sleep(STALE_AFTER / 2).await;
+        }
+        assert!(!shedder.has_begun(), "the calm tenant's requests are skipped");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_connection_that_stays_behind_with_nothing_but_heads_is_shed() {
         for has_bodies in [true, false] {

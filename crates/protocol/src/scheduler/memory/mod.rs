@@ -27,8 +27,9 @@ use self::books::{Balance, Directory, Entry, Totals};
 pub use self::reclaim::Reclaimable;
 use super::Account;
 use super::tuning::memory::{
-    DATABASE_WEIGHT, LARGEST_BODY_HOLDS_BYTES, LEFT_BY_WAKES, LITTLE, SMALL_TENANT,
-    THRESHOLD_OF_FREE, overgrown_above_bytes, reserved_bytes, withheld_of_ledger,
+    DATABASE_WEIGHT, LARGEST_BODY_HOLDS_BYTES, LEFT_BY_LARGE_REQUESTS, LEFT_BY_WAKES, LITTLE,
+    SMALL_REQUESTS, SMALL_TENANT, THRESHOLD_OF_FREE, overgrown_above_bytes, reserved_bytes,
+    withheld_of_ledger,
 };
 
 /// What memory is held for.
@@ -237,14 +238,19 @@ impl Holder {
     /// of the margin.
     pub fn check(&self, purpose: Use, bytes: usize) -> Result<(), OverShare> {
         let [node, tenant, database] = self.balances().map(Balance::read);
-        let left = self.0.parent.ledger.free_for(purpose, &node).saturating_sub(bytes);
+        let capacity = self.ledger_bytes();
+        let is_large =
+            purpose == Use::Requests && database.of(purpose) + bytes > capacity / SMALL_REQUESTS;
+        let left_to_small = if is_large { capacity / LEFT_BY_LARGE_REQUESTS } else { 0 };
+        let left =
+            self.0.parent.ledger.free_for(purpose, &node).saturating_sub(bytes + left_to_small);
         // The node chooses when to checkpoint, and it frees memory. So it gets no request refused.
         let held = |totals: Totals| match purpose {
             Use::Checkpoints => totals.sum(),
             _ => totals.sum() - totals.of(Use::Checkpoints),
         };
         let (tenant_bytes, database_bytes) = (held(tenant), held(database));
-        let is_small = tenant_bytes + bytes <= self.0.parent.ledger.capacity_bytes / SMALL_TENANT;
+        let is_small = tenant_bytes + bytes <= capacity / SMALL_TENANT;
         // What has been granted may double before anyone is asked again, as a commit is logged.
         let (weighed_bytes, left) =
             if is_small { (0, left.saturating_sub(bytes)) } else { (database_bytes + bytes, left) };

@@ -185,3 +185,33 @@ fn the_largest_request_runs_and_commits_on_a_small_node_but_two_do_not() {
     drop(sql);
     assert_eq!(first.check(Use::Writes, 16 * MIB), Ok(()));
 }
+
+/// A known issue. Such is the ledger of a node of 768 MiB.
+#[test]
+#[should_panic(expected = "it can never run")]
+fn the_largest_request_runs_on_a_smaller_node_too() {
+    let alone = holder(&Ledger::new(416 * MIB), 0, 0);
+    let _body = alone.charge(Use::Requests, 60 * MIB);
+    alone.charge(Use::Requests, 0).try_resize(90 * MIB).expect("it can never run");
+}
+
+/// An equal share would be over 3 MiB.
+fn ask_beside_180_greedy_tenants(bytes: usize) {
+    let ledger = Ledger::new(576 * MIB);
+    let calm = holder(&ledger, "calm", 0).charge(Use::Databases, MIB);
+    let greedy = Vec::from_iter((0..180).map(|n| holder(&ledger, n, n)));
+    let _held = (fill(&greedy[..30], Use::Writes, MIB), fill(&greedy, Use::Requests, 128 << 10));
+    calm.holder().check(Use::Requests, bytes).expect("the calm tenant is refused");
+}
+
+#[test]
+fn very_many_requests_that_grow_together_leave_room_for_a_small_one() {
+    ask_beside_180_greedy_tenants(128 << 10);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the calm tenant is refused")]
+fn very_many_requests_that_grow_together_leave_a_tenant_its_equal_share() {
+    ask_beside_180_greedy_tenants(2 * MIB);
+}

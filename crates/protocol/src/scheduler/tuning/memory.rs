@@ -67,6 +67,11 @@ pub const RECLAIM_AT_OF_FREE: usize = 6;
 pub const FREE_AT_LEAST: usize = 16;
 /// Wakes stop while one part in this many is still free, so that the databases which are open can commit.
 pub const LEFT_BY_WAKES: usize = 32;
+/// Requests leave one part in this many to small ones. The threshold alone leaves next to nothing when
+/// hundreds of tenants' requests grow together.
+pub const LEFT_BY_LARGE_REQUESTS: usize = 32;
+/// A database's requests are small while they hold under one part in this many.
+pub const SMALL_REQUESTS: usize = 1024;
 /// Memory is taken back only if databases and writes have over one part in this many, which is past their reserves.
 pub const CROWDED_WHEN_KEPT: usize = 3;
 
