@@ -1,7 +1,11 @@
 //! How large the pings to a peer should be: the detection of black holes, as in RFC 8899.
 //!
 //! A path may carry small packets and silently drop large ones. Bare pings would then vouch for a peer
-//! that no real call reaches. So while a call is overdue, pings and their answers are padded to its size.
+//! that no real call reaches. So when a call is overdue, one ping of its size is sent as a *trial*. If
+//! that is lost too, all pings and their answers are padded, until one passes.
+//!
+//! Most calls are overdue for their SQL, or for a link that is full. Pings are repeated when they are
+//! slow, so if they were padded from the first they would choke such a link, and convict a sound peer.
 
 use std::time::Duration;
 
@@ -12,16 +16,19 @@ const LEAST_BYTES: usize = 10 << 10;
 /// A larger message travels in parts, and so is no harder on the path. A ping must stay in one part, or
 /// it would queue behind tenants' large calls.
 pub const MOST_BYTES: usize = 60 << 10;
-/// Calls are mostly overdue for their SQL, or for load. Then this bounds what padding adds.
-const PASS_STANDS: Duration = Duration::from_secs(1);
+/// A trial that has had no answer for this long is taken for lost.
+pub const TRIAL_LIMIT: Duration = Duration::from_secs(4);
+/// This bounds what trials add to a link.
+const PASS_STANDS: Duration = Duration::from_secs(3);
 /// With no further overdue call. It is long enough for a peer to be sealed as isolated.
-const LAPSES_AFTER: Duration = Duration::from_secs(10);
+pub const LAPSES_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub struct Padding {
     /// Each is a size, and when it ceases to count.
     wanted: (usize, Instant),
     passed: (usize, Instant),
+    trial_ends: Instant,
 }
 
 impl Padding {
@@ -29,8 +36,25 @@ impl Padding {
         current(self.wanted, now)
     }
 
-    pub fn handle_overdue(&mut self, call_bytes: usize, now: Instant) {
+    /// Returns the size of the trial to begin, if one is due.
+    pub fn handle_overdue(&mut self, call_bytes: usize, now: Instant) -> Option<usize> {
         let bytes = call_bytes.clamp(LEAST_BYTES, MOST_BYTES);
+        if bytes <= current(self.passed, now) {
+            return None;
+        }
+        if self.bytes(now) > 0 {
+            self.handle_lost(bytes, now);
+            return None;
+        }
+        (now >= self.trial_ends).then(|| {
+            self.trial_ends = now + TRIAL_LIMIT;
+            bytes
+        })
+    }
+
+    /// A trial of so many bytes has been lost, be it this node's or another's.
+    pub fn handle_lost(&mut self, bytes: usize, now: Instant) {
+        let bytes = bytes.min(MOST_BYTES);
         if bytes > current(self.passed, now) {
             self.wanted = (bytes.max(self.bytes(now)), now + LAPSES_AFTER);
         }
@@ -38,7 +62,7 @@ impl Padding {
 
     /// A ping with so much padding has been answered, with no relay.
     pub fn handle_passed(&mut self, bytes: usize, now: Instant) {
-        if (1..=bytes).contains(&self.bytes(now)) {
+        if bytes >= self.bytes(now).max(1) {
             *self = Self { passed: (bytes, now + PASS_STANDS), ..Self::default() };
         }
     }
@@ -57,9 +81,16 @@ mod tests {
     }
 
     #[test]
+    fn an_overdue_call_begins_one_trial_and_pads_nothing() {
+        let mut padding = Padding::default();
+        let trials = [1, 2].map(|now| padding.handle_overdue(1 << 30, at(now)));
+        assert_eq!((trials, padding.bytes(at(2))), ([Some(MOST_BYTES), None], 0));
+    }
+
+    #[test]
     fn padding_lasts_until_a_ping_as_large_has_passed_or_no_call_is_overdue() {
         let mut padding = Padding::default();
-        padding.handle_overdue(1 << 30, at(1));
+        padding.handle_lost(1 << 30, at(1));
         padding.handle_overdue(1, at(2));
         padding.handle_passed(LEAST_BYTES, at(3));
         assert_eq!([11, 12].map(|now| padding.bytes(at(now))), [MOST_BYTES, 0]);
@@ -69,12 +100,13 @@ mod tests {
 
     #[test]
     fn a_pass_stands_for_a_while_and_only_for_calls_that_are_no_larger() {
-        for (call_bytes, now, padded) in [(1, 1, 0), (20_000, 1, 20_000), (1, 2, LEAST_BYTES)] {
+        for (call_bytes, now, trial) in
+            [(1, 3, None), (20_000, 1, Some(20_000)), (1, 4, Some(LEAST_BYTES))]
+        {
             let mut padding = Padding::default();
             padding.handle_overdue(1, at(1));
             padding.handle_passed(LEAST_BYTES, at(1));
-            padding.handle_overdue(call_bytes, at(now));
-            assert_eq!(padding.bytes(at(now)), padded);
+            assert_eq!(padding.handle_overdue(call_bytes, at(now)), trial);
         }
     }
 }

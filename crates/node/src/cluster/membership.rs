@@ -103,13 +103,24 @@ pub(crate) async fn handle_news(cluster: &Cluster, news: TermRecord) {
     }
 }
 
+/// Why a node has no term.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Joiner {
+    JustStarted,
+    /// Its last was sealed as isolated, perhaps because only large messages did not reach it.
+    WasCutOff,
+    /// For any other reason. It is not tried with large messages, which may fail for all its peers too.
+    LostItsTerm,
+}
+
 /// Returns once most of the living nodes can reach this one. A node that is cut off would otherwise
 /// join, take databases, and be sealed, over and over.
 ///
 /// A process that has just started gives the benefit of the doubt to addresses that refuse it. They
 /// are far likelier to be the dead of a fleet that is restarting, or the nodes of a fleet whose
 /// bucket was copied, than a firewall.
-pub(crate) async fn wait_until_reachable(cluster: &Arc<Cluster>, us: &Member, just_started: bool) {
+pub(crate) async fn wait_until_reachable(cluster: &Arc<Cluster>, us: &Member, joiner: Joiner) {
+    let just_started = joiner == Joiner::JustStarted;
     let mut last_changes = BTreeMap::new();
     let mut may_be_early = just_started;
     loop {
@@ -137,7 +148,9 @@ pub(crate) async fn wait_until_reachable(cluster: &Arc<Cluster>, us: &Member, ju
             peers.iter().map(|peer| confirms(&peer.member)).collect();
         let confirmed = answers.filter(|&yes| std::future::ready(yes)).take(needed).count();
         if cluster.tasks.within(ANSWER_LIMIT, confirmed).await == Some(needed)
-            && (just_started || needed == 0 || do_large_messages_pass(cluster, us, &peers).await)
+            && (joiner != Joiner::WasCutOff
+                || needed == 0
+                || do_large_messages_pass(cluster, us, &peers).await)
         {
             // While this node was cut off it found everyone unreachable, and it has not probed since.
             peers.iter().for_each(|peer| peer.unreachable.store(false, Ordering::Relaxed));
@@ -154,7 +167,6 @@ pub(crate) async fn wait_until_reachable(cluster: &Arc<Cluster>, us: &Member, ju
     }
 }
 
-/// A node's last term may have been sealed because only those did not reach it.
 async fn do_large_messages_pass(cluster: &Arc<Cluster>, us: &Member, peers: &[Arc<Peer>]) -> bool {
     let mut relays = Vec::from_iter(peers.iter().map(|peer| &peer.member));
     relays.sort_by_cached_key(|_| cluster.tasks.random());

@@ -75,12 +75,6 @@ impl Cluster {
         None
     }
 
-    /// Has the watch ask how the peer is, with pings as large as the call that it has not answered.
-    pub fn note_overdue(&self, peer: &Peer, call_bytes: usize) {
-        peer.padding.lock().handle_overdue(call_bytes, self.tasks.now());
-        self.roster.suspect(peer);
-    }
-
     /// The holder of a term, if it is open as far as we know.
     pub async fn peer(&self, term: TermId) -> Option<Arc<Peer>> {
         if self.roster.record(term).is_none() {

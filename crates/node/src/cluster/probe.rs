@@ -7,13 +7,15 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roost_format::Member;
+use roost_protocol::padding::{LAPSES_AFTER, TRIAL_LIMIT};
 use roost_protocol::suspicion::Probe;
 
 use super::envelope::ask;
 use super::messages::{Message, Pong};
 use super::roster::Peer;
 use super::{Cluster, placement};
-use crate::world::CallError;
+use crate::runtime::tasks::unless;
+use crate::world::{CallError, Runtime};
 
 /// How long a direct answer may take before others are asked to try too.
 pub(crate) const HEAD_START: Duration = Duration::from_millis(300);
@@ -40,6 +42,39 @@ pub(crate) async fn padded_ping(
 
 pub(crate) fn padding_for(cluster: &Cluster, peer: &Peer) -> usize {
     peer.padding.lock().bytes(cluster.tasks.now())
+}
+
+/// Has the watch ask how the peer is, and tries whether a ping as large as the unanswered call reaches it.
+pub(crate) fn note_overdue(cluster: &Arc<Cluster>, peer: &Peer, call_bytes: usize) {
+    cluster.roster.suspect(peer);
+    let trial = peer.padding.lock().handle_overdue(call_bytes, cluster.tasks.now());
+    if let Some(bytes) = trial
+        && let Some(peer) = cluster.roster.peer(peer.member.term)
+    {
+        cluster.tasks.spawn(Runtime::Log, try_path(cluster.clone(), peer, bytes));
+    }
+}
+
+/// Has the watch ask how the peer is, with pings as large as a trial that was lost.
+pub(crate) fn note_lost(cluster: &Cluster, peer: &Peer, bytes: usize) {
+    peer.padding.lock().handle_lost(bytes, cluster.tasks.now());
+    cluster.roster.suspect(peer);
+}
+
+/// A late answer counts too, and on a full link it comes before those of the pings that followed.
+async fn try_path(cluster: Arc<Cluster>, peer: Arc<Peer>, bytes: usize) {
+    let pass = async {
+        while padded_ping(&cluster, &peer.member, None, bytes).await.is_err() {
+            cluster.tasks.sleep(LIMIT).await;
+        }
+        peer.padding.lock().handle_passed(bytes, cluster.tasks.now());
+    };
+    let give_up = async {
+        cluster.tasks.sleep(TRIAL_LIMIT).await;
+        note_lost(&cluster, &peer, bytes);
+        cluster.tasks.sleep(LAPSES_AFTER).await;
+    };
+    unless(peer.over.cancelled(), unless(give_up, pass)).await;
 }
 
 /// Asks a peer how it is, and leaves its route on a way that works, if there is one.

@@ -24,7 +24,7 @@ use super::Failover;
 use super::seal::Leads;
 use super::seal::seal;
 use crate::cluster::envelope::ask;
-use crate::cluster::membership::wait_until_reachable;
+use crate::cluster::membership::{Joiner, wait_until_reachable};
 use crate::cluster::messages::{Comparison, Message};
 use crate::cluster::roster::Peer;
 use crate::runtime::tasks::until;
@@ -83,11 +83,11 @@ impl Monitor {
 ///
 /// Each wait may last for minutes, in which another fault can begin. So they come in turn, with the
 /// trials last, and all are repeated until they pass in one go.
-pub(crate) async fn until_fit_to_join(failover: &Arc<Failover>, us: &Member, just_started: bool) {
+pub(crate) async fn until_fit_to_join(failover: &Arc<Failover>, us: &Member, joiner: Joiner) {
     let Monitor { state, changed } = &failover.health;
     for attempt in 1.. {
         until(changed, || failover.health.is_clear().then_some(())).await;
-        wait_until_reachable(&failover.cluster, us, just_started).await;
+        wait_until_reachable(&failover.cluster, us, joiner).await;
         let mut trials = Trial::of_every_commit(us.term);
         trials.extend(state.lock().gave_up_over.clone());
         let play = |trial| play_round(failover, trial, ALLOWED_TO_JOIN, PEERS_FOR_A_DECISION);

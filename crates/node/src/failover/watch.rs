@@ -154,6 +154,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
         loop {
             let padding = padding_for(&failover.cluster, peer);
             if padded_ping(&failover.cluster, &peer.member, None, padding).await.is_ok() {
+                peer.padding.lock().handle_passed(padding, watcher.tasks.now());
                 suspicion.lock().handle_late_answer(watcher.tasks.now());
             }
             watcher.tasks.sleep(PING_EVERY).await;

@@ -13,6 +13,7 @@ use roost_protocol::scheduler::cpu::Feedback;
 use super::Frontend;
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::{Addressee, Call, Ending, Message, Outcome, Work};
+use crate::cluster::probe::note_overdue;
 use crate::cluster::roster::Peer;
 use crate::database::Origin;
 use crate::request::Failure;
@@ -328,7 +329,7 @@ async fn forward(
             match frontend.tasks.within(if is_guess { SLOW_GUESS } else { SLOW }, &mut sent).await {
                 Some(answer) => return answer,
                 None if is_guess && !peer.is_reachable() => return Err(CallError::Broken),
-                None => frontend.cluster.note_overdue(peer, bytes),
+                None => note_overdue(&frontend.cluster, peer, bytes),
             }
         }
     };

@@ -9,7 +9,7 @@ use roost_format::Reason;
 
 use super::Server;
 use crate::cluster::membership;
-use crate::cluster::membership::Reserved;
+use crate::cluster::membership::{Joiner, Reserved};
 use crate::database::{Service, Term};
 use crate::failover;
 use crate::failover::{Failover, health};
@@ -22,7 +22,7 @@ impl Server {
         membership::refresh(&self.cluster).await;
         failover::seal_predecessors(&self.failover);
         let mut next = Reserved::new(&self.cluster).await;
-        health::until_fit_to_join(&self.failover, next.member(), true).await;
+        health::until_fit_to_join(&self.failover, next.member(), Joiner::JustStarted).await;
         while !self.is_draining() {
             let term = Term::begin(&self.service, next).await;
             let id = term.id;
@@ -48,12 +48,16 @@ impl Server {
             self.metrics.terms_lost.inc();
             let note = self.cluster.read_term(id).await.and_then(|(record, _)| record.seal_note);
             let (reason, by) = note.map(|note| (note.reason, note.by)).unzip();
+            let joiner = match reason {
+                Some(Reason::Isolated) => Joiner::WasCutOff,
+                _ => Joiner::LostItsTerm,
+            };
             let (code, reason) = (reason.map(Reason::label), reason.map(tracing::field::display));
             tracing::warn!(term = %id, reason, code, by, "this term was sealed; starting afresh");
             self.tasks.spawn(Runtime::Background, failover::sweep_own(self.service.clone(), id));
             (_, next) =
                 join(membership::refresh(&self.cluster), Reserved::new(&self.cluster)).await;
-            health::until_fit_to_join(&self.failover, next.member(), false).await;
+            health::until_fit_to_join(&self.failover, next.member(), joiner).await;
         }
     }
 

@@ -8,7 +8,7 @@ use super::{Node, observe};
 use crate::cluster::envelope::{Envelope, Reply};
 use crate::cluster::messages::{Ending, Message, Pong};
 use crate::cluster::witness;
-use crate::cluster::{dialling, envelope, membership, placement};
+use crate::cluster::{dialling, envelope, membership, placement, probe};
 use crate::database::{self, Origin, handover};
 use crate::failover::health;
 use crate::runtime::tasks::unless;
@@ -58,7 +58,7 @@ impl Node {
             Message::TakeOver(term) => Reply::of(&health::take_over(&server.failover, term)),
             Message::Overdue { term, bytes } => {
                 if let Some(peer) = server.cluster.roster.peer(term) {
-                    server.cluster.note_overdue(&peer, bytes);
+                    probe::note_lost(&server.cluster, &peer, bytes);
                 }
                 Reply::of(&())
             }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -48,6 +49,10 @@ struct Shared {
     blocked_dials: Faults<(Machine, Machine, Cut)>,
     /// Machines whose messages, in and out, are held if they are over so many bytes.
     black_holes: Faults<(Machine, usize)>,
+    /// Machines whose links carry so many bytes a second each way.
+    narrow_links: Faults<(Machine, f64)>,
+    /// When such a link will have carried what is queued, for each machine and direction.
+    busy_until: Mutex<BTreeMap<(Machine, bool), Duration>>,
     /// The chance that a message is slow, and the same that its connection breaks.
     trouble: Mutex<f64>,
     /// With `None`, it is drawn for each call.
@@ -63,6 +68,8 @@ impl Network {
             cuts,
             blocked_dials,
             black_holes,
+            narrow_links: Faults::default(),
+            busy_until: Mutex::default(),
             trouble,
             dropped,
         }))
@@ -88,6 +95,11 @@ impl Network {
     /// As on a path that drops large packets and does not say so.
     pub fn hold_messages_over(&self, bytes: usize, machine: Machine) -> InForce {
         self.0.black_holes.add(&self.0.sim, (machine, bytes))
+    }
+
+    /// Its messages queue, in the order in which they were sent.
+    pub fn narrow(&self, bytes_per_s: f64, machine: Machine) -> InForce {
+        self.0.narrow_links.add(&self.0.sim, (machine, bytes_per_s))
     }
 
     pub fn set_trouble(&self, probability: f64) {
@@ -122,7 +134,7 @@ impl Network {
         message: Bytes,
         hang_up: HangUp,
     ) -> Result<Bytes, CallError> {
-        self.until_it_fits([from, to], message.len()).await;
+        self.until_carried([from, to], message.len()).await;
         self.travel(from, to, &[&self.0.cuts, &self.0.blocked_dials]).await?;
         let answer = match self.listener(to) {
             None => Err(CallError::Refused),
@@ -135,14 +147,22 @@ impl Network {
             }
         };
         self.travel(to, from, &[&self.0.cuts]).await.or(Err(CallError::Broken))?;
-        self.until_it_fits([from, to], answer.as_ref().map_or(0, Bytes::len)).await;
+        self.until_carried([to, from], answer.as_ref().map_or(0, Bytes::len)).await;
         answer
     }
 
-    async fn until_it_fits(&self, ends: [Machine; 2], bytes: usize) {
+    async fn until_carried(&self, ends: [Machine; 2], bytes: usize) {
         let holds = |&(machine, most): &_| (ends.contains(&machine) && bytes > most).then_some(());
         while self.0.black_holes.find(holds).is_some() {
             self.0.sim.sleep(self.0.sim.dice().seconds(0.2..3.0)).await;
+        }
+        let on_the_way = |&link: &(Machine, f64)| ends.contains(&link.0).then_some(link);
+        if let Some((machine, bytes_per_s)) = self.0.narrow_links.find(on_the_way) {
+            let (now, way) = (self.0.sim.now(), (machine, machine == ends[0]));
+            let free = self.0.busy_until.lock().get(&way).map_or(now, |&until| until.max(now));
+            let carried = free + Duration::from_secs_f64(bytes as f64 / bytes_per_s);
+            self.0.busy_until.lock().insert(way, carried);
+            self.0.sim.sleep(carried - now).await;
         }
     }
 

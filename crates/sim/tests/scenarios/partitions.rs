@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use roost_protocol::placement::Placement;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
@@ -182,6 +182,38 @@ fn a_node_whose_large_messages_hang_blames_no_peer() {
             wait_for_large(&stage, sick, [2000, 0]).await;
             assert_eq!(stage.times(Moment::SealBegun), 0);
             assert!(stage.write_all(DATABASES, Manner::DOGGED).await < seconds(20));
+        });
+    }
+}
+
+#[test]
+fn a_node_that_lost_its_term_joins_again_though_everyones_large_messages_hang() {
+    play(3, config(), async |stage| {
+        let hold = |machine| stage.network.hold_messages_over(40_000, machine);
+        let _black_holes = Vec::from_iter(stage.running().into_iter().map(hold));
+        let frozen = stage.host(Machine(0)).unwrap().freeze(None);
+        stage.until(|| stage.times(Moment::SealBegun) > 0).await;
+        stage.sim.sleep(seconds(5)).await;
+        drop(frozen);
+        stage.sim.sleep(seconds(20)).await;
+        assert!(stage.node(Machine(0)).unwrap().is_ready());
+    });
+}
+
+#[test]
+fn large_calls_that_fill_a_narrow_link_seal_nobody() {
+    for (nodes, bytes_per_s) in [(7, 250e3), (12, 500e3)] {
+        play(nodes, config(), move |stage| async move {
+            stage.write(0, ROW).await;
+            let owner = stage.owner(0);
+            let _narrow = stage.network.narrow(bytes_per_s, owner);
+            let send = async |via| {
+                for _ in 0..20 {
+                    wait_for_large(&stage, via, [60_000, 0]).await;
+                }
+            };
+            join_all(stage.all_but(owner).into_iter().map(&send)).await;
+            assert_eq!(stage.times(Moment::SealBegun), 0);
         });
     }
 }
