@@ -12,3 +12,6 @@ times as many transactions, past both that and the record. The clock decides onl
 **Test.** `epoch_and_txid_never_go_back_whatever_the_clocks_say`, seen to fail without the fix.
 
 **Cost.** Format: a marker may have a body. One read and one write for each such replacement.
+
+**Attacked.** Three restores in a row under a jumping clock held while the marker's requests stalled, landed late, or came back cut or garbled. If the record is lost and a cache also serves a bad copy
+of the marker, or the bucket denies it, the marker counts as lost too, and `epoch` or `txid` went back.

@@ -11,7 +11,7 @@ The caller tells the first watchers, who may have no large call of their own. Th
 
 **Test.** `a_node_whose_large_messages_hang_is_sealed_and_stays_away_until_they_pass`, which fails without the fix, and `a_node_whose_large_messages_hang_blames_no_peer`.
 
-**Cost.** Up to one padded ping in 3 s to each peer that has calls running for over a second. A node whose link to its peers cannot carry such a ping in about 8 s is now sealed. Two messages between peers have changed, and one is new.
+**Cost.** Up to one padded ping in 3 s to each peer that has calls running for over a second. A node whose link to its peers is [very narrow](very_narrow_peer_link.md) may now be sealed. Two messages between peers have changed, and one is new.
 A path that passes 60 KB, or 10 KB of a reply to a small call, and holds only more, is not noticed. Messages travel in parts of 64 KB inside TLS, so only a proxy that counts a connection's bytes could do that.
 
 **Attacked.** The first fix padded every ping at once, and brought [padding_fills_the_link](padding_fills_the_link.md). It also kept out any node that had lost a term, so a fleet whose

@@ -12,3 +12,6 @@ A node that is only overloaded still runs calls, and a pause of the whole proces
 **Test.** `one_of_two_nodes_whose_request_threads_are_stuck_hands_over`, which failed before. Lasting seeds deal this fault to two nodes again.
 
 **Cost.** If the threads of all nodes are stuck at once, all give up their terms, and serve only after a failover. `nodes_whose_request_threads_are_all_stuck_serve_soon_after_those_run_again` bounds that.
+
+**Attacked.** It held. Three real nodes did not give up under 84 clients of runaway SQL, nor with that on a single core at a low priority. In the simulator, four freezes of every process for 30 s,
+and four of all request threads for 7 s, sealed nobody. After four of 9 s all gave up, and served within about 6 s. A stuck node whose peers had died served within 3 s of its thaw.

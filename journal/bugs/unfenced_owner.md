@@ -19,4 +19,4 @@ record lost, the members are listed afresh, and each whose term cannot be read i
 
 **Attacked.** The watermark is lost with the record, so on a full ring the seals overwrote the oldest segments, which no pack had. With the record put
 back, the term's other databases had lost commits. An owner now keeps a window of its ring clear.
-`fencing_a_full_log_without_its_record_costs_other_databases_nothing` fails without that.
+`fencing_a_full_log_without_its_record_costs_other_databases_nothing` fails without that. That held for two fences in a row, on a ring that had gone round, and on one with cells that were never written.

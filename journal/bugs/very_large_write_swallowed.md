@@ -17,3 +17,6 @@ Its database is then handed over with no checkpoint before, which showed that su
 
 **What failed.** Packs keep their objects of 32 MB, since every successor reads the index of each. The log goes on while one is overdue. With writes of over 6, 12 and 24 MB swallowed under a flood of
 large commits, the node handed over, and a small database never waited 2 s.
+
+**Attacked.** It held. Keyed commits of 3.1 to 15 MB, with replies as large, were each followed by their owner's death. Each repeat got its first reply within 4 s, and no layer's object or record was over 4 MiB.
+A fork, an export and an import of the result agreed, and deleting them left no layer.

@@ -200,20 +200,30 @@ fn a_node_that_lost_its_term_joins_again_though_everyones_large_messages_hang() 
     });
 }
 
+fn fill_a_narrow_link(nodes: usize, bytes_per_s: f64) {
+    play(nodes, config(), move |stage| async move {
+        stage.write(0, ROW).await;
+        let owner = stage.owner(0);
+        let _narrow = stage.network.narrow(bytes_per_s, owner);
+        let send = async |via| {
+            for _ in 0..20 {
+                wait_for_large(&stage, via, [60_000, 0]).await;
+            }
+        };
+        join_all(stage.all_but(owner).into_iter().map(&send)).await;
+        assert_eq!(stage.times(Moment::SealBegun), 0, "a sound node was sealed");
+    });
+}
+
 #[test]
 fn large_calls_that_fill_a_narrow_link_seal_nobody() {
-    for (nodes, bytes_per_s) in [(7, 250e3), (12, 500e3)] {
-        play(nodes, config(), move |stage| async move {
-            stage.write(0, ROW).await;
-            let owner = stage.owner(0);
-            let _narrow = stage.network.narrow(bytes_per_s, owner);
-            let send = async |via| {
-                for _ in 0..20 {
-                    wait_for_large(&stage, via, [60_000, 0]).await;
-                }
-            };
-            join_all(stage.all_but(owner).into_iter().map(&send)).await;
-            assert_eq!(stage.times(Moment::SealBegun), 0);
-        });
-    }
+    fill_a_narrow_link(7, 250e3);
+    fill_a_narrow_link(12, 500e3);
+}
+
+/// A known issue: a ping that queues for seconds cannot be told from one that is lost.
+#[test]
+#[should_panic(expected = "a sound node was sealed")]
+fn large_calls_that_fill_a_very_narrow_link_seal_nobody() {
+    fill_a_narrow_link(7, 120e3);
 }
