@@ -18,3 +18,6 @@ random generator's state, and a dummy instruction that is written after a failed
 **Cost.** None.
 
 **Attacked.** By reading only. With no URI names, `ATTACH` has only the connection's own VFS. No way past that was found.
+
+Then by running. `shared_state.rs` now takes the authorizer off the engine's own connections, and gives paths, URIs and would-be pointers to every function, module and pragma that the build lists,
+and to `ATTACH` and `VACUUM INTO`. No file appeared, and no static variable of SQLite's or `sqlite-vec`'s changed. Under `strace`, no path that the SQL named reached the kernel.

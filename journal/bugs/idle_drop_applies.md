@@ -13,3 +13,5 @@
 **Cost.** Those statements take a commit when they do nothing, as `CREATE TABLE IF NOT EXISTS` always has.
 
 **What is left.** A `PRAGMA optimize` inside a transaction can bind no key although another copy would renew the planner's statistics. It changes no row of the client's.
+
+**Attacked.** Twenty statements were run by writers and readers, in read-only transactions, under `query_only`, and skipped. No query took a commit, nor did any reader. A skipped pragma or `EXPLAIN` takes one.

@@ -11,3 +11,5 @@
 **Test.** `a_row_that_cannot_be_decoded_is_found` in `crates/engine/tests/engine/import.rs`.
 
 **Cost.** None.
+
+**Attacked.** By reading only. The change is confined to imports, and to a file that SQLite has already found malformed.

@@ -12,3 +12,5 @@
 Two tests in `sharing.rs` set a flag without running its pragma, and now do that by `EXPLAIN`.
 
 **Cost.** It is compiled twice.
+
+**Attacked.** Nine of the ten flags were set and read back, by scripts and single statements, in and out of a transaction. None was lost.

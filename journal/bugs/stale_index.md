@@ -24,3 +24,5 @@ row whenever only an index on an expression showed the damage.
 action on the row that is being updated. As in stock SQLite, the old values were then written back, but not to their indexes, and the key was left dangling. Such an `UPDATE` now fails with
 `SQLITE_CONSTRAINT`, which costs it a second look at its row. Of 6,000 random scripts of keys, triggers and conflicts, six had left an index stale; of those and 30,000 more, none does.
 The test is `a_replace_that_would_change_the_row_that_it_updates_is_refused`.
+
+That check was then tried for false refusals, on 494 tables with added columns of many types and defaults, generated columns, triggers and `UPDATE FROM`. It refused none.

@@ -11,3 +11,5 @@
 **Test.** `the_inner_table_that_holds_vectors_is_as_closed_as_the_others` in `crates/engine/tests/engine/sqlite.rs`.
 
 **Cost.** None.
+
+**Attacked.** Vectors were inserted, updated, searched and deleted, also by triggers, beside tables with names like the inner ones. Nothing was refused.
