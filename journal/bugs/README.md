@@ -7,18 +7,31 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 
 | bug | kind | what went wrong |
 |---|---|---|
-| [backup_refused](backup_refused.md) | wrong answer | Some exports could not be imported (fixed, but for one kind of index) |
+| [backup_refused](backup_refused.md) | wrong answer | Some exports could not be imported (fixed, but for indexes that are too slow to check) |
+| [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stay in the packs of a dead term that is damaged |
+| [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) |
+| [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; open for a record that is removed with its marker) |
 | [failover_moves_commits_twice](failover_moves_commits_twice.md) | hang | On a narrow link, a database with large recent commits is back too late |
-| [foreign_crash_file](foreign_crash_file.md) | false refusal | A crash in one fleet gets a sender held in another |
+| [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed for `DROP TABLE`; open for a `DELETE` or `REPLACE` on a later stream) |
+| [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applies again once its damaged database has been restored or deleted |
+| [largest_requests](largest_requests.md) | broken promise | On a node of 1 GiB, a value of 15 MiB got 429 however often it was sent (fixed for nodes of 1 GiB and more) |
+| [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error (fixed; open until a log has gone round once) |
 | [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (open, and narrowed) |
-| [quarantine_counts_tokens](quarantine_counts_tokens.md) | crash | A tenant with many tokens can end any number of nodes |
-| [quarantine_trap](quarantine_trap.md) | broken promise (P6) | A crash that an agent hid in a view got the application's token held everywhere (fixed for views and triggers; open for a trap in a `CHECK`, a default or a table's rows) |
-| [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault can leave a tenant charged for storage that it has freed |
-| [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes |
-| [runaways_near_their_limit](runaways_near_their_limit.md) | weak test | The hostile audit's slowest runaways take 16 to 17.3 s of the 18 allowed |
-| [too_many_small](too_many_small.md) | hang | A node with too many active databases collapsed while its peers had room (fixed in part) |
-| [two_nodes_stuck_threads](two_nodes_stuck_threads.md) | hang | In a fleet of two, a node whose request threads are stuck may keep its databases |
-| [very_large_write_swallowed](very_large_write_swallowed.md) | hang | A route that swallows only very large writes is found out after more than 20 s |
+| [many_tenants](many_tenants.md) | broken promise (P6) | Beside 180 greedy tenants, a calm one was refused far within its share (fixed for small requests) |
+| [narrow_link_swallows](narrow_link_swallows.md) | hang | A narrow link that also swallows large writes is found out too late |
+| [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good (fixed for a shutdown; open after a crash, where only an export saves them) |
+| [overload_all](overload_all.md) | broken promise ("An overload ends when its work is done") | At three times its capacity a fleet gets little done, and is slow to recover |
+| [owner_taken_for_gone](owner_taken_for_gone.md) | lost data | A database whose log cannot be read can still be replaced behind a living owner |
+| [proxy_cut_by_two_tokens](proxy_cut_by_two_tokens.md) | one tenant harms another | The holder of two tenants' tokens can get a proxy's connection cut |
+| [quarantine_counts_tokens](quarantine_counts_tokens.md) | crash, broken promise (P6) | A tenant with many tokens could end any number of nodes (fixed; open for tokens that name one database and no tenant) |
+| [quarantine_trap](quarantine_trap.md) | broken promise (P6) | A crash that an agent hid in a view got the application's token held everywhere (fixed for the traps of one database; open for traps in several) |
+| [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault could leave a tenant charged for storage that it had freed (fixed; open for a deletion or a failed import in a tenant of over 32 databases) |
+| [refused_deletes_stay](refused_deletes_stay.md) | deleted data that stays | Deleted layers stay for good if deletes are refused until their node ends |
+| [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes (fixed; open for replies that outlast a refused wake, or lie among live pages) |
+| [restart_claims_late](restart_claims_late.md) | broken promise (P5) | After a whole fleet's restart, claims begin a second later than they did, and a few databases miss the 20 s |
+| [slowed_statement](slowed_statement.md) | wrong answer | A statement that others' SQL has slowed is stopped as a runaway (open, and narrowed) |
+| [stuck_ports](stuck_ports.md) | hang | A process that is stuck in a hung disk keeps its ports from its successor |
+| [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow |
 
 ## Fixed
 
@@ -26,6 +39,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 |---|---|---|
 | [applied_import_refused](applied_import_refused.md) | wrong answer | The repeat of an import that had been applied was told that it was not executed |
 | [authorizer_off](authorizer_off.md) | security, lost data, crash | A read-only token switched the sandbox off and wrote a file on the node |
+| [b_tree_never_stops](b_tree_never_stops.md) | hang | A statement with thousands of cursors held its thread for seconds after it was stopped |
 | [body_charge](body_charge.md) | refusal, memory | A body was charged for the braces in its values, and not for its arrays |
 | [borrowed_connection_memory](borrowed_connection_memory.md) | crash | Connections that waiting requests had borrowed were charged to nobody |
 | [changes_in_trigger](changes_in_trigger.md) | wrong answer | Changes() in a trigger gave the count of an earlier request or another stream |
@@ -39,24 +53,27 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [connections_taken](connections_taken.md) | security, hang | A stranger took all of a node's connections |
 | [copy_to_a_read_thread](copy_to_a_read_thread.md) | refusal | `copy_thread` refused a target that had only been read |
 | [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md) | hang | A damaged database could be neither deleted nor restored |
+| [damaged_ledger](damaged_ledger.md) | hang | A tenant whose ledger was damaged could never grow or restore a database again |
 | [data_version_misses_import](data_version_misses_import.md) | wrong answer | data_version stayed the same across an import that changed every row |
 | [deep_where_overflows](deep_where_overflows.md) | security, crash | A read-only token overflowed a fiber's stack |
+| [deferral_outlives_transaction](deferral_outlives_transaction.md) | wrong answer | Foreign keys stayed deferred after a lost transaction |
 | [delta_channel_race](delta_channel_race.md) | wrong answer | A refused LangGraph run's write showed in another run's `DeltaChannel` |
-| [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist |
 | [drizzle_column](drizzle_column.md) | lost data | `drizzle-kit push` deleted every child row, and printed that all was well |
+| [epoch_goes_back](epoch_goes_back.md) | wrong answer | A database that was restored twice could get a lower epoch and txid |
 | [error_echo](error_echo.md) | security, crash | Unread errors that quoted their requests filled a node |
 | [escaped_text_memory](escaped_text_memory.md) | security, crash | A reply took six times a text before anyone was asked |
-| [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new |
 | [export_never_ends](export_never_ends.md) | hang | Beside a busy node, `export --bucket` and `verify` could read its log for ever |
 | [failed_batch_applies](failed_batch_applies.md) | wrong answer | A batch was reported as rolled back, and an earlier copy of it then committed |
 | [failed_release](failed_release.md) | lost data | After a RELEASE had failed, the rest of its transaction was committed alone |
 | [false_corruption](false_corruption.md) | wrong answer | integrity_check called a sound FTS5 table corrupt |
-| [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten |
+| [foreign_crash_file](foreign_crash_file.md) | false refusal | A crash in one fleet got a sender held in another |
 | [foreign_object](foreign_object.md) | hang | A stray key stopped a first start, or made `verify` loop |
 | [forked_client](forked_client.md) | security, wrong answer | After a fork, processes shared a connection and took each other's replies |
 | [format_version](format_version.md) | wrong answer | A node on an older build's bucket was ready, and called every database damaged |
 | [frozen_socket](frozen_socket.md) | lost data | A keyed request that waited in a frozen node was applied again |
+| [fts4_automerge](fts4_automerge.md) | wrong answer | A full-text table merged its segments by a setting that another stream had rolled back |
 | [fts5_counters](fts5_counters.md) | wrong answer | A full-text table told how often other streams had searched it |
+| [fts5_locale](fts5_locale.md) | wrong answer | A text with a locale was indexed as a blob if its stream had changed connections |
 | [garbage_merges](garbage_merges.md) | crash | Databases that had shrunk took a node past its memory as they fell asleep |
 | [garbled_chunks_cached](garbled_chunks_cached.md) | false alarm | A garbled reply was kept on the disk, and the disk was blamed |
 | [gc_intents_full](gc_intents_full.md) | hang | Refused imports stopped every tenant's checkpoints on their node |
@@ -65,10 +82,13 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [h2_resets](h2_resets.md) | security, crash | One connection with no token filled a node with unread resets |
 | [half_failing_route](half_failing_route.md) | hang | A node that lost six reads in ten kept its databases, and they waited for a minute |
 | [half_transaction](half_transaction.md) | lost data | After `ON CONFLICT ROLLBACK`, the rest of a Python transaction committed statement by statement |
+| [hoarder_cannot_be_read](hoarder_cannot_be_read.md) | broken promise | A sleeping database with large kept replies was refused even a read |
+| [idle_drop_applies](idle_drop_applies.md) | lost data | A DROP ... IF EXISTS that found nothing bound no key, and a late copy dropped what was made since |
 | [import_schema_memory](import_schema_memory.md) | crash | An import of 1 MB took a node far past its memory |
+| [import_undecodable_row](import_undecodable_row.md) | wrong answer | A file with a row that cannot be decoded was imported |
 | [keyed_write_dropped_at_owner](keyed_write_dropped_at_owner.md) | hang | A keyed write was dropped when its client hung up on the owner itself |
 | [large_history](large_history.md) | hang | A history of over 32 MiB was acknowledged and could never be read |
-| [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error |
+| [large_messages_hang](large_messages_hang.md) | hang | A node that only large messages did not reach kept its databases |
 | [like_poison](like_poison.md) | security, wrong answer, lost data | One tenant's pragma changed what LIKE matched in every database of the node |
 | [like_poison_by_memory](like_poison_by_memory.md) | security, wrong answer, lost data | A failed allocation changed what LIKE matched in every database of the node |
 | [long_numbers](long_numbers.md) | hang | Reading long texts as numbers could not be paused or stopped |
@@ -78,30 +98,41 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [merge_outgrows_node](merge_outgrows_node.md) | crash | Every checkpoint of a large database rewrote most of it in memory |
 | [move_loses_temp](move_loses_temp.md) | broken promise | A handover gave a stream with TEMP tables an error, though moves promise none |
 | [needless_cell](needless_cell.md) | lost data, hang | One bit in the label of an old segment stopped all of a dead node's databases |
-| [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good |
+| [neighbours_refused](neighbours_refused.md) | broken promise (P6) | Beside greedy tenants, a calm tenant's small commits got 429 |
 | [old_schema](old_schema.md) | wrong answer | A stream that kept its connection was described and refused by a schema that had been changed |
 | [older_build_overwrites](older_build_overwrites.md) | lost data | A node of an older build misread newer records, and wrote over them |
+| [older_policy_put_back](older_policy_put_back.md) | security | An older `policy` that was put back brought back revoked tokens |
 | [older_policy_undoes_edit](older_policy_undoes_edit.md) | security, lost data | A revocation through a node that had started from an older `policy` was acknowledged and then undone |
+| [open_batch_applies](open_batch_applies.md) | wrong answer | A batch left its transaction open and was rolled back, and a late copy of it committed |
 | [overtaken_interrupt](overtaken_interrupt.md) | lost data | A LangGraph run that ended in an interrupt was acknowledged though another had overtaken it |
+| [own_commit_denied](own_commit_denied.md) | wrong answer | The Python client said that nothing was applied, after a COMMIT of the caller's own |
+| [padding_fills_the_link](padding_fills_the_link.md) | other promise | A tenant's large requests got a sound node sealed, if its link to its peers was full |
 | [peer_room](peer_room.md) | hang | One tenant's large requests got a healthy node sealed |
 | [pinned_buffers](pinned_buffers.md) | security, crash | A byte that HTTP/2 kept held on to the whole buffer that it was read into |
 | [policy_denied](policy_denied.md) | security | A node that could not read `policy` as it started admitted revoked tokens |
 | [pragmas_tell](pragmas_tell.md) | wrong answer | Another stream's read changed what module_list showed and what optimize committed |
 | [python_import_wal](python_import_wal.md) | lost data | `import_file` left out the rows in a `-wal` file |
+| [quarantine_loses_tenant](quarantine_loses_tenant.md) | false refusal | Tokens that named only a scope were quarantined with the operators |
 | [quota_refusal_applies](quota_refusal_applies.md) | lost data, wrong answer | A write or an import that a quota had refused applied later, and erased newer rows |
+| [read_behind_writers](read_behind_writers.md) | broken promise | A read waited behind 64 waiting writers, and the transaction that waited for it was lost |
 | [recount_share](recount_share.md) | fairness between tenants | A tenant's deletions escaped its share of the bucket |
 | [refused_fork_applies](refused_fork_applies.md) | wrong answer | A fork that had got 409 or 404 took effect later |
 | [refused_import_stays](refused_import_stays.md) | a quota that leaks | The layers of a refused import stayed in the bucket |
+| [refused_pragma](refused_pragma.md) | wrong answer | A pragma took effect although its request was refused |
 | [refused_write_creates](refused_write_creates.md) | wrong answer | A write that its quota refused created the database |
 | [remembered_replies](remembered_replies.md) | broken promise, crash | The last replies of ended streams filled the ledger, and other tenants were refused |
 | [removed_key](removed_key.md) | security, lost data | A token whose key was removed still finished an import and an export |
+| [repeat_loses_its_place](repeat_loses_its_place.md) | broken promise | A writer that timed out went to the back of the queue each time that it was sent again |
 | [repeat_told_not_executed](repeat_told_not_executed.md) | wrong answer | A repeat of a committed write was told that the request was not executed |
 | [repeated_begin_waits_behind_writers](repeated_begin_waits_behind_writers.md) | broken promise | A repeated BEGIN waited behind the writers that waited for it, and its transaction was lost |
 | [repeats_hold_the_threads](repeats_hold_the_threads.md) | hang | 1,500 small repeats stopped a healthy node, and got it sealed |
+| [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md) | lost data | An owner acknowledged a write to a database that had been deleted |
 | [request_heads](request_heads.md) | security, crash | The headers of requests that waited were charged to nobody |
+| [reused_key_applies](reused_key_applies.md) | wrong answer, lost data | A request was refused for reusing a key, and a copy of it applied a minute later |
 | [revoked_admin](revoked_admin.md) | security | A revoked admin token undid its own revocation |
 | [rival_sealers](rival_sealers.md) | hang | On a narrow bucket every node stepped in to rescue a seal, which then never ended |
 | [route_drops_over_2mb](route_drops_over_2mb.md) | hang | A node whose route swallowed only large writes found itself well |
+| [runaways_near_their_limit](runaways_near_their_limit.md) | hang | Runaways that shared their threads were answered late, or got 504 |
 | [scan_and_writer_deadlock](scan_and_writer_deadlock.md) | hang | Ordinary transactions on a database that had just woken deadlocked |
 | [scan_turns_unfair](scan_turns_unfair.md) | hang | One tenant's runaway queries failed every other tenant's cold reads |
 | [seal_pack_vanishes](seal_pack_vanishes.md) | hang | A blip as the sealer wrote the last pack held a failover up for a minute |
@@ -114,33 +145,45 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [sleep_blocks_large_database](sleep_blocks_large_database.md) | hang | A large database answered nothing for 30 s as it fell asleep |
 | [slow_import_repeat](slow_import_repeat.md) | lost data | A slow repeat of `roost import` outlived its key, and was applied again |
 | [small_blocks_memory](small_blocks_memory.md) | crash | Small blocks took eight times what they were charged |
+| [small_request_flood](small_request_flood.md) | hang | One tenant's flood of small requests delayed the others, and got a healthy node sealed |
 | [snapshot_outlives_rollback](snapshot_outlives_rollback.md) | wrong answer | After a failed write to an R-tree, a stream's next read missed others' commits |
 | [socket_behind_begin](socket_behind_begin.md) | lost data, wrong answer | On a WebSocket, statements behind a `STREAM_EXPIRED` ran before the client could read it |
 | [socket_busy_begin](socket_busy_begin.md) | wrong answer | Statements behind a BEGIN that had failed each committed by themselves |
 | [stacks_keep_memory](stacks_keep_memory.md) | crash | Stacks kept the pages that a deep recursion had touched |
+| [stale_index](stale_index.md) | wrong answer | SQL could leave an index that disagreed with its table |
 | [stale_statistics](stale_statistics.md) | wrong answer | The plan of a query depended on which pooled connection it got |
+| [stale_view](stale_view.md) | wrong answer | A view that reads no table kept its old rows after it had been replaced |
 | [stalled_link_applies](stalled_link_applies.md) | wrong answer | A batch that was sent once and had failed committed later, through the router's first attempt |
 | [starts_under_expiry](starts_under_expiry.md) | lost data | A node served from a bucket that it knew would delete its objects |
+| [stopped_caller_creates](stopped_caller_creates.md) | security | A request that its owner refused for its token had created the database |
 | [stopped_drop_column](stopped_drop_column.md) | security, crash | Hanging up or timing out during DROP COLUMN ended the node |
 | [stored_like](stored_like.md) | wrong answer | A write under case_sensitive_like corrupted an index on LIKE |
 | [stray_transaction](stray_transaction.md) | lost data | A stopped query left its stream in a transaction that nobody had begun |
 | [streams_cut](streams_cut.md) | fairness between tenants | A stranger's hoard of streams got an honest proxy cut |
 | [stuck_interrupt](stuck_interrupt.md) | hang | After a write to an R-tree, one stopped query made every later statement fail |
+| [stuck_predecessor](stuck_predecessor.md) | hang | A process that was stuck in a hung disk kept its successor from starting |
 | [subclass_compaction](subclass_compaction.md) | lost data | A subclass of `RoostSession` lost every turn if its worker died during a compaction |
 | [temp_lost_silently](temp_lost_silently.md) | lost data | A stream lost its TEMP tables untold, and its DELETE emptied a permanent one |
+| [temp_outlives_its_loss](temp_outlives_its_loss.md) | lost data | A DELETE that was meant for a lost TEMP table emptied the permanent one, in two more ways |
 | [tenants_share_keys](tenants_share_keys.md) | lost data | Two tenants of one database shared idempotency keys |
 | [text_in_overflow](text_in_overflow.md) | hang | A large commit hung for ever if one of its objects began with text and a reply was lost |
 | [tls_buffers](tls_buffers.md) | security, crash | A stranger filled a node with TLS messages that never ended |
 | [tokenizer_pointer](tokenizer_pointer.md) | security, crash | A read-only token read an address in the node, and made it call one |
+| [too_many_small](too_many_small.md) | hang | A node with too many active databases collapsed while its peers had room |
 | [trials_fill_the_link](trials_fill_the_link.md) | other promise | A node on a narrow link filled it with its own trials, and gave up its databases |
+| [two_nodes_stuck_threads](two_nodes_stuck_threads.md) | hang | In a fleet of two, a node whose request threads were stuck could keep its databases |
 | [two_workers](two_workers.md) | lost data | Of two workers' acknowledged turns on one LangGraph thread, one dropped out of its state |
 | [unfenced_owner](unfenced_owner.md) | lost data | A deleted database's old owner went on acknowledging writes |
 | [unfinished_heads](unfinished_heads.md) | security, crash | A stranger filled a node with HTTP/2 heads that never ended |
 | [unmarked_record](unmarked_record.md) | lost data | A first write was acknowledged before its creation marker had landed |
 | [unopenable_schema](unopenable_schema.md) | hang | A schema that took over 10 s to parse was committed, and no SQL could run there again |
+| [uploads_fill_the_disk](uploads_fill_the_disk.md) | broken promise (P6) | One tenant's uploads got another's import refused |
 | [vec_crash](vec_crash.md) | crash, wrong answer | A vector search that compared a text column with NULL ended the node |
 | [vec_filters](vec_filters.md) | wrong answer, lost data | A vector table chose the wrong rows for a fraction, a word or an absent key |
+| [vec_half_row](vec_half_row.md) | wrong answer | A failed write to a vector table left half a row in its transaction |
+| [vec_inner_table](vec_inner_table.md) | wrong answer | SQL could change the inner table that holds vectors, and so make an export that was refused |
 | [verify_blames_the_bucket](verify_blames_the_bucket.md) | wrong answer | One garbled reply made `verify` call a sound layer damaged |
+| [very_large_write_swallowed](very_large_write_swallowed.md) | hang | A route that swallowed only very large writes was found out after more than 20 s |
 | [waiting_repeats](waiting_repeats.md) | crash | 200 small repeats of one write took a node far past its memory |
 | [waiting_uploads](waiting_uploads.md) | crash | Imports that waited for a turn held their bodies uncharged |
 | [young_transaction_expires](young_transaction_expires.md) | broken promise | A transaction of three seconds was ended for being five minutes old |
@@ -164,3 +207,4 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [stall_excused_refusals](stall_excused_refusals.md) | weak test | The lab excused a quick refusal because the bucket was stalled |
 | [stores_beside_load](stores_beside_load.md) | weak test | The tests on other stores ran beside steps that load the machine |
 | [tests_share_ports](tests_share_ports.md) | a test that fails now and then | Two tests of quarantine failed together, once |
+| [two_jobs_untested](two_jobs_untested.md) | weak test | Nothing tested that a database gets only one job of maintenance in a round |

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Attacked.** By reading: every condition is an addition. The three scenes that need no ending never read one, so they would still pass if their attack did nothing.
+
+**Left.** The scene `files`, which `scripts/test` does not play by itself, now fails because none of its greedy requests is served. We have not found out whether the scene or the node is at fault.

@@ -11,7 +11,7 @@ And slow clients were cut short by their tenant's holding alone, while charges w
 
 **Test.** `a_small_commit_waits_for_its_databases_checkpoint_when_others_take_memory_suddenly`, in the simulator's `memory.rs`, and
 `replies_that_were_granted_in_plenty_are_taken_back_before_a_smaller_holder_is_refused`, in `protocol`. Each fails without its half of the fix.
-At its full size the workload refused nothing in three runs with the fix, and 11, 0 and 0 at `b536d18`.
+At its full size the workload refused nothing in six runs with the fix, and 11, 9 and four times 0 at `b536d18`. One of the six missed the mark for wakes, with a p99 of 1,243 ms against 1,200.
 
 **Cost.** A small commit that is refused in the end holds the writer's turn for up to 2 s first. A large tenant's slow readers are cut sooner on a node that is nearly full.
 

@@ -19,7 +19,7 @@ A connection that stays behind is shed at once, so that what is read is fresh. I
 - The mark of 55 s for recovery is still missed. A node cannot tell a retry from a first attempt, so each waiting request has the same chance. By a fluid model, two minutes at three times capacity then take 85 s to clear
   at full goodput, and 60 s at 1.6 times that. The 53 s in the test's comment holds only if the oldest are never served, which would leave requests of `spike.toml` unanswered.
 
-**Test.** The fault test, which is expected to fail and has not been run at its full size since. The tests in `shedding.rs` and `http2.rs` read no clock. Those of skipping fail without it.
+**Test.** The fault test, which is expected to fail. The tests in `shedding.rs` and `http2.rs` read no clock. Those of skipping fail without it.
 
 A smaller form shows the same in three minutes on four cores: one node, 80 databases, a spike of 50 s from second 10, and 130 s in all. One run each, on a machine whose other cores were busy, so that it could do about 430 commits a second:
 
@@ -32,6 +32,9 @@ A smaller form shows the same in three minutes on four cores: one node, 80 datab
 
 At full size, with `--capacity 1000` and before shedding, goodput was 0.16 to 0.29 at `b536d18` and 0.12 to 0.16 with turns, in three runs each. With shedding, two nodes on eight cores of a busy machine, which could do
 about 700 commits a second, were offered 3,000 for a minute. They did 477, and about 250 in the worst ten seconds, but had not caught up 70 s later. The generator was up to 1.7 s late in that run.
+
+**Shedding does not mend the test at its full size.** At `3bd8955`, on eight cores of a quiet machine, goodput was 0.23, 0.20 and 0.23, against 0.22, 0.26 and 0.16 for `b536d18` in the same sitting. Neither recovered.
+So it only wins back what the turns had lost. We took the capacity of 1,000 from an earlier machine and did not measure it on that one.
 
 **Cost.** A lock and a reading of the clock for each HTTP/2 request. A client whose request is skipped hears sooner than it would have timed out, so it may try more often.
 On a connection that is shed, a step of a transaction can be skipped like any other request, and a request whose trailers had yet to come never ends.

@@ -12,9 +12,10 @@ That was meant for reads, which compete with the seals' reads. It also applied t
 The figures suggest that seals also end up to half a second later. That was not traced. Since `9353c57` a node has come to wait for the review of the bucket's settings before it answers peers, and to make trials before it joins.
 
 **Fix.** A new process may save up a whole second of writes. That gives 0.75 s more of the limit in the second in which the seals end, of which only what the bucket was leaving unused is a gain.
-**It has not been run at full size,** so the bug stays open until it has. If it still fails, compare the `sealed` lines, which time each step, with those of `9353c57`.
+**That was not enough.** At full size, in turns on one quiet machine, `b536d18` had 1, 3 and 0 late databases, and `4bfba86` had 3, 0 and 0. Those that we read were first asked for a write 17 s after the kill, and waited just over 3 s for it.
+A seal takes 2.05 s there, of which 1.85 s is the wait for the read lease. Claims that began during that wait, and answered nothing until it was over, might win that time. We have not tried it.
 
-**Test.** `the_first_nodes_of_a_restart_to_end_their_seals_use_the_writes_that_the_others_cannot_yet`, in `protocol`. It tests the mechanism, and not the 20 s.
+**Test.** `the_first_nodes_of_a_restart_to_end_their_seals_use_the_writes_that_the_others_cannot_yet`, in `protocol`. It tests the mechanism, and not the 20 s. Those are `tests/repro/fault_workload.py`, which is listed as open and fails only in some runs.
 
 **Cost.** None seen.
 

@@ -19,7 +19,7 @@ Now, while memory is crowded, checkpoints and sleeps take their turns as clients
 | before | 11 s | 27 s | 5,705 |
 | after | 0.5 s | 1.2 s | 0 |
 
-Before this last change, `tests/faults/too-many.toml` at its full size left nothing unanswered in three runs, but one of them had a wait of 58 s. It has not been run since.
+Before this last change, `tests/faults/too-many.toml` at its full size left nothing unanswered in three runs, but one of them had a wait of 58 s. With it, at `3bd8955`, three runs met every mark, and the longest wait was 1.4 s. `b536d18` collapsed in six runs of six.
 
 **Test.** `a_node_whose_memory_is_full_of_databases_passes_shards_on_and_does_not_take_them_back`, `a_node_that_is_short_of_memory_puts_to_sleep_all_but_the_busy_of_what_is_away_from_home` and
 `wakes_leave_room_for_the_commits_of_databases_that_are_open`, all in `protocol`. The script was seen to fail without the last two of those changes. The floor of 256 KB has no test of its own.
