@@ -14,3 +14,5 @@ It needs running requests to be ended for their memory.
 **Test.** `very_many_requests_that_grow_together_leave_room_for_a_small_one`, in `protocol`, fails without the fix. Beside it, `very_many_requests_that_grow_together_leave_a_tenant_its_equal_share` is expected to fail. `scripts/test` does not play the scene.
 
 **Cost.** Large requests have a 32nd of the ledger less.
+
+**Attacked.** By reading only. A crowded node still has the requests' own reserve, and the connections' account is never refused. No new refusal was found beyond the stated cost.

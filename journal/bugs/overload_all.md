@@ -46,3 +46,4 @@ two nodes then stopped shedding, and answered nothing more. On cores that are sh
 Random and oversized frames after shedding had begun did not end or hold up the node. One flaw was found and mended: skipped bodies used up the connection's window, and nothing gave it back.
 So a request that had begun, whoever's it was, could not send the rest of its body, and hung. The node now sends that WINDOW_UPDATE itself (`the_window_that_skipped_bodies_took_is_given_back_between_two_frames`).
 The rule that sheds throttled work in a flood was only read.
+So was that WINDOW_UPDATE, and nothing was found.

@@ -12,3 +12,5 @@ With no padding it was not.
 **Test.** `large_calls_that_fill_a_narrow_link_seal_nobody`, seen to fail without the fix. The real nodes were not sealed in two more runs. For a still narrower link, see [very_narrow_peer_link](very_narrow_peer_link.md).
 
 **Cost.** A node that large messages do not reach is sealed 4 s later. In the simulator its calls waited 11 to 15 s.
+
+**Attacked.** By reading only, which found nothing. A trial's task ends with its peer's term, or after 14 s.

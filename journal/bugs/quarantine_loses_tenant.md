@@ -12,3 +12,5 @@ Their crashes then counted against no tenant, and their histories were held for 
 **Test.** `two_agents_cannot_get_an_applications_request_held`, on real nodes. It fails without the fix.
 
 **Cost.** Protocol: one more byte in a request between nodes.
+
+**Attacked.** By reading only. The release of a WebSocket's stream drops the caller's admission, but keeps `has_tenant`, so a crash there counts against the right tenant.

@@ -14,3 +14,6 @@ The owner thawed, and acknowledged an INSERT into the old database.
 **Cost.** Availability: if such an owner is silent for good, an operator must first start a node at its address, or overwrite the unreadable objects.
 
 **What is left.** [Two cases](owner_taken_for_gone.md).
+
+**Attacked,** in the simulator. With the unreadable objects overwritten, the deletion went ahead, and the owner acknowledged nothing when it thawed.
+By reading, a seal that ends while the peers are asked who holds a database with a damaged record could have its losses missed. Three scenes that aimed at that, in 132 runs, did not show it.

@@ -15,3 +15,5 @@ One that needs between 1 and 10 s, and does not get them within 15, still fails 
 **Cost.** With over 20 runaways for each thread, they get 504 again.
 
 **What failed.** With 3 s in place of one, eight runaways on one thread got 504. Nothing tells a runaway from a slow query before it has had its time.
+
+**Attacked.** By reading only, which found nothing beyond the stated cost.

@@ -36,3 +36,5 @@ With sleeps in place of handovers all were answered, but the busy databases' p99
 **Attacked,** in the simulator. A client's turn also held a client's room on the link, while the checkpoint waited for a large commit whose upload needed that same room. Eight databases that wrote 600 KB at a time
 on a crowded node, over a link of 5 MB/s, stopped each other so, and got 504. So did thirty at 20 MB/s. A checkpoint now waits only for its token as a client, and keeps to its own queues on the link
 (`checkpoints_on_a_crowded_node_leave_room_on_the_link_for_what_they_wait_for`, which fails without that).
+
+That mend was attacked by reading only, which found nothing.
