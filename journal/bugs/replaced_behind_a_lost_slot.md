@@ -17,3 +17,4 @@ The owner thawed, and acknowledged an INSERT into the old database.
 
 **Attacked,** in the simulator. With the unreadable objects overwritten, the deletion went ahead, and the owner acknowledged nothing when it thawed.
 By reading, a seal that ends while the peers are asked who holds a database with a damaged record could have its losses missed. Three scenes that aimed at that, in 132 runs, did not show it.
+The losses are now looked at after that question all the same, with no test that fails otherwise.

@@ -275,15 +275,7 @@ impl Remains {
             }
             Lost::Term => unrecorded.extend(self.record.owner),
             Lost::Record => {
-                for member in membership::refresh(cluster).await {
-                    if cluster.roster.record(member).is_none()
-                        && !is_sealed(service, why, member).await?
-                    {
-                        unrecorded.push(member);
-                    } else if cluster.roster.record(member).is_none_or(|it| !it.losses.is_empty()) {
-                        self.wait_out_lost_slots(service, why, member).await?;
-                    }
-                }
+                let members = membership::refresh(cluster).await;
                 let question = Message::Holds(self.record.name.clone());
                 let denies = async |peer: &Arc<Peer>| {
                     let relay = peer.route().relay;
@@ -295,6 +287,16 @@ impl Remains {
                 let denials = join_all(peers.iter().map(&denies)).await;
                 if denials.contains(&false) || !cluster.roster.sealing_terms().is_empty() {
                     return Err(Failure::retry("The database may still have an owner"));
+                }
+                // Only now, since a seal that ended meanwhile may have left losses.
+                for member in members {
+                    if cluster.roster.record(member).is_none()
+                        && !is_sealed(service, why, member).await?
+                    {
+                        unrecorded.push(member);
+                    } else if cluster.roster.record(member).is_none_or(|it| !it.losses.is_empty()) {
+                        self.wait_out_lost_slots(service, why, member).await?;
+                    }
                 }
             }
         }
