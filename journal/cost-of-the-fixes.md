@@ -1,21 +1,22 @@
 # What the fixes cost together
 
-Each file in [bugs/](bugs/README.md) says what its own fix cost. This is their sum in the main job, where it is too small to measure.
+Each file in [bugs/](bugs/README.md) says what its own fix cost. This is their sum in the main job: about 7% of CPU.
 
-`workloads/dense.toml`, shortened to 35 + 25 s, ran on a quiet machine of 32 cores with the `quick` profile. `b536d18` and `32b02b6` took turns, three runs each.
-The second has the first fix of nearly every bug that had a script, but few of the mends that attacks on those led to. No run had a violation or an unanswered request.
+`workloads/dense.toml`, shortened to 35 + 25 s, ran on a quiet machine of 32 cores with the `quick` profile. `b536d18` and `4bd1ccc` took turns, three runs each.
+No run had a violation or an unanswered request.
 
-| | `b536d18` | `32b02b6` |
+| | `b536d18` | `4bd1ccc` |
 |---|---|---|
-| node CPU a request, µs | 379, 379, 396 | 382, 373, 387 |
-| commit p50, ms | 142, 138, 143 | 138, 137, 140 |
-| commit p99, ms | 259, 239, 260 | 239, 240, 243 |
-| commit p99.9, ms | 385, 371, 421 | 381, 428, 386 |
-| wake p99, ms | 742, 735, 748 | 757, 746, 733 |
-| longest wait, ms | 1,036, 1,084, 984 | 1,142, 1,135, 1,388 |
-| largest node, MB | 1,966, 1,950, 1,949 | 1,936, 1,947, 1,935 |
-| $ a million commits | 0.331, 0.329, 0.326 | 0.329, 0.332, 0.331 |
+| node CPU a request, µs | 376, 367, 372 | 387, 398, 398 |
+| commit p50, ms | 140, 137, 137 | 138, 141, 143 |
+| commit p99, ms | 248, 236, 240 | 238, 244, 250 |
+| commit p99.9, ms | 376, 365, 364 | 382, 393, 421 |
+| longest wait, ms | 1,108, 1,032, 1,082 | 1,135, 1,196, 1,078 |
+| largest node, MB | 1,981, 1,933, 1,934 | 1,951, 1,939, 1,962 |
+| $ a million commits | 0.331, 0.331, 0.329 | 0.327, 0.329, 0.330 |
 
-Only the longest wait is worse in every run. We did not trace that. Two runs of `b536d18` missed the marks of 140 and 250 ms for commits, and none of `32b02b6` did.
+CPU and p99.9 are worse in every run. One run of `b536d18` missed the mark of 140 ms for p50. Two of `4bd1ccc` did, and one of those missed that of 250 ms for p99 too.
+
+An earlier comparison, of `32b02b6`, showed no cost in CPU (382, 373 and 387 µs against 379, 379 and 396). So it came later, perhaps with the counting of laps in the B-tree or the turns at reading. We did not trace it.
 
 This workload has no tokens, no failed requests and no faults, and few changes of schema, so it does not show the costs that fall on those.
