@@ -1,12 +1,27 @@
-# owner_taken_for_gone: a database whose log cannot be read can still be replaced behind a living owner
+# owner_taken_for_gone: a database whose log could not be read was replaced behind a living owner
 
-**Status:** open. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data.
 
-**How it showed.** As in [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md), with one more fault: a firewall refuses connections to the frozen owner, or its term's record is lost too.
+**How it showed.** As in [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md), with one more fault: a firewall refused connections to the frozen owner, or its term's record was lost too.
+The database was deleted, and the owner thawed and acknowledged a write to it.
 
-**Cause.** A refusal is taken for the end of the process. And without the record there is no address to ask, nor a list of the slots that may be free.
+**Cause.** A sealer left a slot that it could not read as it was, so *sealed* did not mean *fenced*. The replacement made up for that by guessing whether the owner lived.
 
-**Test.** `nor_is_one_whose_owner_is_behind_a_firewall_that_refuses_connections` and `nor_is_one_whose_owners_term_has_lost_its_record` in the simulator's `garbling.rs`, which are expected to fail.
+**Fix.** The guess is gone, and a seal always fences ([the design](../../docs/design.md#lost-segments) has the argument). Before an owner may use a slot, its record announces the version of the old segment there.
+A sealer that cannot read the slot swaps a seal in on that version, which wins only if the slot is free, and so destroys nothing. An owner that replaces any other version
+counts its segment only after it has found its term still open. Nothing here rests on a clock.
 
-**What was weighed.** Only a write to the slot fences it, and that would destroy what may be the only copy of other databases' commits. Refusing in these cases too would close them,
-but then a node that has simply crashed with a damaged log would keep its databases from being restored until an operator had given up those objects.
+With the term's record the announcements are lost too. If a slot that may be free is then also unreadable, the replacement gets `DAMAGED`, which names both objects.
+
+The simulator's check of P3 had excused an owner for one read lease after a seal with losses. It excuses nothing now.
+
+**Test.** `nor_does_one_that_is_behind_a_firewall_that_refuses_connections`, `nor_does_one_whose_term_has_lost_its_record` and `a_deposed_owner_commits_nothing_in_a_slot_that_its_sealer_could_not_read`
+in the simulator's `garbling.rs` failed before. `nor_does_one_whose_cells_are_not_as_it_announced` fails without the owner's look at its record.
+
+**Cost.** Format: an open term's record has one more field, of up to 480 versions, or about 18 KB on S3. It is the last, and earlier builds pass over it, so the version stays. A term that such a build holds or seals is not fenced in this way.
+Speed: one small read for each write to the log that was left in doubt, for which a watermark waits up to 0.3 s, and one more read for a segment whose cell held something unexpected.
+Availability: if a term's record and the end of its log are both unreadable, and the log had gone round, an operator must put one back or remove the damaged segments before the term's databases can be replaced.
+In return a silent owner no longer holds up a replacement.
+
+**What failed.** At first the owner only looked at its record, and did not settle its doubts beforehand. A spell of lost replies then came back a round later as commits of four round trips, which a test forbids.
+Saving an unreadable object elsewhere and sealing over it was rejected: if the fault is a cache's, what is saved is the bad copy, and the only good one is destroyed.

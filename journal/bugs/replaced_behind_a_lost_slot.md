@@ -7,14 +7,10 @@ The owner thawed, and acknowledged an INSERT into the old database.
 
 **Cause.** A slot that its sealer cannot read gets no seal, so once the ring has come round the owner may still fill it. That was harmless because the loss stops all claims. A deletion or an import passes over the loss, and took the term for fenced.
 
-**Fix.** While such a slot is as the sealer met it, the replacement gets 503, unless the owner denies holding the database, or its address refuses connections or is another node's.
+**Fix.** At first the replacement waited unless the owner seemed to be gone. That guess was [wrong in two cases](owner_taken_for_gone.md), and now the seal itself fences such a slot.
 
-**Test.** `a_database_is_not_deleted_while_its_owner_can_fill_a_slot_that_nobody_can_read` and `nor_is_one_whose_record_is_damaged_too` in the simulator's `garbling.rs`. Both failed before.
+**Test.** `an_owner_whose_log_nobody_can_read_acknowledges_nothing_once_its_database_is_deleted` in the simulator's `garbling.rs`, which failed before.
 
-**Cost.** Availability: if such an owner is silent for good, an operator must first start a node at its address, or overwrite the unreadable objects.
+**Cost.** See [owner_taken_for_gone](owner_taken_for_gone.md).
 
-**What is left.** [Two cases](owner_taken_for_gone.md).
-
-**Attacked,** in the simulator. With the unreadable objects overwritten, the deletion went ahead, and the owner acknowledged nothing when it thawed.
-By reading, a seal that ends while the peers are asked who holds a database with a damaged record could have its losses missed. Three scenes that aimed at that, in 132 runs, did not show it.
-The losses are now looked at after that question all the same, with no test that fails otherwise.
+**Attacked,** in its first form. That found the two cases, and a race in the order in which a replacement looked at terms' losses. It looks at none now.

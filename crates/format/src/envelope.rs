@@ -5,8 +5,8 @@
 //! ```
 
 use bytes::Bytes;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 const VERSION: u8 = 2;
 
@@ -73,6 +73,13 @@ fn checked(bytes: &[u8]) -> Result<&[u8], Damage> {
     let (covered, checksum) = bytes.split_last_chunk().ok_or(Damage::Malformed)?;
     let is_right = crc32fast::hash(covered) == u32::from_le_bytes(*checksum);
     if is_right { Ok(covered) } else { Err(Damage::Checksum) }
+}
+
+/// For a last field that the first builds of this version neither write nor read.
+pub(crate) fn appended<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 /// The first fields of a structure, unchecked.

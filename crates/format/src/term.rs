@@ -55,6 +55,10 @@ pub struct TermRecord {
     pub wakes: u64,
     /// Once it is no longer open: why.
     pub seal_note: Option<SealNote>,
+    /// Until fenced: for each slot that the holder may use next, the store's version of the needless
+    /// object in its cell. A sealer can take such a slot without being able to read it.
+    #[serde(deserialize_with = "crate::envelope::appended")]
+    pub needless: Vec<(Slot, String)>,
 }
 
 impl TermState {
@@ -80,6 +84,7 @@ impl TermRecord {
             superseded: Superseded::default(),
             wakes: 0,
             seal_note: None,
+            needless: Vec::new(),
         }
     }
 

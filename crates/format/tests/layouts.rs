@@ -85,6 +85,7 @@ fn term() -> TermRecord {
         wakes: 18,
         unwritten: vec![Cell(8)],
         seal_note: Some(note),
+        needless: vec![(Slot(20), "old".into())],
         ..TermRecord::open(member, Ring::of(19))
     }
 }
@@ -150,6 +151,16 @@ fn specimens() -> Vec<(String, Bytes)> {
         (keys::part(&name(), part), layer),
         ("crash".into(), CrashRecord { crashes: crashes() }.encode()),
     ]
+}
+
+#[test]
+fn a_terms_record_that_ends_before_its_needless_versions_has_none() {
+    let record = TermRecord { needless: Vec::new(), ..term() };
+    let whole = record.encode();
+    // Without the empty list's length, and the checksum.
+    let mut short = whole[..whole.len() - 5].to_vec();
+    short.extend(crc32fast::hash(&short).to_le_bytes());
+    assert_eq!(TermRecord::decode(&short), Ok(record));
 }
 
 #[test]

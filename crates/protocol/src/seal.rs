@@ -120,6 +120,11 @@ impl Tail {
         self.witnessed.contains(&slot)
     }
 
+    /// Otherwise the slot is known to have held a segment, and no seal there can ever make up for that.
+    pub fn may_be_free(&self, loss: &Loss) -> bool {
+        loss.database.is_none() && !self.has_witnessed(loss.slot)
+    }
+
     pub fn seals(&self) -> Vec<Slot> {
         self.seals.iter().copied().collect()
     }

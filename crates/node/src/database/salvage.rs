@@ -13,13 +13,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::join_all;
-use roost_format::bundle::Label;
 use roost_format::{
-    CreationMarker, Damage, DatabaseName, DatabaseRecord, Epoch, Loss, Member, Stored, TermId,
-    TermRecord, TermState, TxId, keys,
+    CreationMarker, Damage, DatabaseName, DatabaseRecord, Epoch, Stored, TermId, TermRecord,
+    TermState, TxId, keys,
 };
 use roost_protocol::idempotency::IdempotencyIndex;
-use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_protocol::ownership::{begin_epoch, predecessor};
 use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
@@ -44,10 +42,9 @@ use crate::runtime::steps::Steps;
 use crate::storage::layer::Layer;
 use crate::storage::record::is_marked;
 use crate::storage::store::Written;
-use crate::wal::is_free;
 use crate::wal::recovery::Unreadable;
 use crate::wal::taker::fence_without_record;
-use crate::world::{CallError, Condition, Instant, Runtime};
+use crate::world::{Condition, Instant, Runtime};
 
 /// More claims than any database sees between two losses, and in thousands, more commits.
 const LEAST_JUMP: u64 = 1 << 30;
@@ -268,11 +265,7 @@ impl Remains {
         let Service { cluster, config, .. } = service;
         let mut unrecorded = Vec::new();
         match self.lost {
-            Lost::Layers => {}
-            Lost::Commits => {
-                let owner = self.record.owner.ok_or_else(changing)?;
-                self.wait_out_lost_slots(service, why, owner).await?;
-            }
+            Lost::Layers | Lost::Commits => {}
             Lost::Term => unrecorded.extend(self.record.owner),
             Lost::Record => {
                 let members = membership::refresh(cluster).await;
@@ -288,64 +281,23 @@ impl Remains {
                 if denials.contains(&false) || !cluster.roster.sealing_terms().is_empty() {
                     return Err(Failure::retry("The database may still have an owner"));
                 }
-                // Only now, since a seal that ended meanwhile may have left losses.
                 for member in members {
                     if cluster.roster.record(member).is_none()
                         && !is_sealed(service, why, member).await?
                     {
                         unrecorded.push(member);
-                    } else if cluster.roster.record(member).is_none_or(|it| !it.losses.is_empty()) {
-                        self.wait_out_lost_slots(service, why, member).await?;
                     }
                 }
             }
         }
         // Their holders may be alive, and a read lease comes from the log alone.
         if !unrecorded.is_empty() {
-            join_all(unrecorded.iter().map(|&lost| fence_without_record(cluster, lost))).await;
+            let fence = async |&lost: &TermId| {
+                fence_without_record(cluster, lost).await.map_err(|it| unfenced(lost, &it))
+            };
+            join_all(unrecorded.iter().map(&fence)).await.into_iter().collect::<Result<(), _>>()?;
             term.tasks.sleep(config.lease).await;
         }
-        Ok(())
-    }
-
-    /// A slot that its sealer could not read has no seal, so a holder that lives may yet commit there.
-    /// Nor can it be given one, since it may be the only copy of other databases' commits.
-    async fn wait_out_lost_slots(
-        &self,
-        service: &Service,
-        why: Purpose<'_>,
-        term: TermId,
-    ) -> Result<(), Failure> {
-        let Service { cluster, config, store, tasks, .. } = service;
-        let (sealed, _) = cluster.read_term(term).await.ok_or_else(changing)?;
-        // In the ring's first round, a cell that has an object is full.
-        let may_be_free = |it: &&Loss| it.version.is_some() && it.slot.0 >= sealed.ring.cells();
-        let losses = Vec::from_iter(sealed.losses.iter().filter(may_be_free));
-        if losses.is_empty() || sealed.member.address == config.address {
-            return Ok(());
-        }
-        let answer = ask(cluster, &sealed.member, None, &Message::Holds(self.record.name.clone()));
-        if let Some(Ok(false) | Err(CallError::Refused | CallError::Replaced)) =
-            tasks.within(config.lease / 2, answer).await
-        {
-            return Ok(());
-        }
-        let key_if_open = async |loss: &Loss| {
-            let key = sealed.key_of(loss.slot);
-            let head = store.get(why, &key, Some(0..Label::BYTES)).await;
-            let is_unchanged = head.as_ref().map(|it| &it.version.0) == loss.version.as_ref();
-            (is_unchanged || is_free(term, loss.slot, head.as_ref())).then_some(key)
-        };
-        let open = join_all(losses.into_iter().map(&key_if_open)).await;
-        if let Some(key) = open.into_iter().flatten().next() {
-            let Member { name, address, .. } = &sealed.member;
-            return Err(Failure::retry(format!(
-                "The database may still have an owner: {name} at {address} could write to {key}, which \
-                cannot be read. Start a node at that address, or give the object up by overwriting it"
-            )));
-        }
-        // It may have filled one just now.
-        tasks.sleep(READ_LEASE_OUTLASTED).await;
         Ok(())
     }
 
@@ -441,6 +393,15 @@ fn unbound(refusal: Failure) -> Failure {
         )),
         other => other,
     }
+}
+
+fn unfenced(term: TermId, slot: &Damaged) -> Failure {
+    let (record, log) = (keys::term(term), keys::log(term));
+    Failure::Damaged(format!(
+        "The database may still have an owner, which cannot be fenced while neither {record} nor {} \
+        can be read. Put one back, or give up all the damaged objects under {log} by removing them",
+        slot.key
+    ))
 }
 
 fn changing() -> Failure {

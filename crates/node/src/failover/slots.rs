@@ -52,10 +52,10 @@ pub(super) async fn fence(
             pack_for_successors(failover, term, &tail.records().cloned().collect::<Vec<_>>()).await;
     }
     let (seals, losses) = (tail.seals(), tail.losses());
-    let mut record = TermRecord { seals, losses, unwritten: Vec::new(), ..sealing };
+    let mut record =
+        TermRecord { seals, losses, unwritten: Vec::new(), needless: Vec::new(), ..sealing };
     for loss in &mut record.losses {
-        // Otherwise it is known to have held a segment, and no seal there can ever make up for that.
-        let may_be_free = loss.database.is_none() && !tail.has_witnessed(loss.slot);
+        let may_be_free = tail.may_be_free(loss);
         loss.version = versions.get(&loss.slot).filter(|_| may_be_free).map(|it| it.0.clone());
     }
     record.packs.splice(..0, last_pack);

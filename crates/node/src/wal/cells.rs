@@ -1,22 +1,40 @@
 //! What a term knows of the objects in its ring, which it needs to take their places.
+//!
+//! **Why a seal is a fence even if the log cannot be read.** A sealer must not write over an object
+//! that it cannot read, which may be the only copy of some commits. But that object may also be an old
+//! segment, whose place the holder is about to take. So before the holder may use a slot, its record
+//! *announces* the version that the write will replace, and never changes that entry. The sealer swaps
+//! on the same version, and only one of the two can win. If the holder replaces anything else, no
+//! sealer was racing it for that. So it counts the segment only once it has found its term still open.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::bundle::{self, Label, Segment};
 use roost_format::{Cell, Damage, Ring, Slot, TermId, TermRecord, TermState, keys};
+use roost_protocol::log::fillable;
 
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::{Store, Written};
-use crate::world::{Condition, Object};
+use crate::world::{Condition, Object, Version};
 
 pub(super) struct Cells {
     term: TermId,
     ring: Ring,
     /// What each cell was last known to hold, and the first slot that may take its place.
     known: Mutex<Vec<(Slot, Condition)>>,
+    announced: Mutex<Announced>,
+}
+
+#[derive(Default)]
+struct Announced {
+    /// A slot whose cell had no object has no entry.
+    versions: BTreeMap<Slot, Version>,
+    /// The first slot that has not been announced.
+    end: Slot,
 }
 
 pub(super) enum Fate {
@@ -29,7 +47,7 @@ pub(super) enum Fate {
 impl Cells {
     pub fn new(term: TermId, ring: Ring) -> Self {
         let known = vec![(Slot(0), Condition::Absent); ring.cells() as usize];
-        Self { term, ring, known: Mutex::new(known) }
+        Self { term, ring, known: Mutex::new(known), announced: Mutex::default() }
     }
 
     /// One attempt, and another if the cell held something unexpected.
@@ -39,16 +57,20 @@ impl Cells {
     pub async fn write(&self, store: &Store, segment: Segment) -> Fate {
         let (slot, cell) = (segment.slot, self.ring.cell(segment.slot));
         let (key, bytes) = (keys::cell(self.term, cell), segment.encode(self.term));
+        let announced = self.announced.lock().versions.get(&slot).cloned();
+        let announced = announced.map_or(Condition::Absent, Condition::Matches);
         loop {
             let (free_from, when) = self.known.lock()[usize::from(cell.0)].clone();
             if free_from > slot {
                 return Fate::Failed;
             }
+            let is_as_announced = when == announced;
             let now_holds = match store.write_segment(&key, bytes.clone(), when).await {
                 None => return Fate::Failed,
                 Some(Written::Won(version)) => {
                     self.learn(cell, slot.next(), Condition::Matches(version));
-                    return Fate::Landed;
+                    let counts = is_as_announced || self.open_watermark(store).await.is_some();
+                    return if counts { Fate::Landed } else { Fate::Sealed };
                 }
                 Some(Written::Lost(None)) => Condition::Absent,
                 Some(Written::Lost(Some(found))) => match Label::of(&found.bytes) {
@@ -94,6 +116,44 @@ impl Cells {
         let known = self.known.lock();
         let cells = (0..watermark.0.min(self.ring.cells())).map(|slot| self.ring.cell(Slot(slot)));
         cells.filter(|cell| known[usize::from(cell.0)].1 == Condition::Absent).collect()
+    }
+
+    /// The slots that `watermark` lets the holder use and no earlier one did, past the first round.
+    fn unannounced(&self, watermark: Slot) -> impl Iterator<Item = Slot> + use<> {
+        let first = self.announced.lock().end.0.max(self.ring.cells());
+        (first..fillable(self.ring).end(watermark).0).map(Slot)
+    }
+
+    /// Finds out whether writes that were left in doubt have landed, before their cells are announced.
+    /// That only saves the next writes there three round trips.
+    pub async fn settle_doubts(&self, store: &Store, watermark: Slot) {
+        let settle = async |earlier: Slot| {
+            let cell = self.ring.cell(earlier);
+            let key = keys::cell(self.term, cell);
+            if let Some(head) = store.get(Purpose::Upkeep, &key, Some(0..Label::BYTES)).await
+                && Label::of(&head.bytes) == Ok(Label::Segment(self.term, earlier))
+            {
+                self.learn(cell, earlier.next(), Condition::Matches(head.version));
+            }
+        };
+        let earlier = self.unannounced(watermark).map(|slot| Slot(slot.0 - self.ring.cells()));
+        let is_in_doubt =
+            |&slot: &Slot| self.known.lock()[usize::from(self.ring.cell(slot).0)].0 <= slot;
+        join_all(Vec::from_iter(earlier.filter(is_in_doubt).map(&settle))).await;
+    }
+
+    /// What the record that publishes `watermark` must say of the slots that it lets the holder use.
+    pub fn announce(&self, watermark: Slot) -> Vec<(Slot, String)> {
+        let slots = self.unannounced(watermark);
+        let (known, mut announced) = (self.known.lock(), self.announced.lock());
+        announced.versions.retain(|&slot, _| slot >= watermark);
+        for slot in slots {
+            if let (_, Condition::Matches(version)) = &known[usize::from(self.ring.cell(slot).0)] {
+                announced.versions.insert(slot, version.clone());
+            }
+        }
+        announced.end = fillable(self.ring).end(watermark);
+        announced.versions.iter().map(|(&slot, version)| (slot, version.0.clone())).collect()
     }
 
     /// The watermark, if the term is still open. Then nothing that was found before now was a seal, and

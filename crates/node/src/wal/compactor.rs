@@ -95,6 +95,7 @@ pub(super) async fn compact(wal: Arc<Wal>) {
             packs.insert(0, Pack { objects, records, rewrite_at: None, _gates: gates });
         }
 
+        let needless = wal.log.announce_cells(&wal.cluster.store, watermark).await;
         let references: Vec<_> = packs.iter().flat_map(|pack| &pack.objects).copied().collect();
         let needed = references.iter().map(|pack| pack.id.number).collect();
         // After the needless commits were dropped, so that it covers every checkpoint that made them so.
@@ -102,6 +103,7 @@ pub(super) async fn compact(wal: Arc<Wal>) {
         let unwritten = wal.log.unwritten_cells(watermark);
         let change = |record: &mut TermRecord| {
             (record.packs, record.watermark, record.unwritten) = (references, watermark, unwritten);
+            record.needless = needless;
         };
         wal.lease.publish(change).await;
         wal.log.handle_published(watermark);

@@ -56,8 +56,8 @@ async fn attempt(cluster: &Cluster, term: TermId) {
         content.inspect(|content| mending.handle_content(slot, content));
     }
     let Some((mut next, records)) = mending.finish() else { return };
-    // A lost slot may have been free, and a deposed owner may only just have filled it. That would
-    // have given it a read lease.
+    // A lost slot may have been free, and a deposed owner may only just have filled it. In an
+    // earlier build, which may still be running, that gave it a read lease.
     let (packs, ()) =
         join(pack_for_another(cluster, term, &records), cluster.tasks.sleep(READ_LEASE_OUTLASTED))
             .await;

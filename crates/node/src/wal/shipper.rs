@@ -19,7 +19,11 @@ use super::Wal;
 use super::cells::{Cells, Fate};
 use super::gate::Gate;
 use crate::runtime::tasks::{Tasks, unless, until};
+use crate::storage::store::Store;
 use crate::world::{Condition, Instant, Runtime};
+
+/// How long a watermark may wait for news of the writes that were left in doubt.
+const SETTLING_TIME: Duration = Duration::from_millis(300);
 
 pub(crate) struct Shipper {
     state: Mutex<State>,
@@ -152,6 +156,15 @@ impl Shipper {
 
     pub(super) fn unwritten_cells(&self, watermark: Slot) -> Vec<Cell> {
         self.cells.unwritten(watermark)
+    }
+
+    pub(super) async fn announce_cells(
+        &self,
+        store: &Store,
+        watermark: Slot,
+    ) -> Vec<(Slot, String)> {
+        self.tasks.within(SETTLING_TIME, self.cells.settle_doubts(store, watermark)).await;
+        self.cells.announce(watermark)
     }
 
     pub(super) fn handle_published(&self, watermark: Slot) {

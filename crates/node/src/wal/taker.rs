@@ -7,18 +7,22 @@ use futures::channel::oneshot;
 use futures::stream::FuturesUnordered;
 use roost_breaks::broken;
 use roost_format::bundle::{self, Label};
-use roost_format::{Damage, LogRecord, Member, Slot, TermId, TermRecord};
+use roost_format::{Damage, LogRecord, Loss, Member, Slot, TermId, TermRecord};
+use roost_protocol::log::WINDOW;
 use roost_protocol::seal::Tail;
 
 use super::{Look, is_free, look, seal_for};
 use crate::cluster::Cluster;
+use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
 use crate::world::{Condition, Instant, Object, Version};
 
 /// Ends the log of a term that cannot be sealed, because its record is lost. Its holder can get no new
 /// read lease after this. If the record is put back, a sealer finds these seals as it would a rival's.
-pub(crate) async fn fence_without_record(cluster: &Cluster, term: TermId) {
+///
+/// It fails at a slot that cannot be read and may be free, since only the record could tell.
+pub(crate) async fn fence_without_record(cluster: &Cluster, term: TermId) -> Result<(), Damaged> {
     let nobody = Member { term, name: "".into(), address: "".into(), started_ms: 0 };
     let record = TermRecord::open(nobody, cluster.config.ring);
     let Look { sighting, free } = look(cluster, &record, None).await;
@@ -26,6 +30,14 @@ pub(crate) async fn fence_without_record(cluster: &Cluster, term: TermId) {
     let mut found = Found { tail, newest_seen: sighting.at, versions: BTreeMap::new() };
     let taker = Taker { cluster, sealing: &record, sighted: sighting.newest, free };
     taker.take_all(&mut found, oneshot::channel().0).await;
+    let tail = found.tail;
+    // In the ring's first round, a cell that has an object is full.
+    let has_gone_round = tail.used_to().0 + WINDOW > record.ring.cells();
+    let may_be_free = |loss: &Loss| has_gone_round && tail.may_be_free(loss);
+    match tail.losses().into_iter().find(may_be_free) {
+        Some(loss) => Err(Damaged::at(&record.key_of(loss.slot))(Damage::Checksum)),
+        None => Ok(()),
+    }
 }
 
 /// It is no loss, though we cannot read it. A newer node will finish the seal.
@@ -82,9 +94,17 @@ impl Taker<'_> {
             Some(when) => Held::Nothing(when.clone()),
             None => self.read(slot, &key).await,
         };
+        let announced = self.sealing.needless.iter().find(|(its_slot, _)| *its_slot == slot);
+        let mut announced = announced.map(|(_, version)| Version(version.clone()));
         loop {
             let when = match held {
-                Held::Content(content) => return content,
+                // What cannot be read may be an old segment. If so, this swap wins.
+                Held::Content(content) => match announced.take() {
+                    Some(version) if !self.shows_that_it_is_full(&content) => {
+                        Condition::Matches(version)
+                    }
+                    _ => return content,
+                },
                 Held::Nothing(_) if broken!(NoSeal) => {
                     return Object { bytes: bundle::seal(), version: Version(String::new()) };
                 }
@@ -109,6 +129,13 @@ impl Taker<'_> {
         }
         let found = store.get_checked(Purpose::Seal, key, None, bundle::check).await;
         self.judge(slot, found.map(|(object, _)| object))
+    }
+
+    fn shows_that_it_is_full(&self, content: &Object) -> bool {
+        match Label::of_whole(&content.bytes) {
+            Ok(Label::Segment(term, _)) => term == self.sealing.member.term,
+            other => other == Ok(Label::Seal),
+        }
     }
 
     fn judge(&self, slot: Slot, found: Option<Object>) -> Held {

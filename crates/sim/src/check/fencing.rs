@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roost_format::{DatabaseName, Epoch, TermId};
-use roost_protocol::log::READ_LEASE_OUTLASTED;
 
 use super::ledger::{Change, Ledger};
 use super::{Finding, require};
@@ -43,23 +42,12 @@ impl Fencing {
     ) -> Finding {
         let (term, ended) =
             self.epochs.get(&epoch).ok_or_else(|| format!("{epoch:?} is no claim"))?;
-        let after_landing =
-            |time| self.last_landing.get(term).map_or(Duration::ZERO, |&last| last + time);
-        // A slot that its sealer could not read has no seal, so the owner may fill it and earn a read
-        // lease. None of its databases can be claimed until that loss is taken back.
-        let mut losses = ledger.terms.get(term).into_iter().flat_map(|record| &record.losses);
-        let leased_until = match losses.any(|loss| loss.database.is_none()) {
-            true => after_landing(READ_LEASE_OUTLASTED),
-            false => Duration::ZERO,
-        };
-        let sealed = ledger.sealed_at.get(term).map(|&at| at.max(leased_until));
-        let ends = [("ended", *ended), ("sealed", sealed)];
-        ends.into_iter().chain([("cut off", Some(after_landing(lease)))]).try_for_each(
-            |(how, at)| {
-                let evidence =
-                    || format!("{epoch:?} of {term}, {how} at {at:?}, was asked at {asked:?}");
-                require(at.is_none_or(|at| at >= asked), evidence)
-            },
-        )
+        let cut_off = self.last_landing.get(term).map_or(Duration::ZERO, |&last| last + lease);
+        let ends = [("ended", *ended), ("sealed", ledger.sealed_at.get(term).copied())];
+        ends.into_iter().chain([("cut off", Some(cut_off))]).try_for_each(|(how, at)| {
+            let evidence =
+                || format!("{epoch:?} of {term}, {how} at {at:?}, was asked at {asked:?}");
+            require(at.is_none_or(|at| at >= asked), evidence)
+        })
     }
 }

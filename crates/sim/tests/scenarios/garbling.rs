@@ -56,7 +56,7 @@ fn losses_that_a_seal_recorded_while_every_route_garbled_the_log_are_taken_back(
 
 /// The ring has come round, so its free slots hold segments, which the sealer cannot read.
 #[test]
-fn what_a_deposed_owner_commits_in_a_slot_that_its_sealer_could_not_read_is_kept() {
+fn a_deposed_owner_commits_nothing_in_a_slot_that_its_sealer_could_not_read() {
     play(2, Config { ring: Ring::of(40), ..config() }, async |stage| {
         stage.write_all(DATABASES, Manner::DOGGED).await;
         stage.sim.sleep(seconds(50)).await;
@@ -73,28 +73,44 @@ fn what_a_deposed_owner_commits_in_a_slot_that_its_sealer_could_not_read_is_kept
         let first = name(0);
         let write = stage.clients.write(&first, ROW, Manner::once_via(owner));
         let (acknowledged, ()) = join(write, land_after_the_seal).await;
-        assert!(acknowledged.is_some());
+        assert!(acknowledged.is_none());
         drop((cut, unaware));
         stage.read_back(DATABASES).await;
         expect_a_whole_sweep(&stage, term).await;
     });
 }
 
+/// What happens to the bucket besides the bad copies.
+#[derive(Clone, Copy, PartialEq)]
+enum Harm {
+    Nothing,
+    DatabasesRecord,
+    TermsRecord,
+    /// The cells get what they held a round before, so the owner finds versions that it did not announce.
+    OlderSegments,
+}
+
 /// The ring has come round, and the owner is sealed while it is frozen and no node can read its log.
 /// Then another node is asked to delete its database, and it thaws and is sent a write.
-async fn delete_behind_a_frozen_owner(stage: Stage, cut: Cut, lost: Option<&str>) {
+async fn delete_behind_a_frozen_owner(stage: Stage, cut: Cut, harm: Harm) {
     stage.run(0, &["CREATE TABLE t (x)"]).await;
     stage.sim.sleep(seconds(50)).await;
     let (owner, term) = (stage.owner(0), term_of_the_first(&stage));
+    if harm == Harm::OlderSegments {
+        let cells = stage.bucket.keys(&keys::log(term));
+        let older = Vec::from_iter(cells.iter().map(|key| stage.bucket.bytes(key)));
+        stage.sim.sleep(seconds(50)).await;
+        cells.iter().zip(older).for_each(|(key, it)| stage.bucket.tamper(key, |_| Some(it)));
+    }
     let _cut = stage.network.split(&[owner], &stage.all_but(owner), cut);
     let _unaware = stage.bucket.inject(Some(owner), StallUnder("terms/"));
     let frozen = stage.host(owner).unwrap().freeze(None);
     let garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
-    if lost == Some(keys::TERMS) {
+    if harm == Harm::TermsRecord {
         stage.bucket.tamper(&keys::term(term), REMOVE);
     }
     stage.sim.sleep(seconds(30)).await;
-    if lost == Some(keys::DATABASES) {
+    if harm == Harm::DatabasesRecord {
         stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
     }
     // This ends the audit, which allows for no replacement of a damaged database.
@@ -105,6 +121,7 @@ async fn delete_behind_a_frozen_owner(stage: Stage, cut: Cut, lost: Option<&str>
     let reply = stage.request(owner, pipeline(0, insert)).await;
     let has_written = reply.is_ok_and(|reply| !String::from_utf8_lossy(&reply).contains("error"));
     assert!(!(deleted.is_ok() && has_written), "a write to a deleted database was acknowledged");
+    assert!(deleted.is_ok() || harm == Harm::TermsRecord, "{deleted:?}");
 }
 
 async fn delete_through(stage: &Stage, via: Machine) -> Result<(), Unanswered> {
@@ -118,48 +135,49 @@ fn small_ring() -> Config {
 }
 
 #[test]
-fn a_database_is_not_deleted_while_its_owner_can_fill_a_slot_that_nobody_can_read() {
-    play(2, small_ring(), |stage| delete_behind_a_frozen_owner(stage, Cut::Silent, None));
+fn an_owner_whose_log_nobody_can_read_acknowledges_nothing_once_its_database_is_deleted() {
+    for harm in [Harm::Nothing, Harm::DatabasesRecord] {
+        play(2, small_ring(), move |stage| delete_behind_a_frozen_owner(stage, Cut::Silent, harm));
+    }
 }
 
 #[test]
-fn nor_is_one_whose_record_is_damaged_too() {
-    let lost = Some(keys::DATABASES);
-    play(2, small_ring(), move |stage| delete_behind_a_frozen_owner(stage, Cut::Silent, lost));
+fn nor_does_one_that_is_behind_a_firewall_that_refuses_connections() {
+    play(2, small_ring(), |stage| delete_behind_a_frozen_owner(stage, Cut::Refused, Harm::Nothing));
 }
 
 #[test]
-#[should_panic(expected = "a write to a deleted database was acknowledged")]
-fn nor_is_one_whose_owner_is_behind_a_firewall_that_refuses_connections() {
-    play(2, small_ring(), |stage| delete_behind_a_frozen_owner(stage, Cut::Refused, None));
+fn nor_does_one_whose_term_has_lost_its_record() {
+    let harm = Harm::TermsRecord;
+    play(2, small_ring(), move |stage| delete_behind_a_frozen_owner(stage, Cut::Silent, harm));
 }
 
 #[test]
-#[should_panic(expected = "a write to a deleted database was acknowledged")]
-fn nor_is_one_whose_owners_term_has_lost_its_record() {
-    let lost = Some(keys::TERMS);
-    play(2, small_ring(), move |stage| delete_behind_a_frozen_owner(stage, Cut::Silent, lost));
+fn nor_does_one_whose_cells_are_not_as_it_announced() {
+    let harm = Harm::OlderSegments;
+    play(2, small_ring(), move |stage| delete_behind_a_frozen_owner(stage, Cut::Refused, harm));
 }
 
 #[test]
-fn a_database_with_an_unreadable_log_is_deleted_once_its_owner_is_gone_or_its_slots_are_full() {
-    for is_silent in [false, true] {
+fn a_database_whose_log_is_all_noise_is_deleted_whether_or_not_its_owner_answers() {
+    for (is_silent, is_record_lost) in [(false, false), (true, false), (true, true)] {
         play(2, small_ring(), move |stage| async move {
             stage.run(0, &["CREATE TABLE t (x)"]).await;
             stage.sim.sleep(seconds(50)).await;
             let (owner, term) = (stage.owner(0), term_of_the_first(&stage));
             let other = stage.all_but(owner)[0];
             let _cut = is_silent.then(|| stage.network.split(&[owner], &[other], Cut::Silent));
-            let overwrite = |bytes: &[u8]| {
-                let cells = stage.bucket.keys(&format!("log/{term}/"));
-                cells.iter().for_each(|key| stage.bucket.tamper(key, |_| Some(bytes.to_vec())));
-            };
+            let cells = stage.bucket.keys(&keys::log(term));
             stage.crash(owner);
-            overwrite(b"noise");
+            cells.iter().for_each(|key| stage.bucket.tamper(key, |_| Some(b"noise".into())));
+            if is_record_lost {
+                stage.bucket.tamper(&keys::term(term), REMOVE);
+            }
             stage.sim.sleep(seconds(30)).await;
-            if is_silent {
-                assert!(delete_through(&stage, other).await.is_err());
-                overwrite(b"");
+            if is_record_lost {
+                let refusal = format!("{:?}", delete_through(&stage, other).await);
+                assert!(refusal.contains(&keys::log(term)), "{refusal}");
+                cells.iter().for_each(|key| stage.bucket.tamper(key, REMOVE));
             }
             delete_through(&stage, other).await.unwrap();
         });
@@ -293,7 +311,7 @@ fn a_garbled_reply_is_not_kept_on_the_disk_and_then_blamed_on_it() {
     });
 }
 
-/// A deposed owner may have filled a lost slot just before it was read again, and so hold a read lease.
+/// An owner of an earlier build may have filled a lost slot just before it was read again, and so hold a read lease.
 #[test]
 fn no_loss_is_taken_back_within_a_read_lease_of_reading_its_slot() {
     play(2, config(), async |stage| {
