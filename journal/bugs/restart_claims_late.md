@@ -1,22 +1,37 @@
-# restart_claims_late: after a whole fleet's restart, claims begin a second later than they did, and a few databases miss the 20 s
+# restart_claims_late: after a whole fleet's restart, a few databases miss the 20 s
 
-**Status:** open. **Kind:** broken promise (P5).
+**Status:** open, until the full size has been timed with the second fix. **Kind:** broken promise (P5).
 
 **How it showed.** In `tests/faults/restart.toml`, 12 to 24 of 60,000 databases were late by up to 1.3 s, in three runs of three. None was at `9353c57`.
-In the sixth second after the kill the bucket took 514 claims, against 3,107. By the eleventh it was 1,900 behind, which is 0.55 s of its limit.
+After the first fix below, 0 to 3 were. Those were first asked for a write 17 s after the kill, and waited just over 3 s for it.
 
-**Cause.** One was found by reading. Seals end over about a second, and while the bucket's own burst is full, whatever it could have taken is lost for good. At `9353c57` a node's pace for claims had
-risen above its share before its seal ended, and the log was not counted in it. With the one token bucket that replaced it, a new process begins at exactly its share, and since `99936b3` saves up only a quarter of a second.
-That was meant for reads, which compete with the seals' reads. It also applied to writes, which cannot begin before the seal is over.
+**Cause.** Each database needs a claim, and the claims take 95 to 97% of the bucket's limit from the moment that the seals end. So the last is as late as the first.
+Before it began its seal, a new process waited for three waves of reads in a row, each as slow as the slowest in it, and then for two more in its look at the log. It needs few of those reads.
 
-The figures suggest that seals also end up to half a second later. That was not traced. Since `9353c57` a node has come to wait for the review of the bucket's settings before it answers peers, and to make trials before it joins.
+**Fix.** First, a new process may save up a whole second of writes, which it had been denied by a rule that was meant for reads. That was not enough.
 
-**Fix.** A new process may save up a whole second of writes. That gives 0.75 s more of the limit in the second in which the seals end, of which only what the bucket was leaving unused is a gain.
-**That was not enough.** At full size, in turns on one quiet machine, `b536d18` had 1, 3 and 0 late databases, and `4bfba86` had 3, 0 and 0. Those that we read were first asked for a write 17 s after the kill, and waited just over 3 s for it.
-A seal takes 2.05 s there, of which 1.85 s is the wait for the read lease. Claims that began during that wait, and answered nothing until it was over, might win that time. We have not tried it.
+Second, it now lists the members while it reads the fleet's secret, and begins the seal as soon as it has its own last term's record. It writes its next term's record meanwhile.
+A look goes on to its second wave as soon as two samples side by side show where the log ends. None of this touches what a seal writes or waits for: a look that misses the newest segment only costs time.
 
-**Test.** `the_first_nodes_of_a_restart_to_end_their_seals_use_the_writes_that_the_others_cannot_yet`, in `protocol`. It tests the mechanism, and not the 20 s. Those are `tests/repro/fault_workload.py`, which is listed as open and fails only in some runs.
+A quarter of the fleet, on a quarter of the bucket's limits, on four quiet cores, in turns. Times are from when the first process serves:
+
+| | the six seals end, on average | claims that are made by 16 s |
+|---|---|---|
+| before | 1.91 and 1.85 s | 12,592 and 12,611 |
+| after | 1.42 and 1.41 s | 12,923 and 12,921 |
+
+The bucket takes 875 writes a second there, so the claims are about 0.4 s ahead.
+
+**Test.** `a_node_that_restarts_seals_its_last_term_without_waiting_for_reads_that_it_does_not_need`, in the simulator, and
+`the_first_nodes_of_a_restart_to_end_their_seals_use_the_writes_that_the_others_cannot_yet`, in `protocol`. They test the mechanisms. The 20 s are `tests/repro/fault_workload.py`, which needs a large machine.
 
 **Cost.** None seen.
 
-**What failed.** A tenth of the size passes before and after, since `--scale` leaves the bucket's limits as they are.
+**What failed.**
+
+- *Claims during the wait for the read lease.* We had read 1.85 s for that wait in the nodes' logs. That was the lab's own restart before it reads everything back, with idle logs and a bucket that has no latency.
+  After the kill the wait ends 0 to 0.4 s after the fence. That is too little for a record that must tell its next claimant to wait too.
+- *Needless writes.* Beside the claims there are four segments a second for each node, and a pack and a renewal every 3 s. A slower log would delay the first commits by as much as it gains.
+- *A fairer order.* Near the end the nodes' queues differ by up to 2 s. In a model of 24 nodes, over 60 seeds, a rate that grows with the square of the wait shortened the worst wait by 0.15 s, with up to twice the 503s.
+  Counting the claims that wait to read added nothing, and telling neighbours one's queue gained 0.3 s.
+- A tenth of the size passes before and after, since `--scale` leaves the bucket's limits as they are.

@@ -2,6 +2,7 @@
 //!
 //! Any node may do this to any term at any time, and any number may at once. They all find the same log.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,11 +16,10 @@ use super::Failover;
 use super::slots::fence;
 use super::watch::SEAL_TIME;
 use crate::cluster::membership::{announce, say_still_sealing};
-use crate::cluster::roster::Peer;
 use crate::database::Term;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
-use crate::runtime::tasks::unless;
+use crate::runtime::tasks::{unless, until};
 use crate::storage::store::Written;
 use crate::wal::{Look, Remembered, look};
 use crate::world::{Condition, Runtime, Version};
@@ -115,15 +115,23 @@ async fn report_progress(failover: &Arc<Failover>, term: TermId) {
     }
 }
 
-/// A process that has just started knows before anyone that the terms at its address are over.
-pub(crate) fn seal_predecessors(failover: &Arc<Failover>) {
-    let at_our_address = |peer: &Arc<Peer>| peer.member.address == failover.config.address;
-    for peer in failover.cluster.roster.open_terms().into_iter().filter(at_our_address) {
-        let sealer = failover.clone();
-        failover.tasks.spawn(Runtime::Log, async move {
-            seal(&sealer, peer.member.term, Reason::Gone, Leads::default()).await;
-        });
-    }
+/// A process that has just started knows before anyone that the terms at its address are over. It begins
+/// each seal as soon as it has read that term's record, and returns once all the members are `listed`.
+pub(crate) async fn seal_predecessors(failover: &Arc<Failover>, listed: impl Future) {
+    let (roster, mut begun) = (&failover.cluster.roster, BTreeSet::new());
+    let mut begin_seals = || {
+        for peer in roster.open_terms() {
+            if peer.member.address == failover.config.address && begun.insert(peer.member.term) {
+                let sealer = failover.clone();
+                failover.tasks.spawn(Runtime::Log, async move {
+                    seal(&sealer, peer.member.term, Reason::Gone, Leads::default()).await;
+                });
+            }
+        }
+        None::<()>
+    };
+    unless(listed, until(&roster.changed, &mut begin_seals)).await;
+    begin_seals();
 }
 
 /// `None` if there is nothing left to do.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
+use futures::channel::oneshot;
 use futures::future::join;
 use roost_format::Reason;
 
@@ -17,11 +18,10 @@ use crate::runtime::tasks::unless;
 use crate::world::Runtime;
 
 impl Server {
-    pub async fn hold_terms(self: Arc<Self>) {
+    pub async fn hold_terms(self: Arc<Self>, first_listing: oneshot::Receiver<()>) {
         let _let_go = LetGo(&self.service);
-        membership::refresh(&self.cluster).await;
-        failover::seal_predecessors(&self.failover);
-        let mut next = Reserved::new(&self.cluster).await;
+        let listed = failover::seal_predecessors(&self.failover, first_listing);
+        let ((), mut next) = join(listed, Reserved::new(&self.cluster)).await;
         health::until_fit_to_join(&self.failover, next.member(), Joiner::JustStarted).await;
         while !self.is_draining() {
             let term = Term::begin(&self.service, next).await;

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::Stream;
+use futures::channel::oneshot;
 use futures::future::join3;
 use roost_engine::{Caller, Engine};
 use roost_format::{
@@ -22,7 +23,7 @@ use self::observe::{History, LatestRanking};
 use crate::cluster::membership::fleet_record;
 use crate::cluster::policy::quarantine::{CrashExit, ListedCrash};
 use crate::cluster::policy::{FirstRead, Policy};
-use crate::cluster::{Cluster, dialling, placement};
+use crate::cluster::{Cluster, dialling, membership, placement};
 use crate::config::Config;
 use crate::database::Service;
 use crate::failover;
@@ -66,6 +67,13 @@ impl Node {
         let (config, tasks) = (Arc::new(config), Tasks::new(world.host));
         let storage = Storage::new(&config, tasks.clone(), world.bucket, world.disk.clone());
         let (store, metrics) = (storage.store.clone(), storage.metrics.clone());
+        let cluster = Cluster::new(config.clone(), &storage, world.network.clone());
+        // A fleet that restarts serves nothing until its last terms are found and sealed.
+        let (lister, (listed, first_listing)) = (cluster.clone(), oneshot::channel());
+        tasks.spawn(Runtime::Log, async move {
+            membership::refresh(&lister).await;
+            let _ = listed.send(());
+        });
         let (fleet, policy, (homes, _)) = join3(
             fleet_record(&store, &tasks),
             FirstRead::attempt(&store, &tasks),
@@ -82,7 +90,6 @@ impl Node {
         let baton_key = blake3::derive_key("roost baton", &secret);
         let engine =
             Engine::new(Arc::new(tasks.clone()), &config.name, baton_key, config.limits.clone());
-        let cluster = Cluster::new(config.clone(), &storage, world.network);
         cluster.roster.learn_placement(homes);
         let policy = Policy::new(cluster.clone(), engine.clone(), policy);
         let service = Service::new(storage, cluster.clone(), policy.clone(), engine);
@@ -101,7 +108,7 @@ impl Node {
             policy,
             service,
         });
-        server.spawn_loops();
+        server.spawn_loops(first_listing);
         Ok(Self(server))
     }
 
@@ -260,7 +267,7 @@ impl Node {
 
 impl Server {
     /// Starts the tasks that last as long as the process.
-    fn spawn_loops(self: &Arc<Self>) {
+    fn spawn_loops(self: &Arc<Self>, first_listing: oneshot::Receiver<()>) {
         let Self { tasks, service, failover, .. } = &**self;
         tasks.spawn(Runtime::Log, self.policy.clone().follow());
         tasks.spawn(Runtime::Log, watch_load(service.scheduler.clone(), tasks.clone()));
@@ -272,7 +279,7 @@ impl Server {
         tasks.spawn(Runtime::Requests, dialling::watch(self.cluster.clone()));
         tasks.spawn(Runtime::Log, health::monitor(failover.clone()));
         tasks.spawn(Runtime::Log, failover::follow_members(service.clone()));
-        tasks.spawn(Runtime::Log, self.clone().hold_terms());
+        tasks.spawn(Runtime::Log, self.clone().hold_terms(first_listing));
     }
 }
 

@@ -4,7 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use roost_format::bundle::Label;
 use roost_format::{Slot, TermRecord};
 use roost_protocol::log::WINDOW;
@@ -17,6 +18,20 @@ use crate::world::Condition;
 
 /// `known` is a segment that was seen before.
 pub(crate) async fn look(cluster: &Cluster, record: &TermRecord, known: Option<Slot>) -> Look {
+    search(cluster, record, known, Look::has_found_the_end).await
+}
+
+/// For a log whose watermark is not known, where a gap that an earlier round left could pass for its end.
+pub(super) async fn look_everywhere(cluster: &Cluster, record: &TermRecord) -> Look {
+    search(cluster, record, None, |_| false).await
+}
+
+async fn search(
+    cluster: &Cluster,
+    record: &TermRecord,
+    known: Option<Slot>,
+    has_enough_samples: fn(&Look) -> bool,
+) -> Look {
     let reported = || *cluster.roster.peer(record.member.term)?.landed_to.lock();
     let near = known.or_else(|| Some(Slot(reported()?.0.saturating_sub(1))));
     let mut look = Look {
@@ -24,30 +39,32 @@ pub(crate) async fn look(cluster: &Cluster, record: &TermRecord, known: Option<S
         free: BTreeMap::new(),
     };
     if let Some(Slot(first)) = near {
-        look.read(cluster, record, first..=first + WINDOW).await;
+        look.read(cluster, record, first..=first + WINDOW, |_| false).await;
         if look.sighting.newest < Some(Slot(first + WINDOW)) {
             return look;
         }
     }
     // The log may be anywhere, and every cell tells roughly where.
     let watermark = record.watermark.0;
-    look.read(
-        cluster,
-        record,
-        (watermark..watermark + record.ring.cells()).step_by(WINDOW as usize),
-    )
-    .await;
+    let samples = (watermark..watermark + record.ring.cells()).step_by(WINDOW as usize);
+    look.read(cluster, record, samples, has_enough_samples).await;
     let next = look.sighting.newest.map_or(watermark, |newest| newest.next().0);
-    look.read(cluster, record, next..next + WINDOW).await;
+    look.read(cluster, record, next..next + WINDOW, |_| false).await;
     look
 }
 
 impl Look {
+    /// Two samples side by side tell that, so the slowest of the others need not be waited for.
+    fn has_found_the_end(&self) -> bool {
+        self.sighting.newest.is_some_and(|Slot(used)| self.free.contains_key(&Slot(used + WINDOW)))
+    }
+
     async fn read(
         &mut self,
         cluster: &Cluster,
         record: &TermRecord,
         slots: impl Iterator<Item = u64>,
+        is_enough: fn(&Self) -> bool,
     ) {
         let (term, ring) = (record.member.term, record.ring);
         let head_of = async |slot: Slot| {
@@ -55,8 +72,10 @@ impl Look {
             let head = cluster.store.get(Purpose::Seal, &key, Some(0..Label::BYTES)).await;
             (slot, head, cluster.tasks.now())
         };
-        let reads: Vec<_> = slots.map(Slot).map(&head_of).collect();
-        for (slot, head, at) in join_all(reads).await {
+        let mut reads: FuturesUnordered<_> = slots.map(Slot).map(&head_of).collect();
+        while !is_enough(self)
+            && let Some((slot, head, at)) = reads.next().await
+        {
             let newest = match head.as_ref().map(|head| Label::of(&head.bytes)) {
                 Some(Ok(Label::Segment(its_term, held)))
                     if its_term == term && ring.cell(held) == ring.cell(slot) =>

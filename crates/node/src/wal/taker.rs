@@ -11,7 +11,8 @@ use roost_format::{Damage, LogRecord, Loss, Member, Slot, TermId, TermRecord};
 use roost_protocol::log::WINDOW;
 use roost_protocol::seal::Tail;
 
-use super::{Look, is_free, look, seal_for};
+use super::look::look_everywhere;
+use super::{Look, is_free, seal_for};
 use crate::cluster::Cluster;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
@@ -25,7 +26,7 @@ use crate::world::{Condition, Instant, Object, Version};
 pub(crate) async fn fence_without_record(cluster: &Cluster, term: TermId) -> Result<(), Damaged> {
     let nobody = Member { term, name: "".into(), address: "".into(), started_ms: 0 };
     let record = TermRecord::open(nobody, cluster.config.ring);
-    let Look { sighting, free } = look(cluster, &record, None).await;
+    let Look { sighting, free } = look_everywhere(cluster, &record).await;
     let tail = Tail::new(term, record.ring, sighting.newest.unwrap_or_default(), sighting.newest);
     let mut found = Found { tail, newest_seen: sighting.at, versions: BTreeMap::new() };
     let taker = Taker { cluster, sealing: &record, sighted: sighting.newest, free };

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
+use roost_format::{Cell, TermId, keys};
 use roost_node::Config;
 use roost_node::world::Runtime;
 use roost_sim::check::Moment;
@@ -259,4 +260,31 @@ fn transactions_whose_clients_hung_up_while_they_waited_never_begin() {
         assert!(retried.is_some() && took < seconds(4), "{took:?}");
         stage.read_back(1).await;
     });
+}
+
+/// Kills two nodes and starts the first again, while nothing can be read under `stalled` of the two terms.
+/// Returns how many round trips it takes to begin the seal of its own last term.
+async fn restart_until_sealing(stage: &Stage, stalled: fn([TermId; 2]) -> String) -> u128 {
+    stage.write_all(DATABASES, Manner::DOGGED).await;
+    let machines = [Machine(0), Machine(1)];
+    let terms = machines.map(|it| stage.node(it).unwrap().fleet().term.unwrap());
+    let terms = terms.map(|term| keys::term_of(&format!("{}{term}", keys::TERMS)).unwrap());
+    machines.into_iter().for_each(|machine| stage.crash(machine));
+    let _stall = stage.bucket.inject(None, BucketFault::StallUnder(stalled(terms).leak()));
+    stage.start(Machine(0));
+    let sealing = stage.sim.within(seconds(5), stage.audit.next(Moment::SealPlaced));
+    stage.timed(sealing).await.1.as_millis() / ROUND_TRIP.as_millis()
+}
+
+/// The bucket's limit on writes leaves a whole fleet's claims no slack, so each round trip before them counts.
+#[test]
+fn a_node_that_restarts_seals_its_last_term_without_waiting_for_reads_that_it_does_not_need() {
+    let of_a_peers_term: fn([TermId; 2]) -> String = |[_, peers]| keys::term(peers);
+    let of_a_far_cell: fn([TermId; 2]) -> String = |[own, _]| keys::cell(own, Cell(480));
+    for stalled in [of_a_peers_term, of_a_far_cell] {
+        play(2, config(), move |stage| async move {
+            // The members, the term, two to find the end of its log, and the seal.
+            assert_eq!(restart_until_sealing(&stage, stalled).await, 4);
+        });
+    }
 }
