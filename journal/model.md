@@ -60,7 +60,7 @@ a read lease dated from its resend, and one trusted for 1.85 s. In `Suspicion`: 
 | | no write succeeds that the seal did not find | a sweep that deletes seals |
 | | sealers find the same commits | gaps left open; sealing only empty cells |
 | conformance | the real log is within the model | a stand-in with a narrower window, durable past a gap, or a smaller ring |
-| read leases | no read is answered that arrived after the seal | no wait; a read lease dated from its reply; counting a sighting of an older slot, or of none; not waiting anew for a later segment; sealing only empty cells; sealing itself with the gate open; a strict read that takes a segment in flight; a clock at 89% of the sealer's; a trust that runs out before an earlier one; a short wait with no segment above the watermark, or after another's fence; fencing before every slot is taken; a claim of a term that is only fenced |
+| read leases | no read is answered that arrived after the seal | no wait; a read lease dated from its reply; counting a sighting of an older slot, or of none; not waiting anew for a later segment; sealing only empty cells; sealing itself, or giving up its term to a peer, with the gate open; a strict read that takes a segment in flight; a clock at 89% of the sealer's; a trust that runs out before an earlier one; a short wait with no segment above the watermark, or after another's fence; fencing before every slot is taken; a claim of a term that is only fenced |
 | packs | every durable commit can be recovered | leaving out before the checkpoint wins; publishing or fencing before the pack is written; deleting before the renewal wins; a successor that reads before the fence, or claims with no condition |
 | | every named pack is there | deleting after a lost renewal |
 | | no false alarm of damage | a sweep that deletes before its swap; not reading the term again on a missing pack |

@@ -83,6 +83,8 @@ breaks! {
     AcknowledgeBeforeThePut,
     /// An export or a fork leaves out what is only in the log.
     AnExportSkipsTheCheckpoint,
+    /// A node that gives up its term asks for the seal, and goes on answering until it hears of that.
+    AnUnwellNodeKeepsItsGateOpen,
     /// Any 404 means that there is no such key, whoever sent it.
     AnyNotFoundIsAbsence,
     /// Any 200 is the store's, whatever its body.

@@ -55,6 +55,7 @@ pub enum Flaw {
     SealOnlyEmptyCells,
     LaterSegmentDoesNotRestartTheWait,
     SealItselfWithTheGateOpen,
+    GiveUpWithTheGateOpen,
     StrictReadTakesASegmentInFlight,
     TrustRunsOutBeforeAnEarlierOne,
     ShortWaitWithNoSegmentAboveTheWatermark,
@@ -75,6 +76,9 @@ pub enum Step {
     ReadArrives,
     Renounce,
     SealItself,
+    /// The holder says that it is unwell, in a message or a pong that may reach any sealer at any later time.
+    GiveUp,
+    FinishOnItsWord,
     Look(Option<u8>),
     Freeze,
     Begin,
@@ -110,6 +114,7 @@ pub struct State {
     /// The segments that state the shorter trust.
     busy: Set,
     renounced: bool,
+    has_given_up: bool,
     /// Of a read that arrived after the seal: the slots whose segments it would take for a read lease.
     read: Option<Set>,
     bucket: Cells,
@@ -146,6 +151,7 @@ enum Wait {
     AfterAnothersFence,
     Skipped,
     Renounced,
+    OnItsWord,
 }
 
 impl State {
@@ -229,6 +235,9 @@ impl ReadLeases {
     /// A holder that resigns, perhaps while a peer is sealing it too. Its scan is one step here.
     fn resign(&self, now: &State, next: &mut Next<'_, Self>) {
         next.step(Step::Renounce, |s| s.renounced = true);
+        if now.renounced || self.has(Flaw::GiveUpWithTheGateOpen) {
+            next.step(Step::GiveUp, |s| s.has_given_up = true);
+        }
         if now.phase != Phase::Open && (now.renounced || self.has(Flaw::SealItselfWithTheGateOpen))
         {
             next.step(Step::SealItself, |s| {
@@ -283,6 +292,9 @@ impl ReadLeases {
         {
             next.step(Step::Fence, |s| s.phase = Phase::Fenced);
         }
+        if found.open.is_empty() && now.has_given_up {
+            next.step(Step::FinishOnItsWord, |s| s.finish(Wait::OnItsWord));
+        }
         let wait = match Duration::from_millis(found.wait_ms.into()) {
             _ if found.used_to == now.watermark
                 && self.has(Flaw::ShortWaitWithNoSegmentAboveTheWatermark) =>
@@ -310,6 +322,9 @@ impl ReadLeases {
         let Some(age) = now.stepped_in else {
             return next.step(Step::StepIn, |s| (s.sealer, s.stepped_in) = (None, Some(Age(0))));
         };
+        if now.has_given_up {
+            next.step(Step::FinishOnItsWord, |s| s.finish(Wait::OnItsWord));
+        }
         let wait =
             if self.has(Flaw::ShortWaitAfterAnothersFence) { TICK } else { READ_LEASE_OUTLASTED };
         if age.elapsed() >= wait || self.reads == Reads::Strict {
@@ -380,6 +395,9 @@ impl Protocol for ReadLeases {
             }),
             P::sometimes("a term seals itself while its read lease is fresh", |m, s| {
                 s.phase == Phase::Sealed(Wait::Renounced) && s.has_read_lease(m.protocol.trusted(s))
+            }),
+            P::sometimes("a peer seals a term on its word while its read lease is fresh", |m, s| {
+                s.phase == Phase::Sealed(Wait::OnItsWord) && s.has_read_lease(m.protocol.trusted(s))
             }),
             P::sometimes("a late read waits while an older segment's reply is due", |_, s| {
                 s.read.is_some() && s.won.last() >= Some(s.owner.landed_to())

@@ -40,6 +40,7 @@ fn a_strict_read_needs_no_clock() {
         "a busy log's trust shortens the wait",
         "a fenced term answers a read",
         "a term seals itself while its read lease is fresh",
+        "a peer seals a term on its word while its read lease is fresh",
     ];
     assert_holds(NO_CLOCKS, &needing_clocks);
 }
@@ -54,6 +55,7 @@ fn every_flaw_is_caught() {
         (DRIFTING, Flaw::SealOnlyEmptyCells),
         (DRIFTING, Flaw::LaterSegmentDoesNotRestartTheWait),
         (DRIFTING, Flaw::SealItselfWithTheGateOpen),
+        (DRIFTING, Flaw::GiveUpWithTheGateOpen),
         (DRIFTING, Flaw::ShortWaitWithNoSegmentAboveTheWatermark),
         (DRIFTING, Flaw::ClaimOnceFenced),
         (DRIFTING, Flaw::FenceBeforeEverySlotIsTaken),

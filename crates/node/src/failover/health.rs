@@ -292,8 +292,10 @@ fn record(failover: &Arc<Failover>, round: Round, trial: Option<Trial>, peer: Op
             peer = peer.as_ref().map(|peer| &peer.member.name),
             "giving up this node's databases until it is well"
         );
-        term.wal.log.renounce();
-        term.tasks.end();
+        if !broken!(AnUnwellNodeKeepsItsGateOpen) {
+            term.wal.log.renounce();
+            term.tasks.end();
+        }
         let mut state = failover.health.state.lock();
         (state.gave_up, state.gave_up_over) = (Some(term.id), trial);
         if let Some(peer) = peer {

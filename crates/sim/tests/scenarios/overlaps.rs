@@ -4,11 +4,12 @@
 use std::time::Duration;
 
 use futures::future::{join, select};
+use roost_node::world::Runtime;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::{BucketFault, Cut, InForce, Machine, Refuser, Requests};
 
-use crate::stage::{ROUND_TRIP, Stage, config, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds};
 
 const NODES: usize = 7;
 const DATABASES: usize = 28;
@@ -83,6 +84,26 @@ fn nobody_waits_out_the_read_lease_of_a_node_that_has_given_up_its_term() {
         time_until(&stage, Moment::SealBegun).await;
         let took = time_until(&stage, Moment::SealFinished).await;
         assert!(took < ROUND_TRIP * 9, "{took:?}");
+    });
+}
+
+/// Its log is sound, so its read lease is fresh. It never hears of the seal, which ends before that lease does.
+#[test]
+fn a_node_that_has_given_up_its_term_answers_no_read_on_the_rest_of_its_lease() {
+    play(3, config(), async |stage| {
+        stage.write_all(DATABASES, Manner::DOGGED).await;
+        let held = (0..).find(|&database| stage.owner(database) == SICK).unwrap();
+        let peers = stage.all_but(SICK);
+        let _stuck = stage.host(SICK).unwrap().freeze(Some(Runtime::Background));
+        stage.audit.next(Moment::SealBegun).await;
+        let _cuts = stage.network.split(&[SICK], &peers, Cut::Silent);
+        let _stall = stage.bucket.inject(Some(SICK), BucketFault::Stall);
+        let name = name(held);
+        let write = stage.clients.write(&name, ROW, Manner::once_via(peers[0]));
+        let (written, took) = stage.timed(write).await;
+        assert!(written.is_some() && took < seconds(1), "{took:?}");
+        let briefly = Manner { timeout: seconds(1), ..Manner::once_via(SICK) };
+        assert_eq!(stage.clients.read(&name, false, briefly).await, None);
     });
 }
 
