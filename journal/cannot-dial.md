@@ -19,4 +19,4 @@ We did not send calls back over the peers' own connections. It would hide a faul
 **Measured**, on real processes whose `connect` was refused for every port but the bucket's, in two runs: unready 3.9 and 3.2 s after joining. Its clients then got 503
 at once, or an answer if it owned the database. The other three nodes stayed ready, and served all 40 databases.
 
-**Left open.** With only two nodes, nothing tells "A cannot dial" from "B cannot be dialled", and the rule for an even split may seal either.
+With only two nodes, nothing tells "A cannot dial" from "B cannot be dialled". There [the clients decide](bugs/two_nodes_broken_link.md).

@@ -1,12 +1,20 @@
 # very_narrow_peer_link: large requests can get a sound node sealed, if its link to its peers is very narrow
 
-**Status:** open. **Kind:** other promise.
+**Status:** open, for a burst that fills the link for over 4 s at once. **Kind:** other promise.
 
 **How it showed.** Seven real nodes, of which one had 2 Mbit/s to its peers. Each of the six others passed it slow statements of 61 KB. It was sealed as cut off in five runs of six, and in none of five with no padding.
 A neighbour's writes waited up to 8 s, and none failed. At 8 Mbit/s it was not sealed.
 
-**Cause.** The one padded ping of [padding_fills_the_link](padding_fills_the_link.md) queues for over 4 s and is taken for lost. The padded pings that follow choke the link.
+**Cause.** The one padded ping of [padding_fills_the_link](padding_fills_the_link.md) queued for over 4 s and was taken for lost, and the padded pings that followed choked the link.
+A watcher also waited for one late answer at a time, so a queue of over 3 s looked like silence.
 
-**Fix.** Not found. A longer wait leaves a real black hole too little of P5's 20 s, and with no padding [such a node keeps its databases for good](large_messages_hang.md). It needs calls that report their progress.
+**Fix.** A padded ping is lost only once a bare one that followed it has ended first, which on a full link it cannot. Bare pings no longer wait for each other. And after an answer that was late, a peer
+is given three times as long before it counts as cut off, up to 10 s. In the simulator that holds for seven nodes at 1 Mbit/s, where it failed, and twelve at 2. The real nodes were not run again.
 
-**Test.** `large_calls_that_fill_a_very_narrow_link_seal_nobody`, in the simulator's `partitions.rs`, is expected to fail.
+**What is left.** A burst that keeps even the first answer away for over 4 s: seven nodes at 0.6 Mbit/s, or twelve at 1. Nothing reaches a watcher then that a cut would not show too.
+
+**Test.** `large_calls_that_fill_a_very_narrow_link_seal_nobody` fails without the fix. `a_burst_that_fills_a_link_for_seven_seconds_at_once_seals_nobody` is expected to fail. Both are in the simulator's `partitions.rs`.
+
+**Cost.** A node that is cut off just after its answers were over a second late is sealed up to 6.5 s later. A watcher has up to 50 bare pings outstanding to a peer in doubt.
+
+**What failed.** The first two changes alone: the padded pings of six nodes, sent together, left a gap of over 3.5 s between answers.

@@ -18,9 +18,13 @@ pub const RANK_STEP: Duration = Duration::from_secs(2);
 const SILENCE_IF_UNREACHABLE: Duration = Duration::from_millis(1400);
 const SILENCE_IF_UNPROVEN: Duration = Duration::from_secs(3);
 const ISOLATION: Duration = Duration::from_millis(3500);
+/// For a peer whose answers have been late. It leaves time for a failover.
+const LONGEST_ISOLATION: Duration = Duration::from_secs(10);
 /// One count is not enough. When our own cut heals, most peers answer again a moment before the
 /// rest, who by then have been silent for long.
 const ISOLATION_COUNTS: u32 = 3;
+/// Time for a node to find that it has been sealed, before its own turn in a [`Tiebreak`] comes.
+const TIEBREAK_STEP: Duration = Duration::from_millis(3500);
 
 /// What came of asking a peer how it is, directly and through others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,11 +71,14 @@ pub struct Suspicion {
     unreachable: Option<(Instant, u32)>,
     sighting: Option<Sighting>,
     silence: Duration,
+    /// How long it may be unreachable while its log is alive.
+    isolation: Duration,
 }
 
 impl Suspicion {
     pub fn new(probe: Probe, now: Instant) -> Self {
-        let mut new = Self { probe, unreachable: None, sighting: None, silence: Duration::ZERO };
+        let (silence, isolation) = (Duration::ZERO, ISOLATION);
+        let mut new = Self { probe, unreachable: None, sighting: None, silence, isolation };
         new.handle_probe(probe, now);
         new
     }
@@ -93,9 +100,11 @@ impl Suspicion {
         }
     }
 
-    /// However late, an answer shows that the peer is not cut off.
-    pub fn handle_late_answer(&mut self, now: Instant) {
+    /// However late, an answer shows that the peer is not cut off. If it came through a long queue, the
+    /// next is given longer, as TCP's timeout follows its round trips.
+    pub fn handle_late_answer(&mut self, sent: Instant, now: Instant) {
         self.unreachable = self.unreachable.map(|_| (now, 0));
+        self.isolation = ((now - sent) * 3).clamp(self.isolation, LONGEST_ISOLATION);
     }
 
     /// A look costs dozens of reads, so there is one at first, and then only when silence would convict.
@@ -126,7 +135,8 @@ impl Suspicion {
 
     pub fn verdict(&self, now: Instant, lease: Duration) -> Option<Reason> {
         let is_silent = self.silence >= self.silence_allowed(lease);
-        let isolated = |(since, counts)| now - since >= ISOLATION && counts >= ISOLATION_COUNTS;
+        let isolated =
+            |(since, counts)| now - since >= self.isolation && counts >= ISOLATION_COUNTS;
         match self.probe {
             Probe::Gone => Some(Reason::Gone),
             Probe::GivenUp => Some(Reason::Unwell),
@@ -153,6 +163,42 @@ impl Suspicion {
 pub fn is_majority(ours: &[TermId], theirs: &[TermId]) -> bool {
     ours.len() > theirs.len()
         || ours.len() == theirs.len() && ours.iter().min() < theirs.iter().min()
+}
+
+/// Which of the only two nodes of a fleet carries on, when neither reaches the other and both reach the bucket.
+///
+/// Neither has a majority, and one may be cut off from its clients too. So they take turns to seal, and those
+/// with clients come first. The bucket is the witness: a node that is still unsealed when its turn comes knows
+/// that the other had no earlier one. Should both seal, that is as safe as any seal.
+#[derive(Debug)]
+pub struct Tiebreak {
+    began: Instant,
+    has_lower_term: bool,
+    /// When a client first reached this node after the link had broken.
+    reached_at: Option<Instant>,
+}
+
+/// The requests that clients have brought to this node.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Demand {
+    pub last_arrival: Option<Instant>,
+    pub under_way: usize,
+}
+
+impl Tiebreak {
+    pub fn new(ours: TermId, theirs: TermId, now: Instant) -> Self {
+        Self { began: now, has_lower_term: ours < theirs, reached_at: None }
+    }
+
+    /// A request from before the link broke counts for less, since its client may have been cut off too.
+    pub fn is_our_turn(&mut self, demand: Demand, now: Instant) -> bool {
+        self.reached_at = self.reached_at.or(demand.last_arrival.filter(|&at| at >= self.began));
+        let turns_ahead = u32::from(!self.has_lower_term);
+        match self.reached_at {
+            Some(reached_at) => now >= reached_at + TIEBREAK_STEP * turns_ahead,
+            None => demand.under_way > 0 && now >= self.began + TIEBREAK_STEP * (2 + turns_ahead),
+        }
+    }
 }
 
 /// Where `me` stands in the line of those responsible for `subject`, counting from zero.
@@ -231,6 +277,17 @@ mod tests {
     fn exactly_one_side_of_an_even_split_carries_on() {
         let (left, right) = ([4, 1].map(TermId), [2, 3].map(TermId));
         assert!(is_majority(&left, &right) && !is_majority(&right, &left));
+    }
+
+    #[test]
+    fn of_two_nodes_one_that_clients_still_reach_goes_first_and_one_with_none_never() {
+        let turn_s = |ours, (arrived, under_way)| {
+            let demand = Demand { last_arrival: Some(at(arrived)), under_way };
+            let mut tiebreak = Tiebreak::new(TermId(ours), TermId(5), at(10));
+            (10..60).find(|&now| tiebreak.is_our_turn(demand, at(now)))
+        };
+        let turns = [(10, 0), (9, 1), (9, 0)].map(|it| [1, 9].map(|ours| turn_s(ours, it)));
+        assert_eq!(turns, [[Some(10), Some(14)], [Some(17), Some(21)], [None, None]]);
     }
 
     #[test]

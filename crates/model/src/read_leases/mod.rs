@@ -396,9 +396,13 @@ impl Protocol for ReadLeases {
             P::sometimes("a term seals itself while its read lease is fresh", |m, s| {
                 s.phase == Phase::Sealed(Wait::Renounced) && s.has_read_lease(m.protocol.trusted(s))
             }),
-            P::sometimes("a peer seals a term on its word while its read lease is fresh", |m, s| {
-                s.phase == Phase::Sealed(Wait::OnItsWord) && s.has_read_lease(m.protocol.trusted(s))
-            }),
+            P::sometimes(
+                "a peer seals a term on its word while its read lease is fresh",
+                |m, s| {
+                    s.phase == Phase::Sealed(Wait::OnItsWord)
+                        && s.has_read_lease(m.protocol.trusted(s))
+                },
+            ),
             P::sometimes("a late read waits while an older segment's reply is due", |_, s| {
                 s.read.is_some() && s.won.last() >= Some(s.owner.landed_to())
             }),

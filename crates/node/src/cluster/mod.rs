@@ -15,7 +15,9 @@ pub(crate) mod witness;
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use roost_format::{Damage, TermId, TermRecord, keys};
+use roost_protocol::suspicion::Demand;
 
 use self::dialling::Outbound;
 use self::identity::Identities;
@@ -39,6 +41,7 @@ pub(crate) struct Cluster {
     pub roster: Roster,
     pub identities: Identities,
     pub outbound: Outbound,
+    pub demand: Mutex<Demand>,
 }
 
 impl Cluster {
@@ -52,6 +55,7 @@ impl Cluster {
             roster: Roster::default(),
             identities: Identities::default(),
             outbound: Outbound::default(),
+            demand: Mutex::default(),
         });
         cluster.store.set_witness(witness::peers_of(&cluster));
         cluster

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
 use roost_format::Member;
 use roost_protocol::padding::{LAPSES_AFTER, TRIAL_LIMIT};
@@ -61,7 +62,8 @@ pub(crate) fn note_lost(cluster: &Cluster, peer: &Peer, bytes: usize) {
     cluster.roster.suspect(peer);
 }
 
-/// A late answer counts too, and on a full link it comes before those of the pings that followed.
+/// A trial is lost only once a bare ping that followed it has ended first, as in TCP's RACK. On a full link
+/// that ping queues behind it, however long the queue is. A late answer counts too.
 async fn try_path(cluster: Arc<Cluster>, peer: Arc<Peer>, bytes: usize) {
     let pass = async {
         while padded_ping(&cluster, &peer.member, None, bytes).await.is_err() {
@@ -70,7 +72,12 @@ async fn try_path(cluster: Arc<Cluster>, peer: Arc<Peer>, bytes: usize) {
         peer.padding.lock().handle_passed(bytes, cluster.tasks.now());
     };
     let give_up = async {
-        cluster.tasks.sleep(TRIAL_LIMIT).await;
+        let overtake = async {
+            cluster.tasks.sleep(LIMIT).await;
+            let _ = ping(&cluster, &peer.member, None).await;
+            cluster.tasks.sleep(LIMIT).await;
+        };
+        join(cluster.tasks.sleep(TRIAL_LIMIT), overtake).await;
         note_lost(&cluster, &peer, bytes);
         cluster.tasks.sleep(LAPSES_AFTER).await;
     };

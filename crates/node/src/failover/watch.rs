@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use roost_format::TermId;
 use roost_protocol::suspicion;
-use roost_protocol::suspicion::{Probe, RANK_STEP, Reason, Suspicion, WATCHERS};
+use roost_protocol::suspicion::{Probe, RANK_STEP, Reason, Suspicion, Tiebreak, WATCHERS};
 
 use super::Failover;
 use super::seal::{Leads, seal};
@@ -28,6 +28,8 @@ use crate::world::Instant;
 const ROUND: Duration = Duration::from_millis(250);
 /// A term in doubt is pinged this often.
 const PING_EVERY: Duration = Duration::from_millis(400);
+/// Enough for a queue that is as long as a request may wait.
+const PINGS_AWAITED: usize = 50;
 const TELL_EVERY: Duration = Duration::from_secs(2);
 const JUDGE_EVERY: Duration = Duration::from_millis(50);
 /// A term in doubt has its record read this often, in case an announcement was missed.
@@ -133,6 +135,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     }
     let began = watcher.tasks.now();
     let suspicion = Mutex::new(Suspicion::new(first, began));
+    let tiebreak = Mutex::new(Tiebreak::new(watcher.id, subject, began));
     if let Some((found, asked)) = glimpse {
         suspicion.lock().handle_look(found.sighting, asked, watcher.wal.log.healthy_since());
     }
@@ -149,21 +152,10 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
             suspicion.lock().handle_probe(found, watcher.tasks.now());
         }
     };
-    // A peer that is only overwhelmed answers long after a probe has given up on it.
-    let keep_listening = async {
-        loop {
-            let padding = padding_for(&failover.cluster, peer);
-            if padded_ping(&failover.cluster, &peer.member, None, padding).await.is_ok() {
-                peer.padding.lock().handle_passed(padding, watcher.tasks.now());
-                suspicion.lock().handle_late_answer(watcher.tasks.now());
-            }
-            watcher.tasks.sleep(PING_EVERY).await;
-        }
-    };
     let keep_counting = async {
         loop {
             if is_our_turn(watcher, subject, began) && suspicion.lock().is_unreachable() {
-                let outnumbered = is_outnumbered(watcher, peer).await;
+                let outnumbered = is_outnumbered(watcher, peer, &tiebreak).await;
                 suspicion.lock().handle_count(outnumbered);
             }
             watcher.tasks.sleep(PING_EVERY).await;
@@ -192,7 +184,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
             if is_our_turn(watcher, subject, line_opens) {
                 let verdict = suspicion.lock().verdict(watcher.tasks.now(), failover.config.lease);
                 match verdict {
-                    Some(Reason::Refusing) if !refuses_alone(watcher, peer).await => {
+                    Some(Reason::Refusing) if !refuses_alone(watcher, peer, &tiebreak).await => {
                         watcher.tasks.sleep(PING_EVERY / 2).await;
                     }
                     // With any other verdict the log has moved on since the last look.
@@ -218,8 +210,34 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
         }
     };
     let (keep_probing, judge) = (std::pin::pin!(keep_probing), std::pin::pin!(judge));
-    let background = join4(keep_reading, keep_listening, keep_counting, keep_telling);
+    let listening = keep_listening(watcher, peer, &suspicion);
+    let background = join4(keep_reading, listening, keep_counting, keep_telling);
     unless(background, select(keep_probing, judge)).await?.factor_first().0
+}
+
+/// A peer that is only overwhelmed answers long after a probe has given up on it. Bare pings do not wait for
+/// each other, so that their answers keep coming however long a full link's queue is.
+async fn keep_listening(watcher: &Watcher, peer: &Peer, suspicion: &Mutex<Suspicion>) {
+    let cluster = &watcher.failover.cluster;
+    let listen = async |padding| {
+        let sent = watcher.tasks.now();
+        if padded_ping(cluster, &peer.member, None, padding).await.is_ok()
+            && padding >= padding_for(cluster, peer)
+        {
+            peer.padding.lock().handle_passed(padding, watcher.tasks.now());
+            suspicion.lock().handle_late_answer(sent, watcher.tasks.now());
+        }
+    };
+    let (mut bare, mut padded) = (FuturesUnordered::new(), FuturesUnordered::new());
+    loop {
+        match padding_for(cluster, peer) {
+            0 if bare.len() < PINGS_AWAITED => bare.push(listen(0)),
+            bytes @ 1.. if padded.is_empty() => padded.push(listen(bytes)),
+            _ => {}
+        }
+        let answers = join(bare.by_ref().count(), padded.by_ref().count());
+        watcher.tasks.within(PING_EVERY, answers.then(|_| std::future::pending::<()>())).await;
+    }
 }
 
 /// The watchers ahead of this node may have no large call to make, and their bare pings may pass.
@@ -278,13 +296,13 @@ async fn listen_to_log(watcher: &Watcher, subject: TermId, suspicion: &Mutex<Sus
 
 /// Whether a peer refuses connections while most of the fleet takes them. It is asked once more after the
 /// others have answered, since a firewall of our own may have been lifted between its probe and theirs.
-async fn refuses_alone(watcher: &Watcher, peer: &Peer) -> bool {
-    is_outnumbered(watcher, peer).await
+async fn refuses_alone(watcher: &Watcher, peer: &Peer, tiebreak: &Mutex<Tiebreak>) -> bool {
+    is_outnumbered(watcher, peer, tiebreak).await
         && matches!(probe(&watcher.failover.cluster, peer).await, Probe::Refused | Probe::Gone)
 }
 
 /// Probes everyone, and says whether this node is on the larger side and `subject` on the other.
-async fn is_outnumbered(watcher: &Watcher, subject: &Peer) -> bool {
+async fn is_outnumbered(watcher: &Watcher, subject: &Peer, tiebreak: &Mutex<Tiebreak>) -> bool {
     // Answers come through the threads that are behind, so their silence may be our own.
     if watcher.failover.service.scheduler.load() == CpuLoad::Lagging {
         return false;
@@ -302,6 +320,9 @@ async fn is_outnumbered(watcher: &Watcher, subject: &Peer) -> bool {
             Probe::Unreachable | Probe::Refused => theirs.push(peer.member.term),
             _ => ours.push(peer.member.term),
         }
+    }
+    if ours.len() == 1 && theirs == [subject.member.term] {
+        return tiebreak.lock().is_our_turn(*cluster.demand.lock(), watcher.tasks.now());
     }
     theirs.contains(&subject.member.term) && suspicion::is_majority(&ours, &theirs)
 }

@@ -67,6 +67,12 @@ struct Journey<'a> {
     attempt_under_way: bool,
 }
 
+impl Drop for Journey<'_> {
+    fn drop(&mut self) {
+        self.frontend.cluster.demand.lock().under_way -= 1;
+    }
+}
+
 /// Ends with a reply or a description. Every attempt bears the same key, so at most one applies.
 ///
 /// It is no `async fn`, whose task would hold the work both as its argument and in the journey.
@@ -77,6 +83,8 @@ pub(crate) fn route(
     arrived: Instant,
 ) -> impl Future<Output = Result<Outcome, Failure>> {
     let now = frontend.tasks.now();
+    let demand = &mut *frontend.cluster.demand.lock();
+    (demand.last_arrival, demand.under_way) = (Some(now), demand.under_way + 1);
     let patience = frontend.config.patience.saturating_sub(now - arrived);
     let mut journey = Journey {
         frontend,

@@ -93,6 +93,65 @@ fn an_even_split_seals_one_side_once() {
     }
 }
 
+/// The other may be cut off from its clients as well. A fleet that sided with it would serve nobody.
+#[test]
+fn of_two_nodes_with_a_broken_link_the_one_that_clients_reach_carries_on() {
+    for (cut, reached) in CUTS.into_iter().flat_map(|cut| [0, 1].map(|it| (cut, Machine(it)))) {
+        play(2, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let _cuts = stage.network.split(&[Machine(0)], &[Machine(1)], cut);
+            let manner = Manner { via: Some(reached), ..Manner::DOGGED };
+            let writes = stage.keep_writing(DATABASES, seconds(40), manner);
+            let longest = stage.sim.within(seconds(60), writes).await;
+            assert!(longest.is_some_and(|it| it < seconds(20)), "{cut:?}: {longest:?}");
+            assert_eq!(stage.times(Moment::SealBegun), 1, "{cut:?}");
+        });
+    }
+}
+
+/// Each node's clients write to one database of the other's, again and again. Returns the longest wait.
+async fn write_across(stage: &Stage) -> [Duration; 2] {
+    let write_via = async |via| {
+        let name = name((0..).find(|&database| stage.owner(database) != via).unwrap());
+        let briefly = Manner { timeout: seconds(2), ..Manner::once_via(via) };
+        let insist = async {
+            while stage.clients.write(&name, ROW, briefly).await.is_none() {
+                stage.sim.sleep(ROUND_TRIP).await;
+            }
+        };
+        stage.timed(stage.sim.within(seconds(60), insist)).await.1
+    };
+    join(write_via(Machine(0)), write_via(Machine(1))).await.into()
+}
+
+#[test]
+fn two_nodes_of_which_one_cannot_dial_the_other_serve_the_clients_of_both() {
+    for (cut, from) in CUTS.into_iter().flat_map(|cut| [(cut, 0), (cut, 1)]) {
+        play(2, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let _block = stage.network.block_dials(Machine(from), Machine(1 - from), cut);
+            let waits = write_across(&stage).await;
+            assert!(waits.iter().all(|&wait| wait < seconds(20)), "{cut:?}: {waits:?}");
+            assert_eq!(stage.times(Moment::SealBegun), 1, "{cut:?}");
+        });
+    }
+}
+
+/// The other's clients are refused, as are those of any node that no peer can reach.
+#[test]
+fn of_two_nodes_that_clients_both_reach_one_is_sealed_once_and_says_that_it_is_not_ready() {
+    for cut in CUTS {
+        play(2, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let _cuts = stage.network.split(&[Machine(0)], &[Machine(1)], cut);
+            let is_served = write_across(&stage).await.map(|wait| wait < seconds(20));
+            assert_eq!(is_served, [0, 1].map(|it| stage.node(Machine(it)).unwrap().is_ready()));
+            assert!(is_served.contains(&true), "{cut:?}");
+            assert_eq!(stage.times(Moment::SealBegun), 1, "{cut:?}");
+        });
+    }
+}
+
 #[test]
 fn a_node_cut_off_from_the_bucket_answers_no_read_after_two_seconds_and_is_sealed_once() {
     play(3, config(), async |stage| {
@@ -221,9 +280,15 @@ fn large_calls_that_fill_a_narrow_link_seal_nobody() {
     fill_a_narrow_link(12, 500e3);
 }
 
-/// A known issue: a ping that queues for seconds cannot be told from one that is lost.
 #[test]
-#[should_panic(expected = "a sound node was sealed")]
 fn large_calls_that_fill_a_very_narrow_link_seal_nobody() {
     fill_a_narrow_link(7, 120e3);
+    fill_a_narrow_link(12, 250e3);
+}
+
+/// A known issue: until a first answer comes, a ping that queues cannot be told from one that is lost.
+#[test]
+#[should_panic(expected = "a sound node was sealed")]
+fn a_burst_that_fills_a_link_for_seven_seconds_at_once_seals_nobody() {
+    fill_a_narrow_link(7, 50e3);
 }

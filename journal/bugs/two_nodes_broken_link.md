@@ -1,0 +1,18 @@
+# two_nodes_broken_link: a fleet of two with a broken link could keep the node that no client reaches
+
+**Status:** fixed. **Kind:** hang.
+
+**How it showed.** Two nodes lost their link, and clients reached only one. Half of the time the other sealed it, and nobody was served while the fault lasted. If one node could not dial the other, its clients were refused half of the time.
+
+**Cause.** An even split went to the lower term, whatever else was true of its node.
+
+**Fix.** The two take turns to seal, 3.5 s apart: first those that a client has reached since the link broke, then those with an older request still waiting, each time the lower term first.
+A node with no clients seals nobody. The bucket is the witness, since a node that is still unsealed when its turn comes knows that the other had no earlier one (`protocol::suspicion::Tiebreak`).
+A node that cannot dial takes all the databases in this way, and the other forwards to it.
+
+If no call passes either way and clients reach both, one node is sealed and is not ready, as is any node that is cut off from a larger fleet. Only one node can own a database, and the other has no way to it.
+
+**Test.** `of_two_nodes_with_a_broken_link_the_one_that_clients_reach_carries_on` and `two_nodes_of_which_one_cannot_dial_the_other_serve_the_clients_of_both`, which fail without the fix,
+and `of_two_nodes_that_clients_both_reach_one_is_sealed_once_and_says_that_it_is_not_ready`.
+
+**Cost.** Such a failover begins up to 10.5 s later than the lower term's did. If the turns meet, both nodes are sealed, which costs a second failover. Each request takes one more lock, twice.
