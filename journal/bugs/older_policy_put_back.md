@@ -24,4 +24,4 @@ The test was wrong, since nobody can claim meanwhile. But a deletion needs no cl
 (`a_node_that_missed_an_edit_finds_it_though_its_editor_dies_and_an_older_policy_is_put_back`, which failed before). Nine edits that raced through three nodes, while writes landed late,
 lost nothing that was acknowledged when only the copies were left (`edits_that_race_and_land_late_are_all_kept_by_the_copies_alone`).
 
-The look at a term's end was then attacked by reading only. While listings hang, a node that has seen a term end does not read `policy` again, and has its news from its peers alone.
+The look at a term's end made a node stop reading `policy` while listings hung: see [follower_stalls](follower_stalls.md).

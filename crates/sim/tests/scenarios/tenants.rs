@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use roost_format::{DatabaseName, Quota, Sender, Tenant, TokenId, keys};
+use roost_format::{DatabaseName, PolicyRecord, Quota, Sender, Stored as _, Tenant, TokenId, keys};
 use roost_node::{Account, Admitted, Caller, Config, Edit, Failure, Node, Request, Signer, Stored};
 use roost_protocol::quota::charge;
+use roost_protocol::rules::edited;
 use roost_sim::Unanswered;
 use roost_sim::clients::Effect;
-use roost_sim::world::{BucketFault, Cut, Machine, Verb};
+use roost_sim::world::{BucketFault, Cut, Machine, Requests, Verb};
 use serde_json::{Value, json};
 
 use crate::damage::FLIP_FIRST;
@@ -38,7 +39,8 @@ fn quota(storage: Option<Stored>, requests_per_s: Option<u32>) -> Edit {
 
 impl Stage {
     pub async fn edit(&self, via: Machine, edit: Edit) {
-        let edit = async move |node: Node| node.edit_rules(&edit, Caller::ANY_WRITER, None).await;
+        let edit =
+            async move |node: Node| node.edit_rules(&edit, Caller::ANY_WRITER, None).await;
         assert!(self.call(via, edit).await.is_ok());
     }
 
@@ -626,6 +628,21 @@ fn a_node_that_missed_an_edit_finds_it_though_its_editor_dies_and_an_older_polic
 }
 
 #[test]
+fn a_node_whose_listings_hang_still_follows_the_rules() {
+    play(2, config(), async |stage| {
+        let _hanging = stage.bucket.inject(None, BucketFault::Hang(Requests::Listings));
+        stage.crash(Machine(1));
+        stage.sim.sleep(seconds(30)).await;
+        // What an editor leaves that this node does not hear from.
+        let mut record = PolicyRecord::decode(&stage.bucket.bytes(keys::POLICY)).unwrap();
+        record.rules = edited(&record.rules, &Edit::Suspend(tenant()), Duration::ZERO).unwrap();
+        stage.bucket.restore(keys::POLICY, record.encode().into());
+        stage.sim.sleep(seconds(7)).await;
+        assert!(stage.is_suspended_at(Machine(0)));
+    });
+}
+
+#[test]
 fn edits_that_race_and_land_late_are_all_kept_by_the_copies_alone() {
     crate::stage::play_seeds(30, 3, config(), async |stage| {
         let older = stage.bucket.bytes(keys::POLICY);
@@ -633,8 +650,9 @@ fn edits_that_race_and_land_late_are_all_kept_by_the_copies_alone() {
             .map(|prefix| stage.bucket.inject(None, BucketFault::LateWrites(prefix)));
         let edit = async |number: usize| {
             let edit = Edit::Suspend(name(number).into());
-            let work =
-                async move |node: Node| node.edit_rules(&edit, Caller::ANY_WRITER, None).await;
+            let work = async move |node: Node| {
+                node.edit_rules(&edit, Caller::ANY_WRITER, None).await
+            };
             stage.call(stage.running()[number % 3], work).await.ok().map(|()| number)
         };
         let acknowledged = futures::future::join_all((0..9).map(&edit)).await;

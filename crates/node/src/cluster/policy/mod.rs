@@ -149,7 +149,20 @@ impl Policy {
                     self.learn_latest_copy().await;
                 }
             };
-            unless(self.ask_peers_for_rules(), join(read, look_back)).await;
+            let meanwhile = join(self.ask_peers_for_rules(), self.keep_reading());
+            unless(meanwhile, join(read, look_back)).await;
+            self.confirm(asked);
+        }
+    }
+
+    /// Runs for as long as a round waits, since its listing or its write may hang where reads do not.
+    async fn keep_reading(&self) {
+        let Cluster { tasks, store, .. } = &*self.cluster;
+        let mut asked = tasks.now();
+        loop {
+            tasks.sleep(asked + READ_EVERY - tasks.now()).await;
+            asked = tasks.now();
+            _ = self.learn_stored(read_stored(store).await.as_ref());
             self.confirm(asked);
         }
     }
