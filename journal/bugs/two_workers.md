@@ -15,3 +15,5 @@
 **What failed.** Checking only checkpoints whose source is `loop` misses a run that is overtaken between its read and its first save, and an edit. It also refuses time travel under `durability="exit"`, whose only save has that source and an old parent. Both come from reading LangGraph's loop.
 
 **Attacked.** A run that ends in an interrupt escaped the check: see [overtaken_interrupt](overtaken_interrupt.md). One worker then played 234 random histories of ten steps here and on LangGraph's `InMemorySaver`: nested subgraphs, the functional API, interrupts, retries, edits and time travel, under each durability. They differ only by a `Conflict` in two cases. One is a `Command` to an earlier checkpoint beside a `DeltaChannel`. The other is parallel calls of one subgraph that has `checkpointer=True`, which are two runs on one namespace, so that one would hide the other.
+
+A later attack, with a second worker let in between any two requests, found [pending_writes_lost](pending_writes_lost.md), [subgraph_memory_hidden](subgraph_memory_hidden.md) and [prune_after_restore](prune_after_restore.md).

@@ -5,6 +5,7 @@ import itertools
 import operator
 import os
 from collections.abc import AsyncGenerator, Callable, Sequence
+from pathlib import Path
 from typing import Annotated, Any, TypedDict
 
 import pytest
@@ -421,3 +422,159 @@ def test_a_prune_is_refused_if_a_branch_has_begun_from_what_it_would_drop(
     with pytest.raises(roost.Conflict):
         RoostSaver(proxied).prune([name])
     assert [*graph.get_state_history(thread(name))] == acknowledged
+
+
+@pytest.mark.parametrize("by", ["a backup", "a copy"])
+def test_a_prune_is_refused_if_an_older_thread_has_taken_the_place_of_what_it_read(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str, by: str, tmp_path: Path
+) -> None:
+    saver, older = RoostSaver(client), f"{name}-older"
+    graph, db = turns(saver), client.database(saver.database_name(name))
+    restored = graph.invoke({"log": ["older"]}, thread(older))
+    client.database(saver.database_name(older)).export_file(tmp_path / "backup")
+    graph.invoke({"log": ["newer"]}, thread(name))
+
+    def replace() -> None:
+        if len(proxy.seen) == 1 and by == "a backup":
+            db.import_file(tmp_path / "backup")
+        elif len(proxy.seen) == 1:
+            saver.delete_thread(name)
+            saver.copy_thread(older, name)
+
+    proxy.after_each = replace
+    with contextlib.suppress(roost.Conflict):
+        RoostSaver(proxied).prune([name])
+    assert graph.get_state(thread(name)).values == restored
+
+
+def two_questions(client: roost.Client) -> Any:
+    def first(state: Turns) -> Turns:
+        return {"log": [interrupt("first?")]}
+
+    builder = StateGraph(Turns).add_node(first).add_edge(START, "first")
+    builder.add_node("second", lambda _: {"log": [interrupt("second?")]}).add_edge(START, "second")
+    return builder.compile(RoostSaver(client))
+
+
+@pytest.mark.parametrize("durability", ["sync", "async", "exit"])
+@pytest.mark.parametrize("kind", ["an answer", "an update"])
+def test_of_two_runs_that_stop_at_the_same_interrupt_none_loses_a_result_that_it_showed(
+    client: roost.Client,
+    proxied: roost.Client,
+    proxy: Proxy,
+    name: str,
+    durability: Durability,
+    kind: str,
+) -> None:
+    fast, acknowledged = two_questions(client), []
+    asked = {it.value: it.id for it in fast.invoke({"log": []}, thread(name))["__interrupt__"]}
+
+    def say(graph: Any, word: str) -> None:
+        answer: Command[Any] = Command(resume={asked["first?"]: word})
+        command = answer if kind == "an answer" else Command(update={"log": [word]})
+        with contextlib.suppress(roost.Conflict):
+            assert word in graph.invoke(command, thread(name), durability=durability)["log"]
+            acknowledged.append(word)
+
+    proxy.after_each = lambda: say(fast, "fast") if len(proxy.seen) == 1 else None
+    say(two_questions(proxied), "slow")
+    assert fast.get_state(thread(name)).values["log"] == acknowledged != []
+
+
+def remembering(client: roost.Client) -> Any:
+    """Its subgraph keeps a memory of its own from run to run."""
+
+    class Memory(Turns):
+        memory: Annotated[list[Any], operator.add]
+
+    def model(state: Memory) -> dict[str, Any]:
+        return {"memory": state["log"][-1:], "log": [[*state["memory"], state["log"][-1]]]}
+
+    inner = StateGraph(Memory).add_node(model).add_edge(START, "model").compile(checkpointer=True)
+    return StateGraph(Turns).add_node("in", inner).add_edge(START, "in").compile(RoostSaver(client))
+
+
+@pytest.mark.parametrize("durability", ["sync", "exit"])
+@pytest.mark.parametrize("is_new", [True, False])
+def test_an_overtaken_run_hides_nothing_that_a_subgraph_remembers(
+    client: roost.Client,
+    proxied: roost.Client,
+    proxy: Proxy,
+    name: str,
+    durability: Durability,
+    is_new: bool,
+) -> None:
+    fast = remembering(client)
+
+    def run_with_a_rival_after(requests: int) -> bool:
+        """Whether the rival came before the run had ended."""
+        config, acknowledged = thread(f"{name}-{requests}"), set()
+
+        def turn(graph: Any, word: str) -> None:
+            with contextlib.suppress(roost.Conflict):
+                graph.invoke({"log": [word]}, config, durability=durability)
+                acknowledged.add(word)
+
+        if not is_new:
+            turn(fast, "first")
+        proxy.seen.clear()
+        proxy.after_each = lambda: turn(fast, "fast") if len(proxy.seen) == requests else None
+        turn(remembering(proxied), "slow")
+        assert acknowledged <= set(fast.invoke({"log": ["last"]}, config)["log"][-1])
+        return len(proxy.seen) >= requests
+
+    requests = 1
+    while run_with_a_rival_after(requests):
+        requests += 1
+    assert requests > 3
+
+
+@pytest.mark.parametrize(
+    ("durability", "is_new"), [("sync", True), ("sync", False), ("exit", False)]
+)
+def test_a_run_whose_thread_is_deleted_is_refused_though_it_ends_in_an_interrupt(
+    client: roost.Client, name: str, durability: Durability, is_new: bool
+) -> None:
+    if not is_new:
+        asking(client, Turns).invoke({"log": []}, thread(name))
+    graph = asking(client, Turns, lambda: RoostSaver(client).delete_thread(name))
+    with pytest.raises(roost.Conflict):
+        graph.invoke({"log": ["question"]}, thread(name), durability=durability)
+
+
+def test_a_subgraph_can_be_edited_after_its_parent_has_moved_on(
+    client: roost.Client, name: str
+) -> None:
+    builder = StateGraph(Turns).add_node("in", asking(client, Turns).builder.compile())
+    graph: Any = builder.add_edge(START, "in").compile(RoostSaver(client))
+    graph.invoke({"log": []}, thread(name))
+    inner = graph.get_state(thread(name), subgraphs=True).tasks[0].state.config
+    graph.invoke({"log": []}, thread(name))
+    graph.update_state(inner, {"log": ["edit"]}, as_node="ask")
+
+
+@pytest.mark.parametrize("durability", ["sync", "async", "exit"])
+@pytest.mark.parametrize("is_update_slow", [True, False])
+def test_an_update_that_saves_no_checkpoint_is_not_hidden_by_a_run_that_has_not_seen_it(
+    client: roost.Client,
+    proxied: roost.Client,
+    proxy: Proxy,
+    name: str,
+    durability: Durability,
+    is_update_slow: bool,
+) -> None:
+    fast, slow = (turns(RoostSaver(it)) for it in (client, proxied))
+    fast.invoke({"log": []}, thread(name))
+    acknowledged: set[str] = set()
+
+    def say(graph: Any, is_update: bool) -> None:
+        word = {"log": ["update" if is_update else "input"]}
+        with contextlib.suppress(roost.Conflict):
+            graph.invoke(
+                Command(update=word) if is_update else word, thread(name), durability=durability
+            )
+            acknowledged.update(word["log"])
+
+    proxy.after_each = lambda: say(fast, not is_update_slow) if len(proxy.seen) == 1 else None
+    say(slow, is_update_slow)
+    assert set() < acknowledged <= set(fast.get_state(thread(name)).values["log"])

@@ -18,6 +18,7 @@ HEAD_BYTES = 5
 INLINE_BYTES = 256
 _REMEMBERED_THREADS = 4096
 _REMEMBERED_CHANNELS = 64
+_REMEMBERED_SAVES = 16384
 
 
 class Tip(NamedTuple):
@@ -64,11 +65,25 @@ class Hints:
     """The databases that were last seen with their tables, and their latest bodies.
 
     Each save has the database check the hints that it uses, so a wrong one costs only time.
+
+    It also has the ids of the latest saves. LangGraph may store a task's writes before their
+    checkpoint, so only one that is known to have been saved can be missed.
     """
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._tips: OrderedDict[str, Tips] = OrderedDict()
+        self._saved: OrderedDict[str, None] = OrderedDict()
+
+    def note_saved(self, checkpoint_id: str) -> None:
+        with self._lock:
+            self._saved[checkpoint_id] = None
+            if len(self._saved) > _REMEMBERED_SAVES:
+                self._saved.popitem(last=False)
+
+    def was_saved(self, checkpoint_id: str) -> bool:
+        with self._lock:
+            return checkpoint_id in self._saved
 
     def get(self, database: str) -> Tips | None:
         with self._lock:

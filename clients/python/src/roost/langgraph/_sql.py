@@ -70,6 +70,25 @@ EXPECT_KNOWN_WRITES = expect(
     "(SELECT count(*) FROM writes LEFT JOIN writers USING(ns,checkpoint,task,idx) WHERE ns=?1"
     " AND checkpoint=?2 AND channel IN(SELECT value FROM json_each(?3)) AND run IS NOT ?4)=?5",
 )
+# A run may end with results that are only pending writes. Another run must neither show its own
+# for that task, since the first stand, nor save a child without them. It takes a namespace, a
+# checkpoint, a task or NULL for all, the run, and how many of those results the run had read.
+EXPECT_KNOWN_RESULTS = expect(
+    THREAD_CHANGED,
+    "(SELECT count(*) FROM writes LEFT JOIN writers USING(ns,checkpoint,task,idx) WHERE ns=?1"
+    " AND checkpoint=?2 AND task=coalesce(?3,task) AND idx>=0 AND run IS NOT ?4)<=?5",
+)
+# Nor may they be added to a checkpoint that another run has left behind. They can arrive after
+# their own run's next checkpoint, so that notes the run under a task of no name. Both take a
+# namespace, the checkpoint that was read and the run, and the second also the one that was latest.
+PUT_CHILDS_RUN = "REPLACE INTO writers VALUES(?,?,'',0,?)"
+EXPECT_NOT_OVERTAKEN = expect(
+    THREAD_CHANGED,
+    "NOT EXISTS(SELECT 1 FROM checkpoints WHERE ns=?1 AND id>?4) OR"
+    " EXISTS(SELECT 1 FROM writers WHERE ns=?1 AND checkpoint=?2 AND task='' AND run=?3)",
+)
+# A checkpoint that was there has not gone with its thread. A prune leaves a later one.
+EXPECT_NOT_GONE = expect(THREAD_CHANGED, "EXISTS(SELECT 1 FROM checkpoints WHERE ns=?1 AND id>=?2)")
 # A run that ends in an interrupt saves no checkpoint after it, so these two precede that write.
 EXPECT_NONE_LATER = expect(
     THREAD_CHANGED, "NOT EXISTS(SELECT 1 FROM checkpoints WHERE ns=?1 AND id>?2)"
@@ -111,10 +130,12 @@ DROP_BEFORE = [
     "DELETE FROM writes WHERE ns = ? AND checkpoint < ?",
     "DELETE FROM writers WHERE ns = ? AND checkpoint < ?",
 ]
-# It takes a namespace and its latest checkpoint. A new branch may need other ancestors.
+# It takes a namespace and its latest checkpoint. A new branch may need other ancestors, and all of
+# a thread that has been restored may be older.
 EXPECT_NO_BRANCH = expect(
     THREAD_CHANGED,
-    "NOT EXISTS (SELECT 1 FROM checkpoints WHERE ns = ?1 AND id > ?2 AND parent < ?2)",
+    "EXISTS (SELECT 1 FROM checkpoints WHERE ns = ?1 AND id = ?2) AND"
+    " NOT EXISTS (SELECT 1 FROM checkpoints WHERE ns = ?1 AND id > ?2 AND parent < ?2)",
 )
 SWEEP = [
     """DELETE FROM channels WHERE (ns, channel, version) NOT IN (

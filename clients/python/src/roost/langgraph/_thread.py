@@ -3,6 +3,7 @@
 import json
 import secrets
 import zlib
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -44,6 +45,8 @@ class _ReadId(str):
     latest: str
     written: list[str]
     """The channel of each pending write."""
+    results: Counter[str]
+    """How many of those are each task's results."""
     answers: dict[str, bytes]
     """What each task's interrupts had been answered with."""
 
@@ -74,8 +77,14 @@ class Thread:
             *self._pack({**checkpoint, "channel_values": {}}),
         ]
         expectations = _expect_no_rival(config, checkpoint["id"], metadata)
+        if expectations and (parent := get_checkpoint_id(config)):
+            expectations.append(_expect_known_results(ns, parent, None))
+            if isinstance(parent, _ReadId):
+                expectations.append((sql.PUT_CHILDS_RUN, [ns, parent, parent.run]))
         if expectations and rebuilt:
             expectations.append(_expect_known_writes(config, rebuilt))
+        if ns and metadata.get("source") in ("input", "loop"):
+            expectations += _expect_no_rival_at_root(config)
         held = {name: version for name, version in versions.items() if name in values}
         changed = {name: str(version) for name, version in new_versions.items() if name in values}
 
@@ -102,6 +111,7 @@ class Thread:
             ], {key: piece.tip for key, piece in pieces.items()}
 
         yield from self._save(statements)
+        self._hints.note_saved(checkpoint["id"])
         return self._config(ns, checkpoint["id"])
 
     def put_writes(
@@ -118,8 +128,16 @@ class Thread:
             batch.append((sql.EXPECT_NO_CHILD, added))
             if isinstance(checkpoint_id, _ReadId):
                 batch.append((sql.PUT_WRITERS, [*added, checkpoint_id.run]))
-        if _is_of_a_run(config) and any(name == INTERRUPT for name, _ in writes):
-            batch += _expect_no_rival_at_interrupt(ns, checkpoint_id, task)
+        if _is_of_a_run(config):
+            if isinstance(checkpoint_id, _ReadId) or self._hints.was_saved(checkpoint_id):
+                batch.append((sql.EXPECT_NOT_GONE, [ns, checkpoint_id]))
+            if results:
+                batch.append(_expect_known_results(ns, checkpoint_id, task))
+            if results and isinstance(checkpoint_id, _ReadId):
+                seen = [ns, checkpoint_id, checkpoint_id.run, checkpoint_id.latest]
+                batch.append((sql.EXPECT_NOT_OVERTAKEN, seen))
+            if any(name == INTERRUPT for name, _ in writes):
+                batch += _expect_no_rival_at_interrupt(ns, checkpoint_id, task)
         batch += inserts(sql.PUT_WRITES, [ns, checkpoint_id, task, path], rows)
         if rows:
             yield from self._save(lambda *_: (batch, {}))
@@ -158,6 +176,7 @@ class Thread:
         checkpoint_id = _ReadId(found_id)
         checkpoint_id.run, checkpoint_id.latest = secrets.token_hex(8), latest
         checkpoint_id.written = [name for _, name, *_ in writes]
+        checkpoint_id.results = Counter(t for t, name, *_ in writes if name not in WRITES_IDX_MAP)
         checkpoint_id.answers = {task: data for task, name, _, data in writes if name == RESUME}
         checkpoint = self._unpack(checkpoint_type, packed)
         checkpoint["id"] = checkpoint_id
@@ -304,10 +323,7 @@ def _expect_no_rival(
         latest = parent.latest
     elif parent and source == "loop":
         latest = parent
-    elif (
-        not parent and not ns and source != "fork" and (_is_of_a_run(config) or source == "update")
-    ):
-        # It found the thread empty. A subgraph may start afresh in a namespace that is not.
+    elif not parent and _found_nothing(config, source):
         latest = None
     else:
         return []
@@ -317,6 +333,32 @@ def _expect_no_rival(
         )
         raise Conflict(sql.THREAD_CHANGED, message)
     return [(sql.EXPECT_LATEST, [ns, checkpoint_id, latest, parent or None])]
+
+
+def _found_nothing(config: RunnableConfig, source: str | None) -> bool:
+    """Whether a checkpoint that has no parent rests on a read that found its namespace empty."""
+    if source == "fork":
+        return False
+    if not _namespace(config):
+        return _is_of_a_run(config) or source == "update"
+    # In a replay, a subgraph passes over the checkpoints that came later.
+    return _is_of_a_run(config) and not config["configurable"].get("__pregel_replay_state")
+
+
+def _expect_no_rival_at_root(config: RunnableConfig) -> list[Statement]:
+    """A subgraph may keep its state from run to run, so one that is overtaken must save no more."""
+    root = config["configurable"].get("checkpoint_map", {}).get("")
+    if not (root and _is_of_a_run(config)):
+        return []
+    return [(sql.EXPECT_NONE_LATER, ["", root.latest if isinstance(root, _ReadId) else root])]
+
+
+def _expect_known_results(ns: str, checkpoint_id: str, task: str | None) -> Statement:
+    run, count = None, 0
+    if isinstance(checkpoint_id, _ReadId):
+        run, results = checkpoint_id.run, checkpoint_id.results
+        count = results.total() if task is None else results[task]
+    return sql.EXPECT_KNOWN_RESULTS, [ns, checkpoint_id, task, run, count]
 
 
 def _expect_known_writes(config: RunnableConfig, rebuilt: list[str]) -> Statement:
