@@ -15,3 +15,5 @@
 **What failed.** The older check sent the whole text of the items back, which cannot work for a history of over 16 MiB.
 
 **Attacked.** Two subclasses broke it. If `get_items` read twice, both remembered reads came after the summary, and under an outer `EncryptedSession` a turn was erased. If it read from a task of its own, as under `asyncio.wait_for`, no read was remembered and nothing was ever compacted. Now each outermost call of `get_items` counts as one read, with all that it saw. The test plays both, and both failed before.
+
+Two workers' random turns then found [compaction_window](compaction_window.md).

@@ -222,3 +222,31 @@ async def test_a_history_that_is_larger_than_a_reply_is_read_and_compacted(
     assert await session.get_items() == history
     await compacting(session).run_compaction({"force": True})
     assert await session.get_items() == SUMMARY
+
+
+@pytest.mark.parametrize("limit", [None, 50])
+async def test_a_requested_compaction_keeps_a_turn_that_lies_before_the_window_that_the_sdk_cached(
+    client: roost.Client, name: str, limit: int | None
+) -> None:
+    async def repeat(**request: Any) -> object:
+        return SimpleNamespace(output=request["input"])
+
+    other = RoostSession(name, client)
+    session = compacting(RoostSession(name, client, session_settings={"limit": limit}))
+    cast(Any, session.client).responses.compact = repeat
+    await session.clear_session()
+    await other.add_items(said("theirs"))
+    await session.add_items(said("ours"))
+    with pytest.raises(roost.Conflict):
+        await session.run_compaction({"force": True})
+    await session.run_compaction({"force": True})
+    assert await other.get_items() == said("theirs", "ours")
+
+
+async def test_a_session_with_a_limit_is_compacted_though_that_hides_items(
+    client: roost.Client, name: str
+) -> None:
+    session = compacting(RoostSession(name, client, session_settings={"limit": 5}))
+    await session.add_items(HISTORY)
+    await session.run_compaction({"force": True})
+    assert await session.get_items(100) == SUMMARY

@@ -5,11 +5,11 @@ import inspect
 import json
 import secrets
 import traceback
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from itertools import takewhile
-from typing import Any, ParamSpec, TypeAlias
+from typing import Any, TypeVar, cast
 
 from agents import TResponseInputItem
 from agents.memory import (
@@ -24,7 +24,6 @@ from ._async import AsyncClient
 from ._databases import Databases, Query, expect, inserts, or_empty, read
 from ._errors import Conflict, Rejected, SqlError
 from ._hrana import Row, Statement
-from ._plan import T
 from ._sync import Client
 
 __all__ = ["RoostSession"]
@@ -51,35 +50,44 @@ class _Replacement:
     items: list[TResponseInputItem] = field(default_factory=list)
 
 
-_P = ParamSpec("_P")
-_Seen: TypeAlias = set[tuple[str, int | None]]
-"""Each database that a call of `get_items` read, with its newest id."""
+@dataclass
+class _Read:
+    """What one call of `get_items` saw."""
+
+    newest: set[tuple[str, int | None]] = field(default_factory=set)
+    """Each database that it read, with its newest id."""
+    is_whole: bool = False
+    """Its caller's limit hid nothing that the session would have shown without it."""
+
+
+_F = TypeVar("_F", bound=Callable[..., Awaitable[list[TResponseInputItem]]])
 
 # These belong to a task, since others may use the same session meanwhile.
 _replacement: ContextVar[_Replacement | None] = ContextVar("replacement", default=None)
-_this_read: ContextVar[_Seen | None] = ContextVar("this_read", default=None)
-_last_reads: ContextVar[tuple[_Seen, ...]] = ContextVar("last_reads", default=())
-"""What the last two calls of `get_items` saw."""
+_this_read: ContextVar[_Read | None] = ContextVar("this_read", default=None)
+_last_reads: ContextVar[tuple[_Read, ...]] = ContextVar("last_reads", default=())
+"""The last two calls of `get_items`."""
 
 
-def _as_one_read(get_items: Callable[_P, Awaitable[T]]) -> Callable[_P, Coroutine[Any, Any, T]]:
+def _as_one_read(get_items: _F) -> _F:
     """A subclass may read any number of times in one call, and from tasks of its own."""
 
     @functools.wraps(get_items)
-    async def remembering(*args: _P.args, **kwargs: _P.kwargs) -> T:
+    async def remembering(*args: Any, **kwargs: Any) -> list[TResponseInputItem]:
         if _this_read.get() is not None:
             return await get_items(*args, **kwargs)
-        seen: _Seen = set()
+        limit = args[1] if args[1:] else kwargs.get("limit")
+        seen = _Read(is_whole=limit is None)
         token = _this_read.set(seen)
         try:
             items = await get_items(*args, **kwargs)
         finally:
             _this_read.reset(token)
-        if seen:
+        if seen.newest:
             _last_reads.set((*_last_reads.get()[-1:], seen))
         return items
 
-    return remembering
+    return cast(_F, remembering)
 
 
 @dataclass(frozen=True)
@@ -127,9 +135,13 @@ class RoostSession(SessionABC):
     @_as_one_read
     async def get_items(self, limit: int | None = None) -> list[TResponseInputItem]:
         limit = resolve_session_limit(limit, self.session_settings)
-        rows = await self._rows((_NEWEST, [-1 if limit is None else max(limit, 0)]))
+        # One more shows whether the limit hides any.
+        found = await self._rows((_NEWEST, [-1 if limit is None else max(limit, 0) + 1]))
+        rows = found if limit is None else found[: max(limit, 0)]
         if (seen := _this_read.get()) is not None:
-            seen.add((self.database_name, _newest_id(rows)))
+            seen.newest.add((self.database_name, _newest_id(found)))
+            default = resolve_session_limit(None, self.session_settings)
+            seen.is_whole |= len(rows) >= len(found[:default])
         return [json.loads(item) for _, item in reversed(rows)]
 
     async def add_items(self, items: list[TResponseInputItem]) -> None:
@@ -152,7 +164,7 @@ class RoostSession(SessionABC):
             return
         _refuse_to_refill()
         await await_session_mutation(self._databases.arun(self._database.delete()))
-        _last_reads.set(({(self.database_name, None)},))
+        _last_reads.set((_Read({(self.database_name, None)}, is_whole=True),))
 
     # The SDK's compaction looks for the next two by name. Without them it clears the session and
     # then refills it, and a worker that dies in between has lost the whole conversation.
@@ -161,11 +173,12 @@ class RoostSession(SessionABC):
         """For a compaction that has no snapshot, such as one that the application asked for.
 
         The SDK has read the history before it had it summarised, and again afterwards. If it has
-        changed since either, this raises: after a False the SDK would clear the session.
+        changed since either, this raises: after a False the SDK would clear the session. The same
+        goes if it read only as many items as it knew of, and another worker's lie before those.
         """
-        seen = _Seen().union(*_last_reads.get())
-        newest = {newest for name, newest in seen if name == self.database_name}
-        if len(newest) != 1:
+        reads = _last_reads.get()
+        newest = {it for seen in reads for name, it in seen.newest if name == self.database_name}
+        if len(newest) != 1 or not all(seen.is_whole for seen in reads):
             raise _conflict()
         replacement = _Replacement(self.database_name)
         token = _replacement.set(replacement)

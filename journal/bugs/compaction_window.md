@@ -1,0 +1,16 @@
+# compaction_window: `run_compaction` erased another worker's turn that lay before its own last one
+
+**Status:** fixed. **Kind:** lost data.
+
+**How it showed.** Two workers took random turns on one session. In 8 of 400 histories an acknowledged item was in neither the session nor the summary. No two calls had to overlap.
+
+**Cause.** The SDK remembers how many items it knows of, and reads only so many for the summary. If they are the ones that it expects, it replaces the whole history. [The check](manual_compaction.md) compared only the newest id.
+
+**Fix.** A replacement also needs reads whose limit hid nothing, or no more than the session's own limit does. Otherwise it raises `Conflict`, after which the SDK reads everything.
+
+**Test.** `test_a_requested_compaction_keeps_a_turn_that_lies_before_the_window_that_the_sdk_cached`. It fails without the fix.
+
+**Cost.** A read with a limit fetches one item more.
+
+**What is left.** The session sees only what is read from it. A summary that is made from a `previous_response_id` lacks whatever that response never saw.
+And under an outer `EncryptedSession`, a read that the application makes from within the summary's own task passes for the SDK's.
