@@ -13,3 +13,5 @@
 **Cost.** An import whose upload takes over four minutes, and is broken late, may end with 6 where a repeat would have succeeded.
 
 **Attacked.** By reading only; nothing was found.
+
+A repeat that was refused by a proxy then found [command_forgets_doubt](command_forgets_doubt.md).

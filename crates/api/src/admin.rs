@@ -26,6 +26,12 @@ pub enum FleetRoute {
     Rules(RuleRoute),
 }
 
+pub struct FleetHead {
+    pub method: Method,
+    pub query: String,
+    pub key: Option<String>,
+}
+
 impl FleetRoute {
     pub fn check(&self, method: &Method, access: &Access) -> Result<(), Denied> {
         match self {
@@ -62,20 +68,20 @@ impl Handler {
     pub async fn about_fleet(
         &self,
         access: &Access,
-        method: &Method,
         route: FleetRoute,
-        query: &str,
+        head: &FleetHead,
         body: &mut Body,
     ) -> Result<Reply, Problem> {
         self.confirm(access, None).await?;
+        let FleetHead { query, key, .. } = head;
         match route {
             FleetRoute::List => Ok(json_reply(&self.node.list(&listing::query(query)?).await?)),
             FleetRoute::Record(name) => Ok(json_reply(&self.node.outline(&name).await?)),
             FleetRoute::Nodes => self.nodes(query).await,
             FleetRoute::Metrics => Ok(self.metrics()),
             FleetRoute::Quarantine => Ok(self.quarantine()),
-            FleetRoute::Lift(which) => self.lift(&which, access).await,
-            FleetRoute::Rules(route) => self.rules(route, access, method, query, body).await,
+            FleetRoute::Lift(which) => self.lift(&which, access, key.as_deref()).await,
+            FleetRoute::Rules(route) => self.rules(route, access, head, body).await,
         }
     }
 
@@ -91,9 +97,9 @@ impl Handler {
         json_reply(&json!({ "quarantine": self.node.quarantine(), "now_ms": now_ms }))
     }
 
-    async fn lift(&self, which: &str, by: &Access) -> Result<Reply, Problem> {
+    async fn lift(&self, which: &str, by: &Access, key: Option<&str>) -> Result<Reply, Problem> {
         let which = Some(which).filter(|&it| it != "all");
-        let lifted = self.node.lift_quarantine(which, by.caller(), by.tenant()).await?;
+        let lifted = self.node.lift_quarantine(which, by.caller(), by.tenant(), key).await?;
         Ok(json_reply(&json!({ "lifted": lifted })))
     }
 

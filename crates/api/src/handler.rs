@@ -22,16 +22,18 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::access::{Access, Denied, Guard};
-use crate::admin::{Errors, FleetRoute};
+use crate::admin::{Errors, FleetHead, FleetRoute};
 use crate::connections::{Connection, OpenRequest};
 use crate::files::Operation;
 use crate::problem::Problem;
 use crate::route::Route;
+use crate::token::UnixTime;
 use crate::{body, http2, server, socket};
 
 pub const MAX_KEY_BYTES: usize = 128;
 
 pub static IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+static ROOST_NOT_AFTER: HeaderName = HeaderName::from_static("roost-not-after");
 static ROOST_READ: HeaderName = HeaderName::from_static("roost-read");
 static ROOST_ROUTE: HeaderName = HeaderName::from_static("roost-route");
 
@@ -68,8 +70,7 @@ enum Job {
     Describe(Pass),
     /// With its idempotency key.
     Whole(Pass, Operation, Option<String>),
-    /// With its query.
-    Fleet(Access, Method, FleetRoute, String),
+    Fleet(Access, FleetRoute, FleetHead),
 }
 
 /// A token's admission to one database.
@@ -91,7 +92,7 @@ impl Job {
             self,
             Self::Sql(..)
                 | Self::Whole(_, Operation::Import | Operation::Fork, _)
-                | Self::Fleet(_, Method::PUT, ..)
+                | Self::Fleet(.., FleetHead { method: Method::PUT | Method::PATCH, .. })
         )
     }
 }
@@ -114,7 +115,7 @@ impl Handler {
         let asked_first = head.headers.contains_key(EXPECT);
         let mut open = connection.begin_request();
         let job = self.admit(head, &body, &mut open);
-        open.hold(if let Ok(Job::Fleet(.., query)) = &job { query.len() } else { 0 });
+        open.hold(if let Ok(Job::Fleet(.., head)) = &job { head.query.len() } else { 0 });
         let body = match &job {
             // HTTP/2 would go on taking it in, for nobody.
             Ok(job) if !job.takes_a_body() => Either::Right(Empty::new()),
@@ -142,6 +143,7 @@ impl Handler {
 
     fn admit(&self, head: Parts, body: &Incoming, open: &mut OpenRequest) -> Result<Job, Problem> {
         self.guard.check_sender(&head)?;
+        check_in_time(&head.headers)?;
         let (headers, connection) = (&head.headers, open.connection().clone());
         let access = |database: Option<&DatabaseName>| {
             let access = self.guard.admit_bearer(headers, connection.client())?;
@@ -192,7 +194,8 @@ impl Handler {
                 let operators = DatabaseName::internal("operators").into();
                 connection.belongs_to(access.tenant().unwrap_or(&operators));
                 let query = head.uri.query().unwrap_or_default().to_owned();
-                Job::Fleet(access, head.method.clone(), route, query)
+                let key = idempotency_key(headers, access.caller())?;
+                Job::Fleet(access, route, FleetHead { method: head.method.clone(), query, key })
             }
             Route::Console(file) => Job::Answered(file.reply()),
             Route::Ready if !self.node.is_ready() => return Err(Problem::NotReady),
@@ -216,8 +219,8 @@ impl Handler {
             Job::Whole(pass, operation, key) => {
                 Box::pin(self.whole(pass, operation, key.as_deref(), body, connection)).await
             }
-            Job::Fleet(access, method, route, query) => {
-                Box::pin(self.about_fleet(&access, &method, route, &query, body)).await
+            Job::Fleet(access, route, head) => {
+                Box::pin(self.about_fleet(&access, route, &head, body)).await
             }
         }
     }
@@ -295,6 +298,14 @@ fn idempotency_key(headers: &HeaderMap, caller: Caller) -> Result<Option<String>
         }
         _ => Err(Problem::BadKey),
     }
+}
+
+/// A copy that was held back until its key had expired would apply again. Only its sender knows its age.
+fn check_in_time(headers: &HeaderMap) -> Result<(), Problem> {
+    let Some(value) = headers.get(&ROOST_NOT_AFTER) else { return Ok(()) };
+    let last =
+        value.to_str().ok().and_then(|text| text.parse().ok()).ok_or(Problem::BadNotAfter)?;
+    if UnixTime::now() > UnixTime(last) { Err(Problem::TooLate) } else { Ok(()) }
 }
 
 /// A misspelt value is refused, since ignoring it would silently give a weaker read.

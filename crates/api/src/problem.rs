@@ -30,6 +30,12 @@ pub enum Problem {
     BadKey,
     #[error("Roost-Read takes only the value strict")]
     BadReadMode,
+    #[error("Roost-Not-After takes a whole number of seconds since 1970")]
+    BadNotAfter,
+    #[error(
+        "by this node's clock, Roost-Not-After has passed, so this copy of the request was not executed"
+    )]
+    TooLate,
     #[error(r#"the body must name the copy, as in {{"to": "NAME"}}"#)]
     BadFork,
     #[error("/fleet takes only the parameters load and history=SECONDS")]
@@ -73,9 +79,10 @@ impl Problem {
             Self::BadFork | Self::BadListing | Self::BadSurvey | Self::BadRule(_) => {
                 (StatusCode::BAD_REQUEST, "BAD_REQUEST")
             }
-            Self::BadKey | Self::BadReadMode | Self::BadHandshake(_) => {
+            Self::BadKey | Self::BadReadMode | Self::BadNotAfter | Self::BadHandshake(_) => {
                 (StatusCode::BAD_REQUEST, "BAD_HEADER")
             }
+            Self::TooLate => (StatusCode::PRECONDITION_FAILED, "TOO_LATE"),
             Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "BODY_TOO_LARGE"),
             Self::BodyBroken => (StatusCode::BAD_REQUEST, "BODY_INCOMPLETE"),
             Self::BodyTooSlow => (StatusCode::REQUEST_TIMEOUT, "BODY_INCOMPLETE"),

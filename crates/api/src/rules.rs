@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 
 use futures::future::join;
 use http::Method;
-use roost_format::{DatabaseName, Quota, Rules, Tenant, TokenId};
-use roost_node::{Account, Edit};
-use serde::Deserialize;
+use roost_format::{DatabaseName, Rules, Tenant, TokenId};
+use roost_node::{Account, Edit, QuotaChange};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 
 use crate::access::Access;
+use crate::admin::FleetHead;
 use crate::body;
 use crate::handler::{Body, Handler, Reply, json_reply};
 use crate::listing;
@@ -31,7 +32,8 @@ impl RuleRoute {
     pub fn allowed_methods(&self) -> &'static str {
         match self {
             Self::Tenants | Self::Tenant(_) | Self::Revocations => "GET, HEAD",
-            Self::Suspension(_) | Self::Quota(_) | Self::Revocation(_) => "PUT, DELETE",
+            Self::Suspension(_) | Self::Revocation(_) => "PUT, DELETE",
+            Self::Quota(_) => "PUT, PATCH, DELETE",
             Self::Recount(_) => "POST",
         }
     }
@@ -41,9 +43,12 @@ impl RuleRoute {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct QuotaBody {
-    requests_per_s: Option<u32>,
-    databases: Option<u64>,
-    bytes: Option<u64>,
+    #[serde(default, deserialize_with = "given")]
+    requests_per_s: Option<Option<u32>>,
+    #[serde(default, deserialize_with = "given")]
+    databases: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "given")]
+    bytes: Option<Option<u64>>,
     prefix: Option<String>,
 }
 
@@ -58,8 +63,7 @@ impl Handler {
         &self,
         route: RuleRoute,
         access: &Access,
-        method: &Method,
-        query: &str,
+        FleetHead { method, query, key }: &FleetHead,
         body: &mut Body,
     ) -> Result<Reply, Problem> {
         let is_put = method == Method::PUT;
@@ -80,8 +84,11 @@ impl Handler {
             RuleRoute::Suspension(name) if is_put => Edit::Suspend(name),
             RuleRoute::Suspension(name) => Edit::Resume(name),
             RuleRoute::Quota(name) if is_put => {
-                let quota = quota(&name, self.read_json(body).await?)?;
+                let quota = quota_change(self.read_json(body).await?)?.applied_to(&name, None);
                 Edit::SetQuota(name, quota)
+            }
+            RuleRoute::Quota(name) if method == Method::PATCH => {
+                Edit::ChangeQuota(name, quota_change(self.read_json(body).await?)?)
             }
             RuleRoute::Quota(name) => Edit::RemoveQuota(name),
             RuleRoute::Revocation(id) if is_put => {
@@ -91,7 +98,7 @@ impl Handler {
             RuleRoute::Revocation(id) => Edit::Reinstate(id),
         };
         // The node judges the token again, by the rules that it is about to change.
-        self.node.edit_rules(&edit, access.caller(), access.tenant()).await?;
+        self.node.edit_rules(&edit, access.caller(), access.tenant(), key.as_deref()).await?;
         tracing::info!(?edit, by = %access.caller().sender, "an operator has changed the rules");
         Ok(json_reply(&json!({ "ok": true })))
     }
@@ -102,19 +109,18 @@ impl Handler {
     }
 }
 
-fn quota(tenant: &Tenant, body: QuotaBody) -> Result<Quota, Problem> {
+/// Tells a null from a field that is absent.
+fn given<'de, T: Deserialize<'de>, D: Deserializer<'de>>(json: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(json).map(Some)
+}
+
+fn quota_change(body: QuotaBody) -> Result<QuotaChange, Problem> {
     let QuotaBody { requests_per_s, databases, bytes, prefix } = body;
-    if requests_per_s == Some(0) {
+    if requests_per_s == Some(Some(0)) {
         return Err(Problem::BadRule("to allow no requests, suspend the tenant".into()));
     }
-    // Without a separator, `acme` would also count the databases of `acme2`.
-    let separator = if tenant.as_str().ends_with(['.', '-', '_']) { "" } else { "." };
-    let prefix = match prefix {
-        Some(prefix) => prefix.parse()?,
-        // No name is long enough to be under a prefix that has no room for the separator.
-        None => format!("{tenant}{separator}").parse().unwrap_or_else(|_| tenant.as_name().clone()),
-    };
-    Ok(Quota { requests_per_s, databases, bytes, prefix })
+    let prefix = prefix.map(|prefix| prefix.parse()).transpose()?;
+    Ok(QuotaChange { requests_per_s, databases, bytes, prefix })
 }
 
 fn tenants(rules: &Rules) -> Reply {

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::io::{IsTerminal, Write, stderr};
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use indicatif::ProgressBar;
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
@@ -151,10 +151,18 @@ impl Client {
         let (mut deadline, mut pause) = (None, FIRST_PAUSE);
         // The start of the first attempt that may have applied.
         let mut in_doubt_since: Option<Stopwatch> = None;
+        let mut clocks_agree = true;
         loop {
             let url = format!("{}/{path}", self.url());
-            let request = self.http.request(method.clone(), url).header("Idempotency-Key", &key);
+            let mut request =
+                self.http.request(method.clone(), url).header("Idempotency-Key", &key);
             let began = Stopwatch::start();
+            if clocks_agree {
+                // A proxy may hold a copy back for any time.
+                let last = in_doubt_since.unwrap_or(began).1 + REPEAT_TIME;
+                let last = last.duration_since(UNIX_EPOCH).unwrap_or_default();
+                request = request.header("Roost-Not-After", last.as_secs());
+            }
             let outcome = match in_doubt_since {
                 None => attempt(request).await,
                 Some(since) => tokio::select! {
@@ -167,10 +175,12 @@ impl Client {
             };
             let why = match outcome {
                 Ok(answer) => return Ok(answer),
-                // The token may have expired since a copy was executed.
-                Err(Miss::Final(error))
-                    if in_doubt_since.is_some() && error.exit == Exit::Denied =>
-                {
+                // We are still waiting for this copy, so it is a clock that is wrong.
+                Err(Miss::Final(error)) if error.code == "TOO_LATE" && clocks_agree => {
+                    clocks_agree = false;
+                    continue;
+                }
+                Err(Miss::Final(error)) if in_doubt_since.is_some() && !settles_doubt(&error) => {
                     return Err(in_doubt(&error.message));
                 }
                 Err(Miss::Final(error)) => return Err(error),
@@ -233,6 +243,7 @@ impl Client {
                 Exit::Failed
             }
             (_, "DAMAGED") => Exit::Damaged,
+            (_, "REPLY_DELETED") => Exit::OutcomeUnknown,
             (401 | 403, _) => Exit::Denied,
             _ => Exit::Failed,
         };
@@ -301,6 +312,16 @@ impl Client {
     }
 }
 
+/// Whether a refusal holds for earlier copies too. Not so a proxy's, one of our own, or one for a token
+/// that has expired, a file that has changed or a record that cannot be read since a copy was executed.
+fn settles_doubt(error: &Error) -> bool {
+    let is_of_this_copy =
+        ["FAILED", "IDEMPOTENCY_KEY_REUSED", "FILE_TOO_LARGE"].contains(&&*error.code);
+    !(is_of_this_copy
+        || error.code.starts_with("BATON_")
+        || matches!(error.exit, Exit::Denied | Exit::Damaged))
+}
+
 fn in_doubt(why: &str) -> Error {
     let message =
         format!("the request may or may not have applied; look before you repeat it ({why})");
@@ -310,7 +331,7 @@ fn in_doubt(why: &str) -> Error {
 fn not_done(why: &str) -> Error {
     Error::new(
         Exit::Unavailable,
-        format!("nothing was changed; try again, or see `roost status` ({why})"),
+        format!("this request was not executed; try it again, or see `roost status` ({why})"),
     )
 }
 

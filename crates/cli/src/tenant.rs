@@ -156,10 +156,6 @@ async fn suspend(Named { tenant, connection }: Named, is_so: bool, output: Outpu
 async fn set_quota(args: SetQuota, output: Output) -> Result<()> {
     let SetQuota { tenant, limits, no_recount, connection } = args;
     let client = connection.open()?;
-    // Not by the tenant's own path, which waits for its ledger.
-    let listing: Value = client.get("tenants").await?;
-    let before = items(&listing["tenants"]).iter().find(|it| it["name"] == tenant.as_str());
-    let mut quota = before.map_or(Value::Null, |before| before["quota"].clone());
     let is_about_storage =
         limits.databases.is_some() || limits.storage.is_some() || limits.prefix.is_some();
     let changes = [
@@ -168,17 +164,22 @@ async fn set_quota(args: SetQuota, output: Output) -> Result<()> {
         ("requests_per_s", limits.rate.map(|it| json!(it.0))),
         ("prefix", limits.prefix.map(|it| json!(it))),
     ];
-    for (field, value) in changes {
-        value.into_iter().for_each(|value| quota[field] = value);
-    }
-    let limits_storage = !quota["databases"].is_null() || !quota["bytes"].is_null();
-    let has_limit = limits_storage || !quota["requests_per_s"].is_null();
-    let method = if has_limit { Method::PUT } else { Method::DELETE };
-    client.call::<Value>(method, &format!("tenants/{tenant}/quota"), quota.to_string()).await?;
-    if limits_storage && is_about_storage && !no_recount {
+    // The node keeps the others. Read from here and sent back, they could undo another operator's change.
+    let named = Value::from_iter(changes.into_iter().filter_map(|(name, to)| Some((name, to?))));
+    let path = format!("tenants/{tenant}/quota");
+    client.call::<Value>(Method::PATCH, &path, named.to_string()).await?;
+    if is_about_storage && !no_recount && limits_storage(&client, &tenant).await? {
         recount(&client, &tenant, output).await?;
     }
     show(&client, &tenant, output).await
+}
+
+/// Not by the tenant's own path, which waits for its ledger.
+async fn limits_storage(client: &Client, tenant: &Tenant) -> Result<bool> {
+    let listing: Value = client.get("tenants").await?;
+    let found = items(&listing["tenants"]).iter().find(|it| it["name"] == tenant.as_str());
+    Ok(found
+        .is_some_and(|it| ["databases", "bytes"].iter().any(|field| !it["quota"][field].is_null())))
 }
 
 async fn recount(client: &Client, tenant: &Tenant, output: Output) -> Result<()> {

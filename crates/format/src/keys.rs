@@ -5,6 +5,7 @@ use crate::{Cell, DatabaseName, Epoch, LayerId, LayerRef, PackId, PartId, TermId
 pub const FLEET: &str = "fleet";
 pub const POLICY: &str = "policy";
 pub const RULES: &str = "rules/";
+pub const OPERATOR_REPLIES: &str = "rules/replies";
 pub const PLACEMENT: &str = "placement";
 pub const MEMBERS: &str = "members/";
 pub const TERMS: &str = "terms/";

@@ -42,3 +42,21 @@ impl Quota {
         self.databases.is_some() || self.bytes.is_some()
     }
 }
+
+/// What operators' latest requests with an idempotency key were told, newest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperatorReplies(pub Vec<OperatorReply>);
+
+impl Stored for OperatorReplies {
+    const KIND: [u8; 4] = *b"oprs";
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperatorReply {
+    /// A hash of the key and of what was asked.
+    pub request: [u8; 16],
+    /// In seconds since 1970.
+    pub at_s: u64,
+    /// The ids of the crashes that it lifted, or why it was refused.
+    pub outcome: Result<Vec<String>, String>,
+}

@@ -123,6 +123,13 @@ fn policy() -> PolicyRecord {
     PolicyRecord { crashes: crashes(), rules }
 }
 
+fn operator_replies() -> OperatorReplies {
+    let outcomes = [Ok(vec!["lifted".into()]), Err("refused".into())];
+    OperatorReplies(
+        outcomes.map(|outcome| OperatorReply { request: [1; 16], at_s: 2, outcome }).into(),
+    )
+}
+
 fn placement() -> PlacementRecord {
     let units = [Unit::Database(name()), Unit::Shard { of: "peer".into(), number: 1 }];
     let assignments = units.map(|unit| Assignment { unit, node: "node".into(), revision: 2 });
@@ -138,6 +145,7 @@ fn specimens() -> Vec<(String, Bytes)> {
     vec![
         (keys::FLEET.into(), FleetRecord { secret: [1; 32] }.encode()),
         (keys::POLICY.into(), policy().encode()),
+        (keys::OPERATOR_REPLIES.into(), operator_replies().encode()),
         (keys::PLACEMENT.into(), placement().encode()),
         (keys::term(TERM), term().encode()),
         (keys::member(TERM), Bytes::new()),

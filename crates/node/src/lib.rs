@@ -41,7 +41,7 @@ pub use inspector::{
 };
 pub use request::{Damaged, Description, Failure, Request};
 pub use roost_engine::{Admitted, Caller, Signer, Subject, baton_holds_connection};
-pub use roost_protocol::rules::{Edit, InForce};
+pub use roost_protocol::rules::{Edit, InForce, QuotaChange};
 pub use roost_protocol::scheduler::Account;
 pub use server::Node;
 pub use server::observe::{

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roost_format::{DatabaseName, Quota, Rules, Tenant, TokenId};
+use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// Every node holds them all, and reads them again after each change. None is ever dropped to make
@@ -15,7 +16,7 @@ pub const MAX_RULES: usize = 10_000;
 /// A revocation outlasts its token by this much, for the sake of nodes whose clocks are behind.
 const KEPT_AFTER_EXPIRY: Duration = Duration::from_secs(24 * 3600);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub enum Edit {
     /// With the token's expiry in seconds since 1970, if that is known.
     Revoke(TokenId, Option<u64>),
@@ -23,7 +24,32 @@ pub enum Edit {
     Suspend(Tenant),
     Resume(Tenant),
     SetQuota(Tenant, Quota),
+    ChangeQuota(Tenant, QuotaChange),
     RemoveQuota(Tenant),
+}
+
+/// A field that is `None` stays as it is, and `Some(None)` removes a limit.
+#[derive(Clone, Debug, Serialize)]
+pub struct QuotaChange {
+    pub requests_per_s: Option<Option<u32>>,
+    pub databases: Option<Option<u64>>,
+    pub bytes: Option<Option<u64>>,
+    pub prefix: Option<DatabaseName>,
+}
+
+impl QuotaChange {
+    pub fn applied_to(self, tenant: &Tenant, old: Option<&Quota>) -> Quota {
+        // Without a separator, `acme` would also count the databases of `acme2`.
+        let separator = if tenant.as_str().ends_with(['.', '-', '_']) { "" } else { "." };
+        // No name is long enough to be under a prefix that has no room for the separator.
+        let usual = format!("{tenant}{separator}").parse().unwrap_or(tenant.as_name().clone());
+        Quota {
+            requests_per_s: self.requests_per_s.unwrap_or(old.and_then(|it| it.requests_per_s)),
+            databases: self.databases.unwrap_or(old.and_then(|it| it.databases)),
+            bytes: self.bytes.unwrap_or(old.and_then(|it| it.bytes)),
+            prefix: self.prefix.or(old.map(|it| it.prefix.clone())).unwrap_or(usual),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,6 +75,13 @@ pub fn edited(rules: &Rules, edit: &Edit, wall_clock: Duration) -> Result<Rules,
         Edit::Suspend(tenant) => _ = next.suspended.insert(tenant),
         Edit::Resume(tenant) => _ = next.suspended.remove(&tenant),
         Edit::RemoveQuota(tenant) => _ = next.quotas.remove(&tenant),
+        Edit::ChangeQuota(tenant, change) => {
+            let quota = change.applied_to(&tenant, rules.quotas.get(&tenant));
+            let has_limit = quota.limits_storage() || quota.requests_per_s.is_some();
+            let edit =
+                if has_limit { Edit::SetQuota(tenant, quota) } else { Edit::RemoveQuota(tenant) };
+            return edited(rules, &edit, wall_clock);
+        }
         Edit::SetQuota(tenant, quota) => {
             next.quotas.remove(&tenant);
             let new = StorageQuota::of((&tenant, &quota));

@@ -227,9 +227,10 @@ impl Node {
         which: Option<&str>,
         by: Caller,
         tenant: Option<&Tenant>,
+        key: Option<&str>,
     ) -> Result<Vec<String>, Failure> {
         self.0.frontend.check_not_paused(by)?;
-        self.0.policy.lift(which, by, tenant).await
+        self.0.policy.lift(which, by, tenant, key).await
     }
 
     /// The names of this node and of the database's home, which most likely owns it.

@@ -47,9 +47,10 @@ impl Node {
         edit: &Edit,
         by: Caller,
         tenant: Option<&Tenant>,
+        key: Option<&str>,
     ) -> Result<(), Failure> {
         self.0.frontend.check_not_paused(by)?;
-        self.0.policy.edit_rules(edit, by, tenant).await
+        self.0.policy.edit_rules(edit, by, tenant, key).await
     }
 
     /// Counts one request against the tenant's quota on its rate. It is called once, before the

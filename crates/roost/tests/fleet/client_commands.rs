@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::process::Stdio;
+use std::time::UNIX_EPOCH;
 
 use futures::{StreamExt, stream};
 use roost_format::{DatabaseRecord, Stored, keys};
@@ -122,6 +123,87 @@ async fn a_request_whose_reply_is_lost_is_sent_again_and_applies_once() {
         ["sql", "b", "INSERT INTO notes VALUES ('doubt')", "--url", &proxy, "--patience=300ms"];
     fleet.roost(&in_doubt).await.fails(6, "may or may not");
     assert_eq!(fleet.db(0, "b").notes().await, ["once", "doubt"]);
+}
+
+/// Runs a command whose first copy a proxy keeps, without an answer, and returns that copy.
+async fn with_first_copy_kept(fleet: &Fleet, words: &str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let urls =
+        format!("--url=http://{},http://{}", listener.local_addr().unwrap(), fleet.address(0));
+    let keep = async {
+        let (mut client, mut copy) =
+            (BufReader::new(listener.accept().await.unwrap().0), String::new());
+        while !copy.ends_with("\r\n\r\n") {
+            assert_ne!(client.read_line(&mut copy).await.unwrap(), 0);
+        }
+        copy
+    };
+    let command = format!("{words} {urls}");
+    let (copy, ran) = tokio::join!(keep, fleet.operate(&command));
+    ran.ok();
+    copy
+}
+
+/// Returns the status of its reply.
+async fn deliver(fleet: &Fleet, copy: &str) -> String {
+    let mut node = BufReader::new(TcpStream::connect(fleet.address(0)).await.unwrap());
+    node.write_all(copy.as_bytes()).await.unwrap();
+    let mut line = String::new();
+    node.read_line(&mut line).await.unwrap();
+    line.split(' ').nth(1).unwrap().to_owned()
+}
+
+#[tokio::test]
+async fn a_late_copy_of_an_order_to_resume_does_not_undo_a_later_suspension() {
+    let mut fleet = Fleet::start(1).await;
+    let copy = with_first_copy_kept(&fleet, "tenant resume a").await;
+    fleet.operate("tenant suspend a").await.ok();
+    fleet.kill_and_wipe(0).await;
+    fleet.start_node(0).await;
+    assert_eq!(deliver(&fleet, &copy).await, "200");
+    assert_eq!(fleet.get(0, "/tenants").await.json()["tenants"][0]["suspended"], true);
+}
+
+#[tokio::test]
+async fn a_command_dates_each_copy_so_that_none_outlives_its_key() {
+    let fleet = Fleet::start(1).await;
+    fleet.db(0, "a").create_notes().await;
+    let copy = with_first_copy_kept(&fleet, "delete a").await;
+    let date = copy.lines().find_map(|line| line.strip_prefix("roost-not-after: ")).unwrap();
+    let left_s = date.parse::<u64>().unwrap() - UNIX_EPOCH.elapsed().unwrap().as_secs();
+    assert!(left_s <= 480);
+
+    // As it would be ten minutes later, when its key is forgotten.
+    let past = (date.parse::<u64>().unwrap() - 600).to_string();
+    let late = copy.replace(date, &past).replace("idempotency-key: ", "idempotency-key: other");
+    fleet.db(0, "a").create_notes().await;
+    assert_eq!(deliver(&fleet, &late).await, "412");
+    assert_eq!(fleet.get(0, "/db/a").await.status, 200);
+}
+
+#[tokio::test]
+async fn operators_who_set_different_limits_at_once_undo_none_of_each_others() {
+    let fleet = Fleet::start(2).await;
+    let set = async |limit| fleet.operate(&format!("tenant quota a {limit}")).await.ok();
+    tokio::join!(set("--rate 1"), set("--databases 2"), set("--storage 3MB"));
+    let quota = json!({ "requests_per_s": 1, "databases": 2, "bytes": 3_000_000, "prefix": "a." });
+    assert_eq!(fleet.get(0, "/tenants").await.json()["tenants"][0]["quota"], quota);
+}
+
+#[tokio::test]
+async fn a_proxys_refusal_of_a_repeat_leaves_the_first_copy_in_doubt() {
+    let fleet = Fleet::start(1).await;
+    fleet.db(0, "a").create_notes().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (first, second) = (cutting_proxy(&fleet, 1).await, listener.local_addr().unwrap());
+    let refuse = async {
+        let mut client = listener.accept().await.unwrap().0;
+        assert_ne!(client.read(&mut [0; 4096]).await.unwrap(), 0);
+        client.write_all(b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n\r\n").await.unwrap();
+        client
+    };
+    let delete = ["delete", "a", &format!("--url={first},http://{second}")];
+    tokio::join!(refuse, fleet.roost(&delete)).1.fails(6, "may or may not");
 }
 
 #[tokio::test]

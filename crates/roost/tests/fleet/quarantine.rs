@@ -418,6 +418,20 @@ async fn a_hold_is_reported_and_outlasts_every_node_and_disk_until_it_is_lifted(
 }
 
 #[tokio::test]
+async fn a_late_copy_of_a_lift_forgives_no_later_crash() {
+    let mut fleet = Fleet::start(2).await;
+    let lift = async |fleet: &Fleet, node| {
+        Call::new(Method::DELETE, fleet.address(node), "/quarantine/all").key("k").send().await
+    };
+    let first = lift(&fleet, 0).await;
+    fleet.db(0, "a").create_notes().await;
+    let (_, other) = fleet.owner_and_other("a").await;
+    assert_held(&fleet.db(other, "a").call(&[SEGV]).executed().await, "roost quarantine lift");
+    assert_eq!(lift(&fleet, other).await.text, first.text);
+    fleet.expect_crashes(1).await;
+}
+
+#[tokio::test]
 async fn a_report_that_cannot_reach_the_bucket_is_saved_by_a_peer_or_after_a_restart() {
     for size in [2, 1] {
         let mut fleet = Fleet::start(size).await;

@@ -137,3 +137,18 @@ async fn without_keys_a_database_is_suspended_by_its_name() {
     assert_eq!(refusal(&fleet, 0, "a", "").await, suspended());
     assert_eq!(refusal(&fleet, 0, "b", "").await, None);
 }
+
+#[tokio::test]
+async fn a_late_copy_of_a_change_that_was_refused_changes_no_rule() {
+    let fleet = Fleet::start(2).await;
+    let quota = |node, tenant: &str| {
+        let put = Call::new(Method::PUT, fleet.address(node), &format!("/tenants/{tenant}/quota"));
+        put.body(json!({ "databases": 1, "prefix": "shared." }).to_string()).key("k")
+    };
+    assert_eq!(quota(0, "a").executed().await.status, 200);
+    let refused = quota(0, "b").executed().await;
+    assert_eq!(refused.status, 400);
+    fleet.operate("tenant quota a --databases none").await.ok();
+    assert_eq!(quota(1, "b").executed().await.text, refused.text);
+    assert_eq!(fleet.get(1, "/tenants").await.json()["tenants"], json!([]));
+}

@@ -57,6 +57,7 @@ impl<'a> Change<'a> {
             Some("overflow") => Self::Overflow(key),
             Some("members") => Self::Member(term()?),
             Some(keys::FLEET | keys::POLICY) => Self::Fleet,
+            Some("rules") if key == keys::OPERATOR_REPLIES => Self::Fleet,
             Some("rules") => Self::Rules(keys::revision_of(key).ok_or(Damage::Misplaced)?),
             Some(keys::PLACEMENT) => PlacementRecord::decode(bytes).map(|_| Self::Placement)?,
             _ => return Err(Damage::Misplaced),

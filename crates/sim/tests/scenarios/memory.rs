@@ -282,8 +282,9 @@ fn replies_that_expire_unread_do_not_keep_layers_from_being_merged() {
         let (requests_per_s, databases, prefix) = (None, None, "e".parse().unwrap());
         let quota = Quota { requests_per_s, databases, bytes: Some(10_000_000), prefix };
         let edit = Edit::SetQuota("t".parse().unwrap(), quota);
-        let set = stage
-            .call(NODE, async move |node| node.edit_rules(&edit, Caller::ANY_WRITER, None).await);
+        let set = stage.call(NODE, async move |node| {
+            node.edit_rules(&edit, Caller::ANY_WRITER, None, None).await
+        });
         assert!(set.await.is_ok());
         stage.sim.sleep(seconds(640)).await;
         stage.until_asleep(OTHERS + 1).await;

@@ -95,7 +95,7 @@ impl Stage {
         let quota = Quota { requests_per_s, databases, bytes: Some(bytes), prefix };
         let edit = Edit::SetQuota("acme".parse().unwrap(), quota);
         let set = self.call(self.running()[0], async move |node| {
-            node.edit_rules(&edit, Caller::ANY_WRITER, None).await
+            node.edit_rules(&edit, Caller::ANY_WRITER, None, None).await
         });
         assert!(set.await.is_ok());
     }
@@ -505,6 +505,20 @@ fn no_copy_of_a_request_that_was_refused_for_its_key_applies_in_the_next_ten_min
         assert_eq!(told(&stage.send(&other).await), "ok");
         both_are_refused().await;
         assert_eq!(stage.rows().await, "1");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it applied again")]
+fn an_undated_copy_that_is_held_back_for_over_ten_minutes_applies_nothing() {
+    play(1, Config { sleep_after: seconds(3600), ..config() }, async |stage| {
+        let write = batch(Some("k"), NEW, &[CREATE, INSERT]);
+        stage.send(&write).await.unwrap();
+        // Only records that have been checkpointed expire.
+        stage.export(0).await.unwrap();
+        stage.sim.sleep(seconds(640)).await;
+        _ = stage.send(&write).await;
+        assert_eq!(stage.rows().await, "1", "it applied again");
     });
 }
 

@@ -40,7 +40,7 @@ fn quota(storage: Option<Stored>, requests_per_s: Option<u32>) -> Edit {
 impl Stage {
     pub async fn edit(&self, via: Machine, edit: Edit) {
         let edit =
-            async move |node: Node| node.edit_rules(&edit, Caller::ANY_WRITER, None).await;
+            async move |node: Node| node.edit_rules(&edit, Caller::ANY_WRITER, None, None).await;
         assert!(self.call(via, edit).await.is_ok());
     }
 
@@ -555,7 +555,7 @@ fn an_edit_whose_node_is_frozen_while_it_asks_its_peers_does_not_undo_a_later_on
         let (frozen, other) = (Machine(0), Machine(1));
         let silent = stage.host(other).unwrap().freeze(None);
         let resume = async move |node: Node| {
-            node.edit_rules(&Edit::Resume(tenant()), Caller::ANY_WRITER, None).await
+            node.edit_rules(&Edit::Resume(tenant()), Caller::ANY_WRITER, None, None).await
         };
         let overtake = async {
             stage.sim.sleep(Duration::from_millis(100)).await;
@@ -651,7 +651,7 @@ fn edits_that_race_and_land_late_are_all_kept_by_the_copies_alone() {
         let edit = async |number: usize| {
             let edit = Edit::Suspend(name(number).into());
             let work = async move |node: Node| {
-                node.edit_rules(&edit, Caller::ANY_WRITER, None).await
+                node.edit_rules(&edit, Caller::ANY_WRITER, None, None).await
             };
             stage.call(stage.running()[number % 3], work).await.ok().map(|()| number)
         };

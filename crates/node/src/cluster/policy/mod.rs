@@ -15,6 +15,7 @@
 
 mod copies;
 pub(crate) mod quarantine;
+mod repeats;
 mod rules;
 
 use std::sync::{Arc, OnceLock};

@@ -12,6 +12,7 @@ use roost_format::{Crash, CrashRecord, CrashState, DatabaseName, Tenant};
 use roost_protocol::quarantine::{Hold, Holds, Scope};
 use serde::Serialize;
 
+use super::repeats::Request;
 use super::{ANSWER_LIMIT, Known, Policy};
 use crate::cluster::messages::Message;
 use crate::request::Failure;
@@ -60,7 +61,9 @@ impl Policy {
         which: Option<&str>,
         by: Caller,
         tenant: Option<&Tenant>,
+        key: Option<&str>,
     ) -> Result<Vec<String>, Failure> {
+        let request = Request::new(key, &("lift", which));
         let is_chosen = |crash: &Crash| {
             which.is_none_or(|which| {
                 which == crash.id.to_string() || which == crash.evidence.sender.to_string()
@@ -68,11 +71,15 @@ impl Policy {
         };
         let lift = async {
             self.reconcile(&self.cluster.store).await;
-            self.authorize(by, tenant)?;
             let news = self.known.lock().crashes.lifting(is_chosen);
+            let earlier = self.recall(request).await;
+            self.authorize(by, tenant)?;
+            if let Some(outcome) = earlier {
+                return Ok(outcome.unwrap_or_default());
+            }
             let ids = news.iter().map(|crash| crash.id.to_string()).collect();
             self.publish_as_usual(news).await;
-            Ok(ids)
+            Ok(self.record(request, Ok(ids)).await.unwrap_or_default())
         };
         let lifted = self.cluster.tasks.within(self.cluster.config.patience, lift).await;
         lifted.ok_or_else(|| Failure::unknown("The bucket did not answer in time"))?

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use futures::future::{join, join_all};
 use roost_engine::Caller;
 use roost_format::{Damage, PolicyRecord, Rules, Sender, Stored, Tenant, keys};
-use roost_protocol::rules::{Edit, InForce, edited};
+use roost_protocol::rules::{BadEdit, Edit, InForce, edited};
 use tokio::sync::watch;
 
+use super::repeats::{Outcome, Request};
 use super::{ANSWER_LIMIT, Policy, copies, read_stored};
 use crate::cluster::Cluster;
 use crate::cluster::envelope::ask;
@@ -17,6 +18,13 @@ use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
 use crate::world::{Condition, Instant, Runtime};
+
+enum Edited {
+    Now(Rules),
+    /// By another copy of the request.
+    Earlier(Outcome),
+    Refused(BadEdit),
+}
 
 impl Policy {
     pub fn in_force(&self) -> Arc<InForce> {
@@ -69,29 +77,41 @@ impl Policy {
         edit: &Edit,
         by: Caller,
         tenant: Option<&Tenant>,
+        key: Option<&str>,
     ) -> Result<(), Failure> {
-        let Cluster { tasks, config, network, store, .. } = &*self.cluster;
-        let deadline = tasks.now() + config.patience;
+        let Cluster { tasks, config, .. } = &*self.cluster;
+        let (deadline, request) = (tasks.now() + config.patience, Request::new(key, edit));
         let work = async {
             // `policy` may be an older one that someone has put back. An edit of that would be
             // undone by any peer or copy with a later revision.
             let peers = self.peers();
             let asked = join_all(peers.iter().map(|peer| self.ask_for_rules(peer)));
             join(asked, self.learn_latest_copy()).await;
-            let rules = self.store_edit(edit, by, tenant, deadline).await?;
-            self.learn_rules(rules.clone());
-            let revision = rules.revision;
-            let told = self.tell_peers(Message::Rules(Box::new(rules.clone())), tasks, &**network);
-            join(told, copies::write(store, rules)).await;
-            Ok::<_, Failure>(revision)
+            Ok::<_, Failure>(match self.store_edit(edit, request, by, tenant, deadline).await? {
+                Edited::Earlier(outcome) => outcome,
+                Edited::Refused(why) => self.record(request, Err(format!("{why}."))).await,
+                Edited::Now(rules) => {
+                    self.spread(rules).await;
+                    self.record(request, Ok(Vec::new())).await
+                }
+            })
         };
-        let revision = tasks.within(config.patience, work).await.ok_or_else(too_late)??;
+        let outcome = tasks.within(config.patience, work).await.ok_or_else(too_late)??;
+        outcome.map(drop).map_err(|why| Failure::bad_request("BAD_REQUEST", why))
+    }
+
+    /// For rules that have won their swap.
+    async fn spread(&self, rules: Rules) {
+        let Cluster { tasks, network, store, .. } = &*self.cluster;
+        self.learn_rules(rules.clone());
+        let revision = rules.revision;
+        let told = self.tell_peers(Message::Rules(Box::new(rules.clone())), tasks, &**network);
+        join(told, copies::write(store, rules)).await;
         let cluster = self.cluster.clone();
         tasks.spawn(Runtime::Background, async move {
             let deleted = copies::delete_before(&cluster.store, revision);
             cluster.tasks.within(cluster.config.patience, deleted).await;
         });
-        Ok(())
     }
 
     pub(super) async fn learn_latest_copy(&self) {
@@ -112,14 +132,16 @@ impl Policy {
     async fn store_edit(
         &self,
         edit: &Edit,
+        request: Request,
         by: Caller,
         tenant: Option<&Tenant>,
         deadline: Instant,
-    ) -> Result<Rules, Failure> {
+    ) -> Result<Edited, Failure> {
         let mut may_have_landed = false;
         let Cluster { tasks, store, .. } = &*self.cluster;
         loop {
             let found = read_stored(store).await;
+            let earlier = self.recall(request).await;
             // After a pause of this process, the timer may be the last to know.
             if tasks.now() >= deadline {
                 return Err(too_late());
@@ -134,12 +156,15 @@ impl Policy {
                 }
                 allowed => allowed?,
             }
-            let rules = edited(&rules, edit, tasks.wall_clock())
-                .map_err(|bad| Failure::bad_request("BAD_REQUEST", format!("{bad}.")))?;
+            let rules = match (earlier, edited(&rules, edit, tasks.wall_clock())) {
+                (Some(outcome), _) => return Ok(Edited::Earlier(outcome)),
+                (None, Err(why)) => return Ok(Edited::Refused(why)),
+                (None, Ok(rules)) => rules,
+            };
             let (record, when) = (PolicyRecord { crashes, rules }, Condition::of(found));
             let written = store.write(Purpose::Lease, keys::POLICY, record.encode(), when).await;
             if let Written::Won(_) = written {
-                return Ok(record.rules);
+                return Ok(Edited::Now(record.rules));
             }
             may_have_landed = true;
         }

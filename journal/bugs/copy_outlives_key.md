@@ -1,0 +1,18 @@
+# copy_outlives_key: a copy that a proxy holds back for over ten minutes applies again
+
+**Status:** fixed for our own clients; open for requests that bear no date. **Kind:** lost data.
+
+**How it showed.** In the simulator, an `INSERT` that is delivered again after 640 s inserts again. A `DELETE` would erase later rows.
+
+**Cause.** Records expire, and nothing in a request told its age.
+
+**Fix.** A request may bear `Roost-Not-After`, and a node refuses it with 412 if it arrives later by the node's wall clock. The Python client and the commands name the time 8 minutes after the first copy.
+A client that gets the 412 while it still waits has a wrong clock, or the node has, so it goes on without the header. No clock can therefore stop a request.
+
+**Test.** `a_command_dates_each_copy_so_that_none_outlives_its_key` and `test_a_copy_that_has_outlived_its_key_is_refused_and_a_slow_clock_stops_no_call`.
+The simulator's `an_undated_copy_that_is_held_back_for_over_ten_minutes_applies_nothing` is expected to fail.
+
+**Cost.** Protocol: one header. A client whose clock is over 8 minutes slow sends each request twice.
+
+**What is left.** Without a date, a late copy is byte for byte a new request. Only keeping every key for ever could tell them apart, which is 16 bytes for each write, or 55 GB a day at 40,000 writes a second.
+The date helps only if the client's clock is under a minute ahead of the node's, and under 8 minutes behind. It is checked on arrival, so an import whose body then takes minutes can still outlive its key.
