@@ -13,3 +13,5 @@
 **Cost.** One `getpid` for each request.
 
 **Attacked.** Its test was seen to fail with the check of the process id taken out. By reading, nothing was found.
+
+A fork inside a transaction then found [lost_transaction_commits](lost_transaction_commits.md).

@@ -35,7 +35,7 @@ def test_a_transaction_commits_at_its_end_and_outlives_an_sql_error(db: roost.Da
         with pytest.raises(roost.SqlError):
             transaction.execute("INSERT INTO t VALUES (1)")
         assert db.execute("SELECT n FROM t").rows == []
-    with pytest.raises(roost.TransactionLost):
+    with pytest.raises(roost.SqlError, match="TRANSACTION_ENDED"):
         transaction.execute("INSERT INTO t VALUES (2)")
     assert db.execute("SELECT n FROM t").rows == [(1,)]
 

@@ -1,12 +1,17 @@
 """Each error says no more than is known, and a repeat applies nothing."""
 
+import asyncio
+import os
+import time
 from pathlib import Path
 
+import httpx
 import proxy as faults
 import pytest
 from proxy import Fault, Proxy
 
 import roost
+from roost.testing import LocalFleet
 
 INSERT = "INSERT INTO t VALUES (random())"
 COUNT = "SELECT count(*) FROM t"
@@ -34,6 +39,7 @@ def test_a_write_is_repeated_exactly_and_applies_once(
         ([faults.LOST_REPLY, *[faults.RETRY] * 99], roost.OutcomeUnknown),
         ([faults.LOST_REPLY, faults.EXPIRED], roost.OutcomeUnknown),
         ([faults.BAD_GATEWAY] * 99, roost.OutcomeUnknown),
+        ([faults.PROXY_TIMEOUT] * 99, roost.OutcomeUnknown),
     ],
 )
 def test_one_attempt_in_doubt_leaves_the_whole_call_in_doubt(
@@ -120,3 +126,52 @@ def test_whole_database_calls_survive_a_broken_reply(
     proxy.faults = [faults.LOST_REPLY]
     assert flaky.delete()
     assert proxied.database(f"{db.name}.copy").execute(COUNT).rows == [(1,)]
+
+
+async def test_a_transaction_that_was_called_lost_does_not_commit_its_other_statements(
+    async_client: roost.AsyncClient, db: roost.Database
+) -> None:
+    async def two_at_once() -> None:
+        async with async_client.database(db.name).transaction() as transaction:
+            both = (transaction.execute(INSERT) for _ in range(2))
+            ended = await asyncio.gather(*both, return_exceptions=True)
+            assert isinstance(ended[1], roost.TransactionLost)
+
+    with pytest.raises(roost.TransactionLost):
+        await two_at_once()
+    assert db.execute(COUNT).rows == [(0,)]
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_a_forked_process_does_not_end_its_parents_transaction(db: roost.Database) -> None:
+    parent = os.getpid()
+    try:
+        with db.transaction() as transaction:
+            transaction.execute(INSERT)
+            if child := os.fork():
+                os.waitpid(child, 0)
+                assert db.execute(COUNT).rows == [(0,)]
+                transaction.execute(INSERT)
+    finally:
+        if os.getpid() != parent:
+            os._exit(0)
+    assert db.execute(COUNT).rows == [(2,)]
+
+
+def test_a_copy_that_has_outlived_its_key_is_refused_and_a_slow_clock_stops_no_call(
+    proxied: roost.Client,
+    proxy: Proxy,
+    fleet: LocalFleet,
+    db: roost.Database,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    clock = time.time
+    with monkeypatch.context() as past:
+        past.setattr(time, "time", lambda: clock() - 600)
+        proxy.faults = [faults.LOST_REQUEST]
+        proxied.database(db.name).execute(INSERT)
+    held = proxy.seen[0]
+    held.headers["Idempotency-Key"] = "as good as forgotten"
+    url = f"{fleet.urls[0]}/db/{db.name}/v3/pipeline"
+    assert httpx.post(url, headers=held.headers, content=held.body).status_code == 412
+    assert db.execute(COUNT).rows == [(1,)]

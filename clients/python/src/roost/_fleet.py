@@ -22,6 +22,8 @@ log = logging.getLogger("roost")
 DEFAULT_DEADLINE_S = 60.0
 # A key is remembered for ten minutes. The other half is slack, for a repeat that is slow to arrive.
 MAX_DEADLINE_S = 300.0
+# No node is to take a copy later than this after the call began, however long a proxy has held it.
+LAST_ARRIVAL_S = 480
 CONNECT_S = 2.0
 # A frozen node never answers. A repeat is safe, so we soon try another, and wait longer each time.
 FIRST_PATIENCE_S = 5.0
@@ -100,9 +102,11 @@ class Fleet:
         deadline, key = Deadline(min(self._deadline_s, call.deadline_s)), uuid.uuid4().hex
         node, patience_s, pause_s = self._first_node(call), call.patience_s, FIRST_PAUSE_S
         attempts, in_doubt = 0, False
+        dating = {"Roost-Not-After": str(int(time.time()) + LAST_ARRIVAL_S)}
         while True:
             wait_s = patience_s if call.is_bulk else max(0.001, min(patience_s, deadline.left_s()))
-            outcome = yield self._send(call, node, key, wait_s, deadline if in_doubt else None)
+            headers = {"Idempotency-Key": key, **dating}
+            outcome = yield self._send(call, node, headers, wait_s, deadline if in_doubt else None)
             failure = _judge(outcome)
             if failure is None or failure.code in call.answers:
                 assert isinstance(outcome, httpx.Response)
@@ -111,6 +115,10 @@ class Fleet:
                 return outcome
             if failure.code == "REPLY_DELETED":
                 raise OutcomeUnknown(failure.code, failure.message)
+            if failure.code == "TOO_LATE" and dating and deadline.left_s() > 0:
+                log.info("this machine's clock is far behind that of %s", self._urls[node])
+                dating = {}
+                continue
 
             attempts += 1
             in_doubt |= failure.verdict is Verdict.IN_DOUBT and call.method != "GET"
@@ -144,9 +152,13 @@ class Fleet:
         return self._preferred if home is None else home
 
     def _send(
-        self, call: Call, node: int, key: str, wait_s: float, repeat_by: Deadline | None
+        self,
+        call: Call,
+        node: int,
+        headers: dict[str, str],
+        wait_s: float,
+        repeat_by: Deadline | None,
     ) -> Send:
-        headers = {"Idempotency-Key": key}
         if self._token is not None:
             token = self._token() if callable(self._token) else self._token
             headers["Authorization"] = f"Bearer {_token_text(token)}"
@@ -212,8 +224,8 @@ def _judge(outcome: httpx.Response | httpx.RequestError) -> Failure | None:
     if code in ("RETRY", "BODY_INCOMPLETE") or status == 429:
         after = outcome.headers.get("Retry-After", "")
         return Failure(Verdict.BUSY, code, message, int(after) if after.isdecimal() else 0)
-    # A proxy's 502 or 503 says nothing of what the node behind it did.
-    is_refusal = 300 <= status < 500 or code == "DAMAGED"
+    # A proxy's 408, 502 or 503 says nothing of what the node behind it did.
+    is_refusal = (300 <= status < 500 and status != 408) or code == "DAMAGED"
     return Failure(Verdict.REJECTED if is_refusal else Verdict.IN_DOUBT, code, message)
 
 

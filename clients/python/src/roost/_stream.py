@@ -1,9 +1,10 @@
 """An interactive transaction, as plans."""
 
 import contextlib
+import os
 
 from . import _hrana as hrana
-from ._errors import Error, NotExecuted, OutcomeUnknown, SqlError, TransactionLost
+from ._errors import Error, NotExecuted, OutcomeUnknown, Rejected, SqlError, TransactionLost
 from ._hrana import Json, Result, Statement
 from ._operations import HOLD_PATIENCE_S, Operations
 from ._plan import Plan
@@ -17,7 +18,11 @@ class Stream:
         # None while a request is out, so that whatever cuts it short also forbids a COMMIT. With
         # no baton, a statement would open a new stream and commit by itself.
         self._baton: str | None = None
-        self._was_ended_by_hand = False
+        # By a COMMIT or a ROLLBACK, which may not have been answered.
+        self._was_ended = False
+        # The caller has been told so, perhaps while another of its statements was out.
+        self._was_called_lost = False
+        self._pid = os.getpid()
 
     def begin(self, read_only: bool) -> Plan[None]:
         begin = "BEGIN TRANSACTION READONLY" if read_only else "BEGIN IMMEDIATE"
@@ -26,11 +31,12 @@ class Stream:
     def execute(self, statement: Statement) -> Plan[Result]:
         request, baton = hrana.execute(statement), self._take_baton()
         # Until its answer shows otherwise, since that may never come.
-        self._was_ended_by_hand = hrana.ends_transaction(statement)
+        self._was_ended = hrana.ends_transaction(statement)
         return (yield from self._step(request, baton))
 
     def commit(self) -> Plan[None]:
         body = hrana.pipeline([hrana.execute("COMMIT"), hrana.CLOSE], self._take_baton())
+        self._was_ended = True
         hrana.execute_result((yield from self._operations.pipeline(body)))
 
     def roll_back(self) -> Plan[None]:
@@ -47,24 +53,27 @@ class Stream:
             reply = yield from self._operations.pipeline(body, HOLD_PATIENCE_S)
         except (NotExecuted, OutcomeUnknown) as error:
             is_lost = isinstance(error, OutcomeUnknown) or error.code.startswith("BATON_")
-            if is_lost and not self._was_ended_by_hand:
+            if is_lost and not self._was_ended:
                 raise TransactionLost(error.code, error.message) from error
             raise
         is_open = hrana.is_in_transaction(reply)
         self._baton = reply["baton"] if is_open else None
         # If the statement failed, it committed nothing.
-        self._was_ended_by_hand = False
+        self._was_ended = False
         result = hrana.execute_result(reply)
-        self._was_ended_by_hand = not is_open
+        self._was_ended = not is_open
         return result
 
     def _take_baton(self) -> str:
+        if os.getpid() != self._pid:
+            raise Rejected("FORKED", "the transaction belongs to the process that began it")
         baton, self._baton = self._baton, None
-        if self._was_ended_by_hand:
+        if self._was_ended:
             # It may have committed, so it must not be called lost.
-            message = "a COMMIT or ROLLBACK of the block's own has ended the transaction"
+            message = "a COMMIT or a ROLLBACK has ended the transaction"
             raise SqlError("TRANSACTION_ENDED", message)
-        if baton is None:
+        if baton is None or self._was_called_lost:
+            self._was_called_lost = True
             message = "the transaction has ended, or one of its statements was not answered"
             raise TransactionLost("TRANSACTION_LOST", message)
         return baton
