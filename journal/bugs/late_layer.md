@@ -1,20 +1,23 @@
 # late_layer: a very late copy of a layer's write brought deleted rows back for good
 
-**Status:** open, and narrowed. **Kind:** deleted data that stays.
+**Status:** fixed. **Kind:** deleted data that stays.
 
 **How it showed.** A copy of a write landed seven and a half minutes late, after its database had been deleted, and nothing ever removed it.
+So it was with a late segment, pack or overflow object of a swept term, and with a late layer of a database that lives on.
 
-**Cause.** The only search came six minutes after the write.
+**Cause.** The only search came six minutes after the write. A first fix repeated it for a day, but from the memory of the node that had deleted the database, and only for layers.
 
-**Fix.** The node that deletes a database searches its layers again after 7, 14 and 28 minutes, and so on for a day. That covers any writer's copies,
-and the script's case. It is kept in memory, so a copy stays if it lands over six minutes late and that node ends before its next search.
+**Fix.** The searches that are still to come are now [notes in the bucket](../../docs/design.md#garbage), which any node acts on. A database that was deleted or replaced keeps its GC intent, and a dead term its place among the members,
+until its note has landed. For whatever is later than the last of those, or has none, a scrubber goes round the bucket at a fixed pace. Both only start the searches that a sweep makes.
 
-**Test.** `a_deleted_layer_goes_again_when_a_copy_of_its_write_lands_very_late`, and for what is left `a_deleted_layer_goes_again_although_the_node_that_deleted_it_has_ended`, which is expected to fail.
+**Test.** In the simulator's `deletion.rs`: `a_deleted_layer_goes_again_although_the_node_that_deleted_it_has_ended`, and `a_late_layer_goes_as_soon_from_a_large_bucket_whenever_the_node_that_deleted_it_ends`, where the scrubber is too slow to help.
+In `garbage.rs`: `the_scrubber_finds_a_late_layer_that_nothing_leads_to`, `whatever_a_swept_term_wrote_goes_again_however_late_it_lands` and `the_scrubber_changes_nothing_beside_a_record_that_is_removed_damaged_or_set_back`.
 
-**Cost.** Nine listings for each deletion.
+**Cost.** Each node makes eight more requests a minute, nearly all listings if the bucket is small. A deletion costs nine listings as before. All of a node's deletions in 10 s, or one death, cost nine writes, reads and deletes of a note.
+There is a new kind of object, which older builds pass over, so the format's version stays.
 
-**What failed.** Leaving an empty object in a layer's place was rejected without being built. Every layer that was ever hedged would leave one for
-good, and it cannot stop the only copy of a write whose sender has died. What would close the gap is a list of deleted names in the bucket, which any
-node could revisit.
+**What no fix can do.** A copy that lands 14 minutes after a deletion is in the bucket at the fifteenth unless the search goes on without a pause, and one that lands after that cannot be gone before it comes.
+It goes within as long again, or after a day with the scrubber's next round.
 
-**Attacked.** By reading: the later searches delete only by way of the owner or a swap of their own, so a name that is used again loses nothing.
+**What failed.** All were rejected without being built. An empty object in a layer's place would stay for good, and cannot stop the only copy of a write whose sender has died.
+The scrubber alone cannot keep the 15 minutes: for three million databases it would need 3,300 reads a second. Notes alone would be needed for every layer that was ever hedged.

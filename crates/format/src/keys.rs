@@ -1,6 +1,6 @@
 //! Where each object lives, relative to the fleet's prefix.
 
-use crate::{Cell, DatabaseName, Epoch, LayerId, LayerRef, PackId, PartId, TermId};
+use crate::{Cell, DatabaseName, Epoch, LayerId, LayerRef, PackId, PartId, SearchId, TermId};
 
 pub const FLEET: &str = "fleet";
 pub const POLICY: &str = "policy";
@@ -11,6 +11,11 @@ pub const MEMBERS: &str = "members/";
 pub const TERMS: &str = "terms/";
 pub const DATABASES: &str = "entities/";
 pub const CREATION_MARKERS: &str = "births/";
+pub const LOGS: &str = "log/";
+pub const PACKS: &str = "packs/";
+pub const OVERFLOWS: &str = "overflow/";
+pub const LAYERS: &str = "layers/";
+pub const SEARCHES: &str = "searches/";
 /// Every key that a fleet depends on begins with one of these.
 pub const ROOTS: &[&str] = &[
     FLEET,
@@ -19,12 +24,13 @@ pub const ROOTS: &[&str] = &[
     PLACEMENT,
     MEMBERS,
     TERMS,
-    "log/",
-    "packs/",
-    "overflow/",
+    LOGS,
+    PACKS,
+    OVERFLOWS,
     DATABASES,
     CREATION_MARKERS,
-    "layers/",
+    LAYERS,
+    SEARCHES,
 ];
 
 /// A copy of one revision of the rules in [`POLICY`].
@@ -84,6 +90,12 @@ pub fn overflow_object(term: TermId, number: u64) -> String {
     format!("overflow/{term}/{number}")
 }
 
+/// The term that a segment, a seal, a pack or an overflow object is of.
+pub fn term_of_log_object(key: &str) -> Option<TermId> {
+    let rest = [LOGS, PACKS, OVERFLOWS].into_iter().find_map(|root| key.strip_prefix(root))?;
+    term_id(rest.split_once('/')?.0)
+}
+
 pub fn database(name: &DatabaseName) -> String {
     format!("{DATABASES}{:04x}/{name}", name.spread() >> 48)
 }
@@ -101,6 +113,11 @@ pub fn name_of(key: &str) -> Option<DatabaseName> {
 
 pub fn layers(name: &DatabaseName) -> String {
     format!("layers/{:04x}/{name}/", name.spread() >> 48)
+}
+
+pub fn database_of_layer(key: &str) -> Option<DatabaseName> {
+    let name = key.split('/').nth(2)?.to_owned().try_into().ok()?;
+    key.starts_with(&layers(&name)).then_some(name)
 }
 
 /// The key of a layer's first part, which is usually its only one.
@@ -131,4 +148,15 @@ pub fn part_of(name: &DatabaseName, key: &str) -> Option<PartId> {
 /// Of a pack's key, or an overflow object's.
 pub fn number_of(key: &str) -> Option<u64> {
     key.rsplit(['-', '/']).next()?.parse().ok()
+}
+
+/// They sort by when they are due.
+pub fn search(SearchId { due_s, number }: SearchId) -> String {
+    format!("{SEARCHES}{due_s:012}-{number:016x}")
+}
+
+pub fn search_of(key: &str) -> Option<SearchId> {
+    let (due_s, number) = key.strip_prefix(SEARCHES)?.split_once('-')?;
+    let id = SearchId { due_s: due_s.parse().ok()?, number: u64::from_str_radix(number, 16).ok()? };
+    (key == search(id)).then_some(id)
 }

@@ -136,6 +136,11 @@ fn placement() -> PlacementRecord {
     PlacementRecord { revision: 3, assignments: assignments.into() }
 }
 
+fn search(subject: Subject) -> (String, Bytes) {
+    let key = keys::search(SearchId { due_s: 1, number: 2 });
+    (key, DeferredSearch { subject, age: AGE.0 }.encode())
+}
+
 fn specimens() -> Vec<(String, Bytes)> {
     let (witnessed, records) = (vec![Slot(2)], vec![log_record()]);
     let segment = Segment { slot: Slot(3), witnessed, read_lease_ms: 4, records };
@@ -157,6 +162,9 @@ fn specimens() -> Vec<(String, Bytes)> {
         (keys::creation_marker(&name()), Bytes::new()),
         (keys::creation_marker(&name()), CreationMarker { jumped_to: Epoch(7) }.encode()),
         (keys::part(&name(), part), layer),
+        search(Subject::Layers(vec![name()])),
+        search(Subject::Term(TERM)),
+        search(Subject::Quota(name().into(), name())),
         ("crash".into(), CrashRecord { crashes: crashes() }.encode()),
     ]
 }

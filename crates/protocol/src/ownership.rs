@@ -14,7 +14,7 @@
 //! and two swaps from one version cannot both win.
 
 use roost_breaks::broken;
-use roost_format::{DatabaseRecord, LayerId, TermId};
+use roost_format::{DatabaseRecord, LayerId, LayerRef, PartId, TermId};
 
 /// Makes `record` the first of a new epoch, for a claim or a sweep.
 pub fn begin_epoch(record: &mut DatabaseRecord) {
@@ -64,6 +64,14 @@ pub fn predecessor(record: &DatabaseRecord, claimant: TermId) -> Option<TermId> 
 /// One of a later epoch means that this record is an older copy, which is no reason to lose more.
 pub fn is_orphan(layer: LayerId, record: &DatabaseRecord) -> bool {
     layer.epoch <= record.epoch && !record.names(layer)
+}
+
+/// Whether `record` can be the latest, to judge by the `listed` parts of its database's layers. If not, it may
+/// be an older copy that someone has put back, and a repair would need the layers that it does not name.
+pub fn accounts_for(record: &DatabaseRecord, listed: &[PartId]) -> bool {
+    let mut named = record.layers.iter().flat_map(LayerRef::parts);
+    listed.iter().all(|part| part.layer.epoch <= record.epoch)
+        && named.all(|part| listed.contains(&part))
 }
 
 /// Whether no record can ever name a layer again, given the last one that its owner has written.

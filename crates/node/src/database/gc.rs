@@ -6,18 +6,19 @@
 //!
 //! The list has a limit, at which checkpoints wait for deletions. But if the bucket refuses deletes
 //! altogether, waiting would stop the node, and garbage is the lesser harm. Databases then leave the
-//! list before their layers have gone, and only this term's memory knows of those.
+//! list before their layers have gone, for a [deferred search](super::deferred). So does one that was deleted.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::{join_all, join3};
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use roost_breaks::broken;
-use roost_format::{DatabaseName, LayerRef, NewLayer, PartId, Tenant, keys};
+use roost_format::{DatabaseName, LayerRef, NewLayer, PartId, Subject, Tenant, keys};
 use roost_protocol::scheduler::Account;
 
+use super::deferred::{FIRST_WAIT, defer};
 use super::{Term, orphans};
 use crate::request::Failure;
 use crate::runtime::purpose::Purpose;
@@ -25,8 +26,8 @@ use crate::storage::layer::Layer;
 use crate::storage::store::LATE_WRITES;
 use crate::world::Instant;
 
-/// A few megabytes. Further layers that cannot be deleted stay in the bucket for good.
-const MAX_UNLISTED: usize = 50_000;
+/// While the list has room, the databases that were deleted within this long share a deferred search.
+const DEFER_EVERY: Duration = Duration::from_secs(10);
 /// A database that was listed in advance stays so for this long, which is two renewals.
 const EXPECTED_WITHIN: Duration = Duration::from_secs(8);
 const ROUND: Duration = Duration::from_secs(1);
@@ -55,6 +56,8 @@ struct LeftToDo {
     expected_until: Option<Instant>,
     deletions: Vec<PartId>,
     search_at: Option<Instant>,
+    /// It has been deleted or replaced since it was last given a deferred search.
+    was_replaced: bool,
 }
 
 impl GcIntent {
@@ -99,6 +102,13 @@ impl GcIntent {
             gc_intent.0.left.lock().expected_until = Some(term.tasks.now() + EXPECTED_WITHIN);
             term.wal.lease.has_published(gc_intent.0.revision) || broken!(AGcIntentIsNotPublished)
         })
+    }
+
+    /// For a database that is about to be deleted or replaced: a late copy of any layer that it has ever had
+    /// would bring its data back. One that has no layers now may find the list full, and is left to the scrubber.
+    pub fn note_replacement(term: &Term, name: &DatabaseName) {
+        let listed = Self::list(term, &mut term.garbage_collector.0.lock(), name);
+        listed.inspect(|gc_intent| gc_intent.0.left.lock().was_replaced = true);
     }
 
     fn list(
@@ -149,7 +159,7 @@ impl GcIntent {
 
     fn has_work_left(&self) -> bool {
         let left = self.0.left.lock();
-        !left.deletions.is_empty() || left.search_at.is_some()
+        !left.deletions.is_empty() || left.search_at.is_some() || left.was_replaced
     }
 
     fn take_deletions(&self) -> Vec<String> {
@@ -159,13 +169,10 @@ impl GcIntent {
 }
 
 pub(crate) async fn collect_layers(term: Arc<Term>) {
-    // The keys of layers whose databases have left the list.
-    let unlisted = Mutex::default();
-    let revisit = orphans::revisit_the_deleted(&term.service);
-    join3(delete_and_search(&term, &unlisted), shorten_list(&term, &unlisted), revisit).await;
+    join(delete_and_search(&term), shorten_list(&term)).await;
 }
 
-async fn delete_and_search(term: &Term, unlisted: &Mutex<Vec<String>>) {
+async fn delete_and_search(term: &Term) {
     loop {
         term.tasks.sleep_about(ROUND).await;
         let now = term.tasks.now();
@@ -181,33 +188,52 @@ async fn delete_and_search(term: &Term, unlisted: &Mutex<Vec<String>>) {
                 searches.extend(search_at.take_if(|at| *at <= now).map(|_| gc_intent.clone()));
             }
         }
-        keys.append(&mut unlisted.lock());
         term.service.store.delete(Purpose::Cleanup, &keys).await;
         drop(deleting);
         join_all(searches.into_iter().map(|gc_intent| search(term, gc_intent))).await;
     }
 }
 
-async fn shorten_list(term: &Term, unlisted: &Mutex<Vec<String>>) {
+async fn shorten_list(term: &Term) {
+    let mut deferred = term.tasks.now();
     loop {
         term.tasks.sleep_about(ROUND).await;
+        let is_crowded =
+            term.garbage_collector.0.lock().len() >= term.service.config.max_gc_intents / 2;
+        if is_crowded && term.service.store.is_failing_to_delete() {
+            let now = term.tasks.now();
+            let give_up = |gc_intent: &GcIntent| {
+                let is_stuck = gc_intent.is_idle(now) && gc_intent.has_work_left();
+                if is_stuck {
+                    *gc_intent.0.left.lock() = LeftToDo::default();
+                    term.service.metrics.garbage_unlisted.inc();
+                }
+                is_stuck
+            };
+            defer_searches(term, give_up, Duration::ZERO).await;
+        }
+        if is_crowded || term.tasks.now() - deferred >= DEFER_EVERY {
+            deferred = term.tasks.now();
+            let was_replaced = |it: &GcIntent| std::mem::take(&mut it.0.left.lock().was_replaced);
+            defer_searches(term, was_replaced, FIRST_WAIT).await;
+        }
         let (now, mut gc_intents) = (term.tasks.now(), term.garbage_collector.0.lock());
-        let must_make_room = gc_intents.len() >= term.service.config.max_gc_intents / 2
-            && term.service.store.is_failing_to_delete();
-        let may_leave = |_: &_, gc_intent: &mut GcIntent| {
-            gc_intent.is_idle(now) && (must_make_room || !gc_intent.has_work_left())
-        };
-        let leaving: Vec<_> =
-            gc_intents.extract_if(.., may_leave).map(|(_, gc_intent)| gc_intent).collect();
-        if !leaving.is_empty() {
+        let before = gc_intents.len();
+        gc_intents.retain(|_, gc_intent| !gc_intent.is_idle(now) || gc_intent.has_work_left());
+        if gc_intents.len() < before {
             term.wal.lease.amend(|record| record.gc_intents = gc_intents.keys().cloned().collect());
         }
-        for gc_intent in leaving.into_iter().filter(GcIntent::has_work_left) {
-            term.service.metrics.garbage_unlisted.inc();
-            let mut unlisted = unlisted.lock();
-            unlisted.extend(gc_intent.take_deletions());
-            unlisted.truncate(MAX_UNLISTED);
-        }
+    }
+}
+
+/// Only its caller takes databases off the list, so they stay there until the bucket has their search.
+async fn defer_searches(term: &Term, take_work: impl Fn(&GcIntent) -> bool, wait: Duration) {
+    let names: Vec<_> = (term.garbage_collector.0.lock().values())
+        .filter(|gc_intent| take_work(gc_intent))
+        .map(|gc_intent| gc_intent.0.name.clone())
+        .collect();
+    if !names.is_empty() {
+        defer(&term.service, Subject::Layers(names), wait).await;
     }
 }
 

@@ -4,6 +4,7 @@
 mod admin;
 mod checkpoint;
 mod claim;
+pub(crate) mod deferred;
 mod foreign_keys;
 mod gc;
 pub(crate) mod handover;
@@ -35,7 +36,6 @@ use roost_protocol::scheduler::memory::Ledger;
 
 use self::marker::FleetSighting;
 pub(crate) use self::memory::image_bytes;
-use self::orphans::Revisits;
 use self::quota::Ledgers;
 pub(crate) use self::serve::Origin;
 use crate::cluster::Cluster;
@@ -68,7 +68,6 @@ pub(crate) struct Service {
     pub memory: Arc<Ledger>,
     pub recovery_logs: RecoveryLogs,
     fleet_sighting: FleetSighting,
-    revisits: Revisits,
     ledgers: OnceLock<Weak<dyn Ledgers>>,
     term: Mutex<Option<Arc<Term>>>,
 }
@@ -91,7 +90,6 @@ impl Service {
             memory: Ledger::new(cluster.config.ledger_bytes()),
             recovery_logs: RecoveryLogs::default(),
             fleet_sighting: FleetSighting::default(),
-            revisits: Revisits::default(),
             ledgers: OnceLock::new(),
             term: Mutex::default(),
             storage,

@@ -3,12 +3,9 @@
 //! An owner may die between writing a layer and naming it, or between dropping one and deleting it.
 //! And a late copy of a write may bring back a layer that was deleted.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use parking_lot::Mutex;
 use roost_format::{DatabaseName, PartId, keys};
 use roost_protocol::ownership::is_orphan;
 
@@ -20,50 +17,9 @@ use crate::cluster::roster::Peer;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::record::read_record;
-use crate::world::Instant;
 
 const TRIES: usize = 4;
 const PAUSE: Duration = Duration::from_secs(1);
-
-/// The second search then comes within the 15 minutes in which deleted data must go.
-const FIRST_REVISIT: Duration = Duration::from_secs(7 * 60);
-const LAST_REVISIT: Duration = Duration::from_secs(30 * 3600);
-/// Some ten megabytes. Beyond that, those that are furthest off are dropped.
-const MAX_REVISITS: usize = 100_000;
-const REVISITS_PER_PAUSE: usize = 32;
-
-/// Nothing bounds how late a copy of a layer's write can land, and nobody may ever come back to a database
-/// that is deleted. So its node searches it again and again, with exponential backoff. Each entry is when
-/// a search is due, how long after the deletion that is, and of which database.
-#[derive(Default)]
-pub(super) struct Revisits(Mutex<BTreeSet<(Instant, Duration, DatabaseName)>>);
-
-impl Revisits {
-    pub fn begin(&self, name: &DatabaseName, deleted: Instant) {
-        let mut due = self.0.lock();
-        due.insert((deleted + FIRST_REVISIT, FIRST_REVISIT, name.clone()));
-        if due.len() > MAX_REVISITS {
-            due.pop_last();
-        }
-    }
-
-    fn take_due(&self, now: Instant) -> Option<DatabaseName> {
-        let mut due = self.0.lock();
-        due.first().filter(|(at, ..)| *at <= now)?;
-        let (at, after, name) = due.pop_first()?;
-        due.extend((after * 2 <= LAST_REVISIT).then(|| (at + after, after * 2, name.clone())));
-        Some(name)
-    }
-}
-
-pub(super) async fn revisit_the_deleted(service: &Arc<Service>) {
-    loop {
-        service.tasks.sleep(PAUSE).await;
-        let due = std::iter::from_fn(|| service.revisits.take_due(service.tasks.now()));
-        let names: Vec<_> = due.take(REVISITS_PER_PAUSE).collect();
-        join_all(names.iter().map(|name| remove(service, name))).await;
-    }
-}
 
 /// False if the database kept changing hands, or its owner did not answer.
 pub(crate) async fn remove(service: &Arc<Service>, name: &DatabaseName) -> bool {

@@ -116,10 +116,10 @@ pub(super) async fn replaced(
     own: &IdempotencyRecord,
     contents: &Contents,
 ) -> DatabaseRecord {
+    if !last.layers.is_empty() || replacement.kind == AdminKind::Delete && own.reply == DONE {
+        GcIntent::note_replacement(term, &last.name);
+    }
     if replacement.kind == AdminKind::Delete {
-        if own.reply == DONE {
-            term.service.revisits.begin(&last.name, term.tasks.now());
-        }
         erase_replies(term, &mut last.idempotency_records).await;
         last.idempotency_records.retain(|_| !broken!(KeysDroppedAtADeletion));
     }

@@ -1,8 +1,10 @@
 //! Ending a term: noticing that a peer, or this node, has failed, sealing its log, and sweeping up
-//! what its successors leave.
+//! what its successors leave. The searches for garbage that outlives a sweep are here too.
 
 pub(crate) mod health;
+mod scrub;
 mod seal;
+mod searches;
 mod slots;
 mod sweep;
 mod watch;
@@ -15,7 +17,9 @@ use crate::config::Config;
 use crate::database::Service;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::Store;
+pub(crate) use scrub::scrub;
 pub(crate) use seal::{resign, seal_predecessors};
+pub(crate) use searches::make_deferred_searches;
 pub(crate) use sweep::{follow_members, sweep_own};
 pub(crate) use watch::watch;
 

@@ -1,6 +1,6 @@
 //! Clearing up after a sealed term. Databases that are in use have been claimed by their successors by
 //! now. The sweep moves the others' commits into their records, so that the packs can go. It is
-//! made twice: soon, and again when the term's last writes have landed or never will.
+//! made twice: soon, and again when the term's last writes should have landed. Deferred searches repeat it after that.
 //!
 //! The packs go only once each database in them has shown a record that has moved past its commits
 //! ([`roost_protocol::custody`]). A record that is missing or too old stops the sweep, which is
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use roost_breaks::broken;
-use roost_format::{Damage, Slot, Stored, TermId, TermRecord, TermState, keys};
+use roost_format::{Damage, Slot, Stored, Subject, TermId, TermRecord, TermState, keys};
 use roost_protocol::custody::Newest;
 use roost_protocol::log::WINDOW;
 use roost_protocol::suspicion::sweeper;
@@ -21,6 +21,7 @@ use roost_protocol::suspicion::sweeper;
 use crate::cluster::membership;
 use crate::cluster::membership::mark_member;
 use crate::database;
+use crate::database::deferred::{FIRST_WAIT, defer};
 use crate::database::{Service, Term, orphans};
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
@@ -33,7 +34,7 @@ use crate::world::{Condition, Instant, Runtime};
 const DELAY: Duration = Duration::from_secs(30);
 /// A sweep that stopped at damage, or was cut short, is begun again after this.
 const AGAIN: Duration = Duration::from_secs(120);
-const DATABASES_AT_ONCE: usize = 16;
+pub(super) const DATABASES_AT_ONCE: usize = 16;
 
 /// The sealed terms that are still listed.
 #[derive(Default)]
@@ -41,7 +42,7 @@ pub(crate) struct Sweeps(BTreeMap<TermId, Sweep>);
 
 struct Sweep {
     due: Instant,
-    /// From then on nothing more of the term's can land.
+    /// By then all of the term's writes should have landed.
     quiet_from: Instant,
     /// Shared with the task that sweeps, for as long as there is one.
     has_finished: Arc<AtomicBool>,
@@ -85,6 +86,9 @@ impl Sweeps {
                 sweeping.insert(term.tasks.subgroup()).spawn(Runtime::Background, async move {
                     match (sweep(&service, dead).await, is_last) {
                         (true, true) => {
+                            if !never_served(&record) {
+                                defer(&service, Subject::Term(dead), FIRST_WAIT).await;
+                            }
                             service.store.delete(Purpose::Upkeep, &[keys::member(dead)]).await;
                         }
                         (finished, _) => has_finished.store(finished, Ordering::Relaxed),
@@ -117,7 +121,7 @@ pub(crate) async fn sweep_own(service: Arc<Service>, lost: TermId) {
 }
 
 /// Whether it left nothing undone.
-async fn sweep(service: &Arc<Service>, dead: TermId) -> bool {
+pub(super) async fn sweep(service: &Arc<Service>, dead: TermId) -> bool {
     try_to_sweep(service, dead).await.unwrap_or_else(|damaged| {
         service.store.report_damage(&damaged, &format!("the sweep of {dead} cannot finish"));
         false

@@ -154,7 +154,7 @@ impl Metrics {
             ),
             garbage_unlisted: counter(
                 "roost_garbage_unlisted_total",
-                "Databases whose unused layers may stay in the bucket, because deletes kept failing.",
+                "Databases whose unused layers were left to a deferred search, because deletes kept failing.",
             ),
             outcomes: OUTCOMES.map(|outcome| outcomes.with_label_values(&[outcome])),
             seals: Reason::ALL.map(|reason| seals.with_label_values(&[reason.label()])),

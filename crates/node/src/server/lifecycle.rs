@@ -28,6 +28,7 @@ impl Server {
             let id = term.id;
             term.tasks
                 .spawn(Runtime::Log, failover::watch(self.failover.clone(), term.wal.clone()));
+            term.tasks.spawn(Runtime::Background, failover::make_deferred_searches(term.clone()));
             self.tasks
                 .spawn(Runtime::Log, resign_if_contradicted(self.failover.clone(), term.clone()));
             tracing::info!(term = %id, "joined the fleet");

@@ -281,6 +281,7 @@ impl Server {
         tasks.spawn(Runtime::Log, health::monitor(failover.clone()));
         tasks.spawn(Runtime::Log, failover::follow_members(service.clone()));
         tasks.spawn(Runtime::Log, self.clone().hold_terms(first_listing));
+        tasks.spawn(Runtime::Background, failover::scrub(service.clone()));
     }
 }
 

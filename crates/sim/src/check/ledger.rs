@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_format::bundle::{Index, Label, Run};
 use roost_format::{
-    Cell, Damage, DatabaseName, DatabaseRecord, LayerRef, LogRecord, PlacementRecord, Slot, Stored,
-    TermId, TermRecord, TermState, TxId, keys,
+    Cell, Damage, DatabaseName, DatabaseRecord, DeferredSearch, LayerRef, LogRecord,
+    PlacementRecord, Slot, Stored, TermId, TermRecord, TermState, TxId, keys,
 };
 
 /// One write or deletion that has taken effect.
@@ -26,6 +26,7 @@ pub enum Change<'a> {
     Fleet,
     /// Nor on the homes that are chosen by load.
     Placement,
+    Search,
     /// A copy of this revision.
     Rules(u64),
     Deletion(&'a str),
@@ -60,6 +61,7 @@ impl<'a> Change<'a> {
             Some("rules") if key == keys::OPERATOR_REPLIES => Self::Fleet,
             Some("rules") => Self::Rules(keys::revision_of(key).ok_or(Damage::Misplaced)?),
             Some(keys::PLACEMENT) => PlacementRecord::decode(bytes).map(|_| Self::Placement)?,
+            Some("searches") => DeferredSearch::decode(bytes).map(|_| Self::Search)?,
             _ => return Err(Damage::Misplaced),
         })
     }
@@ -137,7 +139,7 @@ impl Ledger {
             Change::Overflow(key) => drop(self.overflow.insert(key.to_owned(), bytes.clone())),
             Change::Member(term) => drop(self.members.insert(term)),
             Change::Rules(revision) => self.copied_rules = self.copied_rules.max(revision),
-            Change::Fleet | Change::Placement => {}
+            Change::Fleet | Change::Placement | Change::Search => {}
             Change::Deletion(key) => {
                 if let Some((term, cell)) = cell_of(key) {
                     self.empty(term, cell);
@@ -232,6 +234,7 @@ impl Ledger {
                 term.is_some_and(|t| t.state != TermState::Sealed || !t.packs.is_empty())
             }
             Some("rules") => keys::revision_of(key).is_none_or(|it| it >= self.copied_rules),
+            Some("searches") => false,
             _ => true,
         }
     }

@@ -82,6 +82,7 @@ pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
         | Change::Birth(_)
         | Change::Member(_)
         | Change::Fleet
+        | Change::Search
         | Change::Rules(_) => {
             return Vec::new();
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
-use roost_format::Ring;
+use roost_format::{Ring, keys};
 use roost_node::Config;
 use roost_protocol::log::RING;
 use roost_sim::check::Moment;
@@ -95,8 +95,10 @@ fn an_idle_fleets_traffic_does_not_depend_on_its_databases() {
         let idle = async || {
             stage.sim.sleep(seconds(15)).await;
             let requests = stage.bucket.requests_during(stage.sim.sleep(seconds(240))).await;
+            // The scrubber's listing is of no database, and is made with none too.
+            let is_of = |kind, key: &str| key.starts_with(kind) && key != keys::LAYERS;
             for kind in ["births/", "entities/", "layers/"] {
-                assert!(requests.iter().all(|request| !request.key.starts_with(kind)));
+                assert!(requests.iter().all(|request| !is_of(kind, &request.key)));
             }
             requests.len()
         };
@@ -108,6 +110,22 @@ fn an_idle_fleets_traffic_does_not_depend_on_its_databases() {
         }
         let asleep = idle().await;
         assert!(awake.max(asleep) < with_none * 21 / 20, "{with_none}, {awake}, {asleep}");
+    });
+}
+
+#[test]
+fn the_scrubber_makes_as_many_requests_for_many_databases_with_layers_as_for_none() {
+    play(1, sleepy(), async |stage| {
+        let scrubbing = async || {
+            stage.sim.sleep(seconds(400)).await;
+            let requests = stage.bucket.requests_during(stage.sim.sleep(seconds(600))).await;
+            let of = |kind| requests.iter().filter(|it| it.key.starts_with(kind)).count();
+            of("layers/") + of("entities/")
+        };
+        let with_none = scrubbing().await;
+        join_all((0..40).map(|it| stage.write(it, Effect::Blob { bytes: 200_000 }))).await;
+        let with_many = scrubbing().await;
+        assert!(with_many <= with_none + 1, "{with_none}, {with_many}");
     });
 }
 

@@ -1,10 +1,11 @@
 //! What is deleted leaves the bucket, wherever it had got to, within the time that is promised.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use roost_format::bundle::Index;
-use roost_format::{DatabaseRecord, IdempotencyBlock, Stored, keys};
+use roost_format::{DatabaseRecord, Epoch, IdempotencyBlock, LayerId, Stored, keys};
 use roost_node::{Account, Config};
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
@@ -163,9 +164,7 @@ fn a_deleted_layer_goes_again_when_a_copy_of_its_write_lands_very_late() {
     }
 }
 
-/// A known issue: only the memory of the node that deleted the database knows to look again.
 #[test]
-#[should_panic(expected = "the late layer stays")]
 fn a_deleted_layer_goes_again_although_the_node_that_deleted_it_has_ended() {
     play(1, wakeful(), async |stage| {
         delete_before_a_late_copy(&stage, seconds(450)).await;
@@ -176,28 +175,69 @@ fn a_deleted_layer_goes_again_although_the_node_that_deleted_it_has_ended() {
     });
 }
 
-/// A known issue: to make room in the term's list of GC intents, they are left to the node's memory.
+/// Deletes more databases than the term can have GC intents, and ends their node before any layer has gone.
+async fn delete_while_deletes_are_refused(stage: &Stage) {
+    for database in 0..DATABASES {
+        stage.write(database, Effect::Blob { bytes: 300_000 }).await;
+        stage.export(database).await.unwrap();
+        stage.sim.sleep(seconds(10)).await;
+    }
+    let refused = BucketFault::Errors(Requests::Deletes, Refuser::Policy);
+    let refused = stage.bucket.inject(None, refused);
+    for database in 0..DATABASES {
+        stage.delete(database).await.unwrap();
+        stage.sim.sleep(seconds(10)).await;
+    }
+    stage.crash(stage.running()[0]);
+    drop(refused);
+    stage.grow(1).await;
+}
+
 #[test]
-#[should_panic(expected = "the refused layers stay")]
 fn deleted_layers_go_although_deletes_were_refused_until_their_node_ended() {
     play(1, Config { max_gc_intents: 8, ..wakeful() }, async |stage| {
-        for database in 0..DATABASES {
-            stage.write(database, Effect::Blob { bytes: 300_000 }).await;
-            stage.export(database).await.unwrap();
-            stage.sim.sleep(seconds(10)).await;
-        }
-        let refused = BucketFault::Errors(Requests::Deletes, Refuser::Policy);
-        let refused = stage.bucket.inject(None, refused);
-        for database in 0..DATABASES {
-            stage.delete(database).await.unwrap();
-            stage.sim.sleep(seconds(10)).await;
-        }
-        stage.crash(stage.running()[0]);
-        drop(refused);
-        stage.grow(1).await;
+        delete_while_deletes_are_refused(&stage).await;
         stage.sim.sleep(GONE_WITHIN).await;
         assert!(stage.bucket.keys("layers/").is_empty(), "the refused layers stay");
     });
+}
+
+/// Gives the scrubber a day's work, so that it is not what finds the garbage. Returns those keys.
+fn crowd_the_bucket(stage: &Stage) -> Vec<String> {
+    let layer = |number| keys::layer(&name(number), LayerId { epoch: Epoch(1), number: 1 });
+    let keys = BTreeSet::from_iter((1000..5000).map(layer));
+    keys.iter().for_each(|key| stage.bucket.land_late(key, Vec::new()));
+    keys.into_iter().collect()
+}
+
+#[test]
+fn refused_deletes_are_made_up_for_as_soon_in_a_large_bucket() {
+    play(1, Config { max_gc_intents: 8, ..wakeful() }, async |stage| {
+        let others = crowd_the_bucket(&stage);
+        delete_while_deletes_are_refused(&stage).await;
+        stage.until(|| stage.bucket.keys("layers/") == others).await;
+    });
+}
+
+#[test]
+fn a_late_layer_goes_as_soon_from_a_large_bucket_whenever_the_node_that_deleted_it_ends() {
+    for lives in [0, 60] {
+        play(1, wakeful(), move |stage| async move {
+            tell(&stage, 300).await;
+            stage.until(|| stage.times(Moment::Checkpointed) > 0).await;
+            let layer = stage.bucket.keys("layers/").remove(0);
+            let (bytes, others) = (stage.bucket.bytes(&layer), crowd_the_bucket(&stage));
+            delete(&stage).await;
+            let deleted = stage.sim.now();
+            stage.sim.sleep(seconds(lives)).await;
+            stage.crash(stage.running()[0]);
+            stage.grow(1).await;
+            stage.sim.sleep(seconds(500)).await;
+            stage.bucket.land_late(&layer, bytes);
+            stage.sim.sleep(deleted + GONE_WITHIN - stage.sim.now()).await;
+            assert!(stage.bucket.keys("layers/") == others, "the late layer stays");
+        });
+    }
 }
 
 /// A known issue: the packs are kept for a repair, and nothing rewrites them.

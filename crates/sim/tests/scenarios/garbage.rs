@@ -1,6 +1,8 @@
-//! Layers that no record names. Each way of leaving one is played, and then it must go.
+//! Objects that no record names. Each way of leaving one is played, and then it must go.
 
-use roost_format::keys;
+use std::time::Duration;
+
+use roost_format::{Epoch, LayerId, keys};
 use roost_node::Config;
 use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
@@ -108,4 +110,74 @@ fn a_search_spares_a_dropped_layer_that_an_old_snapshot_may_read() {
         assert!(stage.bucket.keys("layers/").contains(&layer));
         stage.until(|| !has_orphans(&stage)).await;
     });
+}
+
+/// The scrubber goes round a bucket of a few databases and terms several times in this.
+const ROUNDS: Duration = Duration::from_secs(600);
+
+fn copies(stage: &Stage, prefixes: &[&str]) -> Vec<(String, Vec<u8>)> {
+    let keys = prefixes.iter().flat_map(|prefix| stage.bucket.keys(prefix));
+    keys.map(|key| (key.clone(), stage.bucket.bytes(&key))).collect()
+}
+
+#[test]
+fn the_scrubber_finds_a_late_layer_that_nothing_leads_to() {
+    for config in [sleepy(), Config { sleep_after: Duration::MAX, ..config() }] {
+        play(2, config, async |stage| {
+            stage.write(0, SMALL).await;
+            stage.export(0).await.unwrap();
+            let (key, bytes) = copies(&stage, &["layers/"]).remove(0);
+            stage.write(0, LARGE).await;
+            stage.export(0).await.unwrap();
+            stage.sim.sleep(ROUNDS).await;
+            stage.bucket.land_late(&key, bytes);
+            assert!(has_orphans(&stage));
+            assert!(stage.sim.eventually(ROUNDS, || !has_orphans(&stage)).await);
+            stage.read_back(1).await;
+        });
+    }
+}
+
+#[test]
+fn whatever_a_swept_term_wrote_goes_again_however_late_it_lands() {
+    for kind in ["log/", "packs/", "overflow/"] {
+        play(1, config(), move |stage| async move {
+            stage.write(0, LARGE).await;
+            stage.sim.sleep(seconds(5)).await;
+            let (key, bytes) = copies(&stage, &[kind]).remove(0);
+            stage.crash(stage.running()[0]);
+            stage.grow(1).await;
+            stage.sim.sleep(ROUNDS).await;
+            // As when the last of the deferred searches has been made.
+            stage.bucket.tamper(&stage.bucket.keys(keys::SEARCHES)[0], |_| None);
+            assert!(stage.bucket.keys(&key).is_empty());
+            stage.bucket.land_late(&key, bytes);
+            assert!(stage.sim.eventually(ROUNDS, || stage.bucket.keys(&key).is_empty()).await);
+            stage.read_back(1).await;
+        });
+    }
+}
+
+#[test]
+fn the_scrubber_changes_nothing_beside_a_record_that_is_removed_damaged_or_set_back() {
+    for case in 0..3 {
+        play(1, sleepy(), move |stage| async move {
+            let key = keys::database(&name(0));
+            let mut versions = Vec::new();
+            for effect in [SMALL, LARGE, ROW] {
+                stage.write(0, effect).await;
+                stage.until_asleep(0).await;
+                versions.push((stage.bucket.bytes(&key), copies(&stage, &["layers/"])));
+            }
+            stage.sim.sleep(seconds(10)).await;
+            // An orphan by the older record too, which would have that swapped for one of a later epoch.
+            let (older, layers) = versions.remove(0);
+            let stray = keys::layer(&name(0), LayerId { epoch: Epoch(1), number: 99 });
+            stage.bucket.land_late(&stray, layers[0].1.clone());
+            stage.bucket.tamper(&key, |_| [None, Some(vec![1]), Some(older)][case].clone());
+            let before = copies(&stage, &["entities/", "layers/"]);
+            stage.sim.sleep(ROUNDS).await;
+            assert!(copies(&stage, &["entities/", "layers/"]) == before);
+        });
+    }
 }

@@ -38,8 +38,8 @@ use crate::world::{
     Bucket, BucketError, Condition, Instant, Object, Progress, Put, Runtime, Version,
 };
 
-/// A write is taken to land within this long of being sent, or never. One that is later may leave
-/// an object that nothing deletes, and does no other harm.
+/// A write is expected to land within this long of being sent, or never. One that is later may leave
+/// an object for a deferred search or the scrubber to find, and does no other harm.
 pub(crate) const LATE_WRITES: Duration = Duration::from_secs(360);
 
 /// What every store gives in one reply to a listing.
