@@ -11,7 +11,7 @@ use roost_protocol::scheduler::Account;
 use super::checkpoint::{Then, checkpoint};
 use super::gc::GcIntent;
 use super::open::{HeldKey, MaintenanceLock, OpenDatabase};
-use super::quota::ask_to_replace;
+use super::quota::ask_to_replace_open;
 use super::repeats::KeyUse;
 use super::replace::{recall, replace};
 use super::serve::{admit, pass_gate};
@@ -155,7 +155,7 @@ async fn swap_in(
         _ => {}
     }
     let deadline = call.deadline;
-    ask_to_replace(&term.service, &call.account(), database.epoch, &contents, deadline).await?;
+    ask_to_replace_open(&term.service, database, &call.account(), &contents, deadline).await?;
     let tenant = call.tenant.clone();
     let work = async move |term: Arc<Term>, lock| {
         let _key = key;

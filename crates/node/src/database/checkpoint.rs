@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use roost_breaks::broken;
 use roost_format::{
-    Age, Damage, DatabaseRecord, IdempotencyBlock, LayerId, MAX_INLINE_BYTES, NewLayer, PackedPage,
-    PageNo, Stored, keys,
+    Age, Damage, DatabaseRecord, IdempotencyBlock, LayerId, LayerRef, MAX_INLINE_BYTES, NewLayer,
+    PackedPage, PageNo, Stored, keys,
 };
 use roost_protocol::merge::{LayerSize, MAX_MERGE_BYTES, MAX_RELEASE_MERGE_BYTES, Merge};
 use roost_protocol::ownership::LostSwap;
@@ -24,6 +24,10 @@ use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::storage::record::{is_new_to, pack_pages};
 use crate::storage::store::Written;
 use crate::world::{Condition, Version};
+
+/// Layers are merged when they have more garbage than live bytes. No quota counts expired replies, so
+/// under one they weigh this much, and can stay only within the eighth by which a charge is rounded.
+const HOARD_WEIGHT: u64 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Then {
@@ -56,7 +60,8 @@ pub(super) fn has_large_merge_due(term: &Term, database: &OpenDatabase) -> bool 
     let now = term.tasks.now();
     let (base, changed_bytes) = (database.base(), database.standing(now).uncheckpointed_bytes);
     let record = &base.image.record;
-    if quota::has_a_say(&term.service, &record.name, &database.account.tenant) {
+    let is_under_quota = quota::has_a_say(&term.service, &record.name, &database.account.tenant);
+    if is_under_quota {
         let (layers, age) = (take_stock(&base, record), database.age(now));
         let sheds = |age, budget| sheds_expired_replies(&layers, age, budget);
         // Not if the last checkpoint could have done so, and failed.
@@ -70,7 +75,7 @@ pub(super) fn has_large_merge_due(term: &Term, database: &OpenDatabase) -> bool 
     if changed_bytes == 0 || new_bytes <= MAX_INLINE_BYTES as u64 {
         return false;
     }
-    let sizes = mergeable(&take_stock(&base, record), record.age);
+    let sizes = mergeable(&take_stock(&base, record), record.age, is_under_quota);
     Merge::plan(new_bytes, &sizes, MAX_MERGE_BYTES).bytes > MAX_RELEASE_MERGE_BYTES
 }
 
@@ -127,13 +132,12 @@ pub(super) async fn checkpoint(
     marker::make_sure(service, &mut record).await;
 
     let mut layers = take_stock(&base, &record);
+    let is_under_quota = quota::has_a_say(service, &record.name, &account.tenant);
     let mut spilled = None;
     if then != Then::HandOver || Spill::is_needed(&record, &service.config) {
         layers.retain(|stock| stock.live_bytes(record.age) > 0);
         spilled = record.spill();
-        if quota::has_a_say(service, &record.name, &account.tenant)
-            && sheds_expired_replies(&layers, record.age, merge_budget)
-        {
+        if is_under_quota && sheds_expired_replies(&layers, record.age, merge_budget) {
             spilled.get_or_insert_default();
         }
     }
@@ -145,8 +149,10 @@ pub(super) async fn checkpoint(
     if let Some((mut pages, gc_intent)) = spilled.zip(gc_intent.as_ref()) {
         let mut idempotency_records = std::mem::take(&mut record.idempotency_records);
         let mut first_block = std::mem::replace(&mut base.first_inline_block, end_block);
-        let (new_bytes, sizes) =
-            (stored_bytes(&pages, &idempotency_records), mergeable(&layers, record.age));
+        let (new_bytes, sizes) = (
+            stored_bytes(&pages, &idempotency_records),
+            mergeable(&layers, record.age, is_under_quota),
+        );
         let (merge, _memory) = affordable_merge(database, new_bytes, &sizes, merge_budget);
         // A damaged layer is left as it is. The pages that can be saved still must be.
         match live_pages(&layers, &merge, why_read).await {
@@ -303,10 +309,14 @@ fn stored_bytes(pages: &[(PageNo, PackedPage)], idempotency_records: &[Idempoten
 }
 
 /// The sizes of the layers above an import's slices.
-fn mergeable(layers: &[Stock], age: Age) -> Vec<LayerSize> {
+fn mergeable(layers: &[Stock], age: Age, is_under_quota: bool) -> Vec<LayerSize> {
+    let reply_bytes = |layer: &LayerRef| {
+        let bytes = u64::from(layer.idempotency_bytes);
+        let is_hoard = bytes > MAX_INLINE_BYTES as u64 && !has_live_idempotency_records(layer, age);
+        if is_under_quota && is_hoard { bytes * HOARD_WEIGHT } else { bytes }
+    };
     let size = |stock: &Stock| LayerSize {
-        stored_bytes: stock.layer.stored_bytes()
-            + u64::from(stock.layer.reference.idempotency_bytes),
+        stored_bytes: stock.layer.stored_bytes() + reply_bytes(&stock.layer.reference),
         live_bytes: stock.live_bytes(age),
         has_idempotency_records: has_live_idempotency_records(&stock.layer.reference, age),
     };
@@ -315,7 +325,7 @@ fn mergeable(layers: &[Stock], age: Age) -> Vec<LayerSize> {
 
 /// Whether a merge is worth making for the expired replies that it would drop, which no quota counts.
 fn sheds_expired_replies(layers: &[Stock], age: Age, budget: u64) -> bool {
-    let merge = Merge::plan(0, &mergeable(layers, age), budget);
+    let merge = Merge::plan(0, &mergeable(layers, age, true), budget);
     let absorbed = layers.iter().enumerate().filter(|&(rank, _)| merge.absorbs(rank));
     let references = absorbed.map(|(_, stock)| &stock.layer.reference);
     let expired = references.filter(|layer| !has_live_idempotency_records(layer, age));

@@ -41,7 +41,7 @@ const WARMING: Duration = Duration::from_secs(3);
 /// More than this would lengthen the pause, in which it is written twice. So it is checkpointed before.
 const CARRIED_BYTES: u64 = 1 << 20;
 /// How long new requests are turned away for the sake of a move that may then be called off.
-const QUIESCING: Duration = Duration::from_secs(1);
+pub(super) const QUIESCING: Duration = Duration::from_secs(1);
 
 /// If it cannot be done now, the database stays open and is tried again later.
 pub(super) async fn hand_over(term: &Arc<Term>, database: &MaintenanceLock, to: TermId) {

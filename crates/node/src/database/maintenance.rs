@@ -10,7 +10,7 @@ use roost_protocol::maintenance::{self, Home, Job, Limits};
 use super::Term;
 use super::checkpoint::{Then, checkpoint, has_large_merge_due, room_for};
 use super::gc::GcIntent;
-use super::handover::hand_over;
+use super::handover::{QUIESCING, hand_over};
 use super::open::{MaintenanceLock, OpenDatabase};
 use super::{memory, quota};
 use crate::storage::store::Store;
@@ -47,7 +47,13 @@ async fn begin(term: &Arc<Term>, database: Arc<OpenDatabase>, job: Job) {
         match job {
             Job::Sleep if !has_large_merge_due(&owner, &lock) => {
                 let release = async { checkpoint(&owner, &lock, Then::Release).await.is_ok() };
-                owner.databases.vacate(&lock, release).await;
+                if !lock.must_end(owner.tasks.now()) {
+                    owner.databases.vacate(&lock, release).await;
+                } else if lock.close_when_quiet(&owner.tasks, QUIESCING).await {
+                    owner.databases.evict(&lock, None, release).await;
+                } else {
+                    lock.put_off_move(owner.tasks.now());
+                }
             }
             Job::Checkpoint | Job::Sleep => _ = checkpoint(&owner, &lock, Then::Keep).await,
             Job::MoveTo(home) => hand_over(&owner, &lock, home).await,
@@ -72,19 +78,23 @@ fn plan(term: &Term) -> Vec<(Arc<OpenDatabase>, Job)> {
         let standing = database.standing(now);
         uncheckpointed_bytes += standing.uncheckpointed_bytes;
         let is_hoarding = quota::keeps_awake(&term.service, database);
-        if is_hoarding && standing.uncheckpointed_bytes == 0 {
-            quota::stay_in_log(term, database);
+        if is_hoarding {
+            quota::name_the_hoarder(term, database);
+            if standing.uncheckpointed_bytes == 0 {
+                quota::stay_in_log(term, database);
+            }
         }
+        let must_end = database.must_end(now);
         let home = view.home(&database.name);
         let away = home.filter(|home| home.member.term != term.id && home.is_reachable());
         maintenance::Standing {
-            idle: now - standing.last_used,
+            idle: if must_end { Duration::MAX } else { now - standing.last_used },
             request_gap: standing.request_gap,
             since_swap: now - standing.last_swap,
             uncheckpointed_bytes: standing.uncheckpointed_bytes,
             is_in_maintenance: standing.is_in_maintenance,
             may_sleep: !standing.is_pinned
-                && !database.engine.has_open_transactions()
+                && (must_end || !database.engine.has_open_transactions())
                 && !is_hoarding,
             home_elsewhere: away
                 .filter(|_| !standing.is_pinned && now >= standing.stays_until)

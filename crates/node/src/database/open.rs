@@ -56,6 +56,10 @@ pub(super) struct OpenDatabase {
     asking_quota: tokio::sync::Mutex<()>,
     /// Its tenant's ledger has been asked to change its charge, or its last owner died and may have asked.
     pub may_be_overcharged: AtomicBool,
+    /// An import may have had its charge raised, and cannot succeed after this.
+    pub must_end_by: Mutex<Option<Instant>>,
+    /// For the replies that keep it awake.
+    pub has_deferred_search: AtomicBool,
     key_freed: Notify,
     maintenance_ended: Notify,
     running: Semaphores<Runner>,
@@ -233,6 +237,8 @@ impl OpenDatabase {
             }),
             asking_quota: tokio::sync::Mutex::new(()),
             may_be_overcharged: AtomicBool::new(false),
+            must_end_by: Mutex::default(),
+            has_deferred_search: AtomicBool::new(false),
             key_freed: Notify::new(),
             maintenance_ended: Notify::new(),
             running: Semaphores::new(RUNNING_PER_DATABASE),
@@ -306,6 +312,12 @@ impl OpenDatabase {
 
     pub fn exists(&self) -> bool {
         self.image().record.exists_with(self.engine.page_count())
+    }
+
+    /// Whether its epoch should be ended although it is in use.
+    pub fn must_end(&self, now: Instant) -> bool {
+        let has_outlived = self.must_end_by.lock().is_some_and(|by| now > by);
+        has_outlived && now >= self.state.lock().standing.stays_until
     }
 
     pub fn is_over(&self) -> bool {

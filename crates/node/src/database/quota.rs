@@ -5,30 +5,35 @@
 //! durable. So whatever fails, and whenever, the ledger never says less than is stored.
 //!
 //! A fault can leave it saying more. So the true size is stated again at the end of each epoch
-//! in which the charge was changed, or which began with the death of an owner. What that misses is
-//! found when the ledger is about to refuse the tenant.
+//! in which the charge was changed, or which began with the death of an owner. A deletion or an import
+//! leaves no owner to do that, so the ledger is told of one beforehand, and measures that database again
+//! before it refuses the tenant. A recount that fails is left as a deferred search.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use roost_engine::Write;
 use roost_format::{
     DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, IdempotencyRecord, MAX_INLINE_BYTES,
-    PAGE_BYTES, RequestKey, Tenant, TxId,
+    PAGE_BYTES, RequestKey, Subject, Tenant, TxId,
 };
 use roost_protocol::idempotency::BLOCK_BYTES;
 use roost_protocol::quota::{charge, limit_when_deleting};
 use roost_protocol::rules::StorageQuota;
 use roost_protocol::scheduler::Account;
 
+use super::deferred::{FIRST_WAIT, defer};
 use super::open::OpenDatabase;
 use super::{Service, Term};
 use crate::cluster::admin::Contents;
 use crate::request::Failure;
+use crate::runtime::purpose::Purpose;
 use crate::storage::layer::has_live_idempotency_records;
-use crate::world::{BoxFuture, Instant};
+use crate::storage::record::read_record;
+use crate::world::{BoxFuture, Instant, Runtime};
 
 /// A ledger is a database, which may be on any node. So reaching it is a job for a layer above this one.
 pub(crate) trait Ledgers: Send + Sync {
@@ -39,11 +44,21 @@ pub(crate) trait Ledgers: Send + Sync {
         entry: Entry,
     ) -> BoxFuture<'static, Result<(), Failure>>;
 
-    /// Has a database's charge set to what it holds now. The future need not be awaited.
+    /// Notes that a database's charge may be too high once `entry`'s state has come, or can no longer.
+    fn unsettle(
+        self: Arc<Self>,
+        quota: StorageQuota,
+        entry: Entry,
+    ) -> BoxFuture<'static, Result<(), Failure>>;
+
+    /// Has a database's charge set to what it holds now. False if that should be tried again.
+    fn try_to_recount(self: Arc<Self>, name: DatabaseName) -> BoxFuture<'static, bool>;
+
+    /// The same, with a few attempts and then a deferred search. The future need not be awaited.
     fn recount_soon(self: Arc<Self>, name: &DatabaseName) -> BoxFuture<'static, ()>;
 
-    /// Has a database's home wake it, unless that takes longer than a request may.
-    fn wake(self: Arc<Self>, account: Account) -> BoxFuture<'static, ()>;
+    /// Has a database's home wake it, unless that takes longer than a request may. False if it did not.
+    fn wake(self: Arc<Self>, account: Account) -> BoxFuture<'static, bool>;
 }
 
 /// A database's charge in one of its states.
@@ -61,7 +76,9 @@ impl Entry {
 
 /// After a job that may have ended the database's epoch.
 pub(super) fn restate_if_over(service: &Service, database: &OpenDatabase) {
-    if database.may_be_overcharged.load(Relaxed) && database.is_over() {
+    let was_asked =
+        database.may_be_overcharged.load(Relaxed) || database.must_end_by.lock().is_some();
+    if was_asked && database.is_over() {
         restate(service, &database.name);
     }
 }
@@ -111,7 +128,7 @@ impl Change {
         let (name, txid) = (database.name.clone(), database.engine.txid().next());
         let entry = Entry { name, bytes: self.to, epoch: database.epoch, txid };
         let before = database.may_be_overcharged.swap(true, Relaxed);
-        let raised = raise(service, quota, entry, deadline).await;
+        let raised = ask(service, |ledgers| ledgers.raise(quota, entry), deadline).await;
         // Or each name that a full tenant tried would come to have a row.
         if raised.as_ref().is_err_and(Failure::is_final) {
             database.may_be_overcharged.store(before, Relaxed);
@@ -128,7 +145,7 @@ impl Change {
     }
 }
 
-/// For an import or a fork, which ends the epoch with so many pages. Commits go on until it does,
+/// For a deletion, an import or a fork, which ends the epoch with so many pages. Commits go on until it does,
 /// so the ledger is asked even if the database is larger now.
 pub(super) async fn ask_to_replace(
     service: &Service,
@@ -137,12 +154,37 @@ pub(super) async fn ask_to_replace(
     &Contents { page_count, .. }: &Contents,
     deadline: Instant,
 ) -> Result<(), Failure> {
-    if page_count == 0 {
-        return Ok(());
+    let entry =
+        Entry { name: name.clone(), bytes: charge_for(page_count), epoch, txid: Entry::LAST };
+    if page_count > 0 {
+        let Some(quota) = quota_for(service, name, tenant)? else { return Ok(()) };
+        return ask(service, |ledgers| ledgers.raise(quota, entry), deadline).await;
     }
-    let Some(quota) = quota_for(service, name, tenant)? else { return Ok(()) };
-    let (name, bytes) = (name.clone(), charge_for(page_count));
-    raise(service, quota, Entry { name, bytes, epoch, txid: Entry::LAST }, deadline).await
+    let Some(quota) = service.policy.in_force().storage_quota_over(name) else { return Ok(()) };
+    match ask(service, |ledgers| ledgers.unsettle(quota, entry), deadline).await {
+        // The recount that replaces the ledger measures every database.
+        Err(Failure::Damaged(_)) => Ok(()),
+        noted => noted,
+    }
+}
+
+/// The same at the database's owner. An import's raise stands for as long as the epoch lasts, so if the
+/// import has not ended that by its deadline, the owner must.
+pub(super) async fn ask_to_replace_open(
+    service: &Service,
+    database: &OpenDatabase,
+    account: &Account,
+    contents: &Contents,
+    deadline: Instant,
+) -> Result<(), Failure> {
+    let must_end = contents.page_count > 0 && has_a_say(service, &database.name, &account.tenant);
+    let before = must_end.then(|| database.must_end_by.lock().replace(deadline));
+    let asked = ask_to_replace(service, account, database.epoch, contents, deadline).await;
+    // Or a full tenant's imports would keep closing its databases.
+    if before == Some(None) && asked.as_ref().is_err_and(Failure::is_final) {
+        database.must_end_by.lock().take_if(|by| *by == deadline);
+    }
+    asked
 }
 
 /// Whether some quota may refuse what `tenant` writes to this database.
@@ -179,17 +221,48 @@ pub(super) fn stay_in_log(term: &Term, database: &OpenDatabase) {
     let _ = database.bind_key(term, record, &holder, deadline).now_or_never();
 }
 
-/// For a sweep, which may have found or left a database asleep on replies that should have kept it awake.
-pub(super) async fn wake_if_hoarding(service: &Service, record: &DatabaseRecord) {
-    let Some(quota) = service.policy.in_force().storage_quota_over(&record.name) else { return };
+/// For a database that is kept awake under a name that no quota covers. A sweep could not tell whose
+/// replies those are, so the bucket is told.
+pub(super) fn name_the_hoarder(term: &Term, database: &OpenDatabase) {
+    let (service, Account { tenant, database: name }) = (term.service.clone(), &database.account);
+    if service.policy.in_force().storage_quota_over(name).is_none()
+        && !database.has_deferred_search.swap(true, Relaxed)
+    {
+        let subject = Subject::Quota(tenant.clone(), name.clone());
+        let write = async move { defer(&service, subject, FIRST_WAIT).await };
+        term.service.tasks.spawn(Runtime::Background, write);
+    }
+}
+
+/// Whether a database would sleep on replies that should keep it awake.
+fn is_hoarding(record: &DatabaseRecord) -> bool {
     let stored = record.layers.iter().map(|layer| layer.idempotency_bytes as usize);
     let inline = record.idempotency_records.iter().map(IdempotencyBlock::stored_bytes);
-    let allowed = allowed_reply_bytes(record.exists_with(record.page_count));
-    if stored.chain(inline).sum::<usize>() > allowed
-        && let Some(ledgers) = service.ledgers()
-    {
-        ledgers.wake(Account { tenant: quota.tenant, database: record.name.clone() }).await;
+    stored.chain(inline).sum::<usize>() > allowed_reply_bytes(record.exists_with(record.page_count))
+}
+
+/// For a sweep, which may have found or left a database asleep.
+pub(super) async fn wake_if_hoarding(service: &Service, record: &DatabaseRecord) {
+    let Some(quota) = service.policy.in_force().storage_quota_over(&record.name) else { return };
+    let Some(ledgers) = service.ledgers().filter(|_| is_hoarding(record)) else { return };
+    let account = Account { tenant: quota.tenant, database: record.name.clone() };
+    if !ledgers.wake(account.clone()).await {
+        defer(service, Subject::Quota(account.tenant, account.database), Duration::ZERO).await;
     }
+}
+
+/// A deferred search: mends the database's charge, and wakes it if it is hoarding. False unless it
+/// is known to need no other.
+pub(crate) async fn look_again(service: &Service, account: Account) -> bool {
+    let Some(ledgers) = service.ledgers() else { return false };
+    let is_recounted = ledgers.clone().try_to_recount(account.database.clone()).await;
+    match read_record(&service.store, Purpose::Cleanup, &account.database).await {
+        Ok((record, _)) if is_hoarding(&record) => _ = ledgers.wake(account).await,
+        // While it has an owner, the log may hold more.
+        Ok((record, _)) => return is_recounted && record.owner.is_none(),
+        Err(_) => {}
+    }
+    false
 }
 
 /// A tenant that has a quota may store nothing where none counts it.
@@ -205,17 +278,16 @@ fn quota_for(
     }
 }
 
-async fn raise(
+async fn ask(
     service: &Service,
-    quota: StorageQuota,
-    entry: Entry,
+    question: impl FnOnce(Arc<dyn Ledgers>) -> BoxFuture<'static, Result<(), Failure>>,
     deadline: Instant,
 ) -> Result<(), Failure> {
     let unreachable = || Failure::retry("The ledger of the tenant's quota did not answer");
-    let raised = service.ledgers().ok_or_else(unreachable)?.raise(quota, entry);
+    let answer = question(service.ledgers().ok_or_else(unreachable)?);
     // Given up in good time, while the request can still be said not to have run.
     let wait = (deadline - service.tasks.now()) / 2;
-    service.tasks.within(wait, raised).await.ok_or_else(unreachable)?
+    service.tasks.within(wait, answer).await.ok_or_else(unreachable)?
 }
 
 fn charge_for(page_count: u32) -> u64 {

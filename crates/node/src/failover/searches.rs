@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use roost_format::{Damage, DeferredSearch, SearchId, Subject, TermId, keys};
+use roost_protocol::scheduler::Account;
 use roost_protocol::suspicion::sweeper;
 
 use super::sweep::{DATABASES_AT_ONCE, sweep};
 use crate::database::deferred::{FIRST_WAIT, defer_next};
-use crate::database::{Service, Term, orphans};
+use crate::database::{Service, Term, orphans, quota};
 use crate::runtime::purpose::Purpose;
 
 const LIST_EVERY: Duration = Duration::from_secs(30);
@@ -38,8 +39,9 @@ async fn make(service: &Arc<Service>, id: SearchId) {
     let key = keys::search(id);
     match service.store.read::<DeferredSearch>(Purpose::Cleanup, &key).await {
         Ok(Some((found, _))) => {
-            search(service, &found.subject).await;
-            defer_next(service, id, found).await;
+            if search(service, &found.subject).await {
+                defer_next(service, id, found).await;
+            }
         }
         Ok(None) => return,
         Err(damaged) if matches!(damaged.damage, Damage::Newer(_)) => return,
@@ -48,8 +50,8 @@ async fn make(service: &Arc<Service>, id: SearchId) {
     service.store.delete(Purpose::Cleanup, &[key]).await;
 }
 
-/// What fails, or takes until the next search could be due, is left for that.
-async fn search(service: &Arc<Service>, subject: &Subject) {
+/// Returns whether another should follow. What fails, or takes until that could be due, is left for it.
+async fn search(service: &Arc<Service>, subject: &Subject) -> bool {
     let tasks = &service.tasks;
     match subject {
         Subject::Layers(names) => {
@@ -59,6 +61,10 @@ async fn search(service: &Arc<Service>, subject: &Subject) {
             stream::iter(searches).buffer_unordered(DATABASES_AT_ONCE).count().await;
         }
         Subject::Term(dead) => _ = tasks.within(FIRST_WAIT, sweep(service, *dead)).await,
-        Subject::Quota(..) => {}
+        Subject::Quota(tenant, name) => {
+            let account = Account { tenant: tenant.clone(), database: name.clone() };
+            return !quota::look_again(service, account).await;
+        }
     }
+    true
 }

@@ -7,17 +7,20 @@
 //! Each row has the version (epoch, then transaction) of the state that it was written for. A raise
 //! is safe at any time, since it can only overcount. A row is lowered only for a durable state
 //! that is no older than its version, so news that comes late cannot undo a later raise.
+//!
+//! A deletion or an import first lists its database as *unsettled*, until a measurement shows that its epoch is over.
+//! So whichever node dies, the ledger knows which charges to measure again before it refuses anything.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use roost_engine::Caller;
-use roost_format::{DatabaseName, Sender, Tenant, TokenId};
+use roost_format::{DatabaseName, Sender, Subject, Tenant, TokenId};
 use roost_hrana::Endpoint;
 use roost_protocol::quota::charge;
 use roost_protocol::rules::StorageQuota;
@@ -26,6 +29,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::Frontend;
+use crate::database::deferred::defer;
 use crate::database::quota::{Entry, Ledgers};
 use crate::request::{Failure, Request};
 use crate::world::{BoxFuture, Instant, Runtime};
@@ -35,6 +39,7 @@ const SCHEMA: &str = "
     BEGIN IMMEDIATE;
     CREATE TABLE IF NOT EXISTS charges (name PRIMARY KEY, bytes, version) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS totals AS SELECT 0 AS databases, 0 AS bytes;
+    CREATE TABLE IF NOT EXISTS unsettled (name PRIMARY KEY, version) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS audit AS SELECT '' AS start;
     CREATE TRIGGER IF NOT EXISTS added AFTER INSERT ON charges BEGIN
         UPDATE totals SET databases = databases + sign(new.bytes), bytes = bytes + new.bytes;
@@ -58,6 +63,20 @@ const SET: &str = "
     INSERT INTO charges VALUES (?1, ?2, ?3)
     ON CONFLICT DO UPDATE SET bytes = ?2, version = ?3 WHERE version <= ?3
     RETURNING 1";
+
+/// Takes a row. A name that is charged nothing can be owed no refund, nor can an import that was refused.
+const UNSETTLE: &str = "
+    INSERT INTO unsettled SELECT name, ?3 FROM charges
+    WHERE name = ?1 AND bytes > 0 AND (?2 = 0 OR version >= ?3)
+    ON CONFLICT DO UPDATE SET version = max(version, ?3)";
+
+/// Takes a row that has been measured. If a later raise kept that from being set, it stays unsettled.
+const SETTLE: &str = "
+    DELETE FROM unsettled WHERE name = ?1 AND version <= ?3
+    AND EXISTS (SELECT 1 FROM charges WHERE name = ?1 AND bytes = ?2)";
+
+/// At random, since some may be damaged, and stay. The table is small.
+const UNSETTLED: &str = "SELECT name FROM unsettled WHERE name != ?1 ORDER BY random() LIMIT ?2";
 
 /// The totals, and one database's part in them.
 const READ: &str = "
@@ -104,13 +123,27 @@ impl Ledgers for Frontend {
             let limits = [quota.databases, quota.bytes].map(|it| integer(it.unwrap_or(u64::MAX)));
             let raise = statement(RAISE, row(&entry).into_iter().chain(limits));
             let read = statement(READ, [text(entry.name.as_str())]);
-            let statements = vec![raise, read];
+            let most = integer(MEASURED_AT_ONCE as u64);
+            let mut statements =
+                vec![raise, read, statement(UNSETTLED, [text(entry.name.as_str()), most])];
+            statements
+                .extend((entry.txid == Entry::LAST).then(|| statement(UNSETTLE, row(&entry))));
             let mut results = run(&self, &quota, statements.clone()).await?;
-            if !has_a_row(&results[0]) && self.audit(&quota).await {
+            if has_a_row(&results[0]) {
+                return Ok(());
+            }
+            let unsettled = names(&results[2]);
+            let (is_any, are_all) = (!unsettled.is_empty(), unsettled.len() < MEASURED_AT_ONCE);
+            let settle = self.tasks.within(RECOUNT_AWAITED, self.recount(&quota, unsettled));
+            let (settled, was_audited) = join(settle, self.audit(&quota)).await;
+            if is_any || was_audited {
                 results = run(&self, &quota, statements).await?;
             }
             if has_a_row(&results[0]) {
                 return Ok(());
+            }
+            if !are_all || !matches!(settled, Some(Ok(_) | Err(Failure::Damaged(_)))) {
+                return Err(unusable("it may be owed refunds that could not be measured yet"));
             }
             let [databases, bytes, was] = integers(&results[1])?;
             Err(match quota.databases.filter(|&most| was == 0 && databases >= most) {
@@ -120,7 +153,23 @@ impl Ledgers for Frontend {
         })
     }
 
-    fn wake(self: Arc<Self>, Account { tenant, database }: Account) -> BoxFuture<'static, ()> {
+    fn unsettle(
+        self: Arc<Self>,
+        quota: StorageQuota,
+        entry: Entry,
+    ) -> BoxFuture<'static, Result<(), Failure>> {
+        let unsettle = vec![statement(UNSETTLE, row(&entry))];
+        Box::pin(async move { run(&self, &quota, unsettle).await.map(drop) })
+    }
+
+    fn try_to_recount(self: Arc<Self>, name: DatabaseName) -> BoxFuture<'static, bool> {
+        Box::pin(async move {
+            let Some(quota) = self.policy.in_force().storage_quota_over(&name) else { return true };
+            self.recount(&quota, vec![name]).await == Ok(true)
+        })
+    }
+
+    fn wake(self: Arc<Self>, Account { tenant, database }: Account) -> BoxFuture<'static, bool> {
         let request = Request {
             name: database,
             tenant,
@@ -130,7 +179,7 @@ impl Ledgers for Frontend {
             idempotency_key: None,
             strict: false,
         };
-        Box::pin(async move { drop(self.request(request).await) })
+        Box::pin(async move { self.request(request).await.is_ok() })
     }
 
     fn recount_soon(self: Arc<Self>, name: &DatabaseName) -> BoxFuture<'static, ()> {
@@ -140,16 +189,26 @@ impl Ledgers for Frontend {
         let ((done, is_done), frontend, name) =
             (oneshot::channel::<()>(), self.clone(), name.clone());
         self.tasks.spawn(Runtime::Requests, async move {
-            let mut done = Some(done);
+            let (mut done, mut ended) = (Some(done), Ok(false));
             for _ in 0..REFUND_ATTEMPTS {
-                let is_set = frontend.recount(&quota, name.clone()).await == Ok(true);
+                ended = frontend.recount(&quota, vec![name.clone()]).await;
                 drop(done.take());
-                if is_set {
+                if ended == Ok(true) {
                     return;
                 }
                 frontend.tasks.sleep(RECOUNT_AWAITED).await;
             }
-            tracing::warn!(%name, "it may count for too much until `roost tenant recount`");
+            match ended {
+                // Its owner has had it raised since, and so states it again when the epoch ends.
+                Ok(_) => {}
+                Err(Failure::Damaged(_)) => {
+                    tracing::warn!(%name, "it may count for too much until `roost tenant recount`");
+                }
+                Err(_) => {
+                    let subject = Subject::Quota(quota.tenant, name);
+                    defer(&frontend.service, subject, Duration::ZERO).await;
+                }
+            }
         });
         Box::pin(async move { _ = self.tasks.within(RECOUNT_AWAITED, is_done).await })
     }
@@ -162,8 +221,8 @@ impl Frontend {
         Ok(Stored { databases, bytes })
     }
 
-    /// Recounts a few of the databases before their tenant is refused, since one that is deleted or
-    /// stays asleep has no owner to mend its charge. False if it is too soon for another audit.
+    /// Recounts a few of the databases before their tenant is refused, for whatever the ledger was never
+    /// told of. False if it is too soon for another audit.
     async fn audit(self: &Arc<Self>, quota: &StorageQuota) -> bool {
         {
             let (mut audits, now) = (self.audits.lock(), self.tasks.now());
@@ -176,25 +235,27 @@ impl Frontend {
         let recount = async {
             let due = [DUE, ADVANCE].map(|sql| statement(sql, [integer(MEASURED_AT_ONCE as u64)]));
             let results = run(self, quota, due.into()).await?;
-            let rows = results[0]["rows"].as_array().into_iter().flatten();
-            let names = rows.filter_map(|row| row[0]["value"].as_str()?.parse().ok());
-            // One that is damaged must not keep the others from being mended.
-            let charges = join_all(names.map(|name| self.charge_of(quota, name))).await;
-            run(self, quota, charges.into_iter().flatten().collect()).await
+            self.recount(quota, names(&results[0])).await
         };
         self.tasks.within(RECOUNT_AWAITED, recount).await;
         true
     }
 
-    /// Sets a database's charge to what it holds. One that is asleep stays so. False if a raise
-    /// for a later state kept it from being set.
+    /// Sets databases' charges to what they hold. Those that are asleep stay so. False if a raise
+    /// for a later state kept one from being set.
     async fn recount(
         self: &Arc<Self>,
         quota: &StorageQuota,
-        name: DatabaseName,
+        names: Vec<DatabaseName>,
     ) -> Result<bool, Failure> {
-        let set = self.charge_of(quota, name).await?;
-        Ok(has_a_row(&run(self, quota, vec![set]).await?[0]))
+        let charges = join_all(names.into_iter().map(|name| self.charge_of(quota, name))).await;
+        // One that is damaged must not keep the others from being mended, nor hide why they were not.
+        let statements = Vec::from_iter(charges.iter().flatten().flatten().cloned());
+        let failure = (charges.into_iter().filter_map(Result::err))
+            .min_by_key(|failure| matches!(failure, Failure::Damaged(_)));
+        let results =
+            if statements.is_empty() { Vec::new() } else { run(self, quota, statements).await? };
+        failure.map_or_else(|| Ok(results.iter().step_by(2).all(has_a_row)), Err)
     }
 
     /// The same for one page of an operator's recount. Only that may give up a damaged ledger, since
@@ -206,7 +267,7 @@ impl Frontend {
         is_first: bool,
     ) -> Result<(), Failure> {
         let charges = stream::iter(names).map(|name| self.charge_of(quota, name));
-        let charges: Result<Vec<_>, _> = charges.buffered(MEASURED_AT_ONCE).try_collect().await;
+        let charges: Result<Vec<_>, _> = charges.buffered(MEASURED_AT_ONCE).try_concat().await;
         // The ledger is tried all the same: a damaged database cannot be restored without it.
         let statements = charges.clone().unwrap_or_else(|_| vec![statement(READ, [text("")])]);
         match run(self, quota, statements).await {
@@ -223,17 +284,17 @@ impl Frontend {
         }
     }
 
-    /// The statement that sets it.
+    /// The statements that set it and settle it.
     async fn charge_of(
         self: &Arc<Self>,
         quota: &StorageQuota,
         name: DatabaseName,
-    ) -> Result<Value, Failure> {
+    ) -> Result<Vec<Value>, Failure> {
         let account = Account { tenant: quota.tenant.clone(), database: name.clone() };
         let found = self.measure(&account).await?;
         let txid = if found.owner.is_some() { found.txid } else { Entry::LAST };
         let entry = Entry { name, bytes: charge(found.size_bytes), epoch: found.epoch, txid };
-        Ok(statement(SET, row(&entry)))
+        Ok([SET, SETTLE].map(|sql| statement(sql, row(&entry))).into())
     }
 }
 
@@ -304,6 +365,11 @@ fn text(value: &str) -> Value {
 
 fn integer(value: u64) -> Value {
     json!({ "type": "integer", "value": value.min(i64::MAX as u64).to_string() })
+}
+
+fn names(result: &Value) -> Vec<DatabaseName> {
+    let rows = result["rows"].as_array().into_iter().flatten();
+    rows.filter_map(|row| row[0]["value"].as_str()?.parse().ok()).collect()
 }
 
 fn has_a_row(result: &Value) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use futures::stream;
-use roost_format::{Quota, keys};
+use roost_format::{DatabaseName, Quota, keys};
 use roost_node::{Account, Caller, Config, Edit, Failure, Node, Request};
 use roost_protocol::scheduler::memory::Use;
 use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
@@ -98,6 +98,10 @@ impl Stage {
             node.edit_rules(&edit, Caller::ANY_WRITER, None, None).await
         });
         assert!(set.await.is_ok());
+    }
+
+    fn stored_bytes(&self) -> usize {
+        self.bucket.keys("").iter().map(|key| self.bucket.bytes(key).len()).sum()
     }
 
     pub async fn replace_the_owner(&self, database: usize) {
@@ -458,6 +462,51 @@ fn expired_replies_do_not_stay_beside_more_pages_than_a_release_may_merge() {
         let layers = stage.bucket.keys("layers/").into_iter();
         let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
         assert!(stored_bytes < 10_000_000, "{stored_bytes}");
+    });
+}
+
+#[test]
+fn expired_replies_do_not_stay_in_a_layer_that_is_mostly_live_pages() {
+    play(1, sleepy(), async |stage| {
+        stage.allow_bytes(20_000_000).await;
+        let stash = [CREATE, "INSERT INTO t VALUES (randomblob(2e6))", "SELECT randomblob(1e6)"];
+        stage.send(&batch(Some("k"), NEW, &stash)).await.unwrap();
+        stage.sim.sleep(seconds(700)).await;
+        let layers = stage.bucket.keys("layers/").into_iter();
+        let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
+        assert!(stored_bytes < 2_250_000, "{stored_bytes}");
+    });
+}
+
+#[test]
+fn large_replies_do_not_stay_under_a_name_outside_every_quota_when_their_owner_dies() {
+    play(2, sleepy(), async |stage| {
+        stage.allow_bytes(100_000).await;
+        let (name, tenant) = ("outside".parse::<DatabaseName>().unwrap(), "acme".parse().unwrap());
+        let stash = batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
+        stage.send(&Request { name: name.clone(), tenant, ..stash }).await.unwrap();
+        stage.sim.sleep(seconds(2)).await;
+        stage.crash(stage.audit.owner(&name).unwrap());
+        stage.sim.sleep(seconds(1200)).await;
+        assert!(stage.stored_bytes() < 400_000, "expired replies are still in the bucket");
+    });
+}
+
+#[test]
+fn large_replies_do_not_stay_although_the_sweep_could_not_wake_their_database() {
+    play(2, sleepy(), async |stage| {
+        stage.allow_bytes(100_000).await;
+        let stash = batch(Some("k"), NEW, &["SELECT randomblob(500000)", "DELETE FROM missing"]);
+        stage.send(&stash).await.unwrap();
+        let swept = keys::database(&name(0));
+        stage.crash(stage.owner(0));
+        stage.until(|| stage.audit.record(&name(0)).unwrap().owner.is_none()).await;
+        stage.sim.expect_damage();
+        let denied = stage.bucket.inject(None, BucketFault::DeniesKeys(swept.leak()));
+        stage.sim.sleep(seconds(10)).await;
+        drop(denied);
+        stage.sim.sleep(seconds(1200)).await;
+        assert!(stage.stored_bytes() < 400_000, "expired replies are still in the bucket");
     });
 }
 

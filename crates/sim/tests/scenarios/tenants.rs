@@ -6,12 +6,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use futures::stream;
 use parking_lot::Mutex;
 use roost_format::{DatabaseName, PolicyRecord, Quota, Sender, Stored as _, Tenant, TokenId, keys};
 use roost_node::{Account, Admitted, Caller, Config, Edit, Failure, Node, Request, Signer, Stored};
 use roost_protocol::quota::charge;
 use roost_protocol::rules::edited;
 use roost_sim::Unanswered;
+use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
 use roost_sim::world::{BucketFault, Cut, Machine, Requests, Verb};
 use serde_json::{Value, json};
@@ -268,13 +270,120 @@ fn a_damaged_database_keeps_no_audit_from_finding_a_lost_refund() {
     });
 }
 
-/// A known issue: one audit measures 32.
+/// Leaves the tenant with room for `room` more than its 100 databases.
+async fn fill_with_many(stage: &Stage, room: u64) {
+    let limit = Stored { databases: 100 + room, bytes: 1 << 30 };
+    stage.edit(Machine(0), quota(Some(limit), None)).await;
+    for database in 100..200 {
+        stage.sql(database, &[CREATE]).await.unwrap();
+    }
+    stage.until_asleep(199).await;
+    stage.sim.sleep(seconds(10)).await;
+}
+
+async fn restart(stage: &Stage) {
+    stage.crash(Machine(0));
+    stage.start(Machine(0));
+    stage.until(|| stage.has_settled()).await;
+}
+
 #[test]
-#[should_panic(expected = "refused within its quota")]
 fn a_tenant_of_many_databases_is_not_refused_for_a_lost_refund_either() {
     play(1, config(), async |stage| {
-        lose_a_refund_among(&stage, 33).await;
+        fill_with_many(&stage, 0).await;
+        let die = async {
+            stage.audit.next(Moment::Replaced).await;
+            restart(&stage).await;
+        };
+        assert!(join(die, stage.delete(199)).await.1.is_err());
         assert!(stage.sql(0, &[CREATE]).await.is_ok(), "refused within its quota");
+        assert!(format!("{:?}", stage.sql(1, &[CREATE]).await).contains("QUOTA"));
+    });
+}
+
+/// Returns once the ledger has been told of more than it counted before.
+async fn until_raised(stage: &Stage, before: Stored) {
+    let stored = async |node: Node| node.stored(&tenant()).await;
+    while stage.call(Machine(0), stored).await.unwrap() == Some(before) {
+        stage.sim.sleep(ROUND_TRIP / 10).await;
+    }
+}
+
+#[test]
+fn a_tenant_of_many_databases_is_not_refused_for_an_import_whose_node_died() {
+    play(1, config(), async |stage| {
+        fill_with_many(&stage, 1).await;
+        let (before, _) = stage.counted_and_true().await;
+        let (account, file) = (Account::own(&name(999)), stage.export(100).await.unwrap());
+        let never_swapped = Requests::Under(keys::database(&name(999)).leak());
+        let die = async {
+            stage.until(|| stage.audit.owner(&name(999)).is_some()).await;
+            let _held = stage.bucket.inject(None, BucketFault::Hang(never_swapped));
+            until_raised(&stage, before).await;
+            stage.crash(Machine(0));
+        };
+        assert!(join(die, stage.import(account, "k", &file)).await.1.is_err());
+        stage.start(Machine(0));
+        stage.until(|| stage.has_settled()).await;
+        assert!(stage.sql(0, &[CREATE]).await.is_ok(), "refused within its quota");
+    });
+}
+
+#[test]
+fn an_import_that_fails_is_refunded_although_its_database_never_sleeps() {
+    play(1, config(), async |stage| {
+        stage.edit(Machine(0), quota(Some(Stored { bytes: 1 << 30, ..LIMIT }), None)).await;
+        stage.sql(1, &FILL).await.unwrap();
+        stage.sql(0, &[CREATE]).await.unwrap();
+        let file = stream::iter([Ok::<_, Failure>(stage.export(1).await.unwrap())]);
+        let (node, was_removed) =
+            (stage.node(Machine(0)).unwrap(), Arc::new(AtomicBool::new(false)));
+        let is_removed = was_removed.clone();
+        node.follow_keys(move |_| is_removed.load(Relaxed));
+        let (signer, pauses) = (Some(Signer([1; 4])), node.pauses());
+        let admitted = Some(Admitted { signer, is_suspendable: true, pauses });
+        let import = async move |node: Node| {
+            let caller = Caller { admitted, ..Caller::ANY_WRITER };
+            node.import(&Account::own(&name(0)), caller, None, file).await
+        };
+        let held = hold_up_the_ledger(&stage).await;
+        let remove_its_key = async {
+            stage.sim.sleep(seconds(3)).await;
+            was_removed.store(true, Relaxed);
+            drop(held);
+        };
+        assert!(join(stage.call(Machine(0), import), remove_its_key).await.0.is_err());
+        let (counted, truth) = stage.counted_and_true().await;
+        assert_ne!(counted, truth);
+        for _ in 0..60 {
+            stage.sql(0, &["SELECT 1"]).await.unwrap();
+            stage.sim.sleep(seconds(1)).await;
+        }
+        assert_eq!(stage.counted_and_true().await, (truth, truth), "charged too much");
+    });
+}
+
+/// It answers nothing for as long as the result is kept.
+async fn hold_up_the_ledger(stage: &Stage) -> impl Sized + use<> {
+    let in_force = stage.node(Machine(0)).unwrap().in_force();
+    let ledger = in_force.storage_quota_of(&tenant()).unwrap().ledger();
+    stage.until(|| stage.audit.owner(&ledger).is_none()).await;
+    stage.bucket.inject(None, BucketFault::StallUnder(keys::database(&ledger).leak()))
+}
+
+#[test]
+fn a_refund_is_made_however_long_the_ledger_does_not_answer() {
+    play(1, sleepy(), async |stage| {
+        stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
+        stage.sql(0, &FILL).await.unwrap();
+        stage.sim.sleep(seconds(10)).await;
+        let held = hold_up_the_ledger(&stage).await;
+        stage.sql(0, &["DELETE FROM rows", "VACUUM"]).await.unwrap();
+        stage.sim.sleep(seconds(200)).await;
+        drop(held);
+        stage.sim.sleep(seconds(400)).await;
+        let (counted, truth) = stage.counted_and_true().await;
+        assert_eq!(counted, truth, "charged too much");
     });
 }
 
