@@ -1,11 +1,18 @@
-# stuck_ports: a process that is stuck in a hung disk keeps its ports from its successor
+# stuck_ports: a process that was stuck in a hung disk kept its ports from its successor
 
-**Status:** open. **Kind:** hang.
+**Status:** fixed. **Kind:** hang.
 
-**How it showed.** A stand-in for a killed node, whose main thread had ended while another lived on, still listened on its port. A node that was given the same port ended, as it was in use. No real disk was hung.
+**How it showed.** A killed node of which one thread lived on still listened on its ports. A node that was given the same ones ended, as they were in use. No real disk was hung.
 
-**Cause.** The kernel closes a process's sockets only when its last thread ends, and a thread that waits for a hung disk cannot be killed. [stuck_predecessor](stuck_predecessor.md) was the same for the cache's lock.
+**Cause.** The kernel closes a table of file descriptors only when the last thread that shares it ends, and a thread that waits for a hung disk cannot be killed. [stuck_predecessor](stuck_predecessor.md) was the same for the cache's lock.
 
-**Fix.** None. Nothing can take a port from that process. Give the successor other ports, or a new container.
+**Fix.** The threads that touch the disk, and the one that writes the log, have tables of their own with no socket in them (`close_range` with `CLOSE_RANGE_UNSHARE`). A crash's report is written there too.
+So the ports are free, and callers' connections are closed, as soon as the other threads have ended. Waking a task can write to a descriptor, so one more thread passes the disk's results on.
 
-**Test.** `tests/repro/stuck_ports.py` is expected to fail.
+**Test.** `tests/repro/stuck_ports.py` kills a real node while a tracer holds those threads just before their end. It used to put a Python process in the node's place, and no successor can take a port from that.
+
+**Cost.** One more change of thread for each disk operation, 17 threads from the start, and one `unsafe` call outside the engine.
+
+**Limits.** It needs Linux 5.9. It does not help if the hung disk holds the binary, the swap or the files of keys and certificates, since other threads then wait for it too.
+
+**What failed.** `SO_REUSEPORT` was rejected without being built: the stuck process would get half of all new connections, and two running nodes could share a port unnoticed.

@@ -12,7 +12,7 @@
 
 **Cost.** A running node that `/proc` does not show, as in another container, no longer keeps a second from starting on its directory. Each has a file of its own.
 
-**What is left.** The kernel keeps the stuck process's ports too: see [stuck_ports](stuck_ports.md).
+[stuck_ports](stuck_ports.md) was the same for its ports.
 
 **Attacked.** A second node on a running node's directory was refused. From another PID namespace it started, and both then wrote, exported and imported databases of 16 MB with no wrong answer.
 They share only the name of a crash's report, which also goes to the peers and the bucket.

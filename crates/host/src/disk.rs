@@ -1,22 +1,26 @@
 //! The node's disk: scratch files, which are never synced and never outlive the process.
 //!
 //! Any call to a file system may block for ever, even one that opens or closes a file. So all of
-//! them are made on a few threads that do nothing else, and that nothing waits for at exit.
+//! them are made on a few threads that do nothing else, and that nothing waits for at exit. They have
+//! [descriptors of their own](crate::descriptors), so a file is of no use on any other thread.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_node::world::{BoxFuture, Disk};
-use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
+use crate::descriptors::leave_shared_descriptors;
+
+const THREAD_NAME: &str = "disk";
 const FILE_NAME: &str = "scratch";
 const MAX_THREADS: usize = 16;
 /// Further operations fail at once, and their callers turn to the bucket.
@@ -51,12 +55,20 @@ impl ScratchFile {
         Ok(scratch)
     }
 
+    /// For other work on the same disk. `operation` must close whatever it opens.
+    pub fn run<T: Send + 'static>(
+        &self,
+        operation: impl Fn() -> io::Result<T> + Send + Sync + 'static,
+    ) -> BoxFuture<'static, io::Result<T>> {
+        self.0.threads.clone().run(operation)
+    }
+
     fn with_file<T: Send + 'static>(
         &self,
-        operation: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
+        operation: impl Fn(&File) -> io::Result<T> + Send + Sync + 'static,
     ) -> BoxFuture<'static, io::Result<T>> {
         let inner = self.0.clone();
-        self.0.threads.clone().run(move || operation(inner.file()?))
+        self.run(move || operation(inner.file()?))
     }
 }
 
@@ -107,8 +119,18 @@ fn open_locked(path: &Path) -> io::Result<File> {
 /// thread has ended. Nor does it for one in another container, which is harmless: each keeps a file of its own.
 fn is_abandoned(path: &Path) -> bool {
     let Ok(processes) = fs::read_dir("/proc") else { return false };
-    let files = processes.flatten().filter_map(|it| fs::read_dir(it.path().join("fd")).ok());
-    !files.flatten().flatten().any(|file| fs::read_link(file.path()).is_ok_and(|it| it == path))
+    let entries = |directory: PathBuf| {
+        fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path())
+    };
+    let is_for_disk = |thread: &PathBuf| {
+        fs::read_to_string(thread.join("comm")).is_ok_and(|name| name.trim_end() == THREAD_NAME)
+    };
+    let processes = processes.flatten().map(|entry| entry.path());
+    !processes
+        .filter(|process| entries(process.join("fd")).next().is_some())
+        .flat_map(|process| entries(process.join("task")).filter(is_for_disk).chain([process]))
+        .flat_map(|thread| entries(thread.join("fd")))
+        .any(|file| fs::read_link(file).is_ok_and(|it| it == path))
 }
 
 impl Drop for Inner {
@@ -136,61 +158,90 @@ impl Disk for ScratchFile {
         let (directory, threads) = (self.0.directory.clone(), self.0.threads.clone());
         self.with_file(move |_| {
             let file = tempfile::tempfile_in(&directory)?.into();
+            let (directory, threads) = (directory.clone(), threads.clone());
             Ok(Arc::new(Self(Arc::new(Inner { directory, file, threads }))) as _)
         })
     }
 }
 
-/// A pool of blocking threads, started when needed. Those of the runtimes also look up names, so a
-/// disk that hung there would take the bucket and the peers with it.
+/// Runs on a thread of the disk. What it returns runs on one that may wake tasks.
+type Job = Box<dyn FnOnce() -> Ending + Send>;
+type Ending = Box<dyn FnOnce() + Send>;
+
+/// A pool of blocking threads. Those of the runtimes also look up names, so a disk that hung there would
+/// take the bucket and the peers with it. They end when this has been dropped and they have run every job.
 struct Threads {
-    runtime: Option<Runtime>,
+    jobs: mpsc::Sender<Job>,
     operations: Arc<Semaphore>,
 }
 
 impl Threads {
     fn new() -> io::Result<Self> {
-        let mut builder = Builder::new_current_thread();
-        let runtime = builder.thread_name("disk").max_blocking_threads(MAX_THREADS).build()?;
-        Ok(Self { runtime: Some(runtime), operations: Arc::new(Semaphore::new(MAX_OPERATIONS)) })
+        let ((jobs, queued), (ended, endings)) =
+            (mpsc::channel::<Job>(), mpsc::channel::<Ending>());
+        let queued = Arc::new(Mutex::new(queued));
+        let work = move || {
+            for job in std::iter::from_fn(|| queued.lock().recv().ok()) {
+                ended.send(job()).ok();
+            }
+        };
+        let named = |name: &str| thread::Builder::new().name(name.into());
+        named("disk-endings").spawn(move || endings.into_iter().for_each(|ending| ending()))?;
+        named(THREAD_NAME).spawn(move || {
+            leave_shared_descriptors();
+            for _ in 1..MAX_THREADS {
+                // Fewer will do.
+                named(THREAD_NAME).spawn(work.clone()).ok();
+            }
+            work();
+        })?;
+        Ok(Self { jobs, operations: Arc::new(Semaphore::new(MAX_OPERATIONS)) })
+    }
+
+    fn submit(&self, job: Job) {
+        // Dropped here, a file would close another that has its number.
+        self.jobs.send(job).unwrap_or_else(std::mem::forget);
     }
 
     fn spawn(&self, work: impl FnOnce() + Send + 'static) {
-        self.runtime.as_ref().expect("present until dropped").spawn_blocking(work);
+        self.submit(Box::new(|| {
+            work();
+            Box::new(|| ())
+        }));
     }
 
     /// An operation whose caller has left by the time that its turn comes is skipped. The caller
     /// owns it until then, so the queue of a hung disk does not keep the bytes of old writes.
     fn run<T: Send + 'static>(
         self: Arc<Self>,
-        operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+        operation: impl Fn() -> io::Result<T> + Send + Sync + 'static,
     ) -> BoxFuture<'static, io::Result<T>> {
         Box::pin(async move {
             let permit = self.operations.clone().try_acquire_owned();
             let permit = permit.map_err(|_| io::Error::other("the disk is too far behind"))?;
             let (finish, finished) = oneshot::channel();
-            let operation = Arc::new(Mutex::new(Some(operation)));
+            let operation = Arc::new(operation);
             let wanted = Arc::downgrade(&operation);
-            self.spawn(move || {
-                let _permit = permit;
-                if let Some(operation) = wanted.upgrade().and_then(|it| it.lock().take()) {
-                    finish.send(operation()).ok();
-                }
-            });
+            self.submit(Box::new(move || {
+                let operation = wanted.upgrade();
+                let result = operation.as_ref().map(|operation| operation());
+                // Dropping any of these may wake a task.
+                Box::new(move || {
+                    drop((operation, permit));
+                    result.map(|result| finish.send(result));
+                })
+            }));
             finished.await.map_err(io::Error::other)?
         })
     }
 }
 
-impl Drop for Threads {
-    fn drop(&mut self) {
-        self.runtime.take().expect("present until dropped").shutdown_background();
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::sync::Barrier;
+
     use futures::FutureExt;
+    use tokio::runtime::Builder;
 
     use super::*;
 
@@ -218,15 +269,16 @@ mod tests {
         runtime.unwrap().block_on(async {
             let directory = tempfile::tempdir().unwrap();
             let disk = ScratchFile::open(directory.path()).await.unwrap();
-            let (recovered, stuck) = (Arc::new(OnceLock::new()), Arc::new(Semaphore::new(0)));
+            let recovered = Arc::new(OnceLock::new());
+            let stuck = Arc::new(Barrier::new(MAX_THREADS + 1));
             for _ in 0..MAX_THREADS {
                 let (recovered, stuck) = (recovered.clone(), stuck.clone());
                 disk.0.threads.spawn(move || {
-                    stuck.add_permits(1);
+                    stuck.wait();
                     recovered.wait();
                 });
             }
-            stuck.acquire_many(MAX_THREADS as u32).await.unwrap().forget();
+            stuck.wait();
             assert!(disk.write(0, Bytes::from("late")).now_or_never().is_none());
 
             assert!(tokio::net::lookup_host("localhost:1").await.is_ok());

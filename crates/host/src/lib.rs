@@ -2,6 +2,7 @@
 //! Nothing here knows what a node does with them.
 
 mod bucket;
+mod descriptors;
 mod disk;
 mod memory;
 mod network;
@@ -12,6 +13,7 @@ mod runtimes;
 pub use bucket::{
     BadLocation, CloudBucket, Location, OnProbation, ProbeError, outcome, probe, settings,
 };
+pub use descriptors::leave_shared_descriptors;
 pub use disk::ScratchFile;
 pub use memory::memory_limit_bytes;
 pub use network::{MAX_MESSAGE_BYTES, PeerKey, PeerServer, PeerStream, TcpNetwork};

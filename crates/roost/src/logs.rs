@@ -5,9 +5,9 @@
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, IsTerminal, Write, stderr};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Once};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -40,7 +40,7 @@ struct Counts {
 
 /// Sends the logs to standard error, and the messages of panics too.
 pub fn to_stderr(format: Format) -> Log {
-    let log = Log::new(stderr());
+    let log = Log::new(Stderr(Once::new()));
     let filter = EnvFilter::builder()
         .with_env_var("ROOST_LOG")
         .with_default_directive(LevelFilter::INFO.into())
@@ -105,6 +105,20 @@ impl Write for Log {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         self.push(line.to_vec());
         Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Standard error, for a thread that does nothing else, and that must not keep the node's ports if it gets stuck.
+struct Stderr(Once);
+
+impl Write for Stderr {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.call_once(roost_host::leave_shared_descriptors);
+        stderr().write(bytes)
     }
 
     fn flush(&mut self) -> io::Result<()> {

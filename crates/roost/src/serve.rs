@@ -131,7 +131,7 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
         host: Arc::new(handles),
         bucket: bucket.clone(),
         network: network.clone(),
-        disk: Arc::new(disk),
+        disk: Arc::new(disk.clone()),
     };
 
     let probed = async {
@@ -153,7 +153,7 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
     };
     let node = node.context("cannot join the fleet")?;
     purge::start(host, node.memory().clone(), memory_bytes)?;
-    crash::prepare(&node, &args.place, &network, &args.data).await?;
+    crash::prepare(&node, &args.place, &network, disk, &args.data).await?;
     let answer = {
         let node = node.clone();
         move |message, hang_up| {
