@@ -1,21 +1,24 @@
 # quota_charge_too_high: a fault could leave a tenant charged for storage that it had freed
 
-**Status:** fixed; open for a deletion or a failed import in a tenant of over 32 databases. **Kind:** false refusal.
+**Status:** fixed. **Kind:** false refusal.
 
 **How it showed.** A database of 1 MB was emptied, and its node killed at once. After a wake and a sleep the tenant was still charged the megabyte.
 
 **Cause.** A refund is sent only after the smaller state is durable, and nothing sent it again if its node died first. Nothing took back a raise whose commit never came, either.
 
 **Fix.** The true size is stated again when a database sleeps or moves, if its charge was changed in that epoch or its last owner died. The sweep of a dead term does the same for those that nobody woke.
-A deleted database has no owner to do that, so before a ledger refuses a raise, 32 of its databases are recounted, at most once in 10 s on each node.
+A deleted database has no owner to do that. So a deletion or an import first lists its database in the ledger as unsettled, and the ledger measures those before it refuses anything; while it cannot, the answer is 503.
+An import's raise stands until its epoch ends, so if the import fails its owner ends that, even for a database that is always in use. A refund that keeps failing is left as a [deferred search](late_layer.md).
+For whatever the ledger was never told of, a refusal also recounts 32 other databases, at most once in 10 s on each node.
 
 **Test.** In the simulator's `tenants.rs`, one for each of the three ways: `a_refund_is_made_although_its_node_died_first`, `a_refund_is_made_although_its_node_died_and_nothing_wakes_the_database`
 and `a_tenant_is_not_refused_for_a_database_whose_deletion_was_never_refunded`.
 
-**Cost.** Only under a quota: one more commit to the ledger for such an epoch, and a refusal can take up to 2 s longer.
+Among 100 databases: `a_tenant_of_many_databases_is_not_refused_for_a_lost_refund_either` and `a_tenant_of_many_databases_is_not_refused_for_an_import_whose_node_died`.
+Also `an_import_that_fails_is_refunded_although_its_database_never_sleeps` and `a_refund_is_made_however_long_the_ledger_does_not_answer`.
 
-**What is left.** In a tenant of thousands a lost refund for a deletion or a failed import is found only after many refusals.
-`a_tenant_of_many_databases_is_not_refused_for_a_lost_refund_either` is expected to fail.
+**Cost.** Only under a quota: one more commit to the ledger for such an epoch, and a refusal can take up to 2 s longer. A deletion waits for one more commit, and so for the ledger's failover, though not for a ledger that is damaged.
+A database whose import failed at the last moment is closed and woken once.
 
 **Attacked.** The 32 were chosen by `ORDER BY random()`, so each audit read the whole ledger, idle databases and all, and no number of them was sure to find a lost refund. They now go round the ledger from a place
 that it keeps, at the cost of one more commit (`audits_go_round_the_ledger_and_so_find_every_lost_refund`). One damaged database among them also made the whole audit fail

@@ -1,6 +1,6 @@
 # replies_escape_quota: a tenant could keep any amount in the bucket for good, as the replies of failed writes
 
-**Status:** fixed; open for replies that outlast a refused wake, or lie among live pages. **Kind:** broken promise.
+**Status:** fixed; open for replies in a layer that has over 64 MB of live pages. **Kind:** broken promise.
 
 **How it showed.** A tenant with a quota of 1 MiB kept 100 MB under names that stood for no database.
 
@@ -14,6 +14,11 @@
 
 **Attacked.** A database slept on its replies if its node stopped in those ten minutes, or if they shared a layer with more pages than a release may merge. Now the sweep of a dead term wakes each database under a quota whose record has too many. A sweep knows only the databases in the log, so one that is kept awake makes an empty commit after each checkpoint. (Listing them as GC intents was rejected: one tenant could have filled that list.) And a sleep that would leave such a layer is preceded by an ordinary checkpoint. `large_replies_do_not_stay_under_a_quota_when_their_owner_dies`, `checkpointed_replies_do_not_stay_under_a_quota_when_one_owner_after_another_dies` and `expired_replies_do_not_stay_beside_more_pages_than_a_release_may_merge` test those.
 
-**What is left.** The sweep asks once, so a wake that is refused leaves the replies until the database is next used. So does the death of a node that holds them under a name outside every quota's prefix. Expired replies also stay in a layer that is mostly live pages, or has over 64 MB of those.
+**A second fix.** The sweep asked once, so a wake that was refused left the replies until the database was next used. So did the death of a node that held them under a name outside every quota's prefix, whose tenant no sweep can tell.
+Both now leave a [deferred search](late_layer.md), which names the tenant and is repeated until the replies have gone. And expired replies stayed in a layer that was mostly live pages. Under a quota they now weigh eightfold in the choice of a merge,
+which can cost a rewrite of up to 64 MB for an eighth as many replies. The tests are `large_replies_do_not_stay_although_the_sweep_could_not_wake_their_database`,
+`large_replies_do_not_stay_under_a_name_outside_every_quota_when_their_owner_dies` and `expired_replies_do_not_stay_in_a_layer_that_is_mostly_live_pages`.
+
+**What is left.** No merge takes over 64 MB of live pages, so expired replies stay in a layer that has more.
 
 **Attacked again.** In the simulator, the sweep of a node with 103 such databases ended 3.5 s later than that of a node with none, and their replies left the bucket. So did those of a fleet that was drained whole. By reading: a wake that is held back keeps one of the sweep's 16 places for up to 20 s, which delays only the deletion of that log.

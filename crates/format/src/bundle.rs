@@ -169,6 +169,26 @@ pub fn check(bundle: &Bytes) -> Result<(), Damage> {
     })
 }
 
+/// The bundle with the commits of some runs blanked, and those as they were. Everything keeps its place.
+///
+/// It fails if any checksum does. The damage may be only that of one read, and must not be written back.
+pub fn erase(
+    bundle: &Bytes,
+    is_deleted: impl Fn(&Run) -> bool,
+) -> Result<(Bytes, Vec<LogRecord>), Damage> {
+    check(bundle)?;
+    let (mut blanked, mut erased) = (bundle.to_vec(), Vec::new());
+    for (run, place) in Index::decode(bundle)?.runs.into_iter().filter(|(run, _)| is_deleted(run)) {
+        let place = place.start as usize..place.end as usize;
+        let mut space = &mut blanked[place.clone()];
+        for record in run.records(bundle.slice(place))? {
+            space.put_slice(record.blanked().frame());
+            erased.push(record);
+        }
+    }
+    Ok((blanked.into(), erased))
+}
+
 /// Where a bundle's index ends.
 pub fn head_bytes(bundle: &[u8]) -> Result<u64, Damage> {
     Ok(index_place(bundle)?.end as u64)
@@ -251,6 +271,23 @@ mod tests {
         let expected = [&records[..2], &records[2..3], &records[3..]].map(|run| Ok(run.to_vec()));
         assert_eq!(runs, expected);
         assert_eq!(records[1].commit().unwrap().idempotency_record.request, 2);
+    }
+
+    #[test]
+    fn erasing_leaves_other_runs_in_place_and_takes_no_copy_that_is_garbled_or_cut_short() {
+        let bundle = encode(Label::Seal, [record("a", 1), record("a", 2), record("b", 1)].iter());
+        let is_a = |run: &Run| run.name.as_str() == "a";
+        let (blanked, erased) = erase(&bundle, is_a).unwrap();
+        let runs = read(&blanked).unwrap();
+        assert_eq!((blanked.len(), erased.len()), (bundle.len(), 2));
+        assert!(runs[0].as_ref().unwrap().iter().all(LogRecord::is_blank));
+        assert_eq!(runs[1], Ok(vec![record("b", 1)]));
+        for byte in 0..bundle.len() {
+            let mut garbled = bundle.to_vec();
+            garbled[byte] ^= 0x10;
+            assert!(erase(&garbled.into(), is_a).is_err());
+            assert!(erase(&bundle.slice(..byte), is_a).is_err());
+        }
     }
 
     #[test]

@@ -138,6 +138,17 @@ impl LogRecord {
         postcard::from_bytes(&plain).ok().filter(Commit::is_within_bounds).ok_or(Damage::Malformed)
     }
 
+    /// The same number and size, with nothing but zeros in it.
+    pub(crate) fn blanked(&self) -> Self {
+        let body = vec![0; self.frame.len() - HEADER_BYTES];
+        Self::framed(self.name.clone(), self.epoch, self.txid, &body)
+    }
+
+    /// Whether it was [erased](crate::bundle::erase), after its database had been deleted or replaced.
+    pub fn is_blank(&self) -> bool {
+        self.frame[HEADER_BYTES..].iter().all(|&byte| byte == 0)
+    }
+
     /// How large its commit is before compression, if it is intact.
     pub fn plain_bytes(&self) -> usize {
         stated_len(&self.frame[HEADER_BYTES..]).map_or(0, |bytes| bytes.min(MAX_PLAIN_BYTES))

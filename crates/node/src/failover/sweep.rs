@@ -4,7 +4,7 @@
 //!
 //! The packs go only once each database in them has shown a record that has moved past its commits
 //! ([`roost_protocol::custody`]). A record that is missing or too old stops the sweep, which is
-//! tried again later. A listing that is short only leaves garbage.
+//! tried again later, and meanwhile deleted data is [erased](super::erase). A listing that is short only leaves garbage.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use roost_protocol::custody::Newest;
 use roost_protocol::log::WINDOW;
 use roost_protocol::suspicion::sweeper;
 
+use super::erase::erase_deleted;
 use crate::cluster::membership;
 use crate::cluster::membership::mark_member;
 use crate::database;
@@ -36,11 +37,13 @@ const DELAY: Duration = Duration::from_secs(30);
 const AGAIN: Duration = Duration::from_secs(120);
 pub(super) const DATABASES_AT_ONCE: usize = 16;
 
-/// The sealed terms that are still listed.
+/// The terms that are still listed, and are sealed or have lost their records.
 #[derive(Default)]
 pub(crate) struct Sweeps(BTreeMap<TermId, Sweep>);
 
 struct Sweep {
+    /// Otherwise its record cannot be read.
+    is_sealed: bool,
     due: Instant,
     /// By then all of the term's writes should have landed.
     quiet_from: Instant,
@@ -54,19 +57,27 @@ impl Sweeps {
     /// One node sweeps each. Should two ever do, they do no harm.
     pub fn begin_those_due(&mut self, term: &Arc<Term>, listed: &[TermId]) {
         let (roster, now) = (&term.service.cluster.roster, term.tasks.now());
-        self.0.retain(|dead, _| listed.contains(dead));
+        // A term that was taken for lost begins afresh when its record can be read again.
+        let is_sealed = |record: Arc<TermRecord>| record.state == TermState::Sealed;
+        self.0.retain(|&dead, sweep| {
+            listed.contains(&dead) && (sweep.is_sealed || roster.record(dead).is_none())
+        });
         let peers = roster.open_terms();
         let able = || peers.iter().filter(|peer| peer.is_reachable()).map(|peer| peer.member.term);
         for &dead in listed {
-            let is_sealed = |record: &Arc<TermRecord>| record.state == TermState::Sealed;
-            let Some(record) = roster.record(dead).filter(is_sealed) else { continue };
+            let record = roster.record(dead);
+            if !record.clone().is_none_or(is_sealed) {
+                continue;
+            }
+            let has_served = !record.as_deref().is_some_and(never_served);
             let new = || Sweep {
-                due: now + DELAY,
-                quiet_from: now + if never_served(&record) { DELAY } else { LATE_WRITES },
+                is_sealed: record.is_some(),
+                due: now + if record.is_some() { DELAY } else { LATE_WRITES },
+                quiet_from: now + if has_served { LATE_WRITES } else { DELAY },
                 has_finished: Arc::default(),
                 sweeping: None,
             };
-            let Sweep { due, quiet_from, has_finished, sweeping } =
+            let Sweep { due, quiet_from, has_finished, sweeping, .. } =
                 self.0.entry(dead).or_insert_with(new);
             if has_finished.swap(false, Ordering::Relaxed) {
                 *due = *quiet_from;
@@ -84,15 +95,12 @@ impl Sweeps {
                 *due = if is_last { now + AGAIN } else { (now + AGAIN).min(*quiet_from) };
                 let (service, has_finished) = (term.service.clone(), has_finished.clone());
                 sweeping.insert(term.tasks.subgroup()).spawn(Runtime::Background, async move {
-                    match (sweep(&service, dead).await, is_last) {
-                        (true, true) => {
-                            if !never_served(&record) {
-                                defer(&service, Subject::Term(dead), FIRST_WAIT).await;
-                            }
-                            service.store.delete(Purpose::Upkeep, &[keys::member(dead)]).await;
-                        }
-                        (finished, _) => has_finished.store(finished, Ordering::Relaxed),
+                    if is_last {
+                        sweep_for_the_last_time(&service, dead, has_served).await;
+                    } else {
+                        has_finished.store(sweep(&service, dead).await, Ordering::Relaxed);
                     }
+                    drop(has_finished);
                 });
             }
         }
@@ -120,12 +128,29 @@ pub(crate) async fn sweep_own(service: Arc<Service>, lost: TermId) {
     }
 }
 
+/// Takes the term off the list of members, if it can.
+async fn sweep_for_the_last_time(service: &Arc<Service>, dead: TermId, has_served: bool) {
+    let swept = try_to_sweep(service, dead).await.inspect_err(|it| report(service, dead, it));
+    if let Ok(true) = swept {
+        if has_served {
+            defer(service, Subject::Term(dead), FIRST_WAIT).await;
+        }
+        return service.store.delete(Purpose::Upkeep, &[keys::member(dead)]).await;
+    }
+    let record = service.cluster.read_term(dead).await.map(|(record, _)| record);
+    if swept.is_err() || record.is_none() {
+        let sealed = record.filter(|record| record.state == TermState::Sealed);
+        erase_deleted(&service.store, dead, sealed.as_ref()).await;
+    }
+}
+
 /// Whether it left nothing undone.
 pub(super) async fn sweep(service: &Arc<Service>, dead: TermId) -> bool {
-    try_to_sweep(service, dead).await.unwrap_or_else(|damaged| {
-        service.store.report_damage(&damaged, &format!("the sweep of {dead} cannot finish"));
-        false
-    })
+    try_to_sweep(service, dead).await.inspect_err(|it| report(service, dead, it)).unwrap_or(false)
+}
+
+fn report(service: &Service, dead: TermId, damaged: &Damaged) {
+    service.store.report_damage(damaged, &format!("the sweep of {dead} cannot finish"));
 }
 
 async fn try_to_sweep(service: &Arc<Service>, dead: TermId) -> Result<bool, Damaged> {
@@ -136,7 +161,7 @@ async fn try_to_sweep(service: &Arc<Service>, dead: TermId) -> Result<bool, Dama
     if record.state != TermState::Sealed {
         return Err(Damaged::at(&keys::term(dead))(Damage::Older));
     }
-    let mut newest = Newest::default();
+    let (mut newest, mut unread) = (Newest::default(), Ok(()));
     for pack in &record.packs {
         match service.recovery_logs.index(&service.store, Purpose::Cleanup, pack).await {
             Ok(index) => index.runs().for_each(|run| newest.note(&run.name, run.epoch, run.last)),
@@ -145,17 +170,18 @@ async fn try_to_sweep(service: &Arc<Service>, dead: TermId) -> Result<bool, Dama
             Err(damaged) if is_dropped(&service.cluster, &record, &damaged).await => {
                 return Ok(false);
             }
-            Err(damaged) => return Err(damaged),
+            Err(damaged) => unread = Err(damaged),
         }
     }
     let settle = |(name, logged)| database::settle(service, name, dead, logged);
-    let settlements: Vec<_> = newest.iter().map(settle).collect();
+    let settlements: Vec<_> = newest.iter().filter(|_| unread.is_ok()).map(settle).collect();
     let settled: Vec<_> =
         stream::iter(settlements).buffer_unordered(DATABASES_AT_ONCE).collect().await;
     let gc_intents = record.gc_intents.iter().filter(|_| !broken!(GcIntentsAreNotSearched));
     let searches: Vec<_> = gc_intents.map(|name| orphans::remove(service, name)).collect();
     let searched: Vec<_> =
         stream::iter(searches).buffer_unordered(DATABASES_AT_ONCE).collect().await;
+    unread?;
     settled.into_iter().collect::<Result<(), _>>()?;
     if let Some(loss) = record.losses.first() {
         // What is left of the segment stays where it is, for whoever comes to repair it.

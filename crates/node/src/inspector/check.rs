@@ -96,7 +96,8 @@ impl Inspector {
                 runs.iter().try_for_each(|(run, place)| {
                     let records = run.records(part(bytes, &span, place)?)?;
                     // What a pointer points to is read with its database, if that still needs it.
-                    let mut commits = records.iter().filter(|record| record.overflow().is_none());
+                    let mut commits =
+                        records.iter().filter(|it| it.overflow().is_none() && !it.is_blank());
                     commits.try_for_each(|record| record.commit().map(drop))
                 })
             };

@@ -13,7 +13,7 @@ use roost_sim::world::{BucketFault, Refuser, Requests};
 use serde_json::json;
 
 use crate::damage::FLIP_FIRST;
-use crate::stage::{Stage, config, name, pipeline, play, seconds};
+use crate::stage::{Stage, config, name, pipeline, play, play_seeds, seconds};
 
 const GONE_WITHIN: Duration = Duration::from_secs(15 * 60);
 const SECRET: &str = "a-secret-of-the-deleted";
@@ -65,7 +65,7 @@ fn contents(stage: &Stage, key: &str) -> Vec<Bytes> {
             let records = runs.flat_map(|(run, place)| {
                 run.records(stored.slice(place.start as usize..place.end as usize)).unwrap()
             });
-            let inline = records.filter(|record| record.overflow().is_none());
+            let inline = records.filter(|record| record.overflow().is_none() && !record.is_blank());
             let commits = inline.map(|record| record.commit().unwrap());
             commits.flat_map(|commit| [commit.changes, commit.idempotency_record.reply]).collect()
         }
@@ -240,9 +240,7 @@ fn a_late_layer_goes_as_soon_from_a_large_bucket_whenever_the_node_that_deleted_
     }
 }
 
-/// A known issue: the packs are kept for a repair, and nothing rewrites them.
 #[test]
-#[should_panic(expected = "the deleted rows stay in a pack")]
 fn deleted_data_leaves_the_packs_of_a_term_whose_record_is_damaged() {
     play(1, wakeful(), async |stage| {
         spread_the_secret(&stage).await;
@@ -256,5 +254,51 @@ fn deleted_data_leaves_the_packs_of_a_term_whose_record_is_damaged() {
             !hiding_places(&stage).contains(&"packs".into()),
             "the deleted rows stay in a pack"
         );
+    });
+}
+
+/// Harms an object as the node that deleted the database dies. Returns where the secret is when it
+/// should have gone, after checking that a repair still brings the other databases back.
+async fn left_beside_damage(stage: &Stage, object: impl Fn() -> String) -> Vec<String> {
+    spread_the_secret(stage).await;
+    delete(stage).await;
+    stage.crash(stage.running()[0]);
+    stage.sim.sleep(seconds(1)).await;
+    let key = object();
+    let intact = stage.bucket.bytes(&key);
+    stage.bucket.tamper(&key, FLIP_FIRST);
+    stage.grow(1).await;
+    stage.sim.sleep(GONE_WITHIN).await;
+    stage.bucket.restore(&key, intact);
+    let left = hiding_places(stage);
+    stage.sim.sleep(seconds(30)).await;
+    stage.read_back(DATABASES).await;
+    stage.sim.sleep(GONE_WITHIN).await;
+    assert_eq!(hiding_places(stage), [""; 0]);
+    left
+}
+
+#[test]
+fn deleted_data_leaves_a_log_that_is_kept_for_another_databases_damaged_record() {
+    play(1, wakeful(), async |stage| {
+        assert_eq!(left_beside_damage(&stage, || keys::database(&name(0))).await, [""; 0]);
+    });
+}
+
+#[test]
+fn a_term_whose_record_is_put_back_gives_all_but_what_was_erased() {
+    play(1, wakeful(), async |stage| {
+        let left = left_beside_damage(&stage, || stage.bucket.keys("terms/").remove(0)).await;
+        assert!(left.iter().all(|kind| kind == "log"), "{left:?}");
+    });
+}
+
+/// A known issue: such a term cannot be sealed, and until then only its holder may write in its log.
+#[test]
+#[should_panic(expected = "the deleted rows stay in a segment")]
+fn deleted_data_leaves_the_segments_of_a_term_whose_record_is_damaged() {
+    play_seeds(1, 1, wakeful(), async |stage| {
+        let left = left_beside_damage(&stage, || stage.bucket.keys("terms/").remove(0)).await;
+        assert!(left.is_empty(), "the deleted rows stay in a segment");
     });
 }

@@ -10,6 +10,7 @@ use roost_node::{Account, Caller, Config, Edit, Failure, Node, Request};
 use roost_protocol::scheduler::memory::Use;
 use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
 use roost_sim::Unanswered;
+use roost_sim::check::Moment;
 use roost_sim::world::{BucketFault, Machine};
 use serde_json::{Value, json};
 
@@ -500,7 +501,7 @@ fn large_replies_do_not_stay_although_the_sweep_could_not_wake_their_database() 
         stage.send(&stash).await.unwrap();
         let swept = keys::database(&name(0));
         stage.crash(stage.owner(0));
-        stage.until(|| stage.audit.record(&name(0)).unwrap().owner.is_none()).await;
+        stage.audit.next(Moment::Settled).await;
         stage.sim.expect_damage();
         let denied = stage.bucket.inject(None, BucketFault::DeniesKeys(swept.leak()));
         stage.sim.sleep(seconds(10)).await;

@@ -317,7 +317,9 @@ fn a_tenant_of_many_databases_is_not_refused_for_an_import_whose_node_died() {
         let (account, file) = (Account::own(&name(999)), stage.export(100).await.unwrap());
         let never_swapped = Requests::Under(keys::database(&name(999)).leak());
         let die = async {
-            stage.until(|| stage.audit.owner(&name(999)).is_some()).await;
+            while stage.audit.owner(&name(999)).is_none() {
+                stage.audit.next(Moment::Claimed).await;
+            }
             let _held = stage.bucket.inject(None, BucketFault::Hang(never_swapped));
             until_raised(&stage, before).await;
             stage.crash(Machine(0));
@@ -340,15 +342,18 @@ fn an_import_that_fails_is_refunded_although_its_database_never_sleeps() {
             (stage.node(Machine(0)).unwrap(), Arc::new(AtomicBool::new(false)));
         let is_removed = was_removed.clone();
         node.follow_keys(move |_| is_removed.load(Relaxed));
+        let held = hold_up_the_ledger(&stage).await;
         let (signer, pauses) = (Some(Signer([1; 4])), node.pauses());
         let admitted = Some(Admitted { signer, is_suspendable: true, pauses });
         let import = async move |node: Node| {
             let caller = Caller { admitted, ..Caller::ANY_WRITER };
             node.import(&Account::own(&name(0)), caller, None, file).await
         };
-        let held = hold_up_the_ledger(&stage).await;
         let remove_its_key = async {
-            stage.sim.sleep(seconds(3)).await;
+            for _ in 0..50 {
+                node.pauses();
+                stage.sim.sleep(ROUND_TRIP).await;
+            }
             was_removed.store(true, Relaxed);
             drop(held);
         };
