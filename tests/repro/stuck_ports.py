@@ -42,7 +42,7 @@ try:
         time.sleep(0.05)
     has_started = start().poll() is None
     files = [file.resolve().name for file in (threads / named["disk"] / "fd").iterdir()]
-    assert "scratch" in files, "the thread was not held"
+    assert any(file.startswith("scratch") for file in files), "the thread was not held"
     has_served = has_started and fleet.sql(0, "db", "SELECT * FROM t")[0] == 200
 finally:
     let_go.set()
