@@ -20,4 +20,4 @@ One that would have got 504, and might have passed when sent again, gets an erro
 **What failed.** Counting only the waits behind a tenant's own SQL would spare that statement, but runaways need not be one tenant's, and the audit's are not.
 Exempting requests with a key, which run on after their deadline, left them with 504 for ever. No reply to a read is kept and nothing commits after its deadline, so each repeat began again.
 
-**Attacked.** A cheap query among many tenants' runaways was stopped too. See [slowed_statement](slowed_statement.md).
+**Attacked.** A cheap query among many tenants' runaways was stopped too. Since [slowed_statement](slowed_statement.md), a statement that has not had its own 10 s gets 429 in place of that error.

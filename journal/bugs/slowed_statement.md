@@ -1,19 +1,23 @@
-# slowed_statement: a statement that others' SQL has slowed is stopped as a runaway
+# slowed_statement: a statement that others' SQL had slowed was stopped as a runaway
 
-**Status:** open, and narrowed. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer.
 
-**How it showed.** In the simulator, a query of under half a second shared one thread with the runaways of 100 tenants, and got `SQLITE_INTERRUPT`, which clients do not retry.
+**How it showed.** In the simulator, a query of six seconds shared one thread with seven runaways, and got `SQLITE_INTERRUPT`, which clients do not retry.
 
-**Cause.** [The limit of 15 s](runaways_near_their_limit.md) counts waits for a thread, whoever had it.
+**Cause.** [The limit of 15 s](runaways_near_their_limit.md) counted waits for a thread, whoever had it. And the limit of 10 s counted the time in which
+a slice, which has a low priority, had lost its processor to the request threads.
 
-**Fix.** It no longer stops a statement that has run for less than a second. That one is answered, or gets 504 and may be sent again.
-One that needs between 1 and 10 s, and does not get them within 15, still fails for good.
+**Fix.** Only a statement's own 10 s fail it for good. If it is 15 s old and has waited for 8, it cannot have them before the deadline, so its request is undone and gets 429.
+One that has waited less goes on, and is stopped or abandoned by 18 s. The node reads the thread's own clock around each slice, and what was lost counts as a wait,
+as far as SQL ran on the request threads meanwhile.
 
-**Test.** `a_cheap_query_is_not_taken_for_a_runaway_however_long_it_waits` in the simulator's `cpu.rs` failed before the fix.
-`a_query_of_several_seconds_is_not_taken_for_a_runaway` is expected to fail.
+**Test.** `a_query_of_several_seconds_is_not_taken_for_a_runaway` in the simulator's `cpu.rs`, and `time_in_which_a_statement_was_preempted_is_not_its_own` in the engine's `limits.rs`.
+`a_runaway_that_can_have_its_time_before_its_deadline_is_told_that_it_is_one` guards against refusing too soon.
 
-**Cost.** With over 20 runaways for each thread, they get 504 again.
+`runaway_queries_that_share_their_threads_are_each_stopped_before_their_deadline` had to change. It wanted `SQLITE_INTERRUPT` for each of eight statements that had run for under 2 s,
+and by then nothing tells them from seven runaways and the query above. It now wants 429 within the same bounds, and `SQLITE_INTERRUPT` for one that is sent again alone.
 
-**What failed.** With 3 s in place of one, eight runaways on one thread got 504. Nothing tells a runaway from a slow query before it has had its time.
+**Cost.** Runaways that have less than half a thread each get 429, so their clients may send them again, within their tenant's share. Two readings of a clock for each offloaded slice.
 
-**Attacked.** By reading only, which found nothing beyond the stated cost.
+**What failed.** Sparing statements that had run for under a second, or under three, only moved the line. Counting all that a thread loses was left out on purpose: on a machine that other
+processes keep busy, no runaway would ever be told that it is one.

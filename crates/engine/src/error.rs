@@ -25,6 +25,9 @@ pub enum ExecuteError {
     /// A bound was hit. The request may be sent again.
     #[error("the database is busy")]
     Busy,
+    /// The same, when a statement has spent most of its request's time waiting for a thread.
+    #[error("other slow SQL left the statement too little time")]
+    CrowdedOut,
     /// The same, when the bound is the account's share of the node's memory.
     #[error(transparent)]
     OverShare(#[from] OverShare),

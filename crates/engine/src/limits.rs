@@ -29,10 +29,10 @@ pub struct Limits {
 
     /// One statement, less its waits for pages, for the writer's turn and for a thread.
     pub statement_time: Duration,
-    /// The same with its waits for a thread, so that it is stopped before its request's deadline.
+    /// The same with its waits for a thread. From then on its request is refused if those waits come
+    /// to `thread_wait`, since it could not have all of its own time before the request's deadline.
     pub queued_statement_time: Duration,
-    /// One that has run for less is no runaway, and is not stopped however long others keep it waiting.
-    pub cheap_statement_time: Duration,
+    pub thread_wait: Duration,
     /// Once it is to stop, for it to fail by itself and free its memory. Then it is abandoned with its connection.
     pub time_to_stop: Duration,
     pub turn_wait: Duration,
@@ -95,7 +95,7 @@ impl Default for Limits {
 
             statement_time: Duration::from_secs(10),
             queued_statement_time: Duration::from_secs(15),
-            cheap_statement_time: Duration::from_secs(1),
+            thread_wait: Duration::from_secs(8),
             time_to_stop: Duration::from_secs(1),
             turn_wait: Duration::from_secs(10),
             seated_writers: RUNNING_PER_DATABASE / 2,

@@ -28,6 +28,12 @@ pub trait Environment: Send + Sync {
 pub trait Offload: Sync {
     /// The slice may first wait for its turn, and may take any time.
     fn offload(&self, slice: Box<dyn FnOnce() + Send>);
+
+    /// For how long its slices have lost their processor to the request threads' SQL, since this was
+    /// last asked. A slice has a low priority, so that may be most of its time.
+    fn take_preempted(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 impl<F: Fn(Box<dyn FnOnce() + Send>) + Sync> Offload for F {

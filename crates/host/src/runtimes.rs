@@ -185,6 +185,10 @@ impl Host for Handles {
         Instant::from_origin(Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32))
     }
 
+    fn thread_time(&self) -> Option<Duration> {
+        clock_gettime(ClockId::ThreadCPUTime).try_into().ok()
+    }
+
     fn wall_clock(&self) -> Duration {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }

@@ -44,6 +44,10 @@ pub trait Host: Send + Sync {
     fn stopwatch(&self) -> Duration {
         self.now().since_origin()
     }
+    /// For how long the calling thread has had a processor, on a host that can take that away.
+    fn thread_time(&self) -> Option<Duration> {
+        None
+    }
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// Lets the runtime's other tasks, and its I/O, have a turn.
     fn yield_now(&self) -> BoxFuture<'static, ()>;

@@ -77,10 +77,7 @@ fn asks_for_vectors(message: &str) -> bool {
 }
 
 pub fn out_of_time(limits: &Limits) -> String {
-    format!(
-        "the statement was stopped after running for {:?}, or for {:?} with its waits for a thread",
-        limits.statement_time, limits.queued_statement_time
-    )
+    format!("the statement was stopped after running for {:?}", limits.statement_time)
 }
 
 pub fn out_of_memory(limits: &Limits) -> String {

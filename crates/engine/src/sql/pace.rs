@@ -42,6 +42,11 @@ impl Pace {
     /// It counts as a tick, so that a long run of short statements yields too.
     pub fn begin_statement(&mut self, view: &mut View) {
         self.tick(view);
+        self.renew();
+    }
+
+    /// Gives the present statement all of its time again.
+    pub fn renew(&mut self) {
         (self.statement_spent, self.thread_waits) = Default::default();
     }
 
@@ -63,6 +68,12 @@ impl Pace {
         if self.slice_spent >= if vfs::is_offloaded() { OFFLOADED_SLICE } else { SLICE } {
             self.slice_spent = Duration::ZERO;
             self.thread_waits += share_thread(view);
+            let preempted = vfs::take_preempted().min(self.statement_spent);
+            self.statement_spent -= preempted;
+            self.thread_waits += preempted;
+            if self.is_crowded_out(view) {
+                view.fail(ExecuteError::CrowdedOut);
+            }
         }
         view.failure().is_none() && !self.is_overdue(view)
     }
@@ -71,23 +82,32 @@ impl Pace {
         self.statement_spent
     }
 
+    /// Only its own running time makes a statement a runaway, and fails it for good.
     pub fn is_overdue(&self, view: &View) -> bool {
-        self.is_overdue_by(Duration::ZERO, view)
+        self.statement_spent >= view.shared().engine.limits.statement_time
     }
 
     /// Whether a statement that must stop should be abandoned wherever it is. That costs all that its
-    /// connection has done, so unless the request has failed anyway it first has a while to stop by itself.
+    /// connection has done, so unless the request has failed anyway, or is near its deadline, it first
+    /// has a while to stop by itself.
     pub fn is_out_of_patience(&self, view: &View) -> bool {
+        let limits = &view.shared().engine.limits;
+        let is_past = |time, limit: Duration| time >= limit.saturating_add(limits.time_to_stop);
         view.failure().is_some()
-            || self.is_overdue_by(view.shared().engine.limits.time_to_stop, view)
+            || is_past(self.statement_spent, limits.statement_time)
+            || self.is_overdue(view) && is_past(self.queued_time(), limits.queued_statement_time)
     }
 
-    fn is_overdue_by(&self, grace: Duration, view: &View) -> bool {
+    /// Whether others' SQL has left it too little time to tell if it is a runaway.
+    fn is_crowded_out(&self, view: &View) -> bool {
         let limits = &view.shared().engine.limits;
-        let is_past = |time: Duration, limit: Duration| time >= limit.saturating_add(grace);
-        is_past(self.statement_spent, limits.statement_time)
-            || is_past(self.statement_spent, limits.cheap_statement_time)
-                && is_past(self.statement_spent + self.thread_waits, limits.queued_statement_time)
+        self.queued_time() >= limits.queued_statement_time
+            && self.thread_waits >= limits.thread_wait
+            && !self.is_overdue(view)
+    }
+
+    fn queued_time(&self) -> Duration {
+        self.statement_spent + self.thread_waits
     }
 }
 

@@ -46,6 +46,7 @@ pub(super) struct Fiber<'a> {
     yielder: &'a Yielder<Resume, Pause>,
     stays_offloaded: Cell<bool>,
     waited: Cell<Duration>,
+    preempted: Cell<Duration>,
     pub cancelled: Cell<bool>,
 }
 
@@ -53,7 +54,8 @@ pub(super) struct Fiber<'a> {
 #[derive(Clone, Copy, Debug)]
 pub struct Cancelled;
 
-type Resume = Result<(), Cancelled>;
+/// With what [`Offload::take_preempted`] has said.
+type Resume = Result<Duration, Cancelled>;
 type Poller<'a> = dyn FnMut(&mut Context<'_>) -> Poll<()> + Send + 'a;
 
 enum Pause {
@@ -86,7 +88,7 @@ pub async fn run<T: Send + 'static>(
             (suspended, outcome) = Box::pin(suspended.resume_offloaded(offload, allowance)).await?;
             outcome
         } else {
-            suspended.resume(Ok(()))
+            suspended.resume(Ok(Duration::ZERO))
         };
         match outcome {
             CoroutineResult::Return(output) => return Ok(output),
@@ -126,6 +128,11 @@ pub fn waited() -> Duration {
     with_current(|fiber| fiber.waited.get()).unwrap_or_default()
 }
 
+/// Of the time that the running fiber seemed to run, since this was last asked.
+pub fn take_preempted() -> Duration {
+    with_current(|fiber| fiber.preempted.take()).unwrap_or_default()
+}
+
 pub fn is_offloaded() -> bool {
     with_current(|fiber| fiber.stays_offloaded.get()).unwrap_or(false)
 }
@@ -155,7 +162,9 @@ impl Fiber<'_> {
             self.heap.hold(self.stack.take_growth());
             let _outside = arena::leave();
             let (began, _taken_along) = (self.engine.env.stopwatch(), super::note(None));
-            self.cancelled.set(self.yielder.suspend(pause).is_err());
+            let resume = self.yielder.suspend(pause);
+            self.cancelled.set(resume.is_err());
+            self.preempted.set(self.preempted.get() + resume.unwrap_or_default());
             self.waited.set(self.waited.get() + self.engine.env.stopwatch().saturating_sub(began));
             self.running_since.set(None);
             swap_current(ptr::from_ref(self).cast());
@@ -205,6 +214,7 @@ impl<T: Send + 'static> Suspended<T> {
                 yielder,
                 stays_offloaded: Cell::new(false),
                 waited: Cell::new(Duration::ZERO),
+                preempted: Cell::new(Duration::ZERO),
                 cancelled: Cell::new(resume.is_err()),
             };
             swap_current(ptr::from_ref(&fiber).cast());
@@ -224,10 +234,10 @@ impl<T: Send + 'static> Suspended<T> {
         let (hand_back, handed_back) = oneshot::channel();
         // It stays ours until its turn, so that it is cancelled as soon as this is dropped.
         let waiting = Arc::new(Mutex::new(Some(self)));
-        let wanted = Arc::downgrade(&waiting);
+        let (wanted, preempted) = (Arc::downgrade(&waiting), offload.take_preempted());
         offload.offload(Box::new(move || {
             let Some(mut fiber) = wanted.upgrade().and_then(|it| it.lock().take()) else { return };
-            let outcome = fiber.resume(Ok(()));
+            let outcome = fiber.resume(Ok(preempted));
             // If nobody is waiting any more, the fiber is cancelled here.
             drop(hand_back.send((fiber, outcome)));
             drop(thread);

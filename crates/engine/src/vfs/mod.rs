@@ -21,7 +21,7 @@ use std::sync::Once;
 
 pub use connection::{Connection, SqliteError};
 pub use crash::{note, note_activity, note_reach, report_crash_with};
-pub use fiber::{is_cancelled, is_offloaded, offload, run, wait, waited};
+pub use fiber::{is_cancelled, is_offloaded, offload, run, take_preempted, wait, waited};
 pub use heap::{
     allow_overdraft, hold_pages, hold_reply, is_overdrawn, refusal, renew_limit, return_memory,
     take_growth,

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::poll;
-use roost_engine::{ExecuteError, Limits};
+use roost_engine::{ExecuteError, Limits, Offload};
 use serde_json::json;
 
-use crate::harness::{TestDatabase, offload};
+use crate::harness::{TestDatabase, execute, offload};
 
 const ENDLESS: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)";
 
@@ -353,4 +353,30 @@ async fn what_else_a_request_holds_does_not_lower_the_limit_on_its_schema() {
             Err(error) => return assert!(error.to_string().contains("bytes of memory"), "{error}"),
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_in_which_a_statement_was_preempted_is_not_its_own() {
+    /// Each slice has a processor for one of its ten milliseconds.
+    struct Starved;
+    impl Offload for Starved {
+        fn offload(&self, slice: Box<dyn FnOnce() + Send>) {
+            slice();
+        }
+
+        fn take_preempted(&self) -> Duration {
+            Duration::from_millis(9)
+        }
+    }
+    let db = TestDatabase::with_limits(Limits {
+        statement_time: Duration::from_millis(100),
+        queued_statement_time: Duration::from_millis(150),
+        thread_wait: Duration::from_millis(80),
+        ..Limits::default()
+    });
+    let endless = format!("{ENDLESS} SELECT count(*) FROM n");
+    let request = db.client().request(&[execute(&endless)]);
+    let starved = db.opened.execute(&request, db.new_key(), &Starved).await;
+    assert_eq!(starved.map(|it| it.reply), Err(ExecuteError::CrowdedOut));
+    assert_eq!(db.client().sql(&endless).await, "SQLITE_INTERRUPT");
 }

@@ -649,6 +649,9 @@ impl From<ExecuteError> for Failure {
             ExecuteError::Busy => {
                 Self::overloaded("Too many requests are waiting for this database")
             }
+            ExecuteError::CrowdedOut => {
+                Self::overloaded("Other slow SQL on this node left a statement too little time")
+            }
             ExecuteError::OverShare(refusal) => refusal.into(),
             ExecuteError::Closed => Self::retry("The database is moving"),
             ExecuteError::Source(SourceError::Unavailable(why)) => Self::retry(why),

@@ -62,6 +62,10 @@ impl Tasks {
         self.host.stopwatch()
     }
 
+    pub fn thread_time(&self) -> Option<Duration> {
+        self.host.thread_time()
+    }
+
     pub fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         self.host.offload(work);
     }

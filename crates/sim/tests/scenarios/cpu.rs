@@ -213,17 +213,34 @@ fn a_tenant_with_200_runaway_queries_gets_one_share_and_no_node_is_sealed() {
     });
 }
 
-/// The ten seconds of each would together outlast the requests.
+/// The ten seconds of each would together outlast the requests. So none has shown that it is a
+/// runaway, and each is refused until it is sent again and has the thread to itself.
 #[test]
 fn runaway_queries_that_share_their_threads_are_each_stopped_before_their_deadline() {
     play(1, fixed(), async |stage| {
-        let run_away = async |database| {
-            let endless = count_to(ENDLESS, None, database);
-            let (reply, took) = stage.timed(stage.request(OWNER, endless)).await;
-            assert!(format!("{reply:?}").contains("SQLITE_INTERRUPT"), "{reply:?}");
-            assert!(seconds(14) < took && took < seconds(16), "{took:?}");
+        let run_away = async |&database| {
+            stage.timed(stage.request(OWNER, count_to(ENDLESS, None, database))).await
         };
-        join_all(prepare(&stage, 8).await.into_iter().map(&run_away)).await;
+        let databases = prepare(&stage, 8).await;
+        for (reply, took) in join_all(databases.iter().map(&run_away)).await {
+            assert!(matches!(reply, Err(Unanswered::Failed(Failure::Overloaded(_)))), "{reply:?}");
+            assert!(seconds(14) < took && took < seconds(16), "{took:?}");
+        }
+        let (reply, took) = run_away(&databases[0]).await;
+        assert!(format!("{reply:?}").contains("SQLITE_INTERRUPT"), "{reply:?}");
+        assert!(seconds(9) < took && took < seconds(11), "{took:?}");
+    });
+}
+
+#[test]
+fn a_runaway_that_can_have_its_time_before_its_deadline_is_told_that_it_is_one() {
+    play(1, fixed(), async |stage| {
+        let owned = prepare(&stage, 2).await;
+        let runaway = stage.timed(stage.request(OWNER, count_to(ENDLESS, None, owned[0])));
+        let slow = count_to(15 * SLOW, None, owned[1]);
+        let ((reply, took), _) = join(runaway, stage.request(OWNER, slow)).await;
+        assert!(format!("{reply:?}").contains("SQLITE_INTERRUPT"), "{reply:?}");
+        assert!(seconds(15) < took && took < seconds(18), "{took:?}");
     });
 }
 
@@ -252,9 +269,7 @@ fn a_cheap_query_is_not_taken_for_a_runaway_however_long_it_waits() {
     count_beside_runaways(SLOW, 100);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it failed for good")]
 fn a_query_of_several_seconds_is_not_taken_for_a_runaway() {
     count_beside_runaways(15 * SLOW, 7);
 }

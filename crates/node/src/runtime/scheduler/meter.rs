@@ -1,6 +1,8 @@
 //! How much CPU time each account's requests have taken at this node, as their owner.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,7 +23,10 @@ const IDLE_SAMPLES_KEPT: u32 = 30;
 /// It counts the time in which a request had a thread: parsing, SQL and publishing its commit.
 /// Receiving the request, writing the log and checkpoints are not counted.
 #[derive(Default)]
-pub(crate) struct CpuMeter([Mutex<FxHashMap<Account, Entry>>; SHARDS]);
+pub(crate) struct CpuMeter {
+    shards: [Mutex<FxHashMap<Account, Entry>>; SHARDS],
+    on_request_threads_ns: AtomicU64,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct CpuUsage {
@@ -44,7 +49,18 @@ struct Entry {
 }
 
 impl CpuMeter {
+    /// A slice on a request thread.
     pub fn record(&self, account: &Account, time: Duration) {
+        self.on_request_threads_ns.fetch_add(time.as_nanos() as u64, Relaxed);
+        self.add(account, time);
+    }
+
+    /// All the slices that have been [recorded](Self::record).
+    pub(super) fn on_request_threads(&self) -> Duration {
+        Duration::from_nanos(self.on_request_threads_ns.load(Relaxed))
+    }
+
+    fn add(&self, account: &Account, time: Duration) {
         self.update(account, |entry| {
             entry.usage.total += time;
             entry.since_sample += time;
@@ -54,7 +70,7 @@ impl CpuMeter {
     }
 
     pub(super) fn record_offloaded(&self, account: &Account, time: Duration) {
-        self.record(account, time);
+        self.add(account, time);
         self.update(account, |entry| entry.usage.offloaded += time);
     }
 
@@ -77,13 +93,13 @@ impl CpuMeter {
     }
 
     fn shard(&self, account: &Account) -> &Mutex<FxHashMap<Account, Entry>> {
-        &self.0[account.database.spread() as usize % SHARDS]
+        &self.shards[account.database.spread() as usize % SHARDS]
     }
 
     /// Every account that has had a request lately, in no order. It takes time in proportion.
     pub fn usage(&self) -> Vec<(Account, CpuUsage)> {
         let mut all = Vec::new();
-        for shard in &self.0 {
+        for shard in &self.shards {
             all.extend(shard.lock().iter().map(|(account, entry)| (account.clone(), entry.usage)));
         }
         all
@@ -100,7 +116,7 @@ impl CpuMeter {
     }
 
     fn sample(&self, elapsed: Duration) {
-        for shard in &self.0 {
+        for shard in &self.shards {
             shard.lock().retain(|_, entry| {
                 let used = std::mem::take(&mut entry.since_sample);
                 entry.usage.cores +=

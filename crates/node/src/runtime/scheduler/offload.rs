@@ -1,6 +1,7 @@
 //! Runs a node's [`OffloadQueue`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_protocol::scheduler::cpu::OffloadQueue;
@@ -15,7 +16,29 @@ pub(crate) struct OffloadThreads {
     queue: Mutex<OffloadQueue<Slice>>,
 }
 
-struct Slice(Box<dyn FnOnce() + Send>);
+struct OneRequest<'a> {
+    threads: &'a Arc<OffloadThreads>,
+    account: &'a Account,
+    preempted: Arc<Mutex<Duration>>,
+}
+
+impl roost_engine::Offload for OneRequest<'_> {
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        let slice = Slice { work, preempted: self.preempted.clone() };
+        self.threads.queue.lock().push(self.account, slice);
+        self.threads.begin_slices();
+    }
+
+    fn take_preempted(&self) -> Duration {
+        std::mem::take(&mut self.preempted.lock())
+    }
+}
+
+struct Slice {
+    work: Box<dyn FnOnce() + Send>,
+    /// Its request's.
+    preempted: Arc<Mutex<Duration>>,
+}
 
 impl Waiter for Slice {
     /// One whose request has gone returns at once.
@@ -31,19 +54,31 @@ impl OffloadThreads {
 
     /// Where the engine should send slices that are to be charged to `account`.
     pub fn of<'a>(self: &'a Arc<Self>, account: &'a Account) -> impl roost_engine::Offload + 'a {
-        move |work| {
-            self.queue.lock().push(account, Slice(work));
-            self.begin_slices();
-        }
+        OneRequest { threads: self, account, preempted: Arc::default() }
+    }
+
+    /// Returns for how long `work` lost its processor to SQL on the request threads. What other
+    /// processes take is not counted, or a machine that is always busy could never stop a runaway for good.
+    fn run_preemptible(&self, work: impl FnOnce()) -> Duration {
+        let read = || {
+            let had = self.tasks.thread_time()?;
+            Some((self.tasks.stopwatch().saturating_sub(had), self.meter.on_request_threads()))
+        };
+        let before = read();
+        work();
+        before.zip(read()).map_or(Duration::ZERO, |(before, after)| {
+            after.0.saturating_sub(before.0).min(after.1.saturating_sub(before.1))
+        })
     }
 
     pub(super) fn begin_slices(self: &Arc<Self>) {
         let next_turn = || self.queue.lock().next_turn(self.tasks.now());
-        while let Some((id, account, Slice(work))) = next_turn() {
+        while let Some((id, account, Slice { work, preempted })) = next_turn() {
             let threads = self.clone();
             self.tasks.offload(Box::new(move || {
                 let began = threads.tasks.stopwatch();
-                work();
+                let lost = threads.run_preemptible(work);
+                *preempted.lock() += lost;
                 let took = threads.tasks.stopwatch().saturating_sub(began);
                 threads.meter.record_offloaded(&account, took);
                 threads.queue.lock().handle_ran(id, &account, took);
