@@ -29,6 +29,7 @@ const PATCHES: &[&str] = &[
     "patches/whole-vector-writes.patch",
     "patches/stale-indexes.patch",
     "patches/check-by-table.patch",
+    "patches/check-progress.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &["patches/sqlite-vec.patch", "patches/sqlite-vec-filters.patch"];
 

@@ -1,6 +1,6 @@
 # backup_refused: some exports could not be imported
 
-**Status:** fixed, but for indexes that are too slow to check. **Kind:** wrong answer.
+**Status:** fixed. **Kind:** wrong answer.
 
 **How it showed.** Five kinds of database that ordinary SQL makes were exported and then refused, and `verify` called one of them damaged. Trying more
 found three others: an FTS4 table whose content table was dropped, and a generated column that `ADD COLUMN` gave an unknown function, or that fails on
@@ -20,8 +20,15 @@ fail without the fix.
 
 **Cost.** One more patch to SQLite. Damage that only makes an FTS4 index differ from its external content is not noticed.
 
-**What failed.** An index on an expression can take ten seconds for each row that SQL adds, so no bound on a check admits them all, and with no bound
-a file of 12 KB holds a thread for hours. That export is still refused, with an error that says why; `an_export_with_a_slow_index_can_be_imported` is expected to fail.
+**Slow indexes.** An index on an expression can take ten seconds for each row that SQL adds, so no bound on the whole check admits them all. The same goes for the documents of
+a search table, and the objects of a schema. The bound is now on each step: `check-progress.patch` has the check yield a row before each entry of an index, a module's check reads a row for
+each document, and every row renews the statement's time. Nothing is skipped. A file that SQL could not have made is still refused, at its first step that is stuck. So is an R-tree whose nodes
+name their children twice, since a file has no more renewals than its bytes times its pages.
+
+A small file can now keep a check busy for hours, but no more than a client that repeats slow SQL: it runs in slices in its tenant's share, and ends when its client goes or an operator stops its token.
+Each step has half as much time again as a statement. On a node that is slower by more than that, an entry that took all of its 10 s is still refused.
+The tests are `an_export_with_a_slow_index_can_be_imported` and `whatever_sql_had_the_time_to_build_there_is_time_to_check`, which failed before, `a_file_whose_check_finds_rows_for_ever_is_refused`,
+and the fleet's `the_check_of_a_file_ends_with_its_token`.
 
 **Attacked.** Some seventy scripts were exported and imported, and five more kinds were refused. Two are [stored_like](stored_like.md) and
 [search_table_names](search_table_names.md), and one is [stale_index](stale_index.md). An FTS4 table with `compress=` is no longer held against its content.

@@ -253,7 +253,8 @@ impl Client {
         Err(Miss::Final(error))
     }
 
-    /// For a request that takes as long as a database is large. It is given up only if `progress` stands still.
+    /// For a request that takes as long as a database is large. It is given up only if `progress` stands still,
+    /// and not while a node that has all of a file is alive: its check may take any time.
     pub async fn send_long<T: DeserializeOwned>(
         &self,
         request: RequestBuilder,
@@ -267,8 +268,17 @@ impl Client {
                 Err(_) if progress.position() == position => {}
                 Err(_) => (position, moved) = (progress.position(), Instant::now()),
             }
+            let is_all_sent = progress.length() == Some(position);
+            if is_all_sent && moved.elapsed() >= COPY_TIME && self.is_alive().await {
+                moved = Instant::now();
+            }
         }
         Err(self.silent())
+    }
+
+    async fn is_alive(&self) -> bool {
+        let health = self.http.get(format!("{}/health", self.url())).timeout(ANSWER_TIME);
+        health.send().await.is_ok_and(|reply| reply.status().is_success())
     }
 
     /// Part of a reply, which a node that is well sends soon.

@@ -112,7 +112,7 @@ class Operations:
             advice = "make a whole copy with VACUUM INTO, and import that"
             raise Rejected("BAD_FILE", f"part of the database is in {log}; {advice}")
         with Path(path).open("rb") as file:
-            # As long as a node may take to check the file: 10 s for each 16 MiB.
+            # Enough to check any file but one with very slow indexes. It doubles with each try.
             patience_s = HOLD_PATIENCE_S + 10 * os.fstat(file.fileno()).st_size / (16 << 20)
             yield from self._fleet.call(
                 Call("PUT", f"{self._path}/file", file, patience_s=patience_s, is_bulk=True)

@@ -3,6 +3,10 @@
 //! The file is judged by a connection like any other, with the same functions, modules and limits.
 //! It passes if its header is sound, a client could have made its schema with SQL, and SQLite's
 //! integrity check finds nothing. Only then is it rewritten, if its pages have another size.
+//!
+//! SQL may have spent a statement's time on each object of the schema, each entry of an index and each
+//! document of a search table. So the check has that time for each too, and is stopped only when it
+//! is stuck. It is slow SQL like any other: it has its tenant's share, and ends when its client goes.
 
 mod header;
 mod schema;
@@ -21,7 +25,7 @@ use crate::sql::{self, Context, Settings};
 use crate::vfs::{self, Connection, SqliteError, Statement, codes, spools};
 use crate::{Database, Engine, ExecuteError, Limits, Offload, PageReader, PageSource, Spool};
 
-/// Checking a file may take a statement's time for each so many of its bytes.
+/// A step of the check may walk the whole file, and has a statement's time for each so many bytes.
 const BYTES_PER_STATEMENT_TIME: u64 = 16 << 20;
 /// As SQLite counts it. With the rounding of each page's block, it costs the importer under 8 MiB.
 const CACHE_KIB: usize = 6 << 10;
@@ -59,7 +63,8 @@ impl Engine {
         let turns = 1 + (header.database_bytes() / BYTES_PER_STATEMENT_TIME) as u32;
         let usual = self.0.limits.clone();
         let limits = Limits {
-            statement_time: usual.statement_time * turns,
+            // The half is for a step that SQL did only just in time, perhaps on a faster machine.
+            statement_time: usual.statement_time * turns + usual.statement_time / 2,
             // An import has no deadline to keep.
             queued_statement_time: Duration::MAX,
             // A rewrite holds a second copy of the schema, and the check one of its names.
@@ -113,6 +118,8 @@ fn examine(
             return Err(ImportError::too_slow());
         }
         sql::run_own(file, "PRAGMA importing = ON")?;
+        // No sound file has more rows than bytes, nor more indexes than pages.
+        file.allow_time_for_each_of(header.database_bytes() * u64::from(header.page_count));
         schema::replay(file, &sql::connect(empty, &Settings::default(), false)?, usual)?;
         #[cfg(feature = "deliberate-crashes")]
         vfs::deliberate::crash_if_table_exists(file, c"roost_crash_on_import");

@@ -37,7 +37,6 @@ pub(super) fn replay(
 ) -> Result<(), ImportError> {
     sql::run_own(empty, "PRAGMA importing = ON")?;
     sql::run_own(empty, "SAVEPOINT empty")?;
-    // All the objects share this one statement's time.
     sql::with_own(file, OBJECTS, |mut objects| {
         if file.schema_bytes() > limits.schema_bytes() {
             let most = limits.schema_bytes();
@@ -74,6 +73,7 @@ impl Replay<'_> {
     fn judge(&mut self, kind: &str, owner: &str, text: &str) -> Result<(), String> {
         let (empty, stands_alone) = (self.empty, !matches!(kind, "index" | "trigger"));
         let explain = |failure| sql::explain(empty, failure).message;
+        empty.context().begin_statement();
         if stands_alone {
             sql::run_own(empty, "ROLLBACK TO empty").map_err(|error| error.message)?;
         }

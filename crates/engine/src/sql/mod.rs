@@ -57,6 +57,8 @@ pub struct Context {
     pub borrowed_memory: Option<Charge>,
     /// It was given up because a statement would not stop, and for no other reason.
     pub overran: bool,
+    /// How many more rows may each [renew](Pace::renew) its statement's time.
+    pub renewals: u64,
     pub flags: Flags,
     pub trail: Trail,
 }
@@ -78,6 +80,7 @@ impl Context {
             kept_memory: None,
             borrowed_memory: None,
             overran: false,
+            renewals: 0,
             flags: Flags::default(),
         }
     }

@@ -112,6 +112,13 @@ impl Connection {
         self.context.borrow_mut()
     }
 
+    /// Each of the next `rows` that any statement yields, even a module's own, has a statement's time.
+    pub fn allow_time_for_each_of(&self, rows: u64) {
+        self.context().renewals = rows;
+        // SAFETY: the connection is open, and is not used after its context is dropped.
+        unsafe { hooks::install_renewals(self.db, Rc::as_ptr(&self.context)) };
+    }
+
     pub fn is_autocommit(&self) -> bool {
         // SAFETY: the connection is open.
         unsafe { ffi::sqlite3_get_autocommit(self.db) != 0 }
@@ -170,7 +177,8 @@ impl Connection {
         bytes as u32 as usize
     }
 
-    /// After [`Self::empty_cache`], only if some are in use still, or belong to the TEMP database.
+    /// After [`Self::empty_cache`], only if some are in use still, or the TEMP database is open.
+    /// Even an empty one would show in another stream's `PRAGMA temp.page_count`.
     pub fn has_cached_pages(&self) -> bool {
         // An empty cache counts as one page of scratch space and a little more.
         self.cache_bytes() >= 2 * PAGE_BYTES

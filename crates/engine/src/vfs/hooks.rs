@@ -2,7 +2,7 @@
 //! commit and rollback hooks, and our SQL functions.
 
 use std::cell::RefCell;
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::{iter, ptr};
 
 use roost_sqlite::SQLITE_PROGRESS_ABANDON;
@@ -71,6 +71,14 @@ pub unsafe fn install_vectors(db: *mut ffi::sqlite3) -> c_int {
         ffi::sqlite3_free(message.cast());
         added
     }
+}
+
+/// # Safety
+/// `db` is open, and `context` outlives it.
+pub unsafe fn install_renewals(db: *mut ffi::sqlite3, context: *const RefCell<Context>) {
+    let data = context.cast_mut().cast::<c_void>();
+    // SAFETY: the callback reads its data as what it is given here.
+    unsafe { ffi::sqlite3_trace_v2(db, ffi::SQLITE_TRACE_ROW, Some(renew), data) };
 }
 
 /// # Safety
@@ -196,6 +204,18 @@ unsafe extern "C" fn retry_write(data: *mut c_void, earlier_tries: c_int) -> c_i
 unsafe extern "C" fn progress(data: *mut c_void) -> c_int {
     // SAFETY: SQLite passes back the data that it was given.
     unsafe { with_context(data, judge_progress) }
+}
+
+unsafe extern "C" fn renew(_: c_uint, data: *mut c_void, _: *mut c_void, _: *mut c_void) -> c_int {
+    let renew = |context: &mut Context| {
+        if let Some(left) = context.renewals.checked_sub(1) {
+            context.renewals = left;
+            context.pace.renew();
+        }
+    };
+    // SAFETY: SQLite passes back the data that it was given.
+    unsafe { with_context(data, renew) };
+    0
 }
 
 fn judge_progress(context: &mut Context) -> c_int {

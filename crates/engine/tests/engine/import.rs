@@ -214,10 +214,19 @@ async fn an_imported_view_or_trigger_finds_no_function_that_reaches_outside() {
 
 #[tokio::test(start_paused = true)]
 async fn a_schema_that_takes_too_long_to_check_is_refused() {
-    let views = String::from_iter((0..2000).map(|n| format!("CREATE VIEW v{n} AS SELECT 1;")));
+    let views = |count| {
+        file(&format!(
+            "PRAGMA writable_schema = ON; \
+             WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {count}) \
+             INSERT INTO sqlite_schema \
+                SELECT 'view', 'v' || i, 'v' || i, 0, 'CREATE VIEW v' || i || ' AS SELECT 1' FROM n"
+        ))
+    };
     let limits = Limits { statement_time: Duration::from_millis(1), ..Limits::default() };
-    let refusal = import_within(limits, file(&views)).await.map(drop);
+    let refusal = import_within(limits.clone(), views(20_000)).await.map(drop);
     assert_eq!(refusal, Err(ImportError::BadFile("checking it takes too long".into())));
+    // These can be parsed in time, and that is all that SQL asks of a schema.
+    import_within(limits, views(2000)).await.unwrap();
 }
 
 #[tokio::test]
@@ -534,9 +543,8 @@ async fn an_abandoned_import_stops_and_gives_back_its_thread() {
     assert_eq!(db.client().sql("SELECT length(randomblob(100000))").await, "100000");
 }
 
-/// A known issue: each row had a statement's time, and the check has that for all of them.
+/// Each row had a statement's time.
 #[tokio::test]
-#[should_panic(expected = "checking it takes too long")]
 async fn an_export_with_a_slow_index_can_be_imported() {
     let limits = Limits { statement_time: Duration::from_millis(50), ..Limits::default() };
     let db = TestDatabase::with_limits(limits.clone());
@@ -552,4 +560,48 @@ async fn an_export_with_a_slow_index_can_be_imported() {
         {}
     }
     import_within(limits, pages_of(&db)).await.unwrap();
+}
+
+/// Its clock stands still, so time is counted in steps of SQLite's.
+#[tokio::test(start_paused = true)]
+async fn whatever_sql_had_the_time_to_build_there_is_time_to_check() {
+    let limits = Limits { statement_time: Duration::from_millis(5), ..Limits::default() };
+    let slow = |n: usize| format!("instr(printf('%.*c', n, 'a'), 'ab{n}')");
+    let words = "replace(printf('%.*c', 2000, 'a'), 'a', 'abcdefgh ')";
+    let indexes = |n| format!("CREATE INDEX i{n} ON t ({})", slow(n));
+    let partial = |n| format!("CREATE INDEX i{n} ON t (n) WHERE {}", slow(n));
+    let documents = |_| format!("INSERT INTO f VALUES ({words})");
+    let one_row = "CREATE TABLE t AS SELECT 1000000 AS n";
+    let cases: [(&str, &dyn Fn(usize) -> String); 4] = [
+        (one_row, &indexes),
+        (one_row, &partial),
+        ("CREATE VIRTUAL TABLE f USING fts4(x, prefix='1,2,3')", &documents),
+        ("CREATE VIRTUAL TABLE f USING fts5(x, detail=none, prefix='1,2,3')", &documents),
+    ];
+    for (first, next) in cases {
+        let db = TestDatabase::with_limits(limits.clone());
+        for sql in [first.to_owned()].into_iter().chain((0..200).map(next)) {
+            db.client().all_ok(&[&sql]).await;
+        }
+        let imported = import_within(limits.clone(), pages_of(&db)).await.map(drop);
+        assert_eq!(imported, Ok(()), "{}", next(0));
+    }
+}
+
+/// Each node names the next as both of its children, so the check finds a row at each of 2^39 steps.
+#[tokio::test(start_paused = true)]
+async fn a_file_whose_check_finds_rows_for_ever_is_refused() {
+    let knot = file(
+        "CREATE VIRTUAL TABLE r USING rtree(id, a, b);
+         CREATE TEMP TABLE n AS
+            WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 40)
+            SELECT i, format('%016x%016x', i + 1, 0) AS cell, length(data) AS size FROM n, r_node;
+         REPLACE INTO r_node
+            SELECT i, unhex('00270002' || cell || cell || hex(zeroblob(size - 36))) FROM n;
+         INSERT INTO r_parent SELECT i + 1, i FROM n;
+         INSERT INTO r_rowid VALUES (41, 40);",
+    );
+    let limits = Limits { statement_time: Duration::from_millis(5), ..Limits::default() };
+    let refusal = import_within(limits, knot).await.map(drop);
+    assert_eq!(refusal, Err(ImportError::BadFile("checking it takes too long".into())));
 }

@@ -1,6 +1,7 @@
 //! Stopping one token or one tenant across a fleet, and undoing that.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use futures::channel::mpsc;
 use reqwest::{Body, Client, Method};
@@ -110,6 +111,34 @@ async fn an_import_that_is_under_way_ends_with_its_token() {
     let (reply, ()) = tokio::join!(import.body(Body::wrap_stream(body)).send(), revoke_and_finish);
     assert_eq!(reply.unwrap().status(), 401);
     assert_eq!(fleet.get(0, "/db/a").await.json()["txid"], before);
+}
+
+/// Each of its thousand rows takes about a second to check.
+#[tokio::test]
+async fn the_check_of_a_file_ends_with_its_token() {
+    let mut stock = rusqlite::Connection::open_in_memory().unwrap();
+    let script = "CREATE TABLE t AS
+            WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000)
+            SELECT 100000 AS n FROM n;
+        CREATE INDEX i ON t (n * 0);
+        PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = 'CREATE INDEX i ON t \
+            (instr(hex(zeroblob(2 * n)), hex(zeroblob(n)) || 1))' WHERE name = 'i'";
+    stock.execute_batch(script).unwrap();
+    let file = stock.serialize(rusqlite::MAIN_DB).unwrap().to_vec();
+
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys(1, &issuer).await;
+    let token = issuer.token("--db a").await;
+    let http = Client::builder().tls_certs_only([]).no_proxy().build().unwrap();
+    let import = http.put(format!("http://{}/db/a/file", fleet.address(0))).bearer_auth(&token);
+    let revoke = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        fleet.operate(&format!("token revoke {token}")).await.ok();
+    };
+    let (reply, ()) =
+        tokio::join!(import.body(file).timeout(Duration::from_secs(30)).send(), revoke);
+    assert_eq!(reply.unwrap().status(), 401);
 }
 
 #[tokio::test]

@@ -1,8 +1,11 @@
 //! Giving a database other contents: those of a file, or of another database.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{Either, select};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_engine::{Caller, ImportError, Imported, Spool as _};
@@ -20,6 +23,7 @@ use crate::request::Failure;
 
 /// Packing this many pages takes about a millisecond.
 const PAGES_PER_TURN: u32 = 64;
+const AUTHORIZED_EVERY: Duration = Duration::from_secs(1);
 
 impl Frontend {
     /// The most that a file may have.
@@ -58,11 +62,13 @@ impl Frontend {
             frontend.policy.holds().check(&evidence)?;
             let (spare, offload) =
                 (Spool::new(&frontend, &holder)?, frontend.service.scheduler.offload.of(&account));
-            let checked = frontend
-                .service
-                .engine
-                .import(&holder, spool, spare, Some(evidence), &offload)
-                .await;
+            let engine = &frontend.service.engine;
+            let check = pin!(engine.import(&holder, spool, spare, Some(evidence), &offload));
+            let checked =
+                match select(check, pin!(until_stopped(&frontend, &account, caller))).await {
+                    Either::Left((checked, _)) => checked,
+                    Either::Right((stopped, _)) => return Err(stopped),
+                };
             let Imported { spool, page_count } =
                 checked.map_err(|error| failure(&frontend, error))?;
             let spool = Arc::new(Mutex::new(spool));
@@ -96,6 +102,16 @@ impl Frontend {
             replace(&frontend, &to, replacement, || copy(&frontend, &from, &to)).await
         };
         confirm(self, target, replacement, in_background(self, work).await).await
+    }
+}
+
+/// Returns once an operator has stopped the caller. The check of a file may go on for hours.
+async fn until_stopped(frontend: &Frontend, account: &Account, caller: Caller) -> Failure {
+    loop {
+        frontend.tasks.sleep(AUTHORIZED_EVERY).await;
+        if let Err(stopped) = frontend.policy.authorize(caller, Some(&account.tenant)) {
+            return stopped;
+        }
     }
 }
 
