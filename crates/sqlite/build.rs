@@ -30,6 +30,7 @@ const PATCHES: &[&str] = &[
     "patches/stale-indexes.patch",
     "patches/check-by-table.patch",
     "patches/check-progress.patch",
+    "patches/joined-tables.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &["patches/sqlite-vec.patch", "patches/sqlite-vec-filters.patch"];
 

@@ -1,6 +1,6 @@
 # quarantine_trap: a crash that an agent hid in a view got the application's token held everywhere
 
-**Status:** fixed for the traps of one database; open for traps in several. **Kind:** broken promise (P6).
+**Status:** fixed for the traps of one database; open for traps in several, and for one in the close of a shared connection. **Kind:** broken promise (P6).
 
 **How it showed.** The application ran its ordinary `SELECT` in an agent's database, and that text was held on every database. After a second trap all its SQL was.
 
@@ -20,12 +20,18 @@ and found a query that reads no table. Its text is held on that database, and on
 That is one short of what holds it everywhere, and replacing the database does not end it. `a_crash_in_a_default_a_check_or_a_row_is_held_on_that_database_alone` and
 `no_traps_in_one_database_get_anything_held_on_another` test this. The cost is that such a statement can end two nodes where it ended one, and its sender three where it ended two.
 
-**What is left.** Each of these has a test that is expected to fail.
+**Joins, closes and replacements.** Three more ways were mended, each with a test that failed before.
 
-- Traps in two databases still hold the victim, because a sender that lays them for itself looks the same, and must be stopped: `traps_in_two_databases_get_nothing_held_on_a_third`.
-- A crash in closing a connection is its sender's own. Held on one database first, its statement could end three nodes: `a_trap_that_crashes_a_later_close_gets_nothing_held_on_another_database`.
-- The authorizer is not told of a table that a query only joins by `USING` or `NATURAL`, so a query that reads no other column is blamed as its sender's own:
-  `a_crash_in_the_rows_of_a_natural_join_is_held_on_that_database_alone`. A patch of SQLite's `tag-select-0410` could tell it, and has not been tried.
+- The authorizer was not told of a table that a query only joins by `USING` or `NATURAL`. With `joined-tables.patch` it is told of all: `a_crash_in_the_rows_of_a_natural_join_is_held_on_that_database_alone`.
+- A crash in closing one stream's connection is now held on its database first, like a commit's: `a_trap_that_crashes_a_later_close_gets_nothing_held_on_another_database`. The cost is that such a request can end two nodes where it ended one.
+- Replacing a database ended the whole hold there, so a statement through a view could crash there again, and then end a third node elsewhere. Its own text now stays held there:
+  `a_statement_through_a_view_ends_two_nodes_although_its_databases_are_replaced`. The cost is that an operator must lift that, even after a sound backup has been put back.
+
+**What is left.** Each has a test that is expected to fail. In both, a statement may have ended two nodes, and is sent to a third database. If it is refused, that may be for another's trap; if it is not,
+it may end a third node. The two cases leave the same evidence, since a sender can lay its own traps, so one of the two promises must give. The bound on nodes is kept.
+
+- Traps in two databases: `traps_in_two_databases_get_nothing_held_on_a_third`.
+- A trap that crashes the close of a shared connection, which has no one suspect, and then that of the victim's own: `a_trap_that_crashes_a_shared_close_first_gets_nothing_held_on_another_database`.
 
 **Attacked.** One statement through a view or a `WITH` table ended three nodes, where two are promised. Its text is now held on all after a second database, like any other:
-`a_statement_through_a_view_ends_two_nodes_however_many_databases_it_is_sent_to`. It can still end a third if the first database is replaced, which ends the hold there, and crashes it again.
+`a_statement_through_a_view_ends_two_nodes_however_many_databases_it_is_sent_to`.

@@ -8,13 +8,13 @@
 //! | a statement that uses no table, or a file being imported | that text or file, for that sender, on every database |
 //! | a second one of the same sender | all of the sender's SQL and imports |
 //! | any other statement, or a commit | that text, for that sender, on that database; after a second database, on all |
-//! | a statement, through a view or a trigger | all of the sender's SQL, on that database alone; after a second database, that text on all |
+//! | a statement, through a view or a trigger | all of the sender's SQL, on that database alone; once that is replaced, only that text; after a second database, that text on all |
 //! | the same history, for a second sender | that history, for their group (for its readers, if both were) |
 //! | the same history, for a third group | that history, for everyone (for readers, if all were) |
 //! | opening a database | all SQL on that database |
 //! | anything, for a sender's third time, or a tenant's fourth | all of its SQL and imports |
 //! | one database, once less than that | all of its SQL, on that database alone |
-//! | closing a connection | its one stream's request, as in the first row; nothing if it had several |
+//! | closing a connection | nothing if it had several streams; or its one stream's request, as for a commit, but on all at once if it may have crashed such a close before |
 //!
 //! **Traps.** Whoever may write a database can hide a crash in its schema or its rows, for a visitor
 //! to run into. So a crash that may depend on a database is held there first, and no one database
@@ -116,8 +116,9 @@ type Place = Option<DatabaseName>;
 /// The database, if something in it may have caused the crash.
 fn place_of(evidence: &Evidence) -> Place {
     match evidence.activity {
-        Activity::Statement(_) | Activity::Import(_) | Activity::Closing(..) => None,
+        Activity::Statement(_) | Activity::Import(_) => None,
         Activity::OnTables(_)
+        | Activity::Closing(..)
         | Activity::Request(_)
         | Activity::Indirect(_)
         | Activity::Opening => Some(evidence.database.clone()),
@@ -282,6 +283,8 @@ struct Tally<'a> {
     histories: BTreeMap<(Group, Fingerprint), Vec<&'a Evidence>>,
     totals: BTreeMap<Party, usize>,
     by_place: BTreeMap<(Party, Place), usize>,
+    /// The senders of connections whose close crashed with no one suspect.
+    unexplained: SenderSet,
 }
 
 impl<'a> Tally<'a> {
@@ -291,11 +294,14 @@ impl<'a> Tally<'a> {
         if has_a_suspect(evidence) && self.holds.check(evidence).is_ok() {
             Party::all_of(evidence).for_each(|party| self.count(party, place_of(evidence), id));
         }
-        if let Activity::Closing(senders, _) = evidence.activity {
+        if let Activity::Closing(senders, suspect) = evidence.activity {
             self.holds.isolated = self.holds.isolated.union(senders);
+            if suspect.is_none() {
+                self.unexplained = self.unexplained.union(senders);
+            }
         }
         if let Some((text, history)) = fingerprints(evidence.activity) {
-            self.hold_text(text, evidence, id);
+            self.hold_text(text, crash);
             self.hold_history(history, evidence, id);
         }
         match held_database(crash).cloned() {
@@ -327,12 +333,15 @@ impl<'a> Tally<'a> {
         }
     }
 
-    fn hold_text(&mut self, text: Fingerprint, evidence: &Evidence, id: CrashId) {
-        let place = place_of(evidence);
+    fn hold_text(&mut self, text: Fingerprint, crash: &Crash) {
+        let Crash { id, ref evidence, .. } = *crash;
+        let may_be_its_second = matches!(evidence.activity, Activity::Closing(..))
+            && self.unexplained.overlaps(evidence.senders());
+        let place = place_of(evidence).filter(|_| !may_be_its_second);
         let first = self.texts.entry((evidence.sender, text)).or_insert_with(|| place.clone());
         let place = place.filter(|name| first.as_ref() == Some(name));
         // After a view or a trigger the pair is held there instead, until the database is replaced.
-        if place.is_none() || !matches!(evidence.activity, Activity::Indirect(_)) {
+        if place.is_none() || held_database(crash).is_none() {
             self.holds.statements.insert((evidence.sender, text, place), id);
         }
     }

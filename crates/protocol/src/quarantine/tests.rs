@@ -80,8 +80,9 @@ fn a_trap_holds_its_victim_on_that_database_alone_until_there_are_three() {
     assert_eq!(refusal(&crashes, writer(1, "c", statement(1, 10))), None);
     assert_eq!(refusal(&crashes, writer(2, "a", statement(4, 40))), None);
     crashes.merge(crashes.replacing(&"b".parse().unwrap()));
-    assert_eq!(refusal(&crashes, writer(1, "b", statement(3, 30))), None);
-    crashes.merge([crash(9, trapped("b", 3))]);
+    assert_eq!(refusal(&crashes, writer(1, "b", statement(3, 30))), Some(Scope::Statement));
+    assert_eq!(refusal(&crashes, writer(1, "b", statement(5, 50))), None);
+    crashes.merge([crash(9, trapped("b", 5))]);
     assert_eq!(refusal(&crashes, writer(1, "c", statement(4, 40))), Some(Scope::Sender));
 }
 
@@ -247,15 +248,46 @@ fn traps_in_two_databases_get_nothing_held_on_a_third() {
     assert_eq!(refusal(&crashes, visit("c")), None, "held on a sound database");
 }
 
-/// A known issue: held only there, its statement could end a third node.
+fn visit(name: &str) -> Evidence {
+    writer(1, name, on_tables(1, 10))
+}
+
+/// Of a connection that a [`visit`] has used, and that other streams may have used before.
+fn closing(name: &str, was_shared: bool) -> Evidence {
+    let sql = SqlPrint { text: Fingerprint(1), history: Fingerprint(10) };
+    let activity = Activity::Closing(visit(name).senders(), Some(sql).filter(|_| !was_shared));
+    Evidence { activity, ..visit(name) }
+}
+
+#[test]
+fn a_trap_that_crashes_a_later_close_gets_nothing_held_on_another_database() {
+    let crashes = after([closing("a", false)]);
+    assert_eq!(refusal(&crashes, visit("a")), Some(Scope::Statement));
+    assert_eq!(refusal(&crashes, visit("b")), None, "held on a sound database");
+}
+
+#[test]
+fn a_request_that_crashes_closes_ends_two_nodes() {
+    for was_shared in [false, true] {
+        let crashes = after([closing("a", was_shared), closing("b", false)]);
+        assert_eq!(refusal(&crashes, visit("c")), Some(Scope::Statement));
+    }
+}
+
+/// A known issue: the request may have ended two nodes by then, and could end a third.
 #[test]
 #[should_panic(expected = "held on a sound database")]
-fn a_trap_that_crashes_a_later_close_gets_nothing_held_on_another_database() {
-    let sql = SqlPrint { text: Fingerprint(1), history: Fingerprint(10) };
-    let visit = |name| writer(1, name, Activity::OnTables(sql));
-    let activity = Activity::Closing(visit("a").senders(), Some(sql));
-    let crashes = after([Evidence { activity, ..visit("a") }]);
+fn a_trap_that_crashes_a_shared_close_first_gets_nothing_held_on_another_database() {
+    let crashes = after([closing("a", true), closing("a", false)]);
     assert_eq!(refusal(&crashes, visit("b")), None, "held on a sound database");
+}
+
+#[test]
+fn a_statement_through_a_view_ends_two_nodes_although_its_databases_are_replaced() {
+    let sql = SqlPrint { text: Fingerprint(1), history: Fingerprint(10) };
+    let crashes =
+        after_trying(["a", "a", "b", "c"].map(|it| writer(1, it, Activity::Indirect(sql))));
+    assert_eq!(crashes.all().len(), 2);
 }
 
 /// A known issue: it is the price of one statement ending only two nodes, however many such tokens send it.

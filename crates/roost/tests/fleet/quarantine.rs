@@ -249,9 +249,7 @@ async fn a_crash_in_a_default_a_check_or_a_row_is_held_on_that_database_alone() 
     }
 }
 
-/// A known issue: SQLite's authorizer is not told of a column that is read only for such a join.
 #[tokio::test]
-#[should_panic(expected = "held on another database")]
 async fn a_crash_in_the_rows_of_a_natural_join_is_held_on_that_database_alone() {
     let mut fleet = Fleet::start(2).await;
     let table = "CREATE TABLE log (x)";
