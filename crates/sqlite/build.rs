@@ -32,7 +32,11 @@ const PATCHES: &[&str] = &[
     "patches/check-progress.patch",
     "patches/joined-tables.patch",
 ];
-const VECTOR_PATCHES: &[&str] = &["patches/sqlite-vec.patch", "patches/sqlite-vec-filters.patch"];
+const VECTOR_PATCHES: &[&str] = &[
+    "patches/sqlite-vec.patch",
+    "patches/sqlite-vec-filters.patch",
+    "patches/sqlite-vec-rename.patch",
+];
 
 /// Those that `libsqlite3-sys` gives its own copy, but for the origins of columns, which nobody asks
 /// for and each compiled query would keep. Nor are there extensions, or URIs as file names, by which

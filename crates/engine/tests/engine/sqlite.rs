@@ -627,3 +627,48 @@ async fn the_inner_table_that_holds_vectors_is_as_closed_as_the_others() {
         client.all_ok(&[sql]).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_vector_table_can_be_renamed() {
+    let mut client = with_vectors(64 << 20);
+    let columns = "id text primary key, a float[1], b float[1], p integer partition key, \
+        n integer, m text, +x text";
+    let insert = |table: &str, id: u8| {
+        let long = "a text of over twelve bytes";
+        format!("INSERT INTO {table} VALUES ('{id}', '[{id}]', '[0]', 1, 2, '{long}', 'x')")
+    };
+    let search = |table: &str| {
+        format!("SELECT id || x || length(m) FROM {table} WHERE a MATCH '[9]' AND k = 1 AND n = 2")
+    };
+    for schema in ["main", "temp"] {
+        let create = format!("CREATE VIRTUAL TABLE {schema}.v USING vec0({columns})");
+        client.all_ok(&[&create, "BEGIN", &insert("v", 1), "ALTER TABLE v RENAME TO w"]).await;
+        client.all_ok(&[&insert("w", 2), "COMMIT"]).await;
+        assert_eq!(client.sql(&search("w")).await, "2x27");
+
+        client.all_ok(&["BEGIN", "ALTER TABLE w RENAME TO v", &insert("v", 9), "ROLLBACK"]).await;
+        assert_eq!(client.sql(&search("w")).await, "2x27");
+
+        // The clash comes after some inner tables have been renamed.
+        let in_the_way = format!("CREATE TABLE {schema}.u_metadatatext01(x)");
+        client.all_ok(&["BEGIN", &in_the_way]).await;
+        for sql in [
+            "ALTER TABLE w RENAME TO u",
+            "ALTER TABLE w ADD y",
+            "ALTER TABLE w DROP x",
+            "ALTER TABLE w RENAME x TO y",
+            "ALTER TABLE w_vector_chunks00 RENAME TO y",
+        ] {
+            assert_eq!(client.sql(sql).await, "SQLITE_ERROR", "{sql}");
+        }
+        client.all_ok(&[&insert("w", 3), "DROP TABLE u_metadatatext01", "COMMIT"]).await;
+
+        client.all_ok(&["ALTER TABLE w RENAME TO [a \"'% b]", &create]).await;
+        assert_eq!(client.sql(&search("[a \"'% b]")).await, "3x27");
+        let closed = "DELETE FROM [a \"'% b_vector_chunks00]";
+        assert_eq!(client.sql(closed).await, "SQLITE_ERROR");
+        client.all_ok(&["DROP TABLE v", "DROP TABLE [a \"'% b]"]).await;
+        let left = format!("SELECT group_concat(name) FROM {schema}.sqlite_schema");
+        assert_eq!(client.sql(&left).await, "sqlite_sequence");
+    }
+}

@@ -1,0 +1,14 @@
+# vec_rename: a vec0 table that was renamed failed until it was renamed back
+
+**Status:** fixed. **Kind:** wrong answer.
+
+**How it showed.** `ALTER TABLE v RENAME TO w` succeeded, and then `w` could not be read, written or dropped.
+
+**Cause.** `sqlite-vec` finds its inner tables by the table's name, and had no method for a rename.
+
+**Fix.** `sqlite-vec-rename.patch` renames them all in the same statement. A table that an older build left without them is renamed alone, so it can still go back to its old name.
+A `DROP` that failed also freed the table's description while SQLite kept using it, and no longer does. SQLite itself refuses every other `ALTER` of a virtual table, and any of an inner one.
+
+**Test.** `a_vector_table_can_be_renamed` in the engine's `sqlite.rs` fails without the patch. It covers every kind of column, TEMP, a rollback, and a clash of names half way through.
+
+**Cost.** One more patch.
