@@ -17,4 +17,6 @@ are used again had `module_list` for its probe, and now looks at the pool's char
 **What failed.** Running them on a new connection was rejected before it was written: a transaction that began on a pooled connection cannot move.
 
 **Attacked.** Two more traces of other streams were found and mended: [stale_statistics](stale_statistics.md) and [fts5_counters](fts5_counters.md).
+`PRAGMA temp.page_count` was suspected too, but no pragma's answer changed after any of ten ways of touching the TEMP database: a connection that has opened it is never used again.
+`nothing_tells_that_another_stream_has_opened_the_temp_database` pins that, and fails if such a connection is pooled.
 The new probe for reuse is as strict as the old, since the pool can be empty after a tainting statement only if that took its connection.

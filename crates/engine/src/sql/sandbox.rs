@@ -99,6 +99,8 @@ pub(super) struct Asked {
     pub foreign_keys: Option<bool>,
     /// It drops a table, and a foreign key's action would change the rows of another.
     pub drop_cascades: bool,
+    /// It may commit new statistics, or a merged search index, although SQLite calls it a read.
+    pub optimizes: bool,
     /// It goes through a view or a trigger.
     is_indirect: bool,
     reads_a_table: bool,
@@ -166,6 +168,10 @@ impl Sandbox {
         (self.asked, self.dropped_table) = (Asked::default(), None);
     }
 
+    pub fn note_optimize(&mut self) {
+        self.asked.optimizes = true;
+    }
+
     pub fn note_drop(&mut self, table: &str) {
         self.dropped_table = Some(table.to_owned());
     }
@@ -189,6 +195,11 @@ impl Sandbox {
     /// The same.
     pub fn latest_drop_cascades(&self) -> bool {
         self.asked.drop_cascades
+    }
+
+    /// The same.
+    pub fn latest_optimizes(&self) -> bool {
+        self.asked.optimizes
     }
 
     /// A crash may then be another's doing, unless this stream has TEMP objects of its own to blame.

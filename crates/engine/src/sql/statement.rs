@@ -57,9 +57,9 @@ pub fn compile<'c>(connection: &'c Connection, sql: &str) -> Result<Statement<'c
         return Ok(statement);
     }
     let mut statement = compile_afresh(connection, sql)?;
-    let is_pragma = connection.context().sandbox.asked.pragma;
-    let is_rare = matches!(statement.kind(), Kind::Unknown | Kind::Schema);
-    if !is_pragma && !is_rare && !statement.is_explain() {
+    let asked = connection.context().sandbox.asked;
+    let is_rare = asked.optimizes || matches!(statement.kind(), Kind::Unknown | Kind::Schema);
+    if !asked.pragma && !is_rare && !statement.is_explain() {
         statement.cache_as(sql);
     }
     Ok(statement)

@@ -432,8 +432,9 @@ impl<'a> Runner<'a> {
         let (mut writes, mut may_roll_back) = (kind.may_write(), false);
         let outcome = compiled.and_then(|mut statement| {
             let is_readonly = statement.is_readonly();
+            let optimizes = connection.context().sandbox.latest_optimizes();
             // SQLite asks nothing about a DROP TRIGGER IF EXISTS that finds none, and calls it a read.
-            let is_query = is_readonly && kind != Kind::Unknown;
+            let is_query = is_readonly && kind != Kind::Unknown && !optimizes;
             writes = !controls && !is_query && !statement.is_explain();
             may_roll_back = writes && !connection.is_autocommit() && statement.may_roll_back();
             sql::bind(&mut statement, args, named_args)?;

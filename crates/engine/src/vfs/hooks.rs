@@ -103,6 +103,18 @@ unsafe extern "C" fn authorize(
         // SAFETY: SQLite passes back the data that it was given.
         unsafe { with_context(data, |context| context.sandbox.handle_indirect()) };
     }
+    let optimizer = match code {
+        ffi::SQLITE_PRAGMA => Some((first, c"optimize")),
+        ffi::SQLITE_READ => Some((first, c"pragma_optimize")),
+        ffi::SQLITE_FUNCTION => Some((second, c"optimize")),
+        _ => None,
+    };
+    // SAFETY: as above, and the name is null, which differs from any other, or a string.
+    unsafe {
+        if optimizer.is_some_and(|(name, its)| ffi::sqlite3_stricmp(name, its.as_ptr()) == 0) {
+            with_context(data, |context| context.sandbox.note_optimize());
+        }
+    }
     if code == ffi::SQLITE_READ {
         // SAFETY: as above.
         unsafe { with_context(data, |context| context.sandbox.handle_read()) };

@@ -111,3 +111,35 @@ async fn no_copy_of_a_request_that_binds_no_key_commits() {
         assert!(!(may_be_unbound && a_copy_commits), "seed {seed}: {}", json!(requests));
     }
 }
+
+/// SQLite calls each of these a read, and none finds anything to do at first.
+#[tokio::test(start_paused = true)]
+async fn a_request_that_optimizes_binds_its_key() {
+    for sql in [
+        "PRAGMA optimize",
+        "PRAGMA main.OPTIMIZE(2)",
+        "SELECT * FROM t CROSS JOIN pragma_optimize",
+        "SELECT optimize(f) FROM f",
+        "SELECT * FROM tidy",
+    ] {
+        let db = TestDatabase::new();
+        let view = "CREATE VIEW tidy AS SELECT optimize(f) FROM f";
+        db.client().all_ok(&["CREATE TABLE t(x UNIQUE)", view]).await;
+        // With a second table to look at, the pragma is a write to SQLite too.
+        let searches = sql.starts_with("SELECT") && !sql.contains("pragma");
+        let search = if searches { "VIRTUAL TABLE f USING fts4" } else { "TABLE f(x)" };
+        db.client().all_ok(&[&format!("CREATE {search}")]).await;
+        for _uncached_and_cached in 0..2 {
+            let txid = db.opened.txid();
+            db.client().all_ok(&[sql]).await;
+            assert!(db.opened.txid() > txid, "{sql} bound no key");
+        }
+        let rows = ["INSERT INTO f VALUES ('a')", "INSERT INTO f VALUES ('b')"];
+        db.client().all_ok(&["INSERT INTO t VALUES (1)", rows[0], rows[1]]).await;
+        let (txid, pages) = (db.opened.txid(), db.recover());
+        db.reader().sql(sql).await;
+        assert_eq!(db.opened.txid(), txid);
+        db.client().all_ok(&[sql]).await;
+        assert!(db.recover() != pages, "a late copy of {sql} commits nothing");
+    }
+}

@@ -672,3 +672,20 @@ async fn a_vector_table_can_be_renamed() {
         assert_eq!(client.sql(&left).await, "sqlite_sequence");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn nothing_tells_that_another_stream_has_opened_the_temp_database() {
+    let probes = ["PRAGMA temp.page_count", "SELECT count(*) FROM dbstat('temp')"];
+    let mut answers = Vec::new();
+    for read in ["SELECT 1", "SELECT * FROM temp.sqlite_schema", "PRAGMA temp.page_count"] {
+        for probe in probes {
+            let db = TestDatabase::with_table().await;
+            db.client().all_ok(&[read]).await;
+            db.client().all_ok(&["BEGIN IMMEDIATE", "COMMIT"]).await;
+            let afterwards = db.client().sql(probe).await;
+            db.client().all_ok(&[read]).await;
+            answers.push((afterwards, db.client().all(&["BEGIN IMMEDIATE", probe]).await));
+        }
+        assert_eq!(answers.first_chunk::<2>(), answers.last_chunk(), "{read}");
+    }
+}
