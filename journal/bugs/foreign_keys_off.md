@@ -20,4 +20,9 @@ It costs a commit when a writer leaves foreign keys off, at most once in 30 s, a
 
 **What is left, and why.** A `DELETE` or a `REPLACE` on a later stream still cascades (`a_delete_on_a_later_stream_than_the_pragmas_keeps_children` is expected to fail). One client that takes the pragma to last, and two of which the first loads a dump and the second relies on its cascades, send the same bytes with the same token. The first needs the rows kept, and the second needs them deleted and no error, so no server can satisfy both. For a `DROP` the second is rare enough to be asked; for a `DELETE` it is any application. For the same reason, another client's `ON` under the same token ends the protection.
 
+**Looked at again.** A clear error for that `DELETE` would break a promise: no setting passes from one stream to another, nor does any SQL change another stream's answers.
+The stream that reads the pragma back and closes, and the one that then deletes, are byte for byte a test of that promise. They are in `a_script_that_leaves_foreign_keys_off_stops_no_other_work`, which wants
+the cascade, and in the expected failure, which forbids it. A connection does not tell the two apart either, since pools and proxies share and replace them. Where the node does know that the pragma came to nothing, it has said so with an error.
+And a pragma inside a transaction is ignored by SQLite itself, so there the `DELETE` cascades on any SQLite.
+
 **The second fix, attacked.** The `DROP` was refused when it was quoted, qualified, repeated, stored, in a script, or of a renamed table. Tables with triggers, and FTS and R-tree tables, could still be dropped, and the JavaScript and Python clients' tests of libSQL passed. Refusing a `DELETE` only after a stream that wrote nothing with its pragma was weighed too. That spares a dump, but one refused `drizzle-kit push` would stop every cascading `DELETE` of the application that shares its token.
