@@ -3,6 +3,7 @@
 **Status:** fixed. **Kind:** wrong answer.
 
 **How it showed.** In the simulator, a query of six seconds shared one thread with seven runaways, and got `SQLITE_INTERRUPT`, which clients do not retry.
+On a real node with one core, so did a query of 4.7 s beside a flood of small ones. That one now gets 429.
 
 **Cause.** [The limit of 15 s](runaways_near_their_limit.md) counted waits for a thread, whoever had it. And the limit of 10 s counted the time in which
 a slice, which has a low priority, had lost its processor to the request threads.
@@ -18,6 +19,7 @@ as far as SQL ran on the request threads meanwhile.
 and by then nothing tells them from seven runaways and the query above. It now wants 429 within the same bounds, and `SQLITE_INTERRUPT` for one that is sent again alone.
 
 **Cost.** Runaways that have less than half a thread each get 429, so their clients may send them again, within their tenant's share. Two readings of a clock for each offloaded slice.
+The hostile audit is unchanged, and in one run its three runaways that share two threads took 15.7, 16.0 and 16.0 s of the 18 allowed.
 
 **What failed.** Sparing statements that had run for under a second, or under three, only moved the line. Counting all that a thread loses was left out on purpose: on a machine that other
 processes keep busy, no runaway would ever be told that it is one.

@@ -10,5 +10,6 @@
 A `DROP` that failed also freed the table's description while SQLite kept using it, and no longer does. SQLite itself refuses every other `ALTER` of a virtual table, and any of an inner one.
 
 **Test.** `a_vector_table_can_be_renamed` in the engine's `sqlite.rs` fails without the patch. It covers every kind of column, TEMP, a rollback, and a clash of names half way through.
+`a_vector_table_that_was_renamed_without_its_inner_tables_can_go_back` covers the older build's, and the import of a table that was renamed.
 
 **Cost.** One more patch.

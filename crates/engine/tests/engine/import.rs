@@ -605,3 +605,23 @@ async fn a_file_whose_check_finds_rows_for_ever_is_refused() {
     let refusal = import_within(limits, knot).await.map(drop);
     assert_eq!(refusal, Err(ImportError::BadFile("checking it takes too long".into())));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_vector_table_that_was_renamed_without_its_inner_tables_can_go_back() {
+    let db = TestDatabase::with_limits(Limits { allows_vectors: true, ..Limits::default() });
+    let create = "CREATE VIRTUAL TABLE v USING vec0(a float[1])";
+    db.client().all_ok(&[create, "INSERT INTO v(a) VALUES ('[1]')"]).await;
+    let (mut stock, pages) = (stock(), pages_of(&db));
+    stock.deserialize_read_exact(MAIN_DB, &pages[..], pages.len(), false).unwrap();
+    let rename = "PRAGMA writable_schema = ON; UPDATE sqlite_schema \
+        SET name = 'w', tbl_name = 'w', sql = replace(sql, ' v ', ' w ') WHERE name = 'v'";
+    stock.execute_batch(rename).unwrap();
+
+    let mut client = db.neighbour_from("old", &stock.serialize(MAIN_DB).unwrap()).client();
+    let steps = ["DROP TABLE w", "ALTER TABLE w RENAME TO v", "SELECT count(*) FROM v"];
+    assert_eq!(client.all(&steps).await, ["SQLITE_ERROR", "", "1"]);
+    client.all_ok(&["ALTER TABLE v RENAME TO w"]).await;
+    import_within(Limits { allows_vectors: true, ..Limits::default() }, pages_of(&client.db))
+        .await
+        .unwrap();
+}
