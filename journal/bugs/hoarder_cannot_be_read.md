@@ -19,3 +19,5 @@ With every wake made to leave its replies unread, 500 seeds broke no rule, and t
 - A query that was refused bound its key without looking among the unread, and so could hide a write's record (`the_refusal_of_a_query_takes_no_key_from_a_write_whose_reply_is_unread`). It now reads them first.
 - Damage among the unread replies made a deletion or a restore fail for as long as the database stayed awake (`a_database_whose_unread_replies_are_damaged_can_be_deleted`). It is now put to sleep, so that the next wake meets the damage.
 - Replies that expired unread still forbade merges, and so stayed in the bucket under a quota (`replies_that_expire_unread_do_not_keep_layers_from_being_merged`).
+
+Those three mends were attacked by reading only, for a way to bind or miss a key while its record lies unread, or after it has expired unread and a failover has set the age back. None was found.

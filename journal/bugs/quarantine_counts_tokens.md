@@ -24,3 +24,5 @@ It would hold bystanders, which `nobody_is_held_when_owners_are_killed_in_the_mi
 
 **Attacked.** The fix took away the bound across tenants: one request from fifty tenants ended fifty nodes, as it would in an application that has a tenant for each customer.
 A history that has crashed for three is now held for all (`a_history_is_held_for_all_once_it_has_crashed_for_three_tenants`). The price is that three tenants can get a request held for the rest, where two senders once could.
+
+Two tenants could do that, if one of them also used a database of its own name, and so passed for two groups. A tenant now counts once (`a_tenant_counts_once_though_it_has_a_database_of_its_own_name`, which failed before).

@@ -14,3 +14,5 @@ Their crashes then counted against no tenant, and their histories were held for 
 **Cost.** Protocol: one more byte in a request between nodes.
 
 **Attacked.** By reading only. The release of a WebSocket's stream drops the caller's admission, but keeps `has_tenant`, so a crash there counts against the right tenant.
+
+A later attack found that a token whose scope is also a database's name [counted as two tenants](quarantine_counts_tokens.md).

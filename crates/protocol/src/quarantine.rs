@@ -185,7 +185,9 @@ impl Group {
     fn is_held_after(&self, crashes: &[&Evidence]) -> bool {
         if *self == Self::All {
             let groups = BTreeSet::from_iter(crashes.iter().map(|it| Self::of(it)));
-            return groups.len() >= GROUPS_TO_HOLD_A_HISTORY_FOR_ALL;
+            // A tenant is in two groups if it has a database of its own name.
+            let tenants = BTreeSet::from_iter(crashes.iter().map(|it| &it.tenant));
+            return groups.len().min(tenants.len()) >= GROUPS_TO_HOLD_A_HISTORY_FOR_ALL;
         }
         crashes.iter().any(|it| it.sender != crashes[0].sender)
     }

@@ -231,6 +231,13 @@ fn a_history_is_held_for_all_once_it_has_crashed_for_three_tenants() {
 }
 
 #[test]
+fn a_tenant_counts_once_though_it_has_a_database_of_its_own_name() {
+    let request = |n, tenant, name| of(tenant, writer(n, name, on_tables(1, 10)));
+    let crashes = after([request(1, "a", "a"), request(1, "a", "a.1"), request(2, "b", "b.1")]);
+    assert_eq!(refusal(&crashes, request(3, "c", "c.1")), None);
+}
+
+#[test]
 fn a_statement_through_a_view_ends_two_nodes_however_many_databases_it_is_sent_to() {
     let sql = |history| SqlPrint { text: Fingerprint(1), history: Fingerprint(history) };
     let attempt = |n| writer(1, &format!("db{n}"), Activity::Indirect(sql(n)));
