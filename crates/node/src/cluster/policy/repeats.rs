@@ -51,7 +51,6 @@ impl Policy {
                 return first.outcome.clone();
             }
             let at_s = self.cluster.tasks.wall_clock().as_secs();
-            replies.retain(|it| at_s.saturating_sub(it.at_s) < KEPT_S);
             replies.truncate(MAX_RULES - 1);
             replies.insert(0, OperatorReply { request, at_s, outcome: outcome.clone() });
             let bytes = OperatorReplies(replies).encode();
@@ -71,11 +70,13 @@ impl Policy {
         else {
             return (OperatorReplies::default(), Condition::Absent);
         };
-        let replies = replies.unwrap_or_else(|damage| {
+        let mut replies = replies.unwrap_or_else(|damage| {
             let consequence = "a repeat of an operator's earlier request would apply again";
             store.report_damage(&Damaged::at(key)(damage), consequence);
             OperatorReplies::default()
         });
+        let now_s = self.cluster.tasks.wall_clock().as_secs();
+        replies.0.retain(|it| now_s.saturating_sub(it.at_s) < KEPT_S);
         (replies, Condition::of(Some(object)))
     }
 }
