@@ -11,6 +11,7 @@ pub const MEMBERS: &str = "members/";
 pub const TERMS: &str = "terms/";
 pub const DATABASES: &str = "entities/";
 pub const CREATION_MARKERS: &str = "births/";
+pub const JUMPS: &str = "jumps/";
 pub const LOGS: &str = "log/";
 pub const PACKS: &str = "packs/";
 pub const OVERFLOWS: &str = "overflow/";
@@ -29,6 +30,7 @@ pub const ROOTS: &[&str] = &[
     OVERFLOWS,
     DATABASES,
     CREATION_MARKERS,
+    JUMPS,
     LAYERS,
     SEARCHES,
 ];
@@ -105,6 +107,15 @@ pub fn creation_marker(name: &DatabaseName) -> String {
     format!("{CREATION_MARKERS}{:04x}/{name}", name.spread() >> 48)
 }
 
+pub fn jumps(name: &DatabaseName) -> String {
+    format!("{JUMPS}{:04x}/{name}/", name.spread() >> 48)
+}
+
+/// An empty marker, which says that the database's epoch has jumped to this one.
+pub fn jump(name: &DatabaseName, epoch: Epoch) -> String {
+    format!("{}{epoch}", jumps(name))
+}
+
 /// Of a record's key, or a creation marker's.
 pub fn name_of(key: &str) -> Option<DatabaseName> {
     let name = key.rsplit('/').next()?.to_owned().try_into().ok()?;
@@ -145,7 +156,7 @@ pub fn part_of(name: &DatabaseName, key: &str) -> Option<PartId> {
     Some(PartId { layer, number: part.parse().ok()? })
 }
 
-/// Of a pack's key, or an overflow object's.
+/// Of a pack's key, an overflow object's or a jump's.
 pub fn number_of(key: &str) -> Option<u64> {
     key.rsplit(['-', '/']).next()?.parse().ok()
 }

@@ -182,8 +182,9 @@ enum Lost {
 }
 
 /// `epoch` and `txid` never start again, so where their last values are lost they jump past any that they
-/// can have had. The creation marker keeps the jump, for the next. Should that be lost too, the wall
-/// clock is left: no database has had a claim in each millisecond, or a commit in each microsecond.
+/// can have had. Each jump is kept for the next, both in the creation marker and in the name of an
+/// empty object, which no damage to bytes can reach. Should both be lost, the wall clock is left: no
+/// database has had a claim in each millisecond, or a commit in each microsecond.
 struct Jump {
     epoch: Epoch,
     /// Of the marker.
@@ -318,6 +319,9 @@ impl Remains {
                 write_off(service, why, Damaged { key, damage }).await.map(|()| Epoch(0))?
             }
         };
+        let listed = service.store.list(why, &keys::jumps(&self.record.name), None).await;
+        let listed = listed.iter().filter_map(|key| keys::number_of(key)).map(Epoch);
+        let earlier = listed.fold(earlier, Epoch::max);
         let by_the_clock = service.tasks.wall_clock().as_millis() as u64;
         let past_the_known = earlier.max(self.record.epoch).0.saturating_add(LEAST_JUMP);
         Ok(Some(Jump { epoch: Epoch(by_the_clock.max(past_the_known)), when }))
@@ -343,6 +347,8 @@ impl Remains {
             else {
                 return None;
             };
+            let key = keys::jump(&old.name, epoch);
+            service.store.write(why, &key, Bytes::new(), Condition::Absent).await;
         }
         let own_serial = (old.owner == Some(term.id)).then_some(old.serial);
         let existed = lost != Lost::Layers || old.exists_with(old.page_count);

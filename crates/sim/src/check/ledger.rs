@@ -15,6 +15,7 @@ use roost_format::{
 pub enum Change<'a> {
     Database(DatabaseRecord),
     Birth(DatabaseName),
+    Jump,
     Term(TermRecord),
     Segment(TermId, Cell, Slot, Index),
     Seal(TermId, Cell),
@@ -41,6 +42,7 @@ impl<'a> Change<'a> {
                 let name = key.rsplit('/').next().and_then(|name| name.to_owned().try_into().ok());
                 Self::Birth(name.ok_or(Damage::Misplaced)?)
             }
+            Some("jumps") => Self::Jump,
             Some("terms") => Self::Term(Stored::decode(bytes)?),
             Some("log") => {
                 let (term, cell) = cell_of(key).ok_or(Damage::Misplaced)?;
@@ -139,7 +141,7 @@ impl Ledger {
             Change::Overflow(key) => drop(self.overflow.insert(key.to_owned(), bytes.clone())),
             Change::Member(term) => drop(self.members.insert(term)),
             Change::Rules(revision) => self.copied_rules = self.copied_rules.max(revision),
-            Change::Fleet | Change::Placement | Change::Search => {}
+            Change::Fleet | Change::Jump | Change::Placement | Change::Search => {}
             Change::Deletion(key) => {
                 if let Some((term, cell)) = cell_of(key) {
                     self.empty(term, cell);

@@ -83,6 +83,7 @@ pub fn of(ledger: &Ledger, change: &Change<'_>) -> Vec<Moment> {
         | Change::Member(_)
         | Change::Fleet
         | Change::Search
+        | Change::Jump
         | Change::Rules(_) => {
             return Vec::new();
         }

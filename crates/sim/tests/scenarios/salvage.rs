@@ -337,6 +337,27 @@ fn epoch_and_txid_never_go_back_whatever_the_clocks_say() {
 }
 
 #[test]
+fn epoch_and_txid_do_not_go_back_when_the_marker_is_lost_with_the_record() {
+    play(1, config(), async |stage| {
+        let backup = fill(&stage).await;
+        for (key, is_marker_lost) in [("a", false), ("b", false), ("c", true), ("d", true)] {
+            stage.run(0, &["CREATE TABLE more (x)"]).await;
+            let before = stage.describe().await.unwrap();
+            let harm = || {
+                stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
+                if is_marker_lost {
+                    stage.bucket.tamper(&keys::creation_marker(&name(0)), FLIP_FIRST);
+                }
+            };
+            replace_the_node(&stage, harm).await;
+            stage.import(own(), key, &backup).await.unwrap();
+            let after = stage.describe().await.unwrap();
+            assert!(after.epoch > before.epoch && after.txid > before.txid, "{after:?}");
+        }
+    });
+}
+
+#[test]
 fn a_database_under_a_quota_is_restored_and_deleted_though_several_objects_are_damaged() {
     static ALL: [&str; 7] =
         ["layers/", "packs/", "overflow/", "log/", "terms/", "entities/", "births/"];
