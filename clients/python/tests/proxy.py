@@ -17,6 +17,7 @@ class Fault:
     """What to answer. With none, the connection is closed."""
     code: str | None = None
     sends_half: bool = False
+    message: str = "spoilt"
 
 
 LOST_REQUEST = Fault()
@@ -28,6 +29,7 @@ PROXY_TIMEOUT = Fault(forwards=True, status=408)
 RETRY = Fault(status=503, code="RETRY")
 OVERLOADED = Fault(status=429, code="OVERLOADED")
 EXPIRED = Fault(status=401, code="TOKEN_EXPIRED")
+KEYS_LOST = Fault(status=409, code="KEYS_LOST", message="begins with after-0123abcd- and so on")
 
 
 @dataclass(frozen=True)
@@ -62,7 +64,7 @@ def proxy_to(node: str) -> Iterator[Proxy]:
                 if fault is None or fault.sends_half:
                     return self.answer(reply.status_code, reply.content, whole=fault is None)
             if fault.status is not None:
-                problem = json.dumps({"code": fault.code, "message": "spoilt"})
+                problem = json.dumps({"code": fault.code, "message": fault.message})
                 self.answer(fault.status, problem.encode() if fault.code else b"<html>", whole=True)
 
         def answer(self, status: int, body: bytes, whole: bool) -> None:

@@ -38,6 +38,7 @@ def test_a_write_is_repeated_exactly_and_applies_once(
         ([faults.RETRY, faults.EXPIRED], roost.Rejected),
         ([faults.LOST_REPLY, *[faults.RETRY] * 99], roost.OutcomeUnknown),
         ([faults.LOST_REPLY, faults.EXPIRED], roost.OutcomeUnknown),
+        ([faults.LOST_REPLY, faults.KEYS_LOST], roost.OutcomeUnknown),
         ([faults.BAD_GATEWAY] * 99, roost.OutcomeUnknown),
         ([faults.PROXY_TIMEOUT] * 99, roost.OutcomeUnknown),
     ],
@@ -50,6 +51,15 @@ def test_one_attempt_in_doubt_leaves_the_whole_call_in_doubt(
         client.database(db.name).execute(INSERT)
     assert raised.type is expected
     assert db.execute(COUNT).rows == [(int(expected is roost.OutcomeUnknown),)]
+
+
+def test_a_write_that_is_known_to_be_new_gets_a_stamped_key_once_keys_are_lost(
+    proxied: roost.Client, proxy: Proxy, db: roost.Database
+) -> None:
+    proxy.faults = [faults.RETRY, faults.KEYS_LOST]
+    proxied.database(db.name).execute(INSERT)
+    assert proxy.seen[-1].headers["Idempotency-Key"].startswith("after-0123abcd-")
+    assert db.execute(COUNT).rows == [(1,)]
 
 
 def test_a_fleet_that_was_never_reached_has_executed_nothing() -> None:

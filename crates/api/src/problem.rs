@@ -129,7 +129,7 @@ impl Problem {
 fn status_of(code: &str) -> StatusCode {
     match code {
         Failure::NO_SUCH_DATABASE => StatusCode::NOT_FOUND,
-        Failure::DATABASE_EXISTS => StatusCode::CONFLICT,
+        Failure::DATABASE_EXISTS | Failure::KEYS_LOST => StatusCode::CONFLICT,
         Failure::TOKEN_INVALID | Failure::TOKEN_REVOKED => StatusCode::UNAUTHORIZED,
         Failure::TENANT_SUSPENDED
         | Failure::QUARANTINED

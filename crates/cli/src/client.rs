@@ -9,6 +9,7 @@ use indicatif::ProgressBar;
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::redirect::Policy;
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
+use roost_node::{Failure, KeyStamp};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -147,7 +148,7 @@ impl Client {
         path: &str,
         attempt: impl AsyncFn(RequestBuilder) -> std::result::Result<T, Miss>,
     ) -> Result<T> {
-        let key = format!("{:032x}", rand::random::<u128>());
+        let mut key = format!("{:032x}", rand::random::<u128>());
         let (mut deadline, mut pause) = (None, FIRST_PAUSE);
         // The start of the first attempt that may have applied.
         let mut in_doubt_since: Option<Stopwatch> = None;
@@ -182,6 +183,14 @@ impl Client {
                 }
                 Err(Miss::Final(error)) if in_doubt_since.is_some() && !settles_doubt(&error) => {
                     return Err(in_doubt(&error.message));
+                }
+                Err(Miss::Final(error)) if error.code == Failure::KEYS_LOST => {
+                    match KeyStamp::named_in(&error.message) {
+                        _ if in_doubt_since.is_some() => return Err(in_doubt(&error.message)),
+                        Some(stamp) => key = format!("{stamp}{:032x}", rand::random::<u128>()),
+                        None => return Err(error),
+                    }
+                    error.message
                 }
                 Err(Miss::Final(error)) => return Err(error),
                 // A wrong address is likelier than a failover, and should not take a minute to say so.

@@ -42,6 +42,18 @@ impl RequestKey {
         Self::of_client(xxhash_rust::xxh3::xxh3_128_with_seed(&self.0, request).to_le_bytes())
     }
 
+    /// The same key, for a client that has shown it to be newer than `stamp`.
+    #[must_use]
+    pub fn stamped(mut self, stamp: u32) -> Self {
+        self.0[12..].copy_from_slice(&stamp.to_le_bytes());
+        self
+    }
+
+    /// As good as random, unless it has been [stamped](Self::stamped).
+    pub fn stamp(self) -> u32 {
+        (u128::from_le_bytes(self.0) >> 96) as u32
+    }
+
     pub fn is_made_up(self) -> bool {
         self.fingerprint() & 1 == 1
     }

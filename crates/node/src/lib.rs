@@ -39,7 +39,7 @@ pub use inspector::{
     Holder, Inspector, LayerOutline, Listing, ListingQuery, Names, Outline, StoredState,
     TermVerdict, Verdict,
 };
-pub use request::{Damaged, Description, Failure, Request};
+pub use request::{Damaged, Description, Failure, KeyStamp, Request};
 pub use roost_engine::{Admitted, Caller, Signer, Subject, baton_holds_connection};
 pub use roost_protocol::rules::{Edit, InForce, QuotaChange};
 pub use roost_protocol::scheduler::Account;

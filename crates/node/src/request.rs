@@ -54,6 +54,7 @@ impl Failure {
     pub const NO_SUCH_DATABASE: &str = "NO_SUCH_DATABASE";
     pub const DATABASE_EXISTS: &str = "DATABASE_EXISTS";
     pub const REPLY_DELETED: &str = "REPLY_DELETED";
+    pub const KEYS_LOST: &str = "KEYS_LOST";
     pub const FILE_TOO_LARGE: &str = "FILE_TOO_LARGE";
     pub const RATE_LIMITED: &str = "RATE_LIMITED";
     pub const DATABASE_QUOTA: &str = "DATABASE_QUOTA_EXCEEDED";
@@ -129,6 +130,17 @@ impl Failure {
         Self::bad_request(Self::REPLY_DELETED, message)
     }
 
+    /// Clients find the stamp in this message with [`KeyStamp::named_in`].
+    pub(crate) fn keys_lost(stamp: u32) -> Self {
+        let message = format!(
+            "The database was damaged and has been replaced, so whether an earlier copy of this request \
+            applied is unknown. This copy was not executed. If no other can have been, send it under a \
+            new Idempotency-Key that begins with {} and otherwise look.",
+            KeyStamp(stamp)
+        );
+        Self::bad_request(Self::KEYS_LOST, message)
+    }
+
     pub(crate) fn bad_file(why: &str) -> Self {
         Self::bad_request("BAD_FILE", format!("The file was refused, and nothing changed: {why}."))
     }
@@ -189,6 +201,28 @@ impl Failure {
         Self::OutcomeUnknown(format!(
             "{why}. The request may have committed: send it again with the same Idempotency-Key, or look."
         ))
+    }
+}
+
+/// The start of an idempotency key that was made after its database had lost others.
+#[derive(Clone, Copy, Debug)]
+pub struct KeyStamp(pub(crate) u32);
+
+impl KeyStamp {
+    pub(crate) fn of(key: &str) -> Option<Self> {
+        let (digits, _) = key.strip_prefix("after-")?.split_once('-')?;
+        u32::from_str_radix(digits, 16).ok().filter(|_| digits.len() == 8).map(Self)
+    }
+
+    /// Of the message of [`Failure::KEYS_LOST`].
+    pub fn named_in(message: &str) -> Option<Self> {
+        message.split(' ').find_map(Self::of)
+    }
+}
+
+impl std::fmt::Display for KeyStamp {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "after-{:08x}-", self.0)
     }
 }
 

@@ -12,7 +12,7 @@ use roost_format::{Age, IdempotencyBlock, IdempotencyRecord, RequestKey};
 use rustc_hash::FxHashMap;
 
 /// The ten minutes that clients are promised, and slack for clocks that run fast.
-const LIFETIME: Duration = Duration::from_secs(630);
+pub const LIFETIME: Duration = Duration::from_secs(630);
 
 /// Replies that take less than this once they are compressed are not worth unpacking to drop.
 const SMALL_REPLY_BYTES: usize = 256;

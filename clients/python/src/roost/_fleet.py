@@ -4,6 +4,7 @@ import enum
 import logging
 import os
 import random
+import re
 import ssl
 import time
 import uuid
@@ -28,6 +29,7 @@ CONNECT_S = 2.0
 # A frozen node never answers. A repeat is safe, so we soon try another, and wait longer each time.
 FIRST_PATIENCE_S = 5.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 2.0
+KEY_STAMP = re.compile(r"after-[0-9a-f]{8}-")
 
 
 @dataclass(frozen=True)
@@ -118,6 +120,11 @@ class Fleet:
             if failure.code == "TOO_LATE" and dating and deadline.left_s() > 0:
                 log.info("this machine's clock is far behind that of %s", self._urls[node])
                 dating = {}
+                continue
+            stamp = KEY_STAMP.search(failure.message) if failure.code == "KEYS_LOST" else None
+            # The node cannot tell a repeat from a new request, but we know that no copy has run.
+            if stamp and not in_doubt and not key.startswith(stamp[0]):
+                key = stamp[0] + uuid.uuid4().hex
                 continue
 
             attempts += 1

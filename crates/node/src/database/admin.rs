@@ -16,7 +16,7 @@ use super::repeats::KeyUse;
 use super::replace::{recall, replace};
 use super::serve::{admit, pass_gate};
 use super::table::{Absent, IfUnused};
-use super::{Term, marker, repeats, salvage};
+use super::{Term, lost_keys, marker, repeats, salvage};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Pin, Replacement};
 use crate::cluster::messages::Call;
 use crate::request::Failure;
@@ -121,9 +121,12 @@ async fn settle<F: Future<Output = Result<Answer, Failure>>>(
             return Ok(Answer::Refused(Failure::key_reused()));
         }
     }
-    let failure = match work(key.clone()).await {
-        Ok(answer) => return Ok(answer),
-        Err(failure) => failure,
+    let failure = match lost_keys::refusal(term, database, &holder, replacement.key).await? {
+        Some(refusal) => refusal,
+        None => match work(key.clone()).await {
+            Ok(answer) => return Ok(answer),
+            Err(failure) => failure,
+        },
     };
     let Some(record) = failure.record(replacement.key, replacement.request) else {
         return Err(failure);

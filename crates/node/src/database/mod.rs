@@ -9,6 +9,7 @@ mod foreign_keys;
 mod gc;
 pub(crate) mod handover;
 mod home;
+mod lost_keys;
 mod maintenance;
 mod marker;
 mod memory;

@@ -460,6 +460,9 @@ impl OpenDatabase {
             drop(write);
             return Err(read_for_next_copy(term, self, request.holder()).await);
         }
+        if let Some(refusal) = &first.refusal {
+            return Err(refusal.clone());
+        }
         let (holder, bytes) = (request.holder(), commit_bytes(write.page_bytes(), &executed.reply));
         if bytes <= PATIENT_COMMIT_BYTES && holder.check(Use::Writes, bytes).is_err() {
             let until = began + COMMIT_PATIENCE.min(patience);

@@ -15,9 +15,9 @@ use roost_format::{IdempotencyBlock, IdempotencyRecord, RequestKey, Step};
 use roost_protocol::idempotency::{Kept, has_expired};
 use roost_protocol::scheduler::memory::{Holder, Use};
 
-use super::Term;
 use super::checkpoint::{Then, checkpoint, room_for};
 use super::open::{HeldKey, MaintenanceLock, OpenDatabase, Ungated};
+use super::{Term, lost_keys};
 use crate::cluster::messages::Sql;
 use crate::request::Failure;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
@@ -42,6 +42,8 @@ pub(super) struct FirstCopy {
     step: Option<Step>,
     /// Otherwise it looked like a read, and its key was not looked for in the layers that are unread.
     pub may_commit: bool,
+    /// Why it must not commit, if the record of an earlier copy may have been lost.
+    pub refusal: Option<Failure>,
     _held: (HeldKey, Option<HeldKey>),
 }
 
@@ -231,7 +233,12 @@ pub(super) async fn recall(
     {
         return Ok(Recalled::Repeat(Ungated { reply, needs: saw, committed: false }));
     }
-    Ok(Recalled::First(Box::new(FirstCopy { key, hash, step, may_commit, _held: held })))
+    // A step commits only in a transaction that this epoch has open, so no copy of it did before.
+    let refusal = match step {
+        Some(_) => None,
+        None => Box::pin(lost_keys::refusal(term, database, request.holder(), key)).await?,
+    };
+    Ok(Recalled::First(Box::new(FirstCopy { key, hash, step, may_commit, refusal, _held: held })))
 }
 
 fn repeat(database: &OpenDatabase, record: IdempotencyRecord) -> Result<Recalled, Failure> {
@@ -314,7 +321,7 @@ fn baton_reused() -> Failure {
 }
 
 fn baton_expired() -> Failure {
-    let message = "This transaction ended too long ago for its outcome to be known. If a COMMIT \
-        was sent for it before, that may have committed. Look, on a new stream.";
+    let message = "This transaction ended too long ago for its outcome to be known, or before its database \
+        was damaged. If a COMMIT was sent for it before, that may have committed. Look, on a new stream.";
     Failure::bad_request("BATON_EXPIRED", message)
 }

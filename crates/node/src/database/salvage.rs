@@ -6,7 +6,7 @@
 //! none, or a term whose log has been ended, or this one, whose seat the [`Wreck`] holds. An import's layers bear the
 //! epoch that the swap ends, and are safe from a search for orphans just as a [spill](super::spill) is.
 //!
-//! The idempotency records that can still be read are carried over.
+//! The idempotency records that can still be read are carried over, with a [notice](super::lost_keys) if any cannot.
 
 use std::sync::Arc;
 
@@ -30,7 +30,7 @@ use super::quota::ask_to_replace;
 use super::repeats::KeyUse;
 use super::replace::{own_record, recall, replaced};
 use super::spill::Spill;
-use super::{Service, Term, repeats};
+use super::{Service, Term, lost_keys, repeats};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Pin, Replacement};
 use crate::cluster::envelope::ask;
 use crate::cluster::membership;
@@ -39,7 +39,7 @@ use crate::cluster::roster::Peer;
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
-use crate::storage::layer::Layer;
+use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::storage::record::is_marked;
 use crate::storage::store::Written;
 use crate::wal::recovery::Unreadable;
@@ -167,6 +167,8 @@ struct Remains {
     record: DatabaseRecord,
     when: Condition,
     lost: Lost,
+    /// A layer that cannot be read has idempotency records that have not expired.
+    lacks_keys: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -217,7 +219,7 @@ impl Remains {
                 (DatabaseRecord::unused(name.clone()), Lost::Record)
             }
         };
-        Ok(Some(Self { record, when, lost }))
+        Ok(Some(Self { record, when, lost, lacks_keys: false }))
     }
 
     /// Takes in its dead owner's commits and its layers' idempotency records, as far as they can be
@@ -241,10 +243,14 @@ impl Remains {
         }
         let mut index = IdempotencyIndex::default();
         let open = |&layer| Layer::open(&service.storage, account, layer, record.age);
-        for opened in join_all(record.layers.iter().rev().map(open)).await {
+        let opened = join_all(record.layers.iter().rev().map(open)).await;
+        for (layer, opened) in record.layers.iter().rev().zip(opened) {
             match opened {
                 Ok((_, blocks)) => blocks.into_iter().for_each(|block| index.push_block(block)),
-                Err(damaged) => write_off(service, why, damaged).await?,
+                Err(damaged) => {
+                    write_off(service, why, damaged).await?;
+                    self.lacks_keys |= has_live_idempotency_records(layer, record.age);
+                }
             }
         }
         record.idempotency_records.drain(..).for_each(|block| index.push_block(block));
@@ -337,7 +343,10 @@ impl Remains {
         jump: Option<Jump>,
     ) -> Option<Answer> {
         let (service, why) = (&term.service, Purpose::Client(account));
-        let Self { record: old, when, lost } = self;
+        let Self { record: mut old, when, lost, lacks_keys } = self;
+        if lacks_keys || jump.is_some() {
+            lost_keys::leave_notice(term, &mut old, jump.as_ref().map(|jump| jump.epoch));
+        }
         let (mut epoch, mut txid) = (old.epoch, old.txid);
         if let Some(jump) = jump {
             (epoch, txid) = (jump.epoch, txid.max(TxId(jump.epoch.0.saturating_mul(1000))));

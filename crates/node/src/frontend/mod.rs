@@ -20,7 +20,7 @@ use crate::cluster::messages::{Outcome, Sql, Work};
 use crate::cluster::policy::Policy;
 use crate::config::Config;
 use crate::database::Service;
-use crate::request::{Description, Failure, Request};
+use crate::request::{Description, Failure, KeyStamp, Request};
 use crate::runtime::scheduler::Admission;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::Store;
@@ -154,7 +154,12 @@ impl Frontend {
         let hash =
             |key: &str| *blake3::hash(key.as_bytes()).as_bytes().first_chunk().expect("32 bytes");
         match clients {
-            Some(key) => RequestKey::of_client(hash(key)),
+            Some(text) => {
+                let key = RequestKey::of_client(hash(text));
+                // The text may begin with its caller's name and a slash.
+                let stamp = text.split('/').find_map(KeyStamp::of);
+                stamp.map_or(key, |KeyStamp(stamp)| key.stamped(stamp))
+            }
             None => RequestKey::made_up(self.tasks.random_bytes()),
         }
     }

@@ -323,3 +323,16 @@ async fn a_layer_in_parts_outlives_two_owners_and_is_verified_and_deleted_whole(
     let are_gone = async || !objects.keys("layers/").await.iter().any(|key| parts.contains(key));
     until("all parts to go", are_gone).await;
 }
+
+#[tokio::test]
+async fn commands_go_on_writing_to_a_restored_database_that_refuses_plain_keys() {
+    let mut fleet = Fleet::start(1).await;
+    fleet.import_notes("a", 1).await;
+    fleet.kill_and_wipe(0).await;
+    fleet.objects().set(&keys::database(&"a".parse().unwrap()), Some(b"noise".into())).await;
+    fleet.start_node(0).await;
+    fleet.import_notes("a", 2).await;
+    fleet.import_notes("a", 3).await;
+    fleet.roost(&["sql", "a", "INSERT INTO notes (body) VALUES ('new')"]).await.ok();
+    assert_eq!(fleet.notes_in_bucket("a").await.len(), 4);
+}

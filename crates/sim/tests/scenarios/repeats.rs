@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use futures::stream;
 use roost_format::{DatabaseName, Quota, keys};
-use roost_node::{Account, Caller, Config, Edit, Failure, Node, Request};
+use roost_node::{Account, Caller, Config, Edit, Failure, KeyStamp, Node, Request};
 use roost_protocol::scheduler::memory::Use;
 use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
 use roost_sim::Unanswered;
@@ -598,9 +598,7 @@ async fn write_and_lose_the_key(stage: &Stage) -> (Request, Bytes) {
     (write, backup)
 }
 
-/// A known issue: nothing is left that tells the repeat from a new request.
 #[test]
-#[should_panic(expected = "the write applied twice")]
 fn a_repeat_does_not_apply_again_once_its_damaged_database_is_restored() {
     play(1, config(), async |stage| {
         let (write, backup) = write_and_lose_the_key(&stage).await;
@@ -611,9 +609,7 @@ fn a_repeat_does_not_apply_again_once_its_damaged_database_is_restored() {
     });
 }
 
-/// A known issue, the same.
 #[test]
-#[should_panic(expected = "the deleted row is back")]
 fn a_repeat_does_not_apply_again_once_its_damaged_database_is_deleted() {
     play(1, config(), async |stage| {
         let (write, _) = write_and_lose_the_key(&stage).await;
@@ -621,5 +617,43 @@ fn a_repeat_does_not_apply_again_once_its_damaged_database_is_deleted() {
         let _unheard = stage.send(&write).await;
         stage.must(&[CREATE]).await;
         assert_eq!(stage.rows().await, "0", "the deleted row is back");
+    });
+}
+
+#[test]
+fn once_keys_are_lost_a_new_write_applies_once_under_a_stamped_key_and_later_under_any() {
+    for stays_awake in [false, true] {
+        let sleep_after = seconds(if stays_awake { 900 } else { 5 });
+        play(1, Config { sleep_after, ..config() }, move |stage| async move {
+            let (_, backup) = write_and_lose_the_key(&stage).await;
+            stage.import(account(0), "restore", &backup).await.unwrap();
+            let refused = stage.send(&batch(Some("new"), NEW, &[INSERT])).await;
+            assert_eq!(told(&refused), Failure::KEYS_LOST);
+            let stamp = KeyStamp::named_in(&refused.unwrap_err().to_string()).unwrap();
+            let stamped = batch(Some(&format!("{stamp}new")), NEW, &[INSERT]);
+            let baton = stage.send(&batch(Some("begin"), NEW, &["BEGIN", INSERT])).await.unwrap();
+            let commit = batch(Some("commit"), &baton["baton"], &["COMMIT"]);
+            for request in [&commit, &stamped, &stamped, &batch(Some("read"), NEW, &["SELECT 1"])] {
+                assert_eq!(told(&stage.send(request).await), "ok");
+            }
+            assert_eq!(stage.rows().await, "3");
+            stage.sim.sleep(seconds(590)).await;
+            let too_soon = stage.send(&batch(Some("soon"), NEW, &[INSERT])).await;
+            assert_eq!(told(&too_soon), Failure::KEYS_LOST);
+            stage.sim.sleep(seconds(if stays_awake { 110 } else { 620 })).await;
+            assert_eq!(told(&stage.send(&batch(Some("later"), NEW, &[INSERT])).await), "ok");
+        });
+    }
+}
+
+#[test]
+fn a_commit_whose_record_was_lost_with_damage_is_not_called_lost() {
+    play(1, config(), async |stage| {
+        stage.must(&[CREATE]).await;
+        let commit = batch(None, &stage.begin_insert().await, &["COMMIT"]);
+        assert_eq!(told(&stage.send(&commit).await), "ok");
+        let (_, backup) = write_and_lose_the_key(&stage).await;
+        stage.import(account(0), "restore", &backup).await.unwrap();
+        assert_eq!(told(&stage.send(&commit).await), "BATON_EXPIRED");
     });
 }

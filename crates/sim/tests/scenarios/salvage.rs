@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::future::join;
 use futures::{TryStreamExt, stream};
 use roost_format::{Quota, keys};
-use roost_node::{Account, Caller, Config, Description, Edit, Failure, Node};
+use roost_node::{Account, Caller, Config, Description, Edit, Failure, KeyStamp, Node};
 use roost_sim::Unanswered;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault;
@@ -30,9 +30,18 @@ impl Stage {
         key: &'static str,
         file: &Bytes,
     ) -> Result<(), Unanswered> {
+        let imported = self.import_once(to.clone(), key.into(), file).await;
+        match imported.as_ref().err().and_then(stamp_in) {
+            // As our clients do, for a request that they know to be new.
+            Some(stamp) => self.import_once(to, format!("{stamp}{key}"), file).await,
+            None => imported,
+        }
+    }
+
+    async fn import_once(&self, to: Account, key: String, file: &Bytes) -> Result<(), Unanswered> {
         let file = stream::iter([Ok::<_, Failure>(file.clone())]);
         let import =
-            async move |node: Node| node.import(&to, Caller::ANY_WRITER, Some(key), file).await;
+            async move |node: Node| node.import(&to, Caller::ANY_WRITER, Some(&key), file).await;
         self.call(self.running()[0], import).await
     }
 
@@ -47,6 +56,11 @@ impl Stage {
         let describe = async |node: Node| node.describe(&own()).await;
         self.call(self.running()[0], describe).await.unwrap()
     }
+}
+
+fn stamp_in(unanswered: &Unanswered) -> Option<KeyStamp> {
+    let Unanswered::Failed(failure) = unanswered else { return None };
+    KeyStamp::named_in(&failure.to_string())
 }
 
 fn own() -> Account {
@@ -393,9 +407,7 @@ fn a_database_under_a_quota_is_restored_and_deleted_though_several_objects_are_d
     }
 }
 
-/// A known issue: with its record gone, a key that was used looks like a new one.
 #[test]
-#[should_panic(expected = "the repeat applied again")]
 fn a_repeat_applies_nothing_to_the_backup_that_replaced_a_damaged_database() {
     play(1, config(), async |stage| {
         let send = async |sql: &str, key: Option<&str>| {
@@ -411,5 +423,43 @@ fn a_repeat_applies_nothing_to_the_backup_that_replaced_a_damaged_database() {
         stage.import(own(), "restore", &backup).await.unwrap();
         _ = send("INSERT INTO t VALUES (1)", Some("once")).await;
         assert!(stage.export(0).await.unwrap() == backup, "the repeat applied again");
+    });
+}
+
+/// Imports a file under the key "first", writes on top of it, and loses every object of one kind.
+async fn import_and_lose(stage: &Stage, kind: &str) -> Bytes {
+    stage.run(0, &["CREATE TABLE t (x)"]).await;
+    let file = stage.export(0).await.unwrap();
+    stage.import(own(), "first", &file).await.unwrap();
+    // Enough for the next checkpoint to move the import's key to a layer.
+    stage.run(0, &["INSERT INTO t VALUES (randomblob(500000))"]).await;
+    stage.export(0).await.unwrap();
+    let lose = || stage.bucket.keys(kind).iter().for_each(|key| stage.bucket.tamper(key, REMOVE));
+    replace_the_node(stage, lose).await;
+    file
+}
+
+#[test]
+fn a_repeat_of_an_import_whose_key_was_lost_does_not_undo_a_restore() {
+    for kind in ["entities/", "layers/"] {
+        play(1, config(), move |stage| async move {
+            let file = import_and_lose(&stage, kind).await;
+            stage.import(own(), "restore", &file).await.unwrap();
+            stage.run(0, &["CREATE TABLE since (x)"]).await;
+            let repeat = stage.import_once(own(), "first".into(), &file).await;
+            assert!(repeat.as_ref().err().and_then(stamp_in).is_some(), "{kind}: {repeat:?}");
+            assert!(stage.export(0).await.unwrap() != file);
+        });
+    }
+}
+
+/// A known issue: it is the very request that an operator would send to restore the database.
+#[test]
+#[should_panic(expected = "the repeat replaced the database")]
+fn a_repeat_of_an_import_whose_key_was_lost_does_not_replace_the_damaged_database() {
+    play(1, config(), async |stage| {
+        let file = import_and_lose(&stage, "entities/").await;
+        _ = stage.import_once(own(), "first".into(), &file).await;
+        assert!(stage.export(0).await.is_err(), "the repeat replaced the database");
     });
 }
