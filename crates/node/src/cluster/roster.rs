@@ -283,7 +283,8 @@ impl Roster {
             known.view = None;
         }
         let moved_on = was != Some(record.state);
-        known.records.insert(term, Arc::new(record));
+        // That list would be most of all news, and a sealer reads the record for itself.
+        known.records.insert(term, Arc::new(TermRecord { needless: Vec::new(), ..record }));
         drop(known);
         if moved_on {
             self.changed.notify_waiters();
