@@ -166,6 +166,19 @@ async fn a_reply_that_is_not_the_stores_own_proves_nothing() {
 }
 
 #[tokio::test]
+async fn no_cache_that_obeys_a_request_gives_a_copy_of_its_own() {
+    let cache = |request: &str| {
+        let is_passed_on = request.contains("cache-control: no-cache, no-store");
+        reply(200, "", if is_passed_on { "sound" } else { "bad copy" })
+    };
+    for cloud in CLOUDS {
+        let (bucket, _) = serving(cloud, cache).await;
+        let found = bucket.get(Runtime::Log, "key", None).await.unwrap().unwrap();
+        assert_eq!(found.bytes, "sound", "{cloud}");
+    }
+}
+
+#[tokio::test]
 async fn a_listing_that_was_cut_short_fails() {
     let listing = |key: &str, end: &str| {
         let entry = "<Size>1</Size><LastModified>2027-01-04T00:00:00Z</LastModified>";

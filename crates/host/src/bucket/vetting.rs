@@ -7,7 +7,8 @@ use std::error::Error;
 use std::iter;
 
 use async_trait::async_trait;
-use http::Method;
+use http::header::CACHE_CONTROL;
+use http::{HeaderValue, Method};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
@@ -50,8 +51,13 @@ struct VettingClient(HttpClient);
 
 #[async_trait]
 impl HttpService for VettingClient {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let kind = kind_of(&request);
+        // A cache's copy may be stale, or so bad that it passes for damage. No signature covers this header.
+        if request.method() == Method::GET {
+            let uncached = HeaderValue::from_static("no-cache, no-store");
+            request.headers_mut().insert(CACHE_CONTROL, uncached);
+        }
         let response = self.0.execute(request).await?;
         // An object may be large, so it is vetted by its reader, which gathers it anyway.
         if kind == Request::Read || !response.status().is_success() {

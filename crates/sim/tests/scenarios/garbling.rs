@@ -2,7 +2,7 @@
 
 use futures::future::{join, join_all};
 use roost_format::{Ring, Stored, TermId, TermRecord, keys};
-use roost_node::{Account, Caller, Config, Node};
+use roost_node::{Account, Caller, Config, Failure, Node};
 use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
@@ -218,6 +218,20 @@ fn a_node_whose_reads_are_garbled_hands_over_once_and_reports_no_damage() {
             expect_no_alarm(&stage);
         });
     }
+}
+
+/// A known issue: every reply to every node is what it would be if the object were damaged.
+#[test]
+#[should_panic(expected = "a sound bucket is called damaged")]
+fn a_bad_copy_that_every_route_serves_is_not_called_damage() {
+    play(2, sleepy(), async |stage| {
+        stage.write(0, ROW).await;
+        stage.until_asleep(0).await;
+        let _garbling = stage.bucket.inject(None, CachesBadCopies("entities/"));
+        let exported = stage.export(0).await;
+        let is_damage = matches!(exported, Err(Unanswered::Failed(Failure::Damaged(_))));
+        assert!(!is_damage, "a sound bucket is called damaged");
+    });
 }
 
 #[test]
