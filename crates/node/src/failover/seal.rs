@@ -168,6 +168,13 @@ async fn swap_to_sealing(
             }
             Err(instead) => latest = instead,
         }
+        // A holder may lose to its own last renewal, and still knows best where nothing has landed.
+        if let Some((renewed, _)) = &mut latest
+            && renewed.state == TermState::Open
+            && reason == Reason::Draining
+        {
+            renewed.unwritten = sealing.unwritten;
+        }
     }
 }
 

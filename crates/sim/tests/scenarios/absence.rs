@@ -281,3 +281,20 @@ fn a_database_that_the_bucket_denies_but_lists_is_not_called_missing() {
         }
     });
 }
+
+/// A known issue: no read shows that the name was used, and a request that creates nothing writes nothing.
+#[test]
+#[should_panic(expected = "the database is called unused")]
+fn a_database_that_the_bucket_neither_gives_nor_lists_is_not_called_missing() {
+    play(1, sleepy(), async |stage| {
+        stage.write(0, ROW).await;
+        stage.until_asleep(0).await;
+        let _lying = (tell(&stage, LIES[0]), tell(&stage, &[ShortListings]));
+        // Not every listing leaves the record out.
+        for _ in 0..10 {
+            let describe = async |node: Node| node.describe(&Account::own(&name(0))).await;
+            let described = stage.call(Machine(0), describe).await;
+            assert!(!matches!(described, Ok(None)), "the database is called unused");
+        }
+    });
+}

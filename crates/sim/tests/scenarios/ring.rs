@@ -216,6 +216,39 @@ fn needless_segments_that_were_removed_are_not_missed_when_their_owner_shuts_dow
     });
 }
 
+#[test]
+fn nor_are_they_when_a_renewal_is_under_way_as_it_shuts_down() {
+    play(1, Config { ring: Ring::of(64), ..config() }, async |stage| {
+        go_round(&stage).await;
+        stage.write(0, ROW).await;
+        let (owner, term) = (stage.owner(0), stage.bucket.keys("terms/").remove(0));
+        // The bucket has the renewal, and its reply is on the way back.
+        let before = stage.bucket.bytes(&term);
+        while stage.bucket.bytes(&term) == before {
+            stage.sim.sleep(ROUND_TRIP / 20).await;
+        }
+        remove_the_oldest_segments(&stage);
+        stage.drain(owner).await;
+        stage.crash(owner);
+        stage.grow(1).await;
+        stage.export(0).await.unwrap();
+    });
+}
+
+/// A known issue: the bucket is just as it would be had new segments landed there and been removed.
+#[test]
+#[should_panic(expected = "a database that lacks nothing is stopped")]
+fn nor_are_they_when_it_crashes() {
+    play(1, Config { ring: Ring::of(64), ..config() }, async |stage| {
+        go_round(&stage).await;
+        stage.write(0, ROW).await;
+        replace_the_node(&stage, || remove_the_oldest_segments(&stage)).await;
+        let is_stopped =
+            matches!(stage.export(0).await, Err(Unanswered::Failed(Failure::Damaged(_))));
+        assert!(!is_stopped, "a database that lacks nothing is stopped");
+    });
+}
+
 /// No segment can be put back, since the slots that are called lost never had one.
 #[test]
 fn a_database_that_a_loss_stops_for_good_can_be_saved_from_the_bucket() {
