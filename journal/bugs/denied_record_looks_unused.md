@@ -10,8 +10,12 @@
 database. If the record is listed the request is tried again, and ends with 503. A store that also hides the key from listings leaves no evidence that
 a read can find.
 
-**Test.** `a_database_that_the_bucket_denies_but_lists_is_not_called_missing`.
+**Test.** `a_database_that_the_bucket_denies_but_lists_is_not_called_missing`. `a_database_that_the_bucket_neither_gives_nor_lists_is_not_called_missing` shows what is left, and is expected to fail.
 
 **Cost.** One listing, and its round trip, for each 404 on a name that was never used.
+
+**What failed.** A store that hides both keys from reads and listings answers every read just as it would for a name that was never used. So only a write can tell, and one was tried: before a 404, create an empty record on condition that there is none.
+That did close the case in the simulator. But then any token, a read-only one too, leaves an object for good with each name that it asks about, outside every quota, and a read costs a write. The object cannot be deleted again, since another node may have claimed it meanwhile.
+That is worse than a 404 which lasts only while the store breaks its word, so it was taken out. A swap on a false version writes nothing, but shows nothing either where a store refuses it alike for a key that it has and one that it has not.
 
 **Attacked.** By reading, with nothing found.

@@ -24,7 +24,11 @@ harmless, now stops the term's databases, since it looks exactly the same.
 In a log's first round the bucket holds no evidence: with its last segments removed it is, byte for byte, a bucket in which they were never sent. That stays in
 docs/guarantees.md. Writing all 512 cells before a node joins would close it, at 41,000 writes when 80 nodes restart, which P5 has no room for.
 Writing each just ahead of the log costs as many, in the same seconds, and an acknowledgement from any cell that is not yet vouched for reopens the gap. So it takes a second
-write for each segment, against a removal that Roost assumes away. `a_logs_last_segments_are_missed_before_it_has_gone_round` shows it, and is expected to fail.
+write for each segment, against a removal that Roost assumes away.
+
+It was tried with no more writes a second than the log has anyway: a term ran no SQL until its log had gone round on empty segments, at full pace. That leaves no first round to remove commits from.
+But in a small simulated fleet a request waited 12 s for a node that had just joined, which failed `a_node_that_joins_is_given_its_share`. At the 21 segments a second of 80 nodes it is 24 s, so every restart would break P5. It was taken out.
+`a_logs_last_segments_are_missed_before_it_has_gone_round` shows what is left, and is expected to fail.
 
 **Attacked.** By reading, no route to a false loss on a sound bucket was found. A failed first write leaves its cell listed, and a false "no such key" can only add to that list or lose a
 conditional write. A sealer that outlives the sweep writes such seals, but loses its swap, and a reader drops a tail whose term is fenced. The new cost did have two holes: see
