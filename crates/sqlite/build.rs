@@ -27,6 +27,7 @@ const PATCHES: &[&str] = &[
     "patches/current-views.patch",
     "patches/fts5-locale.patch",
     "patches/whole-vector-writes.patch",
+    "patches/concat.patch",
     "patches/stale-indexes.patch",
     "patches/check-by-table.patch",
     "patches/check-progress.patch",

@@ -9,6 +9,9 @@
 //! belong to its context, and it has no lock or thread. Nor does anything outside it point into it:
 //! SQLite's globals are allocated when it is initialised, in no arena, and the two features that link
 //! connections together (the shared cache and unlock notification) are not compiled in.
+//!
+//! A block comes zeroed. Its memory may have held another tenant's rows or the node's secrets, and
+//! SQLite has had bugs by which SQL could read bytes that it had allocated and never written.
 
 use std::alloc::{self, Layout};
 use std::cell::Cell;
@@ -115,7 +118,7 @@ pub fn cost(bytes: usize) -> Cost {
 pub fn allocate(bytes: usize) -> *mut c_void {
     // SAFETY: the layout is not empty, and has room for the header. An arena that is current is live.
     unsafe {
-        let block = alloc::alloc(layout(bytes)).cast::<Header>();
+        let block = alloc::alloc_zeroed(layout(bytes)).cast::<Header>();
         if block.is_null() {
             return ptr::null_mut();
         }
@@ -133,10 +136,13 @@ pub fn allocate(bytes: usize) -> *mut c_void {
 pub unsafe fn reallocate(memory: *mut c_void, bytes: usize) -> *mut c_void {
     // SAFETY: the block was allocated with the layout of its size, and its header moves with it.
     unsafe {
-        let (old, old_layout) = (header(memory), layout(size(memory)));
-        let block = alloc::realloc(old.cast(), old_layout, layout(bytes).size()).cast::<Header>();
+        let (old, old_bytes) = (header(memory).cast(), size(memory));
+        let block = alloc::realloc(old, layout(old_bytes), layout(bytes).size()).cast::<Header>();
         if block.is_null() {
             return ptr::null_mut();
+        }
+        if let Some(added) = bytes.checked_sub(old_bytes) {
+            block.add(1).cast::<u8>().add(old_bytes).write_bytes(0, added);
         }
         (*block).bytes = bytes;
         link(block)
@@ -179,5 +185,31 @@ unsafe fn link(block: *mut Header) -> *mut c_void {
             ((*previous).next, (*next).previous) = (block, block);
         }
         block.add(1).cast()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_block_shows_what_was_in_its_memory_before() {
+        // SAFETY: each block is used within its size, and freed once.
+        unsafe {
+            let is_blank_then_filled = |memory: *mut c_void, from: usize| {
+                let bytes = std::slice::from_raw_parts_mut(memory.cast::<u8>(), size(memory));
+                let is_blank = bytes[from..].iter().all(|&byte| byte == 0);
+                bytes.fill(0xff);
+                is_blank
+            };
+            for bytes in [8, 200, 4096, 100_000].repeat(3) {
+                let memory = allocate(bytes);
+                assert!(is_blank_then_filled(memory, 0));
+                let shrunk = reallocate(memory, bytes - 8);
+                let grown = reallocate(shrunk, 2 * bytes);
+                assert!(is_blank_then_filled(grown, bytes - 8));
+                free(grown);
+            }
+        }
     }
 }

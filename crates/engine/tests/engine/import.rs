@@ -317,6 +317,17 @@ async fn an_index_on_like_can_be_imported_whatever_its_writers_case_sensitivity(
 }
 
 #[tokio::test]
+async fn concat_reads_no_further_than_the_text_of_a_blob_in_utf_16() {
+    let file = import(file("PRAGMA encoding = 'UTF-16le'; CREATE TABLE t (x)")).await.unwrap();
+    let mut client = TestDatabase::new().neighbour_from("wide", &file).client();
+    // In UTF-8 the first is shorter, and the second longer.
+    for (blob, text) in [("x'610062006300'", "abc"), ("x'ac20ac20'", "\u{20ac}\u{20ac}")] {
+        let query = format!("SELECT concat({blob}, '.'), concat_ws({blob}, '<', '>')");
+        assert_eq!(client.sql(&query).await, format!("{text}.,<{text}>"));
+    }
+}
+
+#[tokio::test]
 async fn sql_leaves_no_index_stale() {
     for script in [
         r#"CREATE INDEX i ON t (x || "y"); INSERT INTO t VALUES (1); ALTER TABLE t ADD Y"#,

@@ -1,0 +1,17 @@
+# heap_disclosure: `concat()` in a UTF-16 database returned other tenants' rows
+
+**Status:** fixed. **Kind:** security.
+
+**How it showed.** A random history gave two different texts for `concat(zeroblob(3), 7)`, in the node and in an unpatched SQLite. In an imported UTF-16 database,
+`SELECT concat(zeroblob(200000))` then returned 100 KB of what another database had just been sent. It needs a token that may import, or any token for a database that is in UTF-16.
+
+**Cause.** As in stock SQLite, `concat()` and `concat_ws()` took a blob's length and then its text. Translating it to UTF-8 changes the length, so they copied the unwritten rest of
+the text's buffer. And the node's allocator hands out memory as its last user left it, whoever that was.
+
+**Fix.** `concat.patch` measures the text. For the bugs of this kind that nobody has found, every block that SQLite allocates is now zeroed, and so is what a block grows by.
+That does nothing about a read beyond a block, or of a stack.
+
+**Test.** `concat_reads_no_further_than_the_text_of_a_blob_in_utf_16` in `crates/engine/tests/engine/import.rs`, and `no_block_shows_what_was_in_its_memory_before` in
+`crates/engine/src/vfs/arena.rs`. Both failed before the fix. Over a million random calls of every function, in all three encodings, under AddressSanitizer and with marked memory, showed no other such read.
+
+**Cost.** One more patch, and the zeroing. It was not measured.
