@@ -26,7 +26,7 @@ const PATCHES: &[&str] = &[
     "patches/fts5-counters.patch",
     "patches/current-views.patch",
     "patches/fts5-locale.patch",
-    "patches/whole-vector-writes.patch",
+    "patches/whole-writes.patch",
     "patches/concat.patch",
     "patches/stale-indexes.patch",
     "patches/check-by-table.patch",

@@ -6,10 +6,10 @@
 
 **Cause.** SQLite keeps no statement journal for a write of one row, and `sqlite-vec` checks each column only as it comes to write it.
 
-**Fix.** With `whole-vector-writes.patch`, every write to a `vec0` table has a statement journal.
+**Fix.** With `whole-writes.patch`, every write to a virtual table has a statement journal.
 
 **Test.** `a_failed_write_to_a_vector_table_leaves_nothing_in_its_transaction` in `crates/engine/tests/engine/sqlite.rs`, which failed before the fix.
 
 **Cost.** In a transaction, such a write first copies the pages that it changes. It was not measured.
 
-**Attacked.** By `OR IGNORE`, `OR FAIL`, a failing `UPDATE` and `RETURNING` in one transaction. Nothing was found.
+**Attacked.** By `OR IGNORE`, `OR FAIL`, a failing `UPDATE` and `RETURNING` in one transaction. Nothing was found, but full-text tables had [the same bug](search_half_write.md).

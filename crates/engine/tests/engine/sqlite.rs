@@ -531,6 +531,38 @@ async fn a_failed_write_to_a_vector_table_leaves_nothing_in_its_transaction() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_failed_write_to_a_search_table_leaves_nothing_in_its_transaction() {
+    for (module, write) in [
+        ("fts5(x, content=missing)", "INSERT INTO f(f) VALUES ('rebuild')"),
+        ("fts4(x, content='')", "INSERT INTO f(f) VALUES ('rebuild')"),
+        ("fts4(x)", "REPLACE INTO f(rowid, docid, x) VALUES (1, 1, '8')"),
+        ("fts4(x, compress=json, uncompress=json)", "UPDATE f SET x = 'no JSON' WHERE rowid = 1"),
+    ] {
+        let mut client = TestDatabase::new().client();
+        let create = format!("CREATE VIRTUAL TABLE f USING {module}");
+        client.all_ok(&[&create, "INSERT INTO f(rowid, x) VALUES (1, '7')", "BEGIN"]).await;
+        let outcomes =
+            client.all(&[write, "COMMIT", "SELECT count(*) FROM f WHERE f MATCH '7'"]).await;
+        assert_eq!(outcomes, ["SQLITE_ERROR", "", "1"], "{module}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_statement_takes_no_earlier_write_out_of_a_search_index() {
+    for module in ["fts3", "fts4", "fts5"] {
+        let mut client = TestDatabase::with_table().await.client();
+        let create = format!("CREATE VIRTUAL TABLE f USING {module}(x)");
+        client.all_ok(&[&create, "BEGIN", "INSERT INTO f VALUES ('word')"]).await;
+        let steps = [
+            "INSERT INTO t VALUES (1), (1)",
+            "COMMIT",
+            "SELECT count(*) FROM f WHERE f MATCH 'word'",
+        ];
+        assert_eq!(client.all(&steps).await, ["SQLITE_CONSTRAINT", "", "1"], "{module}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_view_that_reads_no_table_is_as_current_as_any_other() {
     let db = TestDatabase::new();
     let define = async |n: u32| {
