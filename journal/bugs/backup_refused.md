@@ -41,3 +41,6 @@ walked once more. A file with a view and 60,000 tables was imported in 7 s. The 
 
 A third attack flipped bits, and found that the new check [passed a malformed row](import_undecodable_row.md). Of some ninety more scripts, two made an export that was refused:
 see [stale_index](stale_index.md) and [vec_inner_table](vec_inner_table.md).
+
+A fourth ran some 20,000 random scripts. Two kinds of export were refused: see [inner_table_as_parent](inner_table_as_parent.md) and [search_text_in_utf16](search_text_in_utf16.md). So was an FTS4 table
+with external content that is named `content`, as the column is that stands in for the content's. `importing-column.patch` gives that column a name which cannot clash.

@@ -270,6 +270,9 @@ async fn whatever_sql_can_build_can_be_imported() {
          INSERT INTO f (rowid, x) VALUES (1, 'a'); DROP TABLE t",
         "CREATE VIRTUAL TABLE f USING fts4(x, compress=hex, uncompress=lower); INSERT INTO f VALUES ('a')",
         "CREATE VIRTUAL TABLE f USING fts4(x, compress=zip, uncompress=unzip)",
+        "CREATE TABLE t (x); CREATE VIRTUAL TABLE content USING fts4(content=t)",
+        "CREATE TABLE t (x); CREATE VIRTUAL TABLE [a b] USING fts4(content=t, languageid=content)",
+        "CREATE VIRTUAL TABLE r USING rtree(id, a, b); CREATE TABLE t (x REFERENCES r_parent(none))",
         "CREATE TABLE docs_source (body); CREATE VIRTUAL TABLE docs USING fts4(content=docs_source)",
         "CREATE TABLE f_content (x); CREATE TRIGGER g AFTER INSERT ON f_content BEGIN SELECT 1; END; \
          CREATE VIRTUAL TABLE f USING fts4(content=f_content)",
@@ -325,6 +328,20 @@ async fn concat_reads_no_further_than_the_text_of_a_blob_in_utf_16() {
         let query = format!("SELECT concat({blob}, '.'), concat_ws({blob}, '<', '>')");
         assert_eq!(client.sql(&query).await, format!("{text}.,<{text}>"));
     }
+}
+
+#[tokio::test]
+async fn a_search_table_in_utf_16_keeps_the_text_that_it_has_indexed() {
+    let script = "PRAGMA encoding = 'UTF-16le'; \
+        CREATE VIRTUAL TABLE f USING fts5(a, b, tokenize=ascii, locale=1)";
+    let file = import(file(script)).await.unwrap();
+    let odd = "CAST(x'00d8' AS TEXT)";
+    let mut client = TestDatabase::new().neighbour_from("wide", &file).client();
+    let localized = |text| format!("INSERT INTO f VALUES (fts5_locale('en', {text}), 1)");
+    let plain = format!("INSERT INTO f VALUES ({odd}, 1)");
+    client.all_ok(&[&plain, &localized("'\u{20ac}'"), "UPDATE f SET b = 2"]).await;
+    assert_eq!(client.sql("PRAGMA integrity_check").await, "ok");
+    assert_eq!(client.sql(&localized(odd)).await, "SQLITE_MISMATCH");
 }
 
 #[tokio::test]

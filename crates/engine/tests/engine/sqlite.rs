@@ -563,6 +563,24 @@ async fn a_failed_statement_takes_no_earlier_write_out_of_a_search_index() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_inner_table_of_an_index_is_no_parent_of_a_foreign_key() {
+    for parent in ["f_content", "f_data", "f_idx(segid, term)", "f_docsize(no_such_column)"] {
+        let mut client = TestDatabase::new().client();
+        let key = if parent.contains(',') { "a, b" } else { "a" };
+        let child = format!("CREATE TABLE child(a, b, FOREIGN KEY ({key}) REFERENCES {parent})");
+        let create = "CREATE VIRTUAL TABLE f USING fts5(x)";
+        client.all_ok(&[create, "INSERT INTO f VALUES ('old')", &child]).await;
+        assert_eq!(client.sql("INSERT INTO child VALUES (1, 1)").await, "SQLITE_ERROR", "{parent}");
+        let orphan = "INSERT INTO child VALUES (1, 1)";
+        client.all_ok(&["PRAGMA foreign_keys = OFF", orphan, "PRAGMA foreign_keys = ON"]).await;
+        let writes = ["INSERT INTO f VALUES ('new')", "DELETE FROM f WHERE rowid = 1"];
+        client.all_ok(&["BEGIN", writes[0], writes[1], "SAVEPOINT flush", "COMMIT"]).await;
+        let checks = ["SELECT rowid FROM f('old OR new')", "PRAGMA integrity_check"];
+        assert_eq!(client.all(&checks).await, ["2", "ok"], "{parent}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_view_that_reads_no_table_is_as_current_as_any_other() {
     let db = TestDatabase::new();
     let define = async |n: u32| {

@@ -1,0 +1,14 @@
+# inner_table_as_parent: a foreign key to an inner table corrupted a full-text index, and made exports that were refused
+
+**Status:** fixed. **Kind:** lost data, wrong answer.
+
+**How it showed.** After `CREATE TABLE c (x REFERENCES f_data)`, a transaction wrote to the FTS5 table `f`, ran another statement and committed. Searches then missed its rows, and
+the export failed the integrity check. So it did after a `DELETE` that a key to `f_content` had refused. With a mismatched key to `r_parent`, the R-tree could not be opened, nor its export imported.
+
+**Cause.** SQLite enforces a foreign key in a module's own statements too, and no module expects those to fail for it.
+
+**Fix.** With `inner-parents.patch` an inner table is no parent, just as a virtual table is none. A write to the child fails with "foreign key mismatch", and the module's writes look for no children.
+
+**Test.** `an_inner_table_of_an_index_is_no_parent_of_a_foreign_key` in `crates/engine/tests/engine/sqlite.rs`, and a case of `whatever_sql_can_build_can_be_imported`. Both failed before the fix.
+
+**Cost.** A key to `NAME_content` works in stock SQLite for as long as it refuses nothing. Here its child cannot be written while foreign keys are on, and its actions do not run.
