@@ -430,6 +430,7 @@ impl<'a> Runner<'a> {
         let controls = kind.controls_transaction();
         connection.context().trail.handle_compiled(controls);
         let (mut writes, mut may_roll_back) = (kind.may_write(), false);
+        let has_compiled = compiled.is_ok();
         let outcome = compiled.and_then(|mut statement| {
             let is_readonly = statement.is_readonly();
             let optimizes = connection.context().sandbox.latest_optimizes();
@@ -457,6 +458,8 @@ impl<'a> Runner<'a> {
             self.note_contention(&failure);
             let error = sql::explain(connection, failure);
             writes &= error.code != sql::PARSE_ERROR;
+            // That one is left to `pass_over`. Its kind may be that of an R-tree's own statements.
+            writes &= has_compiled || error.code != "SQLITE_ERROR";
             error
         });
         self.wrote_in_transaction |= writes && connection.context().view.may_write();

@@ -581,6 +581,18 @@ async fn an_inner_table_of_an_index_is_no_parent_of_a_foreign_key() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_query_of_an_r_tree_that_does_not_compile_waits_for_no_writer() {
+    let db = TestDatabase::with_table().await;
+    db.client().all_ok(&["CREATE VIRTUAL TABLE r USING rtree(id, west, east)"]).await;
+    let mut writer = db.client();
+    writer.all_ok(&["BEGIN", "INSERT INTO t VALUES (7)"]).await;
+    let txid = db.opened.txid();
+    assert_eq!(db.client().sql("SELECT no_such_column FROM r").await, "SQLITE_ERROR");
+    assert_eq!(db.opened.txid(), txid);
+    writer.all_ok(&["COMMIT"]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_view_that_reads_no_table_is_as_current_as_any_other() {
     let db = TestDatabase::new();
     let define = async |n: u32| {

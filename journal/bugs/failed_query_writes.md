@@ -1,0 +1,13 @@
+# failed_query_writes: a query of an R-tree with a wrong column ended another stream's transaction
+
+**Status:** fixed. **Kind:** broken promise.
+
+**How it showed.** Beside an open transaction, `SELECT typo FROM r` was answered after 5 s, and the transaction's `COMMIT` then got `TRANSACTION_LOST`.
+
+**Cause.** An R-tree compiles its own `INSERT`s as it is connected, so the authorizer took the query for a write. A write that fails binds its key, and waits for the writer's turn to do so.
+
+**Fix.** A statement that fails to compile with `SQLITE_ERROR` is judged as a skipped one is, by its grammar alone.
+
+**Test.** `a_query_of_an_r_tree_that_does_not_compile_waits_for_no_writer` in `crates/engine/tests/engine/sqlite.rs`, which failed before the fix.
+
+**Cost.** None.
