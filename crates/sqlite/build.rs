@@ -30,11 +30,13 @@ const PATCHES: &[&str] = &[
     "patches/inner-parents.patch",
     "patches/concat.patch",
     "patches/fts5-utf16.patch",
+    "patches/fts5-secure-delete.patch",
     "patches/importing-column.patch",
     "patches/stale-indexes.patch",
     "patches/check-by-table.patch",
     "patches/check-progress.patch",
     "patches/joined-tables.patch",
+    "patches/added-checks.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

@@ -44,3 +44,4 @@ see [stale_index](stale_index.md) and [vec_inner_table](vec_inner_table.md).
 
 A fourth ran some 20,000 random scripts. Two kinds of export were refused: see [inner_table_as_parent](inner_table_as_parent.md) and [search_text_in_utf16](search_text_in_utf16.md). So was an FTS4 table
 with external content that is named `content`, as the column is that stands in for the content's. `importing-column.patch` gives that column a name which cannot clash.
+And under `ignore_check_constraints`, `ADD COLUMN` took a `CHECK` with an unknown function. With `added-checks.patch` it does not; a database that has one already must drop that column. See also [secure_delete_revives](secure_delete_revives.md).

@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Attacked.** By reading only. The change is confined to imports, and to a file that SQLite has already found malformed.
+Later, some 6,000 sound exports of random histories, in three encodings, were imported, and this check refused none. No more bits were flipped.

@@ -345,6 +345,14 @@ async fn a_search_table_in_utf_16_keeps_the_text_that_it_has_indexed() {
 }
 
 #[tokio::test]
+async fn no_check_that_an_import_would_refuse_is_added_while_checks_are_ignored() {
+    let mut client = TestDatabase::with_table().await.client();
+    let known = "ALTER TABLE t ADD y CHECK (abs(t.x) > y)";
+    client.all_ok(&["PRAGMA ignore_check_constraints = ON", known]).await;
+    assert_eq!(client.sql("ALTER TABLE t ADD z CHECK (abs(z REGEXP 'a'))").await, "SQLITE_ERROR");
+}
+
+#[tokio::test]
 async fn sql_leaves_no_index_stale() {
     for script in [
         r#"CREATE INDEX i ON t (x || "y"); INSERT INTO t VALUES (1); ALTER TABLE t ADD Y"#,

@@ -563,6 +563,44 @@ async fn a_failed_statement_takes_no_earlier_write_out_of_a_search_index() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_a_search_table_writes_between_statements_shows_in_no_count() {
+    for module in ["fts4", "fts5"] {
+        let mut client = TestDatabase::new().client();
+        let create = format!("CREATE VIRTUAL TABLE f USING {module}(x)");
+        client.all_ok(&["CREATE TABLE t(x)", &create, "BEGIN"]).await;
+        let index = "INSERT INTO f(rowid, x) VALUES (last_insert_rowid(), changes())";
+        client.all_ok(&["INSERT INTO t VALUES (1), (2)", index]).await;
+        client.all_ok(&["INSERT INTO t VALUES (3)", index]).await;
+        client.all_ok(&["DELETE FROM t WHERE x > 1", "SAVEPOINT flush"]).await;
+        let queries = ["SELECT last_insert_rowid(), changes()", "SELECT rowid, x FROM f"];
+        assert_eq!(client.all(&queries).await, ["3,2", "2,2;3,1"], "{module}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_secure_delete_during_a_merge_brings_no_older_entry_back() {
+    let mut client = TestDatabase::new().client();
+    client
+        .all_ok(&[
+            "CREATE VIRTUAL TABLE f USING fts5(x)",
+            "INSERT INTO f(f, rank) VALUES ('pgsz', 32)",
+            "INSERT INTO f(rowid, x) VALUES (0, 'hh d h')",
+            "INSERT INTO f(rowid, x) VALUES (5, 'dd gg')",
+            "INSERT INTO f(rowid, x) VALUES (4, 'dd g')",
+            "UPDATE f SET x = 'bb bbbbbbbbb fffffffff ccccccccc c dd bbbbbbbbb g bbbbbbbbb ggggggggg gg h'",
+            "UPDATE f SET x = 'dd eeeeeeeee ddddddddd' WHERE rowid < 4",
+            "REPLACE INTO f(rowid, x) \
+                VALUES (0, 'ggggggggg gg h ccccccccc d hh aaaaaaaaa a e aaaaaaaaa hh ee')",
+            "INSERT INTO f(f, rank) VALUES ('secure-delete', 1)",
+            "INSERT INTO f(f, rank) VALUES ('merge', -1)",
+            "UPDATE f SET x = 'new'",
+        ])
+        .await;
+    let checks = ["SELECT count(*) FROM f('g* OR h*')", "PRAGMA integrity_check"];
+    assert_eq!(client.all(&checks).await, ["0", "ok"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_inner_table_of_an_index_is_no_parent_of_a_foreign_key() {
     for parent in ["f_content", "f_data", "f_idx(segid, term)", "f_docsize(no_such_column)"] {
         let mut client = TestDatabase::new().client();
