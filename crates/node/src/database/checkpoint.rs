@@ -65,8 +65,8 @@ pub(super) fn has_large_merge_due(term: &Term, database: &OpenDatabase) -> bool 
         let (layers, age) = (take_stock(&base, record), database.age(now));
         let sheds = |age, budget| sheds_expired_replies(&layers, age, budget);
         // Not if the last checkpoint could have done so, and failed.
-        let is_new = !sheds(record.age, MAX_MERGE_BYTES);
-        if is_new && sheds(age, MAX_MERGE_BYTES) && !sheds(age, MAX_RELEASE_MERGE_BYTES) {
+        let could = |age| sheds(age, budget_under_quota(&layers, age));
+        if !could(record.age) && could(age) && !sheds(age, MAX_RELEASE_MERGE_BYTES) {
             return true;
         }
     }
@@ -92,13 +92,11 @@ pub(super) async fn checkpoint(
     // Requests queue behind a release, so it cannot be left to take its time.
     // Its turn was for a write or two, and a merge may need hundreds of reads.
     let account = &database.account;
-    let (why, why_read, merge_budget) = match then {
-        Then::Release | Then::HandOver => {
-            (Purpose::InTurn, Purpose::Client(account), MAX_RELEASE_MERGE_BYTES)
-        }
-        Then::Keep => (Purpose::Upkeep, Purpose::Background(account), MAX_MERGE_BYTES),
+    let (why, why_read) = match then {
+        Then::Release | Then::HandOver => (Purpose::InTurn, Purpose::Client(account)),
+        Then::Keep => (Purpose::Upkeep, Purpose::Background(account)),
     };
-    let merge_budget = if database.unread_layers().is_empty() { merge_budget } else { 0 };
+    let may_merge = database.unread_layers().is_empty();
     let (mut cut, end_block, uncheckpointed_bytes, mut base) = database.cut();
     let old = base.image.clone();
     cut.pages.sort_by_key(|&(number, changed, _)| std::cmp::Reverse((changed, number)));
@@ -133,6 +131,12 @@ pub(super) async fn checkpoint(
 
     let mut layers = take_stock(&base, &record);
     let is_under_quota = quota::has_a_say(service, &record.name, &account.tenant);
+    let merge_budget = match then {
+        _ if !may_merge => 0,
+        Then::Release | Then::HandOver => MAX_RELEASE_MERGE_BYTES,
+        Then::Keep if is_under_quota => budget_under_quota(&layers, record.age),
+        Then::Keep => MAX_MERGE_BYTES,
+    };
     let mut spilled = None;
     if then != Then::HandOver || Spill::is_needed(&record, &service.config) {
         layers.retain(|stock| stock.live_bytes(record.age) > 0);
@@ -311,9 +315,8 @@ fn stored_bytes(pages: &[(PageNo, PackedPage)], idempotency_records: &[Idempoten
 /// The sizes of the layers above an import's slices.
 fn mergeable(layers: &[Stock], age: Age, is_under_quota: bool) -> Vec<LayerSize> {
     let reply_bytes = |layer: &LayerRef| {
-        let bytes = u64::from(layer.idempotency_bytes);
-        let is_hoard = bytes > MAX_INLINE_BYTES as u64 && !has_live_idempotency_records(layer, age);
-        if is_under_quota && is_hoard { bytes * HOARD_WEIGHT } else { bytes }
+        let weighed = if is_under_quota { hoarded_bytes(layer, age) * HOARD_WEIGHT } else { 0 };
+        weighed.max(layer.idempotency_bytes.into())
     };
     let size = |stock: &Stock| LayerSize {
         stored_bytes: stock.layer.stored_bytes() + reply_bytes(&stock.layer.reference),
@@ -321,6 +324,23 @@ fn mergeable(layers: &[Stock], age: Age, is_under_quota: bool) -> Vec<LayerSize>
         has_idempotency_records: has_live_idempotency_records(&stock.layer.reference, age),
     };
     layers.iter().take_while(|stock| !stock.layer.reference.is_slice).map(size).collect()
+}
+
+/// A layer's replies, if they have expired and are more than would fit in a record.
+fn hoarded_bytes(layer: &LayerRef, age: Age) -> u64 {
+    let bytes = u64::from(layer.idempotency_bytes);
+    let is_hoard = bytes > MAX_INLINE_BYTES as u64 && !has_live_idempotency_records(layer, age);
+    if is_hoard { bytes } else { 0 }
+}
+
+/// It has room besides for a layer that must shed its replies, which may be larger than any other merge.
+fn budget_under_quota(layers: &[Stock], age: Age) -> u64 {
+    let must_shed = |stock: &Stock| {
+        let live_bytes = stock.live_bytes(age);
+        (hoarded_bytes(&stock.layer.reference, age) * HOARD_WEIGHT > live_bytes)
+            .then_some(live_bytes)
+    };
+    MAX_MERGE_BYTES + layers.iter().filter_map(must_shed).max().unwrap_or(0)
 }
 
 /// Whether a merge is worth making for the expired replies that it would drop, which no quota counts.

@@ -480,6 +480,22 @@ fn expired_replies_do_not_stay_in_a_layer_that_is_mostly_live_pages() {
 }
 
 #[test]
+fn expired_replies_do_not_stay_beside_more_pages_than_a_checkpoint_may_merge() {
+    play_seeds(1, 1, Config { memory_bytes: 4 << 30, ..sleepy() }, async |stage| {
+        stage.allow_bytes(100_000_000).await;
+        let fill = "INSERT INTO t VALUES (randomblob(9e6))";
+        let stash = [CREATE, fill, fill, fill, fill, "SELECT randomblob(9e6)"];
+        for key in ["k", "l"] {
+            stage.send(&batch(Some(key), NEW, &stash)).await.unwrap();
+            stage.sim.sleep(seconds(20)).await;
+        }
+        assert_eq!(stage.audit.record(&name(0)).unwrap().layers.len(), 1);
+        stage.sim.sleep(seconds(700)).await;
+        assert!(stage.stored_bytes() < 76_000_000, "{}", stage.stored_bytes());
+    });
+}
+
+#[test]
 fn large_replies_do_not_stay_under_a_name_outside_every_quota_when_their_owner_dies() {
     play(2, sleepy(), async |stage| {
         stage.allow_bytes(100_000).await;
