@@ -8,6 +8,7 @@ use roost_format::{Age, DatabaseRecord, LayerRef, LogRecord, MAX_INLINE_BYTES};
 use roost_protocol::maintenance::{Job, MIN_SWAP_GAP, Standing};
 use roost_protocol::scheduler::memory::{Charge, Holder, Ledger, OverShare, Reclaimable, Use};
 use roost_protocol::scheduler::tuning::memory::DATABASE_BYTES;
+use roost_protocol::scheduler::tuning::memory::{MAX_RECOVERY_BYTES, MAX_SHARED_RECOVERY_BYTES};
 
 use super::open::OpenDatabase;
 use super::split_charge::SplitCharge;
@@ -89,6 +90,16 @@ impl Charges {
     pub fn is_near_refusal(&self) -> bool {
         let could_double = |part: &Charge| part.holder().check(Use::Writes, part.bytes()).is_ok();
         !self.commits.parts().iter().all(could_double)
+    }
+
+    /// Whether `holder` may add to what the database's successor would have to read. The tenant that has
+    /// most of that is refused first, so that a guest cannot stop the others' writes.
+    pub fn admits(&self, holder: &Holder, commit_bytes: usize, idempotency_bytes: usize) -> bool {
+        let admits = |charge: &SplitCharge, bytes| {
+            bytes <= MAX_RECOVERY_BYTES
+                || bytes <= MAX_SHARED_RECOVERY_BYTES && charge.is_mostly_others(holder)
+        };
+        admits(&self.commits, commit_bytes) && admits(&self.idempotency_records, idempotency_bytes)
     }
 
     /// Says who pays for what is added from now on.

@@ -19,9 +19,7 @@ use roost_protocol::ownership::is_ruled_out;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
-use roost_protocol::scheduler::tuning::memory::{
-    COMMIT_PATIENCE, MAX_RECOVERY_BYTES, PATIENT_COMMIT_BYTES,
-};
+use roost_protocol::scheduler::tuning::memory::{COMMIT_PATIENCE, PATIENT_COMMIT_BYTES};
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -99,7 +97,11 @@ impl State {
     /// until that is known.
     fn admit_commit(&mut self, holder: &Holder, bytes: usize) -> Result<Charge, Failure> {
         let uncheckpointed_bytes = self.standing.uncheckpointed_bytes as usize;
-        if uncheckpointed_bytes.max(self.idempotency_records.memory_bytes()) > MAX_RECOVERY_BYTES {
+        if !self.charges.admits(
+            holder,
+            uncheckpointed_bytes,
+            self.idempotency_records.memory_bytes(),
+        ) {
             return Err(Failure::overloaded("This database has too many recent commits"));
         }
         let expected = holder.try_charge(Use::Writes, bytes)?;

@@ -21,6 +21,12 @@ impl SplitCharge {
         self.parts.iter().map(Charge::bytes).sum()
     }
 
+    /// Whether `holder` has less than half of it.
+    pub fn is_mostly_others(&self, holder: &Holder) -> bool {
+        let own = self.parts.iter().find(|part| part.holder() == holder).map_or(0, Charge::bytes);
+        2 * own < self.bytes()
+    }
+
     /// Any growth is put down to `grower`.
     pub fn resize(&mut self, bytes: usize, grower: &Holder) {
         let before = self.bytes();

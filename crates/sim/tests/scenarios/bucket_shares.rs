@@ -9,7 +9,9 @@ use roost_sim::Unanswered;
 use roost_sim::clients::Manner;
 use roost_sim::world::{Climate, Machine};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
+use crate::stage::{
+    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, seconds, sleepy,
+};
 
 const NODE: Machine = Machine(0);
 /// The calm tenants have the databases below this.
@@ -84,5 +86,22 @@ fn a_flood_of_large_commits_on_a_narrow_link_slows_no_other_tenant() {
         let (_, [commit, creation]) =
             join(join_all((0..32).map(rewrite)), longest_calm_waits(&stage)).await;
         assert!(commit < ROUND_TRIP * 3 && creation < ROUND_TRIP * 6, "{commit:?} {creation:?}");
+    });
+}
+
+/// A known issue: each wake is a write, so the bucket's limit bounds how many can be answered in time.
+#[test]
+#[should_panic(expected = "a tenant was refused its only wake")]
+fn no_tenant_is_refused_its_only_wake_however_many_others_want_one() {
+    play_seeds(1, 1, Config { bucket_writes_per_s: 10.0, ..sleepy() }, async |stage| {
+        const TENANTS: usize = 300;
+        for database in 0..TENANTS {
+            stage.write(database, ROW).await;
+        }
+        stage.until(|| (0..TENANTS).all(|it| stage.audit.owner(&name(it)).is_none())).await;
+        let read = r#"{"requests":[{"type":"execute","stmt":{"sql":"SELECT 1"}}]}"#;
+        let ends = join_all((0..TENANTS).map(|it| stage.request(NODE, pipeline(it, read)))).await;
+        let is_refused = |end: &_| format!("{end:?}").contains("its share of the bucket");
+        assert!(!ends.iter().any(is_refused), "a tenant was refused its only wake");
     });
 }

@@ -148,6 +148,45 @@ fn a_guests_kept_replies_are_not_charged_to_the_next_tenant_that_writes() {
 }
 
 #[test]
+fn a_guest_that_fills_a_database_with_replies_is_refused_and_its_other_tenant_is_not() {
+    play_seeds(1, 1, Config { memory_bytes: 8 << 30, ..config() }, async |stage| {
+        for key in 0.. {
+            let stash = begin("guest", 0, &[CREATE, "SELECT randomblob(15e6)"]);
+            let stash = Request { idempotency_key: Some(key.to_string()), ..stash };
+            let Err(refusal) = stage.request(NODE, stash).await else { continue };
+            assert!(format!("{refusal:?}").contains("too many recent commits"), "{refusal:?}");
+            break;
+        }
+        stage.sim.sleep(seconds(30)).await;
+        let write = begin("calm", 0, &["INSERT INTO t VALUES (2)"]);
+        assert!(
+            stage.unless_refused(NODE, write).await.is_some(),
+            "refused for the guest's replies"
+        );
+    });
+}
+
+/// A known issue: a database has one queue for its writer's turn, whoever the writers are.
+#[test]
+#[should_panic(expected = "kept from the writer's turn")]
+fn a_guests_queue_of_idle_transactions_keeps_no_other_tenant_from_writing() {
+    play_seeds(1, 1, config(), async |stage| {
+        stage.unless_refused(NODE, begin("calm", 0, &[CREATE])).await.unwrap();
+        let hold_the_turn = async |_| {
+            for _ in 0..3 {
+                stage.request(NODE, begin("guest", 0, &["BEGIN IMMEDIATE"])).await.ok();
+            }
+        };
+        let write = async {
+            stage.sim.sleep(seconds(1)).await;
+            stage.request(NODE, begin("calm", 0, &["INSERT INTO t VALUES (2)"])).await.ok();
+        };
+        join(join_all((0..20).map(hold_the_turn)), write).await;
+        assert!(stage.count_rows(NODE, 0).await == "1", "kept from the writer's turn");
+    });
+}
+
+#[test]
 fn a_database_whose_writes_are_refused_for_its_replies_can_still_be_read() {
     play(1, cramped(), async |stage| {
         let mut written = 0;

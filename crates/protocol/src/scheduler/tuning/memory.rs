@@ -100,3 +100,5 @@ pub const SOCKET_BYTES: usize = 32 << 10;
 /// in idempotency records, however much memory the node has. Its successor must read them all
 /// before it can answer.
 pub const MAX_RECOVERY_BYTES: usize = 256 << 20;
+/// The same for a tenant that has less than half of it. One commit cannot cross both.
+pub const MAX_SHARED_RECOVERY_BYTES: usize = MAX_RECOVERY_BYTES * 3 / 2;
