@@ -151,7 +151,9 @@ fn a_guests_kept_replies_are_not_charged_to_the_next_tenant_that_writes() {
 fn a_guest_that_fills_a_database_with_replies_is_refused_and_its_other_tenant_is_not() {
     play_seeds(1, 1, Config { memory_bytes: 8 << 30, ..config() }, async |stage| {
         for key in 0.. {
-            let stash = begin("guest", 0, &[CREATE, "SELECT randomblob(15e6)"]);
+            stage.sim.sleep(seconds(10)).await;
+            let stash =
+                begin("guest", 0, &[CREATE, "INSERT INTO t VALUES (1) RETURNING randomblob(15e6)"]);
             let stash = Request { idempotency_key: Some(key.to_string()), ..stash };
             let Err(refusal) = stage.request(NODE, stash).await else { continue };
             assert!(format!("{refusal:?}").contains("too many recent commits"), "{refusal:?}");
