@@ -2,6 +2,7 @@
 //! when the record has grown too large, into a layer.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use roost_breaks::broken;
 use roost_format::{
@@ -63,10 +64,12 @@ pub(super) fn has_large_merge_due(term: &Term, database: &OpenDatabase) -> bool 
     let is_under_quota = quota::has_a_say(&term.service, &record.name, &database.account.tenant);
     if is_under_quota {
         let (layers, age) = (take_stock(&base, record), database.age(now));
-        let sheds = |age, budget| sheds_expired_replies(&layers, age, budget);
-        // Not if the last checkpoint could have done so, and failed.
-        let could = |age| sheds(age, budget_under_quota(&layers, age));
-        if !could(record.age) && could(age) && !sheds(age, MAX_RELEASE_MERGE_BYTES) {
+        let left_after = |budget| replies_left_after(&layers, age, budget);
+        let hoard = left_after(0);
+        // Again and again if there are many such layers, but not if the last try dropped nothing.
+        if left_after(budget_under_quota(&layers, age)) < left_after(MAX_RELEASE_MERGE_BYTES)
+            && database.hoard_at_last_merge.swap(hoard, Relaxed) != hoard
+        {
             return true;
         }
     }
@@ -341,6 +344,13 @@ fn budget_under_quota(layers: &[Stock], age: Age) -> u64 {
             .then_some(live_bytes)
     };
     MAX_MERGE_BYTES + layers.iter().filter_map(must_shed).max().unwrap_or(0)
+}
+
+/// The hoarded replies that a merge would not reach.
+fn replies_left_after(layers: &[Stock], age: Age, budget: u64) -> u64 {
+    let merge = Merge::plan(0, &mergeable(layers, age, true), budget);
+    let left = layers.iter().enumerate().filter(|&(rank, _)| !merge.absorbs(rank));
+    left.map(|(_, stock)| hoarded_bytes(&stock.layer.reference, age)).sum()
 }
 
 /// Whether a merge is worth making for the expired replies that it would drop, which no quota counts.

@@ -1,7 +1,7 @@
 //! A database that this term owns, and what happens to each of its requests.
 
 use std::ops::{Deref, Range};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -58,6 +58,8 @@ pub(super) struct OpenDatabase {
     pub must_end_by: Mutex<Option<Instant>>,
     /// For the replies that keep it awake.
     pub has_deferred_search: AtomicBool,
+    /// The expired replies in its layers when a sleep was last put off to merge them away.
+    pub hoard_at_last_merge: AtomicU64,
     key_freed: Notify,
     maintenance_ended: Notify,
     running: Semaphores<Runner>,
@@ -241,6 +243,7 @@ impl OpenDatabase {
             may_be_overcharged: AtomicBool::new(false),
             must_end_by: Mutex::default(),
             has_deferred_search: AtomicBool::new(false),
+            hoard_at_last_merge: AtomicU64::new(0),
             key_freed: Notify::new(),
             maintenance_ended: Notify::new(),
             running: Semaphores::new(RUNNING_PER_DATABASE),

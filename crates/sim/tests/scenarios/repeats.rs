@@ -470,30 +470,32 @@ fn expired_replies_do_not_stay_beside_more_pages_than_a_release_may_merge() {
 fn expired_replies_do_not_stay_in_a_layer_that_is_mostly_live_pages() {
     play(1, sleepy(), async |stage| {
         stage.allow_bytes(20_000_000).await;
-        let stash = [CREATE, "INSERT INTO t VALUES (randomblob(2e6))", "SELECT randomblob(1e6)"];
+        let stash = [CREATE, "INSERT INTO t VALUES (randomblob(4e6))", "SELECT randomblob(1e6)"];
         stage.send(&batch(Some("k"), NEW, &stash)).await.unwrap();
         stage.export(0).await.unwrap();
         stage.sim.sleep(seconds(700)).await;
         let layers = stage.bucket.keys("layers/").into_iter();
         let stored_bytes: usize = layers.map(|key| stage.bucket.bytes(&key).len()).sum();
-        assert!(stored_bytes < 2_250_000, "{stored_bytes}");
+        assert!(stored_bytes < 4_500_000, "{stored_bytes}");
     });
 }
 
 #[test]
 fn expired_replies_do_not_stay_beside_more_pages_than_a_checkpoint_may_merge() {
     play_seeds(1, 1, Config { memory_bytes: 8 << 30, ..sleepy() }, async |stage| {
-        stage.allow_bytes(100_000_000).await;
+        stage.allow_bytes(200_000_000).await;
         let fill = "INSERT INTO t VALUES (randomblob(9e6))";
         let stash = [CREATE, fill, fill, fill, fill, "SELECT randomblob(9e6)"];
-        for key in ["k", "l"] {
-            stage.send(&batch(Some(key), NEW, &stash)).await.unwrap();
+        for keys in [&["k", "l"][..], &["m"], &["n"]] {
+            for key in keys {
+                stage.send(&batch(Some(key), NEW, &stash)).await.unwrap();
+            }
             stage.sim.sleep(seconds(20)).await;
         }
         let layers = stage.audit.record(&name(0)).unwrap().layers;
         assert!(layers.iter().any(|layer| layer.parts().count() > 20), "{layers:?}");
         stage.sim.sleep(seconds(700)).await;
-        assert!(stage.stored_bytes() < 76_000_000, "{}", stage.stored_bytes());
+        assert!(stage.stored_bytes() < 150_000_000, "{}", stage.stored_bytes());
     });
 }
 
