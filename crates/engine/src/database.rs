@@ -110,7 +110,8 @@ impl Database {
                 return Ok(executed);
             }
             drop(place.take());
-            let waiter = RequestId { key, body_hash: request.body_hash }.waiter();
+            let waiter = RequestId { key, body_hash: request.body_hash }
+                .waiter(&request.holder().account().tenant);
             turn = Some(Box::pin(Turn::wait_aside(&self.0, waiter, deadline)).await?);
         }
     }

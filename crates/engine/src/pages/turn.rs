@@ -1,7 +1,8 @@
 //! The right to make a database's next version, and the queue for it.
 //!
-//! The queue is first come, first served, by when a request's first copy came. One that gives up and
-//! is sent again would otherwise go to the back each time, and could wait for ever.
+//! Tenants take turns (round robin), so that a guest's crowd keeps no other from writing. Each one's
+//! requests are first come, first served, by when their first copies came. One that gives up and is
+//! sent again would otherwise go to the back each time, and could wait for ever.
 //!
 //! A transaction that has begun holds a snapshot and a stack, and may not wait as long as a crowd that
 //! has stepped aside. So while there is such a crowd, every other turn goes to those that have begun.
@@ -27,7 +28,11 @@ const MAX_KEPT_PLACES: usize = 1024;
 
 /// The same for all copies of a request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Waiter(pub u64);
+pub struct Waiter {
+    pub request: u64,
+    /// A hash of its name.
+    pub tenant: u64,
+}
 
 /// The lowest goes first.
 type Place = u64;
@@ -39,7 +44,11 @@ pub struct TurnQueue(Mutex<Places>);
 struct Places {
     holder: Option<Place>,
     waiting: BTreeMap<Place, oneshot::Sender<()>>,
-    /// Those of them that cannot step aside.
+    /// The same places by tenant, in the order of the tenants' turns. None is empty.
+    tenants: VecDeque<(u64, BTreeSet<Place>)>,
+    /// Whose the latest turn was that was given in order.
+    last_served: Option<u64>,
+    /// Those that cannot step aside.
     begun: BTreeSet<Place>,
     /// The latest turn was given out of order.
     was_passed: bool,
@@ -62,9 +71,27 @@ impl Places {
         self.kept.remove(index).map(|(_, place, _)| place)
     }
 
+    fn join(&mut self, place: Place, tenant: u64, wake: oneshot::Sender<()>) {
+        self.waiting.insert(place, wake);
+        match self.tenants.iter_mut().find(|(it, _)| *it == tenant) {
+            Some((_, places)) => _ = places.insert(place),
+            None => self.tenants.push_back((tenant, [place].into())),
+        }
+    }
+
     fn leave(&mut self, place: Place) -> Option<oneshot::Sender<()>> {
+        self.tenants.retain_mut(|(_, places)| !places.remove(&place) || !places.is_empty());
         self.begun.remove(&place);
         self.waiting.remove(&place)
+    }
+
+    fn next_in_order(&mut self) -> Option<Place> {
+        if Some(self.tenants.front()?.0) == self.last_served {
+            self.tenants.rotate_left(1);
+        }
+        let (tenant, places) = self.tenants.front()?;
+        self.last_served = Some(*tenant);
+        places.first().copied()
     }
 
     fn serve_next(&mut self) {
@@ -72,9 +99,9 @@ impl Places {
             return;
         }
         let may_pass = self.waiting.len() > RUNNING_PER_DATABASE && !self.was_passed;
-        let passing = self.begun.first().filter(|_| may_pass);
+        let passing = self.begun.first().copied().filter(|_| may_pass);
         self.was_passed = passing.is_some();
-        self.holder = passing.or(self.waiting.keys().next()).copied();
+        self.holder = passing.or_else(|| self.next_in_order());
         if let Some(wake) = self.holder.and_then(|place| self.leave(place)) {
             // If it has just given up, it is about to pass the turn on.
             let _ = wake.send(());
@@ -143,7 +170,7 @@ impl Turn {
         let mut places = shared.turn.0.lock();
         let place = places.kept_for(waiter, now).unwrap_or_else(|| places.at_the_back());
         if !places.is_closed {
-            places.waiting.insert(place, wake);
+            places.join(place, waiter.tenant, wake);
             places.begun.extend(has_begun.then_some(place));
             places.serve_next();
         }

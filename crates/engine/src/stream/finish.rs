@@ -151,7 +151,8 @@ pub fn run(
         connection.context().trail.begin_request(&suspect, may_share);
         holds.iter().try_for_each(|holds| connection.context().trail.check(&suspect, holds))?;
         connection.context().view.caller_is_read_only = request.caller.read_only;
-        connection.context().view.waiter = ticket.request.waiter();
+        connection.context().view.waiter =
+            ticket.request.waiter(&request.holder().account().tenant);
         connection.context().view.may_step_aside = std::mem::take(&mut may_step_aside);
         if let Some(turn) = turn.take() {
             connection.context().view.give_turn(turn);

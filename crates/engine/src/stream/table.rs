@@ -28,9 +28,10 @@ pub struct RequestId {
 
 impl RequestId {
     /// A client that sends no key gets a new one with each copy, so only its body can tell a repeat.
-    pub fn waiter(self) -> Waiter {
+    pub fn waiter(self, tenant: &Tenant) -> Waiter {
         let key = RequestKey(self.key.to_le_bytes());
-        Waiter(if key.is_made_up() { self.body_hash } else { key.fingerprint() })
+        let request = if key.is_made_up() { self.body_hash } else { key.fingerprint() };
+        Waiter { request, tenant: tenant.as_name().spread() }
     }
 }
 

@@ -147,32 +147,45 @@ fn a_guests_kept_replies_are_not_charged_to_the_next_tenant_that_writes() {
     });
 }
 
+/// Returns once the guest is refused for all that the database keeps.
+async fn fill_with_a_guests_replies(stage: &Stage) {
+    for key in 0.. {
+        stage.sim.sleep(seconds(10)).await;
+        let stash =
+            begin("guest", 0, &[CREATE, "INSERT INTO t VALUES (1) RETURNING randomblob(15e6)"]);
+        let stash = Request { idempotency_key: Some(key.to_string()), ..stash };
+        let Err(refusal) = stage.request(NODE, stash).await else { continue };
+        assert!(format!("{refusal:?}").contains("too many recent commits"), "{refusal:?}");
+        return stage.sim.sleep(seconds(30)).await;
+    }
+}
+
+async fn may_the_other_tenant_write(stage: &Stage) -> bool {
+    stage.unless_refused(NODE, begin("calm", 0, &["INSERT INTO t VALUES (2)"])).await.is_some()
+}
+
 #[test]
 fn a_guest_that_fills_a_database_with_replies_is_refused_and_its_other_tenant_is_not() {
     play_seeds(1, 1, Config { memory_bytes: 8 << 30, ..config() }, async |stage| {
-        for key in 0.. {
-            stage.sim.sleep(seconds(10)).await;
-            let stash =
-                begin("guest", 0, &[CREATE, "INSERT INTO t VALUES (1) RETURNING randomblob(15e6)"]);
-            let stash = Request { idempotency_key: Some(key.to_string()), ..stash };
-            let Err(refusal) = stage.request(NODE, stash).await else { continue };
-            assert!(format!("{refusal:?}").contains("too many recent commits"), "{refusal:?}");
-            break;
-        }
-        stage.sim.sleep(seconds(30)).await;
-        let write = begin("calm", 0, &["INSERT INTO t VALUES (2)"]);
-        assert!(
-            stage.unless_refused(NODE, write).await.is_some(),
-            "refused for the guest's replies"
-        );
+        fill_with_a_guests_replies(&stage).await;
+        assert!(may_the_other_tenant_write(&stage).await, "refused for the guest's replies");
     });
 }
 
-/// A known issue: a database has one queue for its writer's turn, whoever the writers are.
+/// A known issue: nothing stored says whose a reply is.
 #[test]
-#[should_panic(expected = "kept from the writer's turn")]
+#[should_panic(expected = "refused for the guest's replies")]
+fn a_guests_replies_are_not_held_against_the_tenant_that_wakes_their_database() {
+    play_seeds(1, 1, Config { memory_bytes: 8 << 30, ..config() }, async |stage| {
+        fill_with_a_guests_replies(&stage).await;
+        stage.until_asleep(OTHERS).await;
+        assert!(may_the_other_tenant_write(&stage).await, "refused for the guest's replies");
+    });
+}
+
+#[test]
 fn a_guests_queue_of_idle_transactions_keeps_no_other_tenant_from_writing() {
-    play_seeds(1, 1, config(), async |stage| {
+    play(1, config(), async |stage| {
         stage.unless_refused(NODE, begin("calm", 0, &[CREATE])).await.unwrap();
         let hold_the_turn = async |_| {
             for _ in 0..3 {
