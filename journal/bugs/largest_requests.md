@@ -1,20 +1,24 @@
-# largest_requests: on a node of 1 GiB, a value of 15 MiB got 429 however often it was sent
+# largest_requests: on a small node, a value of 15 MiB got 429 however often it was sent
 
-**Status:** fixed for nodes of 1 GiB and more. **Kind:** broken promise.
+**Status:** fixed, except for a body that is itself too large for its node. **Kind:** broken promise.
 
 **How it showed.** In the scene `largest-requests` of `tests/audit/shares.py`, on idle nodes.
 
 **Cause.** A request holds about six times its largest value, and one database could have only a quarter of what was free.
 
-**Fix.** While other databases' requests hold under a 32nd of the ledger, and its own database's no more than one large body, a request may take as much as it leaves free. Once one has, no second can.
-**What is left:** on a smaller node such a request still gets 429, and not an error that says that it can never fit.
+**Fix.** While all other requests hold under a 32nd of the ledger, a request may have seven sixteenths of it, its body included. A commit or an open transaction may have three in the same way.
+An idle node always has room for that. A request that is refused for more gets 413 `TOO_LARGE_FOR_NODE`, to which its key is bound, since a larger node could otherwise run a late copy.
 
-**Test.** `the_largest_request_runs_and_commits_on_a_small_node_but_two_do_not`, in `protocol`. Beside it, `the_largest_request_runs_on_a_smaller_node_too` is expected to fail.
+**What is left.** A body that takes over seven sixteenths of the ledger before it runs still gets 429: one of 32 MiB on a node of under 512 MiB, or one of a million tiny requests on a larger node.
+It is refused before it is parsed and its key is looked up, so nothing can be said of its other copies.
 
-**Cost.** One request can hold half of what is free, where it held a quarter. A tenant with many databases could always hold more.
+**Test.** `on_an_idle_node_a_charge_of_any_size_is_granted_or_is_said_to_be_too_large` and the two before it in `protocol`, and `a_request_that_can_never_fit_is_refused_for_good_and_a_smaller_one_runs` in the simulator.
+Beside that, `so_is_one_whose_body_can_never_fit` is expected to fail.
 
-**What failed.** Giving that half to a database, and not to one request, let it hoard twice as many unread replies.
+**Cost.** One request can hold four fifths of what is free, where it held a quarter. A tenant with many databases could always hold more.
 
-**Attacked.** The exception ignored what the request's own database held in TEMP tables and open transactions, so a database that hoarded those was no longer refused, and the engine's
+**What failed.** Giving that much to a database, and not to one request, let it hoard twice as many unread replies.
+
+**Attacked,** in its first form. The exception ignored what the request's own database held in TEMP tables and open transactions, so a database that hoarded those was no longer refused, and the engine's
 `the_streams_of_a_database_share_one_account` failed. That must now be under a 32nd of the ledger too. The fix's own test fails without the fix.
 With that limit, a real node of 1 GiB took four values of 15 MiB in a row into one database, with reads of them between. Two were refused once, and passed when sent again.

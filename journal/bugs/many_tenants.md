@@ -1,18 +1,19 @@
 # many_tenants: beside 180 greedy tenants, a calm one was refused far within its share
 
-**Status:** fixed for small requests. **Kind:** broken promise (P6).
+**Status:** fixed. **Kind:** broken promise (P6).
 
 **How it showed.** In `tests/audit/greed.py many_tenants`, on a node of 1 GiB, a tenant that held under 1 MiB was refused 128 KiB, in five runs of five. An equal share is over 3 MiB. One run of half the length, and one on 4 GiB, refused nothing.
 
 **Cause.** The threshold leaves free an eighth of what each of the largest holders has. The first writers had half of the ledger, so 180 requests that grew together stopped at about 1 MiB each, and left next to nothing.
 
-**Fix.** A database whose requests hold over a 1,024th of the ledger must leave a 32nd free. The scene then held in three runs of three.
+**Fix.** Large requests leave a 32nd of the ledger to small ones. That still left a request of 2 MiB refused. So a tenant within an equal share is now granted whatever is free, and otherwise waits in a queue (`scheduler/memory/owed.rs`):
+for its body, its arrival, its SQL's heap, its open transaction and its commit. What the queue wants is granted to nobody else. While it lacks anything, tenants over their shares lose idle transactions, are checkpointed,
+have slow clients cut short and have slow SQL ended.
 
-**What is left.** A calm tenant's larger request is still refused there, and enough tenants could fill that 32nd with small ones. Granting an equal share regardless would overdraw the ledger, and the process reached 997 of its 1,024 MiB in one of those runs.
-It needs running requests to be ended for their memory.
+**Test.** `very_many_requests_that_grow_together_leave_a_tenant_its_equal_share` and the two beside it in `protocol`, `slow_sql_over_its_tenants_share_is_ended_for_a_tenant_that_waits_for_its_own` in the engine,
+and `a_tenant_within_its_share_waits_while_many_that_came_first_give_memory_back` in the simulator.
 
-**Test.** `very_many_requests_that_grow_together_leave_room_for_a_small_one`, in `protocol`, fails without the fix. Beside it, `very_many_requests_that_grow_together_leave_a_tenant_its_equal_share` is expected to fail. `scripts/test` does not play the scene.
+**Cost.** On a full node a small tenant's request can wait 8 s where it was refused, and gets 429 if nothing has come back by then. A tenant over its share can have a running statement ended with 429, and loses its transaction with it.
+The shares are of requests and writes together, and neither can take the other's reserve. So if nearly all tenants want their whole shares for the same use, the last are still refused.
 
-**Cost.** Large requests have a 32nd of the ledger less.
-
-**Attacked.** By reading only. A crowded node still has the requests' own reserve, and the connections' account is never refused. No new refusal was found beyond the stated cost.
+**What failed.** Granting an equal share regardless would overdraw the ledger: the process reached 997 of its 1,024 MiB in one run as it was.

@@ -10,7 +10,7 @@ use http::header::CONTENT_LENGTH;
 use http_body_util::{BodyExt, Either, StreamBody};
 use hyper::body::{Body, Frame};
 use roost_node::Failure;
-use roost_protocol::scheduler::memory::{Charge, Holder, Use};
+use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, REQUEST_BYTES};
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
@@ -74,10 +74,14 @@ pub fn hold(holder: &Holder, reply: Bytes) -> Result<Bytes, Failure> {
     if reply.len() <= REQUEST_BYTES {
         return Ok(holder.charge(Use::Requests, reply.len()).attach_to(reply));
     }
-    match holder.try_charge(Use::Requests, reply.len()) {
-        Ok(charge) => Ok(charge.attach_to(reply)),
-        Err(refusal) => Err(dropped(refusal)),
+    let mut charge = holder.charge(Use::Requests, 0);
+    match charge.try_resize(reply.len()) {
+        Ok(()) => {}
+        // It is in memory already, so a wait would spare nothing.
+        Err(OverShare { cause: Cause::Owed(_), .. }) => charge.resize(reply.len()),
+        Err(refusal) => return Err(dropped(refusal)),
     }
+    Ok(charge.attach_to(reply))
 }
 
 fn dropped(why: impl Display) -> Failure {
@@ -128,21 +132,21 @@ pub trait Chunks: Body<Data = Bytes> + Unpin {}
 
 impl<B: Body<Data = Bytes> + Unpin> Chunks for B {}
 
-async fn collect(body: &mut impl Chunks, charge: &mut Charge) -> Result<Bytes, Problem> {
+pub async fn collect(body: &mut impl Chunks, charge: &mut Charge) -> Result<Bytes, Problem> {
     let mut bytes = Vec::new();
-    while let Some(frame) = body.frame().await {
-        let Ok(chunk) = frame.map_err(|_| Problem::BodyBroken)?.into_data() else { continue };
+    while let Some(frame) = body.frame().await.transpose().map_err(|_| Problem::BodyBroken)? {
+        let Ok(chunk) = frame.into_data() else { continue };
         if bytes.len() + chunk.len() > MAX_BODY_BYTES {
             return Err(Problem::TooLarge);
         }
         if bytes.is_empty() && body.is_end_stream() {
-            charge.try_resize(chunk.len()).map_err(Failure::from)?;
+            charge.resize_or_wait(chunk.len(), sleep).await.map_err(Failure::from)?;
             // A copy, or it would keep all of the buffer that it was read into.
             return Ok(Bytes::copy_from_slice(&chunk));
         }
         bytes.extend_from_slice(&chunk);
         let held = bytes.capacity().min(MAX_BODY_BYTES) + READ_BUFFER_BYTES.min(2 * bytes.len());
-        charge.try_resize(held).map_err(Failure::from)?;
+        charge.resize_or_wait(held, sleep).await.map_err(Failure::from)?;
     }
     Ok(bytes.into())
 }

@@ -61,6 +61,10 @@ pub enum Problem {
         "this node is short of memory, and the body was slow to arrive, so this copy of the request was not executed; send it again"
     )]
     Hoarding,
+    #[error(
+        "this database has far more requests waiting than it can run, so this copy of the request was not executed; send it again later"
+    )]
+    Surplus,
     #[error("this node is starting, stopping or cut off; use another")]
     NotReady,
     #[error(transparent)]
@@ -90,7 +94,7 @@ impl Problem {
             Self::NotReady | Self::Node(Failure::Retry(_)) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "RETRY")
             }
-            Self::Hoarding | Self::Node(Failure::Overloaded(_)) => {
+            Self::Hoarding | Self::Surplus | Self::Node(Failure::Overloaded(_)) => {
                 (StatusCode::TOO_MANY_REQUESTS, "OVERLOADED")
             }
             Self::Node(Failure::OutcomeUnknown(_)) => {
@@ -137,7 +141,7 @@ fn status_of(code: &str) -> StatusCode {
         | Failure::STORAGE_QUOTA => StatusCode::FORBIDDEN,
         Failure::RATE_LIMITED => StatusCode::TOO_MANY_REQUESTS,
         Failure::REPLY_DELETED => StatusCode::GONE,
-        Failure::FILE_TOO_LARGE => StatusCode::PAYLOAD_TOO_LARGE,
+        Failure::FILE_TOO_LARGE | Failure::TOO_LARGE_FOR_NODE => StatusCode::PAYLOAD_TOO_LARGE,
         _ => StatusCode::BAD_REQUEST,
     }
 }

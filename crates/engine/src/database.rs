@@ -134,7 +134,10 @@ impl Database {
         // Stacks can run out before memory does. Charging each as its part of the whole ledger
         // bounds their number, and shares them between tenants as memory is shared.
         let part = request.holder.ledger_bytes() / shared.engine.limits.requests_per_node;
-        let memory = request.holder.try_charge(Use::Requests, part.max(SQL_PIECE_BYTES))?;
+        let mut memory = request.holder.charge(Use::Requests, 0).beside(request.body_charge_bytes);
+        memory
+            .resize_or_wait(part.max(SQL_PIECE_BYTES), |time| shared.engine.env.sleep(time))
+            .await?;
         match Ticket::admit(shared, request, key).await? {
             stream::Admitted::Repeat(answer) => Ok(Some(answer.into())),
             stream::Admitted::Run(ticket, held) => {

@@ -108,6 +108,7 @@ impl Engine {
             requests: Arc::new(pipeline.requests),
             body_hash: xxhash_rust::xxh3::xxh3_64_with_seed(body, seed ^ endpoint as u64),
             expects_keys_off: false,
+            body_charge_bytes: 0,
         })
     }
 
@@ -137,6 +138,7 @@ pub struct Request {
     pub(crate) requests: Arc<Vec<StreamRequest>>,
     pub(crate) body_hash: u64,
     pub(crate) expects_keys_off: bool,
+    pub(crate) body_charge_bytes: usize,
 }
 
 impl Request {
@@ -151,6 +153,11 @@ impl Request {
 
     pub fn holder(&self) -> &Holder {
         &self.holder
+    }
+
+    /// Says what it is charged for its body, in all its forms.
+    pub fn note_body_charge(&mut self, bytes: usize) {
+        self.body_charge_bytes = bytes;
     }
 
     /// Whether it continues a transaction that was open when its baton was issued.

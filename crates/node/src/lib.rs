@@ -40,7 +40,9 @@ pub use inspector::{
     TermVerdict, Verdict,
 };
 pub use request::{Damaged, Description, Failure, KeyStamp, Request};
-pub use roost_engine::{Admitted, Caller, Signer, Subject, baton_holds_connection};
+pub use roost_engine::{
+    Admitted, Caller, Signer, Subject, baton_holds_connection, continues_a_stream,
+};
 pub use roost_protocol::rules::{Edit, InForce, QuotaChange};
 pub use roost_protocol::scheduler::Account;
 pub use server::Node;

@@ -5,7 +5,7 @@ use roost_engine::Caller;
 use roost_format::{Damage, DatabaseName, Epoch, IdempotencyRecord, RequestKey, Tenant, TxId};
 use roost_hrana::Endpoint;
 use roost_protocol::rules::StorageQuota;
-use roost_protocol::scheduler::memory::OverShare;
+use roost_protocol::scheduler::memory::{Cause, OverShare};
 use serde::{Deserialize, Serialize};
 
 const SEND_AGAIN: &str = "This copy of the request was not executed: send it again in a moment, \
@@ -56,6 +56,7 @@ impl Failure {
     pub const REPLY_DELETED: &str = "REPLY_DELETED";
     pub const KEYS_LOST: &str = "KEYS_LOST";
     pub const FILE_TOO_LARGE: &str = "FILE_TOO_LARGE";
+    pub const TOO_LARGE_FOR_NODE: &str = "TOO_LARGE_FOR_NODE";
     pub const RATE_LIMITED: &str = "RATE_LIMITED";
     pub const DATABASE_QUOTA: &str = "DATABASE_QUOTA_EXCEEDED";
     pub const STORAGE_QUOTA: &str = "STORAGE_QUOTA_EXCEEDED";
@@ -70,7 +71,12 @@ impl Failure {
 
     /// Whether an owner refused the request after it had looked for the reply to an earlier copy.
     pub(crate) fn follows_a_look(&self) -> bool {
-        self.has_code(&[Self::QUARANTINED, Self::DATABASE_QUOTA, Self::STORAGE_QUOTA])
+        self.has_code(&[
+            Self::QUARANTINED,
+            Self::DATABASE_QUOTA,
+            Self::STORAGE_QUOTA,
+            Self::TOO_LARGE_FOR_NODE,
+        ])
     }
 
     pub(crate) fn is_for_load_or_quota(&self) -> bool {
@@ -148,6 +154,18 @@ impl Failure {
     pub fn file_too_large(max_bytes: u64) -> Self {
         let message = format!("A database may hold {max_bytes} bytes. Try a VACUUM of the file.");
         Self::bad_request(Self::FILE_TOO_LARGE, message)
+    }
+
+    /// It may be final, so it is only for an owner, which can bind the request's key to it.
+    pub(crate) fn out_of_memory(refusal: OverShare) -> Self {
+        let Cause::TooLarge { most_bytes } = refusal.cause else { return refusal.into() };
+        let message = format!(
+            "The request needs more than the {} MiB that this node can ever give it. It was not \
+            executed, and any transaction that it was in is rolled back. Split it, or ask an \
+            operator for a larger --memory-mb. Then use a new Idempotency-Key.",
+            most_bytes >> 20
+        );
+        Self::bad_request(Self::TOO_LARGE_FOR_NODE, message)
     }
 
     pub(crate) fn rate_limited(tenant: &Tenant, per_s: u32) -> Self {

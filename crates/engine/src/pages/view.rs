@@ -343,7 +343,7 @@ impl View {
     }
 
     /// Aside, a wait costs two hops between threads, and most of a scan's pages have come already.
-    fn wait_unless_ready<T: Send>(
+    pub fn wait_unless_ready<T: Send>(
         &mut self,
         mut future: impl Future<Output = T> + Send + Unpin,
     ) -> Result<T, Refusal> {

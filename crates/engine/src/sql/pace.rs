@@ -122,6 +122,11 @@ fn share_thread(view: &mut View) -> Duration {
     if view.shared().turn.is_closed() {
         view.fail(ExecuteError::Closed);
     }
+    if vfs::is_offloaded()
+        && let Err(refusal) = vfs::may_keep_memory()
+    {
+        view.fail(refusal.into());
+    }
     // A failure to wait is recorded in the view.
     let _ = view.wait(view.shared().engine.env.yield_now());
     vfs::waited() - waited_before

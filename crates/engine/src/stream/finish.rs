@@ -284,7 +284,10 @@ fn destination(
         let mut kept = kept_before.unwrap_or_else(|| ticket.holder.charge(Use::Writes, 0));
         // Or what has just been allocated would be counted twice.
         vfs::return_memory();
-        kept.try_resize(kept_bytes)?;
+        if let Err(refusal) = kept.try_resize(kept_bytes) {
+            let _granted = vfs::wait_if_owed(&ticket.holder, refusal)?;
+            kept.resize(kept_bytes);
+        }
         connection.context().kept_memory = Some(kept);
         let id = ticket.reserve_stream(connection.context().view.caller_is_read_only)?;
         Ok(Destination::Stream { id, sequence, ended_transaction: trace.ended_transaction })

@@ -10,7 +10,7 @@ use std::cell::{Cell, RefCell};
 use std::ffi::{c_int, c_void};
 use std::ptr;
 
-use roost_protocol::scheduler::memory::{Charge, OverShare};
+use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare};
 use roost_protocol::scheduler::tuning::cpu::OFFLOADED_SLICE;
 use roost_protocol::scheduler::tuning::memory::SQL_PIECE_BYTES;
 use rusqlite::ffi;
@@ -87,7 +87,8 @@ impl Heap {
             self.draw(more)?;
             self.granted_bytes.update(|granted| granted + more);
         }
-        self.used.set(used);
+        // Its stack may have been counted while it waited.
+        self.used.update(|used| used.plus(cost));
         Some(())
     }
 
@@ -97,10 +98,30 @@ impl Heap {
     }
 
     fn draw(&self, bytes: usize) -> Option<()> {
-        let mut memory = self.memory.borrow_mut();
-        let grown = memory.bytes() + bytes;
-        memory.try_resize(grown).map_err(|refusal| self.refusal.set(Some(refusal))).ok()
+        let grow = |charge: &mut Charge| charge.try_resize(charge.bytes() + bytes);
+        let Err(refusal) = grow(&mut self.memory.borrow_mut()) else { return Some(()) };
+        let holder = self.memory.borrow().holder().clone();
+        // A request that has failed already does not wait again.
+        let granted = self.refusal.get().map_or_else(|| wait_if_owed(&holder, refusal), Err);
+        let _granted = granted.map_err(|refusal| self.refusal.set(Some(refusal))).ok()?;
+        let memory = &mut *self.memory.borrow_mut();
+        memory.resize(memory.bytes() + bytes);
+        Some(())
     }
+}
+
+/// Suspends the running request, if `refusal` was of memory that its tenant is owed.
+pub fn wait_if_owed(holder: &Holder, refusal: OverShare) -> Result<Charge, OverShare> {
+    let engine = fiber::with_current(|fiber| fiber.engine.clone());
+    let (Cause::Owed(_), Some(engine)) = (refusal.cause, engine) else { return Err(refusal) };
+    let granted = holder.wait_if_owed(refusal, |time| engine.env.sleep(time));
+    fiber::wait(granted).unwrap_or(Err(refusal))
+}
+
+/// An error if the running request should end, for others that are owed its memory.
+pub fn may_keep_memory() -> Result<(), OverShare> {
+    fiber::with_current(|fiber| fiber.heap.memory.borrow().holder().may_keep_requests())
+        .unwrap_or(Ok(()))
 }
 
 /// Counts the running request's reply, which is now this long. Returns whether there is room.

@@ -109,10 +109,10 @@ impl File<'_> {
     }
 
     /// It waits through the view, so that the time is not counted against the statement.
-    fn wait(&self, access: impl Future<Output = std::io::Result<()>> + Send) -> c_int {
+    fn wait(&self, access: impl Future<Output = std::io::Result<()>> + Send + Unpin) -> c_int {
         // SAFETY: a connection's context outlives its files.
         let context = unsafe { &*self.spools.context };
-        match context.borrow_mut().view.wait(access) {
+        match context.borrow_mut().view.wait_unless_ready(access) {
             Ok(Ok(())) => SQLITE_OK,
             _ => ffi::SQLITE_IOERR,
         }

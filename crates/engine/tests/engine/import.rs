@@ -13,7 +13,7 @@ use rusqlite::types::Value;
 use rusqlite::{Connection, MAIN_DB};
 use serde_json::json;
 
-use crate::harness::{TestDatabase, holder, name, offload};
+use crate::harness::{TestDatabase, holder, name, offload, offloaded_runs};
 
 const CONTENTS: &str = "
     CREATE TABLE plain (a, b CHECK (b > 0), c AS (a || b) STORED);
@@ -443,6 +443,14 @@ async fn an_export_with_views_and_virtual_tables_is_not_rewritten() {
     )
     .await;
     assert!(import(export.clone()).await == Ok(export));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_check_does_not_queue_for_a_thread_again_with_each_page() {
+    let file = file("CREATE TABLE t AS SELECT zeroblob(4000000)");
+    let before = offloaded_runs();
+    import(file).await.unwrap();
+    assert!(offloaded_runs() - before < 100, "{}", offloaded_runs() - before);
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,6 +4,7 @@ use std::pin::pin;
 
 use futures::poll;
 use roost_engine::{ExecuteError, Limits};
+use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::{Ledger, Use};
 use serde_json::json;
 
@@ -185,4 +186,26 @@ async fn a_deep_stack_is_charged_to_the_request_that_made_it_so_and_to_no_later_
         charges.push(ledger.held_bytes(Use::Requests));
     }
     assert!(charges[1] > charges[0] && charges[2] == charges[0], "{charges:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_sql_over_its_tenants_share_is_ended_for_a_tenant_that_waits_for_its_own() {
+    let db = TestDatabase::with_table().await;
+    let (ledger, client) = (db.limit_memory(64 * MIB), db.client());
+    let holder = |n: usize| ledger.holder(&Account::own(&format!("other{n}").parse().unwrap()));
+    let others = Vec::from_iter((0..100).map(holder));
+    let hoard = format!(
+        "{ENDLESS} SELECT count(*) FROM (SELECT randomblob(2000000) AS x LIMIT 1), n WHERE length(x) > i % 2"
+    );
+    let calm = async {
+        while ledger.held_bytes(Use::Requests) < 2_000_000 {
+            tokio::task::yield_now().await;
+        }
+        let _rest = others[0].charge(Use::Requests, 38 * MIB - ledger.held_bytes(Use::Requests));
+        let mut charge = others[1].charge(Use::Requests, 0);
+        // By turns of the thread, since a paused clock stands still while SQL runs.
+        charge.resize_or_wait(400_000, |_| tokio::task::yield_now()).await
+    };
+    let sql = [&*hoard];
+    assert_eq!(tokio::join!(is_refused(&client, &sql), calm), (true, Ok(())));
 }

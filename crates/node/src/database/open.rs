@@ -95,9 +95,9 @@ struct State {
 }
 
 impl State {
-    /// Whether `holder` may commit. The result stands in for what the commit will leave in memory,
+    /// Whether `memory` may grow to `bytes`, which stand in for what a commit will leave in memory
     /// until that is known.
-    fn admit_commit(&mut self, holder: &Holder, bytes: usize) -> Result<Charge, Failure> {
+    fn admit_commit(&mut self, memory: &mut Charge, bytes: usize) -> Result<(), Failure> {
         let uncheckpointed_bytes = self.standing.uncheckpointed_bytes as usize;
         if !self.charges.admits(
             holder,
@@ -106,9 +106,9 @@ impl State {
         ) {
             return Err(Failure::overloaded("This database has too many recent commits"));
         }
-        let expected = holder.try_charge(Use::Writes, bytes)?;
-        self.charges.set_writer(holder);
-        Ok(expected)
+        memory.try_resize(bytes).map_err(Failure::out_of_memory)?;
+        self.charges.set_writer(memory.holder());
+        Ok(())
     }
 
     /// What a checkpoint would give back.
@@ -162,9 +162,10 @@ pub(super) struct Ungated {
 }
 
 /// What a commit needs, from whom, and by when.
-struct Room<'a> {
+struct Room {
     page_bytes: usize,
-    holder: &'a Holder,
+    /// As much as has been granted already.
+    memory: Charge,
     deadline: Instant,
 }
 
@@ -469,7 +470,9 @@ impl OpenDatabase {
             return Err(refusal.clone());
         }
         let (holder, bytes) = (request.holder(), commit_bytes(write.page_bytes(), &executed.reply));
-        if bytes <= PATIENT_COMMIT_BYTES && holder.check(Use::Writes, bytes).is_err() {
+        let mut memory = holder.charge(Use::Writes, 0);
+        let granted = memory.resize_or_wait(bytes, |time| term.tasks.sleep(time)).await;
+        if granted.is_err() && bytes <= PATIENT_COMMIT_BYTES {
             let until = began + COMMIT_PATIENCE.min(patience);
             Box::pin(until_room(&term.tasks, holder, bytes, until)).await;
         }
@@ -482,7 +485,7 @@ impl OpenDatabase {
         // It may have waited for seconds, for the writer's turn above all.
         authorize()?;
         let idempotency_record = first.record(executed.reply.clone());
-        let room = Room { page_bytes: write.page_bytes(), holder, deadline };
+        let room = Room { page_bytes: write.page_bytes(), memory, deadline };
         let txid = self.commit(term, idempotency_record, room, |log| write.publish(log))?;
         drop(asking);
         charge.give_back(&term.service, self);
@@ -498,7 +501,7 @@ impl OpenDatabase {
         deadline: Instant,
     ) -> Result<TxId, Failure> {
         let _not_asking = self.asking_quota.lock().await;
-        let room = Room { page_bytes: 0, holder, deadline };
+        let room = Room { page_bytes: 0, memory: holder.charge(Use::Writes, 0), deadline };
         self.commit(term, idempotency_record, room, |log| self.engine.publish_nothing(log))
     }
 
@@ -507,7 +510,7 @@ impl OpenDatabase {
         &self,
         term: &Term,
         idempotency_record: IdempotencyRecord,
-        Room { page_bytes, holder, deadline }: Room<'_>,
+        Room { page_bytes, mut memory, deadline }: Room,
         publish: impl FnOnce(Box<dyn FnOnce(TxId, Changes) + '_>) -> Result<TxId, Closed>,
     ) -> Result<TxId, Failure> {
         let mut state = self.state.lock();
@@ -516,9 +519,10 @@ impl OpenDatabase {
             return Err(Failure::retry("The request ran out of time"));
         }
         let bytes = commit_bytes(page_bytes, &idempotency_record.reply);
-        let mut expected = state.admit_commit(holder, bytes)?;
+        state.admit_commit(&mut memory, bytes)?;
+        let holder = memory.holder().clone();
         // The log's copy of the pages, before another can be given the room that was left for it.
-        expected.resize(bytes + page_bytes);
+        memory.resize(bytes + page_bytes);
         let age = self.age(now);
         let mut written_bytes = 0;
         let published = publish(Box::new(|txid, changes| {
@@ -529,7 +533,7 @@ impl OpenDatabase {
             let commit = Commit { age, idempotency_record, changes };
             let record = LogRecord::new(self.name.clone(), self.epoch, txid, &commit);
             state.logged_bytes += record.stored_bytes();
-            drop(expected);
+            drop(memory);
             state.charge_writes();
             term.wal.append(&self.account, record, self.gate.clone());
         }));
@@ -660,7 +664,7 @@ impl From<ExecuteError> for Failure {
             ExecuteError::CrowdedOut => {
                 Self::overloaded("Other slow SQL on this node left a statement too little time")
             }
-            ExecuteError::OverShare(refusal) => refusal.into(),
+            ExecuteError::OverShare(refusal) => Self::out_of_memory(refusal),
             ExecuteError::Closed => Self::retry("The database is moving"),
             ExecuteError::Source(SourceError::Unavailable(why)) => Self::retry(why),
             ExecuteError::Source(SourceError::Damaged(why)) => Self::Damaged(why),

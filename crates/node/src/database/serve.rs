@@ -82,14 +82,15 @@ async fn run(
     let account = call.account();
     let holder = term.service.memory.holder(&account);
     // A peer's call is here twice, as it came and decoded. Our own client's body is charged already.
-    let (copies, hang_up) = match origin {
-        Origin::Peer(hang_up) => (2, hang_up),
-        Origin::Here(hang_up) => (0, hang_up),
+    let (copies, charged_bytes, hang_up) = match origin {
+        Origin::Peer(hang_up) => (2, 0, hang_up),
+        Origin::Here(hang_up) => (0, sql.body.len(), hang_up),
     };
     let body_bytes = copies * sql.body.len() + Pipeline::bytes_at_most(&sql.body);
-    let mut inside = term.admission.admit(&holder, body_bytes)?;
+    let mut inside = term.admission.admit(&term.tasks, &holder, body_bytes, charged_bytes).await?;
     // Parsed before the claim, so that bad input creates nothing.
     let mut request = parse(term, &holder, sql, feedback).await?;
+    request.note_body_charge(body_bytes + charged_bytes);
     admit(term, call, request.in_transaction()).await?;
     let read_lease = term.wal.log.need_read_lease(sql.strict && !broken!(StrictReadsTrustTheClock));
     let (database, ungated) = {

@@ -87,7 +87,8 @@ impl Frontend {
         let name = &request.name;
         let account = Account { tenant: request.tenant.clone(), database: name.clone() };
         // Its body is charged by whoever read it.
-        let _inside = self.clients.admit(&self.service.memory.holder(&account), 0)?;
+        let holder = self.service.memory.holder(&account);
+        let _inside = self.clients.admit(&self.tasks, &holder, 0, request.body.len()).await?;
         let sql = Sql {
             caller: request.caller,
             endpoint: request.endpoint,

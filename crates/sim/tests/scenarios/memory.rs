@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use roost_format::Quota;
 use roost_node::{Account, Caller, Config, Edit, Failure, Request};
-use roost_protocol::scheduler::memory::Use;
+use roost_protocol::scheduler::memory::{Charge, Use};
 use roost_sim::Unanswered;
 use roost_sim::clients::Manner;
 use roost_sim::world::{Climate, Cut, Machine};
@@ -370,6 +370,63 @@ fn the_idle_transactions_of_a_tenant_that_came_first_are_ended_for_those_that_co
         assert!((1..open[0].iter().flatten().count()).contains(&ended), "{ended}");
         let commit = sql("calm", 0, &small["baton"], &["COMMIT"]);
         assert_eq!(stage.unless_refused(NODE, commit).await.unwrap()["results"][0]["type"], "ok");
+    });
+}
+
+#[test]
+fn a_tenant_within_its_share_waits_while_many_that_came_first_give_memory_back() {
+    play(1, Config { memory_bytes: 256 << 20, cache_bytes: 8 << 20, ..config() }, async |stage| {
+        let blob = "REPLACE INTO t(rowid, x) VALUES (1, randomblob(300000))";
+        let idles = ["BEGIN", CREATE, "INSERT INTO t VALUES (zeroblob(3000000))"];
+        assert!(stage.unless_refused(NODE, begin("calm", 0, &[CREATE])).await.is_some());
+        for n in 1..=10 {
+            assert!(stage.unless_refused(NODE, begin(&format!("t{n}"), n, &idles)).await.is_some());
+        }
+        let ledger = stage.node(NODE).unwrap().memory().clone();
+        let late = (100..140).map(|n| ledger.holder(&Account::own(&name(n))));
+        let mut late = Vec::from_iter(late.map(|holder| holder.charge(Use::Requests, 0)));
+        let grow = |charge: &mut Charge| charge.try_resize(charge.bytes() + (16 << 10)).ok();
+        while late.iter_mut().filter_map(grow).count() > 0 {}
+        let write = stage.unless_refused(NODE, begin("calm", 0, &[blob]));
+        assert_eq!(write.await.expect("it is refused")["results"][0]["type"], "ok");
+    });
+}
+
+#[test]
+fn a_request_that_can_never_fit_is_refused_for_good_and_a_smaller_one_runs() {
+    play(1, cramped(), async |stage| {
+        let insert = |bytes: usize| {
+            let insert = format!("INSERT INTO t VALUES (randomblob({bytes}))");
+            let idempotency_key = Some(bytes.to_string());
+            Request { idempotency_key, ..begin("t", 0, &[CREATE, &insert]) }
+        };
+        let mut served = 0;
+        for bytes in (1..=16).map(|n| n * MIB / 2) {
+            match stage.request(NODE, insert(bytes)).await {
+                Ok(_) => served += 1,
+                Err(Unanswered::Failed(Failure::BadRequest { code, .. })) => {
+                    assert_eq!(code, Failure::TOO_LARGE_FOR_NODE);
+                }
+                Err(other) => panic!("{bytes}: {other:?}"),
+            }
+            stage.sim.sleep(seconds(5)).await;
+        }
+        assert!((4..16).contains(&served), "{served}");
+        assert_eq!(stage.count_rows(NODE, 0).await, served.to_string());
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it is told to try again")]
+fn so_is_one_whose_body_can_never_fit() {
+    play(1, cramped(), async |stage| {
+        let request = begin("t", 0, &vec!["SELECT 1"; 100_000]);
+        let failure = stage.request(NODE, request).await.unwrap_err();
+        assert!(
+            !matches!(failure, Unanswered::Failed(Failure::Overloaded(_))),
+            "it is told to try again"
+        );
     });
 }
 

@@ -41,12 +41,6 @@ impl Turns {
     }
 }
 
-/// Whether `holder` can afford `bytes` that only save time. As much again must be left, or its
-/// transfers would get its SQL refused.
-pub(super) fn can_spare(holder: &Holder, bytes: usize) -> bool {
-    holder.check(Use::Requests, 2 * bytes).is_ok()
-}
-
 /// Chooses the size of a buffer, up to `best_bytes`, and charges for it. `held` says how much the
 /// transfer will really hold with a buffer of some size, which for a small file is far less.
 pub(super) fn size_buffer(
@@ -55,7 +49,7 @@ pub(super) fn size_buffer(
     held: impl Fn(usize) -> usize,
 ) -> Result<(usize, Charge), OverShare> {
     let mut sizes = (0..BUFFER_HALVINGS).map(|halvings| best_bytes >> halvings);
-    let size = sizes.find(|&size| can_spare(holder, held(size)));
+    let size = sizes.find(|&size| holder.can_spare(held(size)));
     let size = size.unwrap_or(best_bytes >> BUFFER_HALVINGS);
     Ok((size, holder.try_charge(Use::Requests, held(size))?))
 }

@@ -13,7 +13,6 @@ use roost_breaks::broken;
 use roost_protocol::scheduler::memory::{Charge, Holder, Use};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::limits::can_spare;
 use super::space::{File, Space};
 use crate::frontend::Frontend;
 use crate::request::Failure;
@@ -88,7 +87,7 @@ impl Spool {
     async fn make_room(&mut self) -> io::Result<()> {
         let wanted = (self.in_memory.len() + 1) * BLOCK_BYTES;
         if wanted <= self.memory.bytes()
-            || wanted <= self.most_memory_bytes && can_spare(self.memory.holder(), wanted)
+            || wanted <= self.most_memory_bytes && self.memory.holder().can_spare(wanted)
         {
             self.memory.resize(wanted);
             return Ok(());

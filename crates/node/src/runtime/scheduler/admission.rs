@@ -7,7 +7,7 @@ use roost_protocol::scheduler::tuning::memory::REQUEST_BYTES;
 use tokio::sync::Notify;
 
 use crate::request::Failure;
-use crate::runtime::tasks::until;
+use crate::runtime::tasks::{Tasks, until};
 
 /// Counts the requests that are inside.
 #[derive(Default)]
@@ -23,9 +23,20 @@ pub(crate) struct Ticket<'a> {
 }
 
 impl Admission {
-    /// Refuses only for want of memory.
-    pub fn admit(&self, holder: &Holder, body_bytes: usize) -> Result<Ticket<'_>, Failure> {
-        let memory = holder.try_charge_arrival(REQUEST_BYTES + body_bytes)?;
+    /// Refuses only for want of memory. The request is charged `beside_bytes` already.
+    pub async fn admit(
+        &self,
+        tasks: &Tasks,
+        holder: &Holder,
+        body_bytes: usize,
+        beside_bytes: usize,
+    ) -> Result<Ticket<'_>, Failure> {
+        let memory = match holder.try_charge_arrival(REQUEST_BYTES + body_bytes, beside_bytes) {
+            Ok(memory) => memory,
+            Err(refusal) => {
+                Box::pin(holder.wait_if_owed(refusal, |time| tasks.sleep(time))).await?
+            }
+        };
         self.inside.fetch_add(1, Ordering::SeqCst);
         Ok(Ticket { admission: self, memory })
     }

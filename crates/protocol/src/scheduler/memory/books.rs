@@ -72,6 +72,10 @@ impl<K: Eq + Hash, P> Directory<K, P> {
         })
     }
 
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|shard| shard.lock().len()).sum()
+    }
+
     pub fn entries(&self) -> Vec<Arc<Entry<K, P>>> {
         let mut entries = Vec::new();
         for shard in &self.0 {

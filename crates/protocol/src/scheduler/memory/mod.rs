@@ -9,9 +9,11 @@
 //! Each [`Use`] also has a reserve that the others cannot take, shared out by the same rule. So
 //! whatever writes have left behind, there is room to read, and to checkpoint.
 //!
-//! A refusal cannot take back what an account got while there was plenty. [`Ledger::reclaim`] does.
+//! A refusal cannot take back what an account got while there was plenty. [`Ledger::reclaim`] does,
+//! and a tenant that is within an equal share [waits](Holder::wait_if_owed) for that.
 
 mod books;
+mod owed;
 mod reclaim;
 #[cfg(test)]
 mod tests;
@@ -27,9 +29,9 @@ use self::books::{Balance, Directory, Entry, Totals};
 pub use self::reclaim::Reclaimable;
 use super::Account;
 use super::tuning::memory::{
-    DATABASE_WEIGHT, LARGEST_BODY_HOLDS_BYTES, LEFT_BY_LARGE_REQUESTS, LEFT_BY_WAKES, LITTLE,
-    SMALL_REQUESTS, SMALL_TENANT, THRESHOLD_OF_FREE, overgrown_above_bytes, reserved_bytes,
-    withheld_of_ledger,
+    ALONE_OF_FREE, DATABASE_WEIGHT, LEFT_BY_LARGE_REQUESTS, LEFT_BY_WAKES, LITTLE, REQUEST_BYTES,
+    SMALL_REQUESTS, SMALL_TENANT, SPARED_OF_FREE, THRESHOLD_OF_FREE, largest_bytes,
+    overgrown_above_bytes, reserved_bytes, withheld_of_ledger,
 };
 
 /// What memory is held for.
@@ -64,6 +66,18 @@ pub struct OverShare {
     pub wanted_bytes: usize,
     pub database_bytes: usize,
     pub tenant_bytes: usize,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    Threshold,
+    /// Its tenant is within an equal share, and may wait until others have given memory back.
+    Owed(Use),
+    /// It would be refused however idle the node was.
+    TooLarge {
+        most_bytes: usize,
+    },
 }
 
 impl fmt::Display for OverShare {
@@ -87,6 +101,7 @@ pub struct Ledger {
     withheld_bytes: AtomicUsize,
     is_overgrown: AtomicBool,
     node: Balance,
+    queue: owed::Queue,
     tenants: Arc<Directory<Tenant, ()>>,
     databases: Arc<Directory<Account, Above>>,
 }
@@ -106,12 +121,22 @@ pub struct Charge {
     holder: Holder,
     purpose: Use,
     bytes: usize,
+    /// What the same request holds in other charges.
+    beside_bytes: usize,
 }
 
 impl Ledger {
     pub fn new(capacity_bytes: usize) -> Arc<Self> {
-        let (withheld_bytes, is_overgrown, node, tenants, databases) = Default::default();
-        Arc::new(Self { capacity_bytes, withheld_bytes, is_overgrown, node, tenants, databases })
+        let (withheld_bytes, is_overgrown, node, queue, tenants, databases) = Default::default();
+        Arc::new(Self {
+            capacity_bytes,
+            withheld_bytes,
+            is_overgrown,
+            node,
+            queue,
+            tenants,
+            databases,
+        })
     }
 
     pub fn holder(self: &Arc<Self>, account: &Account) -> Holder {
@@ -175,12 +200,12 @@ fn is_within_threshold(tenant_bytes: usize, database_bytes: usize, free_bytes: u
 
 impl Holder {
     pub fn ledger_bytes(&self) -> usize {
-        self.0.parent.ledger.capacity_bytes
+        self.ledger().capacity_bytes
     }
 
     /// Whether the process is near its limit, whatever the ledger says.
     pub fn is_process_overgrown(&self) -> bool {
-        self.0.parent.ledger.is_overgrown.load(Relaxed)
+        self.ledger().is_overgrown.load(Relaxed)
     }
 
     pub fn account(&self) -> &Account {
@@ -189,7 +214,7 @@ impl Holder {
 
     /// For memory that is in use already, and can no longer be refused. It holds back what comes next.
     pub fn charge(&self, purpose: Use, bytes: usize) -> Charge {
-        let mut charge = Charge { holder: self.clone(), purpose, bytes: 0 };
+        let mut charge = Charge { holder: self.clone(), purpose, bytes: 0, beside_bytes: 0 };
         charge.resize(bytes);
         charge
     }
@@ -200,16 +225,30 @@ impl Holder {
 
     /// For a request that has just come. A backlog that went all the way to the threshold would leave
     /// no room to run any of it, so a tenant's requests are let in only while they hold less than is
-    /// free, or little.
-    pub fn try_charge_arrival(&self, bytes: usize) -> Result<Charge, OverShare> {
+    /// free, or little. This one holds `beside_bytes` already.
+    pub fn try_charge_arrival(
+        &self,
+        bytes: usize,
+        beside_bytes: usize,
+    ) -> Result<Charge, OverShare> {
         let [node, tenant, database] = self.balances().map(Balance::read);
-        let ledger = &self.0.parent.ledger;
+        let ledger = self.ledger();
         let most = ledger.free_for(Use::Requests, &node).max(ledger.capacity_bytes / SMALL_TENANT);
         if tenant.of(Use::Requests) > most {
             let (tenant_bytes, database_bytes) = (tenant.sum(), database.sum());
-            return Err(OverShare { wanted_bytes: bytes, database_bytes, tenant_bytes });
+            let cause = Cause::Threshold;
+            return Err(OverShare { wanted_bytes: bytes, database_bytes, tenant_bytes, cause });
         }
-        self.try_charge(Use::Requests, bytes)
+        let mut charge = self.charge(Use::Requests, 0).beside(beside_bytes);
+        charge.try_resize(bytes).map(|()| charge)
+    }
+
+    /// Whether it can afford `bytes` for a request's buffer that only saves time. As much again must be
+    /// left, and its tenant must stay far from having [new requests](Self::try_charge_arrival) refused.
+    pub fn can_spare(&self, bytes: usize) -> bool {
+        let [node, tenant, _] = self.balances().map(Balance::read);
+        let most = self.ledger().free_for(Use::Requests, &node) / SPARED_OF_FREE;
+        tenant.of(Use::Requests) + bytes <= most && self.check(Use::Requests, 2 * bytes).is_ok()
     }
 
     /// For work that has to be done some time, however large it is. If it does not fit, it waits
@@ -217,7 +256,7 @@ impl Holder {
     /// of the process's margin, so two such charges must not fit together, and do not.
     pub fn try_charge_oversized(&self, purpose: Use, bytes: usize) -> Result<Charge, OverShare> {
         self.try_charge(purpose, bytes).or_else(|refusal| {
-            let part = bytes.min(self.0.parent.ledger.reserve(purpose) / 5);
+            let part = bytes.min(self.ledger().reserve(purpose) / 5);
             let fits = self.fits_in_reserve(purpose, part);
             fits.then(|| self.charge(purpose, part)).ok_or(refusal)
         })
@@ -227,7 +266,7 @@ impl Holder {
     /// sleeps, so only its tenant is held to the threshold.
     pub fn try_charge_again(&self, purpose: Use, bytes: usize) -> Result<Charge, OverShare> {
         let [node, tenant, _] = self.balances().map(Balance::read);
-        let free = self.0.parent.ledger.free_for(purpose, &node);
+        let free = self.ledger().free_for(purpose, &node);
         if is_within_threshold(tenant.sum() + bytes, 0, free.saturating_sub(bytes)) {
             return Ok(self.charge(purpose, bytes));
         }
@@ -237,33 +276,60 @@ impl Holder {
     /// Threads that ask at the same moment may each be given the same room, which is a small part
     /// of the margin.
     pub fn check(&self, purpose: Use, bytes: usize) -> Result<(), OverShare> {
+        self.check_behind(self.ledger().queue.wanted_bytes(), purpose, bytes)
+    }
+
+    /// Only small requests go before the `queued_bytes` that others are waiting for.
+    fn check_behind(
+        &self,
+        queued_bytes: usize,
+        purpose: Use,
+        bytes: usize,
+    ) -> Result<(), OverShare> {
         let [node, tenant, database] = self.balances().map(Balance::read);
-        let capacity = self.ledger_bytes();
-        let is_large =
-            purpose == Use::Requests && database.of(purpose) + bytes > capacity / SMALL_REQUESTS;
-        let left_to_small = if is_large { capacity / LEFT_BY_LARGE_REQUESTS } else { 0 };
-        let left =
-            self.0.parent.ledger.free_for(purpose, &node).saturating_sub(bytes + left_to_small);
+        let (capacity, is_owed) = (self.ledger_bytes(), || self.is_owed(&tenant, purpose, bytes));
+        let is_small_request = || {
+            database.of(purpose) + bytes <= capacity / SMALL_REQUESTS
+                || bytes <= REQUEST_BYTES && is_owed()
+        };
+        let left_to_others = match purpose {
+            Use::Requests if is_small_request() => 0,
+            Use::Requests => queued_bytes + capacity / LEFT_BY_LARGE_REQUESTS,
+            _ => queued_bytes,
+        };
+        let left = self.ledger().free_for(purpose, &node).saturating_sub(bytes + left_to_others);
         // The node chooses when to checkpoint, and it frees memory. So it gets no request refused.
-        let held = |totals: Totals| match purpose {
+        let held = |totals: &Totals| match purpose {
             Use::Checkpoints => totals.sum(),
             _ => totals.sum() - totals.of(Use::Checkpoints),
         };
-        let (tenant_bytes, database_bytes) = (held(tenant), held(database));
+        let (tenant_bytes, database_bytes) = (held(&tenant), held(&database));
         let is_small = tenant_bytes + bytes <= capacity / SMALL_TENANT;
         // What has been granted may double before anyone is asked again, as a commit is logged.
-        let (weighed_bytes, left) =
+        let (weighed_bytes, spare) =
             if is_small { (0, left.saturating_sub(bytes)) } else { (database_bytes + bytes, left) };
-        let fits = is_within_threshold(tenant_bytes + bytes, weighed_bytes, left)
-            || self.fits_in_reserve(purpose, bytes);
-        fits.then_some(()).ok_or(OverShare { wanted_bytes: bytes, database_bytes, tenant_bytes })
+        if is_within_threshold(tenant_bytes + bytes, weighed_bytes, spare)
+            || self.fits_in_reserve(purpose, bytes)
+        {
+            return Ok(());
+        }
+        let cause = match is_owed() {
+            true if left > 0 => return Ok(()),
+            true => Cause::Owed(purpose),
+            false => Cause::Threshold,
+        };
+        Err(OverShare { wanted_bytes: bytes, database_bytes, tenant_bytes, cause })
     }
 
     /// Here only what is held for the same use counts.
     fn fits_in_reserve(&self, purpose: Use, bytes: usize) -> bool {
         let [node, tenant, database] = self.balances().map(|it| it.read().of(purpose) + bytes);
-        let left = self.0.parent.ledger.reserve(purpose).saturating_sub(node);
+        let left = self.ledger().reserve(purpose).saturating_sub(node);
         is_within_threshold(tenant, database, left)
+    }
+
+    fn ledger(&self) -> &Ledger {
+        &self.0.parent.ledger
     }
 
     fn balances(&self) -> [&Balance; 3] {
@@ -293,29 +359,40 @@ impl Charge {
         self.bytes
     }
 
+    /// Says that it is part of a request which holds `bytes` more.
+    pub fn beside(mut self, bytes: usize) -> Self {
+        self.beside_bytes = bytes;
+        self
+    }
+
     /// It stays as it was if it is refused. Shrinking never is.
     pub fn try_resize(&mut self, bytes: usize) -> Result<(), OverShare> {
-        if bytes > self.bytes {
-            let checked = self.holder.check(self.purpose, bytes - self.bytes);
-            checked.or_else(|refusal| self.fits_alone(bytes).then_some(()).ok_or(refusal))?;
+        if bytes > self.bytes
+            && let Err(refusal) = self.holder.check(self.purpose, bytes - self.bytes)
+        {
+            let most_bytes = largest_bytes(self.purpose, self.holder.ledger_bytes());
+            if self.beside_bytes + bytes > most_bytes {
+                return Err(OverShare { cause: Cause::TooLarge { most_bytes }, ..refusal });
+            } else if !self.fits_alone(bytes - self.bytes) {
+                return Err(refusal);
+            }
         }
         self.resize(bytes);
         Ok(())
     }
 
     /// A request holds several times its largest value, which on a small node is more than a database's
-    /// part. So while little else is held for requests than its own body, and its database holds little
-    /// besides, it may grow to half of what is free. Once one has, no second can.
-    fn fits_alone(&self, bytes: usize) -> bool {
+    /// part. So while little else is held for the same use, and its database has left little else behind,
+    /// it may take most of what is free. Once one has, no second can.
+    fn fits_alone(&self, more_bytes: usize) -> bool {
         let [node, tenant, database] = self.holder.balances().map(Balance::read);
-        let (ledger, more) = (&self.holder.0.parent.ledger, bytes - self.bytes);
-        let [everyones, ours] = [&node, &database].map(|it| it.of(Use::Requests));
-        let little = ledger.capacity_bytes / LITTLE;
-        self.purpose == Use::Requests
-            && everyones.saturating_sub(ours) <= little
-            && database.sum() - ours <= little
-            && ours.saturating_sub(self.bytes) <= LARGEST_BODY_HOLDS_BYTES
-            && tenant.sum() + more <= ledger.free_for(Use::Requests, &node).saturating_sub(more)
+        let (ledger, own) = (self.holder.ledger(), self.beside_bytes + self.bytes);
+        let is_little = |bytes| bytes <= ledger.capacity_bytes / LITTLE;
+        let taken = more_bytes + ledger.queue.wanted_bytes();
+        let left = ledger.free_for(self.purpose, &node).saturating_sub(taken);
+        is_little(node.of(self.purpose).saturating_sub(own))
+            && (self.purpose == Use::Writes || is_little(database.of(Use::Writes)))
+            && tenant.of(self.purpose) + more_bytes <= ALONE_OF_FREE * left
     }
 
     pub fn resize(&mut self, bytes: usize) {

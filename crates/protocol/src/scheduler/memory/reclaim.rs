@@ -32,11 +32,15 @@ struct Outlook {
     /// By databases and writes.
     kept: usize,
     free: usize,
+    /// What tenants that wait for their shares still lack.
+    deficit: usize,
+    equal_share: usize,
 }
 
 impl Outlook {
     fn is_too_much(self, tenant_bytes: usize) -> bool {
         tenant_bytes > self.free.saturating_mul(RECLAIM_AT_OF_FREE)
+            || self.deficit > 0 && tenant_bytes > self.equal_share
     }
 
     /// If it is requests that have filled the node, they would only take what was given back.
@@ -77,6 +81,7 @@ impl Ledger {
                     *tenant = tenant.saturating_sub(*bytes);
                     outlook.kept = outlook.kept.saturating_sub(*bytes);
                     outlook.free += bytes;
+                    outlook.deficit = outlook.deficit.saturating_sub(*bytes);
                     chosen.extend((!is_promised).then_some(at));
                 }
                 !goes
@@ -86,8 +91,10 @@ impl Ledger {
     }
 
     fn outlook(&self) -> Outlook {
-        let node = self.node.read();
+        let (node, deficit) = (self.node.read(), self.deficit_bytes());
         Outlook {
+            deficit,
+            equal_share: if deficit > 0 { self.equal_share_bytes() } else { usize::MAX },
             capacity: self.capacity_bytes,
             kept: node.of(Use::Databases) + node.of(Use::Writes),
             free: self.free_for(Use::Databases, &node).min(self.free_for(Use::Writes, &node)),
@@ -98,7 +105,7 @@ impl Ledger {
 impl Holder {
     /// Whether it may keep what only saves time, which would otherwise just be reclaimed.
     pub fn has_plenty(&self) -> bool {
-        let outlook = self.0.parent.ledger.outlook();
+        let outlook = self.ledger().outlook();
         !outlook.is_crowded() && !outlook.is_too_much(self.tenant_bytes())
     }
 
@@ -116,6 +123,7 @@ impl Holder {
         let is_large = tenant > ledger.capacity_bytes / SMALL_TENANT;
         tenant > free.saturating_mul(RECLAIM_AT_OF_FREE)
             || is_tight && is_large && !is_within_threshold(tenant, database, free)
+            || self.may_keep_requests().is_err()
     }
 
     fn tenant_bytes(&self) -> usize {

@@ -1,3 +1,6 @@
+use std::cell::RefCell;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use super::*;
@@ -148,7 +151,7 @@ fn a_small_tenant_with_one_database_is_not_refused_before_large_ones_with_many()
 fn a_backlog_of_requests_leaves_room_to_run_them_and_to_commit() {
     let ledger = Ledger::new(CAPACITY);
     let holders = Vec::from_iter((0..1000).map(|n| holder(&ledger, "t", n)));
-    let arrive = |holder: &Holder| holder.try_charge_arrival(12 << 10).ok();
+    let arrive = |holder: &Holder| holder.try_charge_arrival(12 << 10, 0).ok();
     let _waiting = Vec::from_iter(holders.iter().cycle().map_while(arrive));
     for purpose in [Use::Requests, Use::Databases, Use::Writes] {
         assert_eq!(holders[0].check(purpose, 32 * MIB), Ok(()));
@@ -177,8 +180,8 @@ fn the_largest_request_runs_and_commits_on_a_small_node_but_two_do_not() {
     let ledger = Ledger::new(576 * MIB);
     let [first, second] = [0, 1].map(|n| holder(&ledger, n, n));
     let _body = first.try_charge(Use::Requests, 60 * MIB).unwrap();
-    let [mut sql, mut next, mut other] =
-        [&first, &first, &second].map(|it| it.charge(Use::Requests, 0));
+    let mut sql = first.charge(Use::Requests, 0).beside(60 * MIB);
+    let [mut next, mut other] = [&first, &second].map(|it| it.charge(Use::Requests, 0));
     assert_eq!(sql.try_resize(90 * MIB), Ok(()));
     assert!(next.try_resize(MIB).is_err() && other.try_resize(90 * MIB).is_err());
     assert_eq!(holder(&ledger, 0, "sibling").check(Use::Requests, 32 * MIB), Ok(()));
@@ -186,32 +189,91 @@ fn the_largest_request_runs_and_commits_on_a_small_node_but_two_do_not() {
     assert_eq!(first.check(Use::Writes, 16 * MIB), Ok(()));
 }
 
-/// A known issue. Such is the ledger of a node of 768 MiB.
+/// Such is the ledger of a node of 768 MiB.
 #[test]
-#[should_panic(expected = "it can never run")]
 fn the_largest_request_runs_on_a_smaller_node_too() {
     let alone = holder(&Ledger::new(416 * MIB), 0, 0);
     let _body = alone.charge(Use::Requests, 60 * MIB);
-    alone.charge(Use::Requests, 0).try_resize(90 * MIB).expect("it can never run");
+    let mut sql = alone.charge(Use::Requests, 0).beside(60 * MIB);
+    sql.try_resize(90 * MIB).expect("it can never run");
 }
 
-/// An equal share would be over 3 MiB.
-fn ask_beside_180_greedy_tenants(bytes: usize) {
-    let ledger = Ledger::new(576 * MIB);
-    let calm = holder(&ledger, "calm", 0).charge(Use::Databases, MIB);
-    let greedy = Vec::from_iter((0..180).map(|n| holder(&ledger, n, n)));
-    let _held = (fill(&greedy[..30], Use::Writes, MIB), fill(&greedy, Use::Requests, 128 << 10));
-    calm.holder().check(Use::Requests, bytes).expect("the calm tenant is refused");
+#[test]
+fn on_an_idle_node_a_charge_of_any_size_is_granted_or_is_said_to_be_too_large() {
+    for capacity in [96 * MIB, 256 * MIB, 416 * MIB, 576 * MIB] {
+        let ledger = Ledger::new(capacity);
+        let _idle = Use::ALL.map(|it| holder(&ledger, "other", 0).charge(it, capacity / 64));
+        let alone = holder(&ledger, 0, 0);
+        for body in [0, capacity / 8, capacity / 4] {
+            let _body = alone.charge(Use::Requests, body);
+            for (purpose, beside) in [(Use::Requests, body), (Use::Writes, 0)] {
+                let mut charge = alone.charge(purpose, 0).beside(beside);
+                let refusal = (0..).find_map(|n| charge.try_resize(n * MIB).err()).unwrap();
+                assert!(matches!(refusal.cause, Cause::TooLarge { .. }), "{capacity} {body}");
+                assert_eq!(holder(&ledger, "calm", 0).check(purpose, capacity / 32), Ok(()));
+            }
+        }
+    }
+}
+
+/// An equal share would be over 3 MiB. Returns the calm tenant's charge, and the others'.
+fn beside_180_greedy_tenants(ledger: &Arc<Ledger>) -> (Charge, Vec<Charge>, Vec<Charge>) {
+    let calm = holder(ledger, "calm", 0).charge(Use::Databases, MIB);
+    let greedy = Vec::from_iter((0..180).map(|n| holder(ledger, n, n)));
+    (calm, fill(&greedy[..30], Use::Writes, MIB), fill(&greedy, Use::Requests, 128 << 10))
 }
 
 #[test]
 fn very_many_requests_that_grow_together_leave_room_for_a_small_one() {
-    ask_beside_180_greedy_tenants(128 << 10);
+    let (calm, _writes, _requests) = beside_180_greedy_tenants(&Ledger::new(576 * MIB));
+    assert_eq!(calm.holder().check(Use::Requests, 128 << 10), Ok(()));
 }
 
-/// A known issue.
+/// Each time that it waits, `meanwhile` is called.
+fn ask_and_wait(holder: &Holder, bytes: usize, meanwhile: impl FnMut()) -> Result<(), OverShare> {
+    let (mut charge, meanwhile) = (holder.charge(Use::Requests, 0), RefCell::new(meanwhile));
+    let asked = pin!(charge.resize_or_wait(bytes, |_| async { meanwhile.borrow_mut()() }));
+    let Poll::Ready(answer) = asked.poll(&mut Context::from_waker(Waker::noop())) else {
+        unreachable!("no sleep takes any time")
+    };
+    answer
+}
+
 #[test]
-#[should_panic(expected = "the calm tenant is refused")]
 fn very_many_requests_that_grow_together_leave_a_tenant_its_equal_share() {
-    ask_beside_180_greedy_tenants(2 * MIB);
+    let ledger = Ledger::new(576 * MIB);
+    let (calm, mut writes, mut requests) = beside_180_greedy_tenants(&ledger);
+    let give_back_and_grow = || {
+        let offers = Vec::from_iter(writes.iter().map(|charge| offer(charge, 1)));
+        ledger.reclaim(&offers).into_iter().for_each(|at| writes[at].resize(0));
+        let grow = |charge: &mut Charge| charge.try_resize(charge.bytes() + (128 << 10)).ok();
+        while requests.iter_mut().filter_map(grow).count() > 0 {}
+    };
+    ask_and_wait(calm.holder(), 2 * MIB, give_back_and_grow).expect("the calm tenant is refused");
+    assert_eq!(ledger.queue.wanted_bytes(), 0);
+}
+
+#[test]
+fn only_tenants_over_their_share_have_requests_ended_and_only_while_another_waits() {
+    let ledger = Ledger::new(576 * MIB);
+    let greedy = Vec::from_iter((0..180).map(|n| holder(&ledger, n, n)));
+    let mut early = fill(&greedy[..20], Use::Requests, MIB);
+    let late = fill(&greedy[20..], Use::Requests, 128 << 10);
+    let keeps = |charge: &Charge| charge.holder().may_keep_requests().is_ok();
+    assert!(early.iter().all(keeps));
+    let end_requests = || {
+        assert!(late.iter().all(keeps));
+        early.retain(keeps);
+    };
+    assert_eq!(ask_and_wait(&holder(&ledger, "calm", 0), 2 * MIB, end_requests), Ok(()));
+    assert!(early.len() >= 18, "no more are ended than need be");
+}
+
+#[test]
+fn buffers_that_only_save_time_do_not_get_their_tenants_requests_refused() {
+    let ledger = Ledger::new(576 * MIB);
+    let transfers = Vec::from_iter((0..33).map(|n| holder(&ledger, n % 3, n)));
+    let buffer = |holder: &Holder| holder.can_spare(MIB).then(|| holder.charge(Use::Requests, MIB));
+    let _buffers = Vec::from_iter(transfers.iter().cycle().map_while(buffer));
+    assert!(transfers.iter().all(|holder| holder.try_charge_arrival(MIB, 0).is_ok()));
 }

@@ -48,6 +48,18 @@ pub fn reserved_bytes(purpose: Use, ledger_bytes: usize) -> usize {
     }
 }
 
+/// The most that one request, or what it leaves behind, can have. A node with little else to do always
+/// has room for that. What a commit is granted may double.
+pub fn largest_bytes(purpose: Use, ledger_bytes: usize) -> usize {
+    ledger_bytes / 16 * if purpose == Use::Requests { 7 } else { 3 }
+}
+
+/// What tenants have equal shares of, for their requests and writes.
+pub fn shared_bytes(ledger_bytes: usize) -> usize {
+    let reserved = [Use::Databases, Use::Checkpoints].map(|it| reserved_bytes(it, ledger_bytes));
+    ledger_bytes - reserved.iter().sum::<usize>() - ledger_bytes / LEFT_BY_LARGE_REQUESTS
+}
+
 /// A tenant may hold this many times what is free: alone, eight ninths of all.
 pub const THRESHOLD_OF_FREE: usize = 8;
 /// What a database holds counts this many more times against that. Alone it gets a quarter. So a few
@@ -58,8 +70,10 @@ pub const DATABASE_WEIGHT: usize = 24;
 pub const SMALL_TENANT: usize = 16;
 /// One request may pass its database's part while the others hold under one part in this many.
 pub const LITTLE: usize = 32;
-/// A body with the largest value, as it came from a peer, decoded and parsed.
-pub const LARGEST_BODY_HOLDS_BYTES: usize = 66 << 20;
+/// It may then hold this many times what it leaves free.
+pub const ALONE_OF_FREE: usize = 4;
+/// Buffers that only save time are for a tenant whose requests hold under one part in this many of what is free.
+pub const SPARED_OF_FREE: usize = 4;
 /// A tenant gives memory back from here on, so that one which grows slowly is never refused.
 pub const RECLAIM_AT_OF_FREE: usize = 6;
 /// Anyone gives memory back while less than one part in this many is free. That is enough for
@@ -80,6 +94,10 @@ pub const CROWDED_WHEN_KEPT: usize = 3;
 pub const PATIENT_COMMIT_BYTES: usize = 256 << 10;
 /// Until it is this old, which allows for a round of maintenance and a checkpoint.
 pub const COMMIT_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How long a tenant waits for memory within its equal share: for some rounds of maintenance and a checkpoint.
+pub const OWED_PATIENCE: Duration = Duration::from_secs(8);
+pub const LOOK_FOR_OWED_EVERY: Duration = Duration::from_millis(25);
 
 /// How often a client that keeps the node waiting is looked at, while it holds memory.
 pub const LOOK_AT_CLIENTS_EVERY: Duration = Duration::from_millis(250);
