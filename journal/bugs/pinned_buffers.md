@@ -10,6 +10,6 @@
 
 **Test.** `what_is_only_suspected_gets_a_connection_cut_once_the_process_is_near_its_limit`, and the script, in both variants.
 
-**Cost.** A node that is that near its limit may cut busy HTTP/2 connections, if it has over about seventy for each GiB or an import is waiting on one. A client with a token can take a node that near.
+**Cost.** A node that is that near its limit may cut an HTTP/2 connection on which an import is waiting. It also [cut long-lived ones](suspected_connections.md). A client with a token can take a node that near.
 
 **Attacked.** By reading. Any HTTP/2 connection that has carried 2 MB is suspected in full, so the cost above falls on ordinary long-lived ones. Its Rust test fails with the fix undone.

@@ -13,12 +13,11 @@ goes round it, or it would hold a turn at SQL while it waited behind its own ten
 Pings still share the request threads. Answering them elsewhere would hide a node whose request threads are stuck, which only that silence shows.
 WebSockets take turns too, which no script floods. Not paced: the body of an HTTP/1 request that has begun, and peers' calls, which have their senders' windows. A tenant that shares a proxy's connection with a flood is read no faster than that.
 
-A connection that stays behind for a second while its client resets requests is [shed](overload_all.md): see what failed.
+A flood's surplus is [shed](overload_all.md).
 
-**Test.** The three in `api/src/turns.rs`, which count tasks and read no clock, and `a_connection_is_closed_only_if_it_stays_behind_while_its_client_gives_up`. Each fails with its part switched off, as the script does without the fix.
+**Test.** The three in `api/src/turns.rs`, which count tasks and read no clock. Each fails with its part switched off, as the script does without the fix.
 
 **Cost.** Two more allocations for each HTTP/2 request, and a lock and two readings of the clock for each turn. That was not measured.
-A transfer that shares a connection with a flood has a minute to finish once that is asked to close.
 
 **What failed.** Turns alone made [a long overload](overload_all.md) worse. Its backlog then stood in the socket, and the node read only requests whose clients had left.
 GOAWAY did not cure that, since the library reads all that came before it.

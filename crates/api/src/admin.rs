@@ -3,6 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use http::Method;
+use http::StatusCode;
 use prometheus::core::Collector;
 use prometheus::{IntCounterVec, Opts, TEXT_FORMAT, TextEncoder};
 use roost_format::DatabaseName;
@@ -58,9 +59,8 @@ impl Default for Errors {
 }
 
 impl Errors {
-    pub fn count(&self, reply: Reply) -> Reply {
-        self.0.with_label_values(&[reply.status().as_str()]).inc();
-        reply
+    pub fn count(&self, status: StatusCode) {
+        self.0.with_label_values(&[status.as_str()]).inc();
     }
 }
 

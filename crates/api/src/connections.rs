@@ -7,13 +7,15 @@
 //! Some memory can only be *suspected*: a hostile client could be making a library hold it, and an
 //! honest one hardly does. That counts against strangers, and against all once the process is near its limit.
 //!
-//! Whoever filled it pays. A connection belongs to the first tenant that was admitted on it, and those
-//! that have shown no token all belong to one stranger. Those of a tenant that others have used too,
-//! as a proxy's, are a holder apart, so that neither kind pays for the other. The largest holder loses
-//! its largest connection. It is cut, because a refusal would be one more reply for it to leave unread.
+//! Whoever filled it pays. A connection belongs to the tenant that was admitted on it, and those that
+//! have shown no token all belong to one stranger. One that several have used, as a proxy's, belongs to
+//! whichever of them holds least in all the connections that it has used. So nobody can make it part of
+//! a larger holding by using it too. It is also counted apart from that tenant's own. The largest holder
+//! loses its largest connection. It is cut, because a refusal would be one more reply for it to leave unread.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashMap};
+use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -29,7 +31,6 @@ use roost_protocol::scheduler::tuning::memory::{REQUEST_BYTES, connections_bytes
 use tokio_util::sync::CancellationToken;
 
 use crate::handler::Reply;
-use crate::shedding::{Floods, Shedder};
 use crate::socket::Upgrade;
 
 /// What strangers hold counts this many times. It leaves them some, since every client begins as one.
@@ -39,6 +40,8 @@ const FREED_AT_ONCE: usize = 64;
 /// Connections are told apart by size only in such steps, and within one by age. Or a client that
 /// is still shaking hands would be cut before a crowd that holds a little less each.
 const SIZE_STEP_BYTES: usize = 256 << 10;
+/// Of a connection's tenants so many are remembered, and no client can choose which.
+const USERS_KEPT: usize = 32;
 /// What a request holds that has no tenant, besides its reply.
 const UNPAID_REQUEST_BYTES: usize = 4 << 10;
 
@@ -52,7 +55,7 @@ pub struct Connections {
     suspected_bytes: AtomicUsize,
     max_bytes: usize,
     memory: Holder,
-    floods: Arc<Floods>,
+    hasher: RandomState,
 }
 
 /// What [`Connections`] knows of each.
@@ -63,16 +66,17 @@ struct Place {
 }
 
 struct Standing {
+    /// The first that was admitted on it.
     tenant: Option<Tenant>,
-    /// Another tenant has been admitted on it too.
-    is_shared: bool,
+    /// The smallest hashes of all that have been, in order.
+    users: Vec<u64>,
     memory: Charge,
     suspected_bytes: usize,
     is_open: bool,
 }
 
 impl Connections {
-    pub fn new(max_connections: usize, memory: Holder, threads: usize) -> Arc<Self> {
+    pub fn new(max_connections: usize, memory: Holder) -> Arc<Self> {
         let (open, next_id, held_bytes, suspected_bytes) = Default::default();
         let max_bytes = connections_bytes(memory.ledger_bytes());
         Arc::new(Self {
@@ -83,7 +87,7 @@ impl Connections {
             suspected_bytes,
             max_bytes,
             memory,
-            floods: Floods::new(threads),
+            hasher: RandomState::new(),
         })
     }
 
@@ -92,7 +96,7 @@ impl Connections {
         let memory = self.memory.charge(Use::Requests, 0);
         let standing = Mutex::new(Standing {
             tenant: None,
-            is_shared: false,
+            users: Vec::new(),
             memory,
             suspected_bytes: 0,
             is_open: true,
@@ -117,7 +121,6 @@ impl Connections {
             transfers,
             unread_bodies,
             upgrade,
-            shedder: self.floods.shedder(client),
         })
     }
 
@@ -143,18 +146,27 @@ impl Connections {
         mut wanted: usize,
         size_of: impl Fn(&Standing) -> usize,
     ) {
+        let mut used = HashMap::<u64, usize>::new();
+        for place in open.values() {
+            let standing = place.standing.lock();
+            standing
+                .users
+                .iter()
+                .for_each(|&it| *used.entry(it).or_default() += size_of(&standing));
+        }
         let mut holders = HashMap::<_, BinaryHeap<_>>::new();
         for (&id, place) in &*open {
             let standing = place.standing.lock();
             let size @ 1.. = size_of(&standing) else { continue };
             // Cutting it leaves no write in doubt. An idle stranger may be a client that has just come.
             let is_idle = standing.tenant.is_some() && place.requests.load(Relaxed) == 0;
-            let connections = holders.entry((standing.tenant.clone(), standing.is_shared));
+            let payer = standing.users.iter().copied().min_by_key(|user| used.get(user));
+            let connections = holders.entry((payer, standing.users.len() > 1));
             connections.or_default().push(((size / SIZE_STEP_BYTES, is_idle), Reverse(id), size));
         }
         let (mut largest, mut holdings) = (BinaryHeap::new(), Vec::new());
-        for ((tenant, _), connections) in holders {
-            let weight = if tenant.is_none() { STRANGER_WEIGHT } else { 1 };
+        for ((payer, _), connections) in holders {
+            let weight = if payer.is_none() { STRANGER_WEIGHT } else { 1 };
             let held: usize = connections.iter().map(|&(.., size)| size).sum();
             largest.push((held * weight, holdings.len()));
             holdings.push((weight, connections));
@@ -197,7 +209,6 @@ pub struct Connection {
     unread_bodies: Arc<()>,
     /// What it is to become, once HTTP has finished with it.
     pub upgrade: Mutex<Option<Upgrade>>,
-    pub shedder: Shedder,
 }
 
 impl Connection {
@@ -257,7 +268,12 @@ impl Connection {
     /// A token has been admitted on it.
     pub fn belongs_to(&self, tenant: &Tenant) {
         let mut standing = self.place.standing.lock();
-        standing.is_shared |= standing.tenant.get_or_insert_with(|| tenant.clone()) != tenant;
+        standing.tenant.get_or_insert_with(|| tenant.clone());
+        let user = self.all.hasher.hash_one(tenant);
+        if let Err(at @ ..USERS_KEPT) = standing.users.binary_search(&user) {
+            standing.users.truncate(USERS_KEPT - 1);
+            standing.users.insert(at, user);
+        }
     }
 
     pub fn begin_request(self: &Arc<Self>) -> OpenRequest {
@@ -280,7 +296,7 @@ impl Connection {
         self.transfers.clone()
     }
 
-    pub fn has_transfer(&self) -> bool {
+    fn has_transfer(&self) -> bool {
         Arc::strong_count(&self.transfers) > 1
     }
 
@@ -409,7 +425,7 @@ pub mod tests {
     }
 
     pub fn connections(ledger: &Arc<Ledger>, most: usize) -> impl Fn() -> Arc<Connection> + use<> {
-        let all = Connections::new(most, holder(ledger, "connections"), 1);
+        let all = Connections::new(most, holder(ledger, "connections"));
         move || all.add(Ipv4Addr::LOCALHOST.into(), 0)
     }
 
@@ -478,7 +494,6 @@ pub mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the proxy was cut")]
     fn nor_does_one_that_used_the_proxy_first_and_has_a_second_tenants_token() {
         let connect = connections(&Ledger::new(1 << 30), 50);
         let busy = |tenants: [&str; 2]| {

@@ -11,15 +11,17 @@ use futures::future::try_join;
 use futures::stream::BoxStream;
 use http::header::{CONTENT_TYPE, EXPECT};
 use http::request::Parts;
-use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, Version};
-use http_body_util::{Either, Empty, Full, StreamBody};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, StatusCode, Version};
+use http_body_util::{Either, Full, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
 use roost_format::DatabaseName;
 use roost_hrana::Endpoint;
-use roost_node::{Account, Caller, Failure, Node, Request};
-use roost_protocol::scheduler::memory::Holder;
+use roost_node::{Account, Caller, Failure, Node, Request, continues_a_stream};
+use roost_protocol::scheduler::memory::{Holder, Use};
+use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 use serde::Serialize;
 use serde_json::json;
+use tokio::time::{sleep, timeout};
 
 use crate::access::{Access, Denied, Guard};
 use crate::admin::{Errors, FleetHead, FleetRoute};
@@ -27,6 +29,7 @@ use crate::connections::{Connection, OpenRequest};
 use crate::files::Operation;
 use crate::problem::Problem;
 use crate::route::Route;
+use crate::shedding::{Attempt, Shedder};
 use crate::token::UnixTime;
 use crate::{body, http2, server, socket};
 
@@ -45,12 +48,13 @@ const JSON_LINES: &str = "application/x-ndjson";
 pub type Reply = Response<Either<Full<Bytes>, StreamBody<Frames>>>;
 type Frames = BoxStream<'static, Result<Frame<Bytes>, Failure>>;
 
-pub type Body = Either<Incoming, Empty<Bytes>>;
+pub type Body = Either<Incoming, Full<Bytes>>;
 
 pub struct Handler {
     pub node: Node,
     pub guard: Guard,
     pub errors: Errors,
+    shedder: Arc<Shedder>,
 }
 
 /// A request between its two steps.
@@ -84,6 +88,8 @@ struct SqlHead {
     idempotency_key: Option<String>,
     strict: bool,
     wants_route: bool,
+    is_http2: bool,
+    attempt: Attempt,
 }
 
 impl Job {
@@ -98,19 +104,19 @@ impl Job {
 }
 
 impl Handler {
-    pub fn new(node: Node, guard: Guard) -> Self {
+    pub fn new(node: Node, guard: Guard, threads: usize) -> Self {
         if let Guard::Tokens(verifier) = &guard {
             let verifier = verifier.clone();
             node.follow_keys(move |signer| verifier.was_removed(signer));
         }
-        Self { node, guard, errors: Errors::default() }
+        Self { node, guard, errors: Errors::default(), shedder: Shedder::new(threads) }
     }
 
     pub fn receive(
         &self,
         request: http::Request<Incoming>,
         connection: &Arc<Connection>,
-    ) -> Received {
+    ) -> Box<Received> {
         let (head, body) = request.into_parts();
         let asked_first = head.headers.contains_key(EXPECT);
         let mut open = connection.begin_request();
@@ -118,15 +124,35 @@ impl Handler {
         open.hold(if let Ok(Job::Fleet(.., head)) = &job { head.query.len() } else { 0 });
         let body = match &job {
             // HTTP/2 would go on taking it in, for nobody.
-            Ok(job) if !job.takes_a_body() => Either::Right(Empty::new()),
+            Ok(job) if !job.takes_a_body() => Either::Right(Full::default()),
             _ => Either::Left(body),
         };
         // A problem may quote the whole head, and its reply does not.
         let job = job.map_err(|problem| Box::new(problem.into_reply()));
-        Received { job, body, asked_first, open }
+        Box::new(Received { job, body, asked_first, open })
     }
 
-    pub async fn answer(&self, Received { job, mut body, asked_first, open }: Received) -> Reply {
+    /// An error is for HTTP/2 to [refuse](crate::refusals) the request with.
+    pub async fn answer(&self, mut received: Box<Received>) -> Result<Reply, h2::Error> {
+        if let Ok(Job::Sql(pass, head)) = &received.job
+            && head.attempt.is_surplus()
+            && let Err(problem) = pass_if_a_step(&pass.holder, &mut received.body).await
+        {
+            if let Problem::Surplus = problem {
+                if head.is_http2 {
+                    self.errors.count(StatusCode::TOO_MANY_REQUESTS);
+                    return Err(h2::Reason::REFUSED_STREAM.into());
+                }
+                // No longer, since a client that gave up would have to connect again.
+                sleep(REFUSAL_DELAY).await;
+            }
+            received.job = Err(Box::new(problem.into_reply()));
+        }
+        // Boxed, so that a surplus request has no room for it.
+        Ok(Box::pin(self.work_on(*received)).await)
+    }
+
+    async fn work_on(&self, Received { job, mut body, asked_first, open }: Received) -> Reply {
         let (refusal, is_body_late) = match job {
             Ok(job) => match self.run(job, &mut body, open.connection()).await {
                 Ok(reply) => return open.until_sent(reply),
@@ -138,7 +164,8 @@ impl Handler {
         if !(body.is_end_stream() || asked_first || is_body_late) {
             body::discard(&mut body, refusal.status()).await;
         }
-        open.until_sent(self.errors.count(refusal))
+        self.errors.count(refusal.status());
+        open.until_sent(refusal)
     }
 
     fn admit(&self, head: Parts, body: &Incoming, open: &mut OpenRequest) -> Result<Job, Problem> {
@@ -160,18 +187,14 @@ impl Handler {
         Ok(match Route::find(&head.method, head.uri.path())? {
             Route::Hrana(name, endpoint) => {
                 let pass = pass(name, Access::read, 0)?;
-                // A transfer might not be done by the time that a shed connection is closed.
-                if head.version == Version::HTTP_2 && !connection.has_transfer() {
-                    let (account, open) = (pass.holder.account(), connection.requests());
-                    connection
-                        .shedder
-                        .note_request(account, open, || self.node.is_throttled(account));
-                }
+                let account = pass.holder.account();
                 let sql = SqlHead {
                     endpoint,
                     idempotency_key: idempotency_key(headers, pass.access.caller())?,
                     strict: is_strict(headers)?,
                     wants_route: headers.contains_key(&ROOST_ROUTE),
+                    is_http2: head.version == Version::HTTP_2,
+                    attempt: self.shedder.begin(account, || self.node.is_throttled(account)),
                 };
                 Job::Sql(pass, sql)
             }
@@ -247,7 +270,7 @@ impl Handler {
 
     async fn hrana(&self, pass: Pass, head: SqlHead, body: &mut Body) -> Result<Reply, Problem> {
         let Pass { access, holder } = pass;
-        let SqlHead { endpoint, idempotency_key, strict, wants_route } = head;
+        let SqlHead { endpoint, idempotency_key, strict, wants_route, attempt, .. } = head;
         let account @ Account { tenant, database: name } = holder.account();
         let (body, _charge) = self.count_while(account, body::read(&holder, body)).await?;
         self.confirm(&access, Some(name)).await?;
@@ -255,8 +278,9 @@ impl Handler {
         let (tenant, caller) = (tenant.clone(), access.caller());
         let request =
             Request { name: name.clone(), tenant, caller, endpoint, body, idempotency_key, strict };
-        let answer = self.node.request(request).await?;
-        let mut reply = reply(content_type, body::hold(&holder, answer)?);
+        let answer = self.node.request(request).await;
+        attempt.end();
+        let mut reply = reply(content_type, body::hold(&holder, answer?)?);
         if wants_route && let Some(nodes) = self.node.way_to(name) {
             reply.headers_mut().insert(&ROOST_ROUTE, route(nodes));
         }
@@ -277,6 +301,19 @@ impl Handler {
             "size_bytes": found.size_bytes,
         })))
     }
+}
+
+/// A surplus request may go on if it is a step of a transaction, for which all that have places may be
+/// waiting. Then `body` is as if it had not been read.
+async fn pass_if_a_step(holder: &Holder, body: &mut Body) -> Result<(), Problem> {
+    let mut charge = holder.charge(Use::Requests, 0);
+    let read = timeout(REFUSAL_DELAY, body::collect(body, &mut charge)).await;
+    let bytes = read.or(Err(Problem::Surplus))??;
+    if !continues_a_stream(&bytes) {
+        return Err(Problem::Surplus);
+    }
+    *body = Either::Right(Full::new(bytes));
+    Ok(())
 }
 
 /// What HTTP/2 takes in of a body that is not being read: a stream's window, and trailers.

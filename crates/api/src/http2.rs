@@ -3,48 +3,33 @@
 //! The library bounds most things for each connection, but a node has thousands, and tells us of none.
 //! It reads all that it can before it hands over one request, so it is also made to stop for breath:
 //! each poll of the connection is a *round*, which reads only so much.
-//!
-//! A connection is read in order. If it stays behind while its client gives up on requests, those that
-//! are read may all have been given up already, and their retries keep it so. It is then
-//! [shed](crate::shedding). What has begun is finished, and newer requests come by a new connection.
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
-use bytes::{Buf, BufMut, BytesMut};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::Instant;
 
 use crate::connections::{Connection, Held};
 
-const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEADER_BYTES: usize = 9;
-const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
 const PUSH_PROMISE: u8 = 5;
-const WINDOW_UPDATE: u8 = 8;
 const CONTINUATION: u8 = 9;
+const ACK: u8 = 1;
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
+/// A head that begins with this sets the size of the table of headers to nothing.
+const EMPTY_THE_TABLE: u8 = 0x20;
 
 const ROUND_FRAMES: usize = 128;
 const ROUND_BYTES: usize = 256 << 10;
-/// What a [`Sieve`] reads at a time.
-const SIEVE_BYTES: usize = 16 << 10;
-
-/// A connection is stale once it has had bytes waiting for this long on end, with so many resets among them.
-/// A new connection has none for some seconds, so in a flood its throttled requests count too.
-const STALE_AFTER: Duration = Duration::from_secs(1);
-const STALE_RESETS: usize = 1024;
-/// Or so many heads with no bodies. A client that cannot send all it has may put every new head first,
-/// and then neither a body nor a reset ever comes.
-const STALE_HEADS: usize = 16 << 10;
 
 /// Its buffers for frames and its tables of headers.
 const CONNECTION_BYTES: usize = 32 << 10;
@@ -80,6 +65,7 @@ struct State {
     outgoing: Frames,
     round: Traffic,
     read_bytes: usize,
+    table: Table,
     /// Since a body has been left unread.
     unread: Traffic,
     is_in_head: bool,
@@ -88,16 +74,15 @@ struct State {
     unanswered: usize,
     most_places: usize,
     resets: usize,
-    behind: Option<Behind>,
-    /// Once it is being shed.
-    sieve: Option<Sieve>,
 }
 
-/// What has been read since a connection last had no bytes waiting.
-struct Behind {
-    since: Instant,
-    resets: usize,
-    heads_without_bodies: usize,
+/// The table of headers. The node's settings allow none, but the library keeps one until its client
+/// has agreed to those and has then emptied it, as all must. From then on it cannot grow again.
+#[derive(Clone, Copy, PartialEq)]
+enum Table {
+    Allowed,
+    Forbidden,
+    Gone,
 }
 
 #[derive(Default)]
@@ -105,9 +90,6 @@ struct Traffic {
     frames: usize,
     read_bytes: usize,
     written_bytes: usize,
-    sifted_bytes: usize,
-    /// The requests that were reset or skipped.
-    wasted: usize,
 }
 
 impl Meter {
@@ -120,14 +102,13 @@ impl Meter {
             outgoing: Frames::default(),
             round: Traffic::default(),
             read_bytes: 0,
+            table: Table::Allowed,
             unread: Traffic::default(),
             is_in_head: false,
             is_blocked: false,
             unanswered: 0,
             most_places: 0,
             resets: 0,
-            behind: None,
-            sieve: None,
         })))
     }
 
@@ -156,104 +137,31 @@ impl State {
             return;
         }
         self.round.read_bytes += rest.len();
-        let shedder = &self.held.connection().shedder;
-        let new = || Behind { since: Instant::now(), resets: 0, heads_without_bodies: 0 };
-        let Behind { since, resets, heads_without_bodies: heads } =
-            self.behind.get_or_insert_with(new);
-        *resets += shedder.take_throttled();
-        self.incoming.scan(rest, |kind, flags| {
+        self.incoming.scan(rest, |Frame { kind, flags, first_byte }| {
             self.round.frames += 1;
             if matches!(kind, HEADERS | PUSH_PROMISE | CONTINUATION) {
                 self.is_in_head = flags & END_HEADERS == 0;
             }
-            match (kind, flags & END_STREAM) {
-                (HEADERS, 0) => *heads += 1,
-                (DATA, END_STREAM) => *heads = heads.saturating_sub(1),
-                (RST_STREAM, _) => {
-                    *resets += 1;
-                    self.round.wasted += 1;
-                }
-                _ => {}
-            }
-        });
-        if (*resets >= STALE_RESETS || *heads >= STALE_HEADS) && since.elapsed() >= STALE_AFTER {
-            shedder.begin();
-        }
-    }
-
-    /// Reads from `stream`, through the sieve if there is one, until the round is over.
-    fn poll_read(
-        &mut self,
-        mut stream: Pin<&mut impl AsyncRead>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        if self.sieve.is_none() && self.is_http2() && self.held.connection().shedder.has_begun() {
-            self.sieve = Sieve::after(&self.incoming);
-        }
-        let round = &mut self.round;
-        while round.frames < ROUND_FRAMES && round.read_bytes.max(round.sifted_bytes) < ROUND_BYTES
-        {
-            let Some(sieve) = &mut self.sieve else {
-                let read = stream.poll_read(context, buffer);
-                self.behind.take_if(|_| read.is_pending());
-                return read;
+            // Any other flag would put something else first.
+            let is_plain = flags & !(END_STREAM | END_HEADERS) == 0;
+            self.table = match (self.table, kind, first_byte) {
+                (Table::Allowed, SETTINGS, _) if flags & ACK != 0 => Table::Forbidden,
+                (Table::Forbidden, HEADERS, Some(EMPTY_THE_TABLE)) if is_plain => Table::Gone,
+                (table, ..) => table,
             };
-            let room = buffer.remaining();
-            round.wasted += sieve.sift(buffer);
-            if buffer.remaining() < room {
-                return Poll::Ready(Ok(()));
-            }
-            match ready!(sieve.poll_fill(stream.as_mut(), context))? {
-                0 => return Poll::Ready(Ok(())),
-                read_bytes => round.sifted_bytes += read_bytes,
-            }
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    }
-
-    /// Gives the client back the window that skipped bodies took, or those that have begun could never
-    /// end. The library knows nothing of them, so this goes between two of its frames.
-    fn poll_update_window(
-        &mut self,
-        mut stream: Pin<&mut impl AsyncWrite>,
-        context: &mut Context<'_>,
-    ) -> Poll<io::Result<()>> {
-        let Some(Sieve { owed_bytes, output, .. }) = &mut self.sieve else {
-            return Poll::Ready(Ok(()));
-        };
-        if *owed_bytes > 0 && output.is_empty() && self.outgoing.may_be_interrupted() {
-            output.put_slice(&[0, 0, 4, WINDOW_UPDATE, 0, 0, 0, 0, 0]);
-            output.put_u32(std::mem::take(owed_bytes));
-        }
-        while !output.is_empty() {
-            let written = stream.as_mut().poll_write(context, output);
-            self.is_blocked = written.is_pending();
-            match ready!(written)? {
-                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                sent => output.advance(sent),
-            }
-        }
-        Poll::Ready(Ok(()))
+        });
     }
 
     fn handle_write(&mut self, slices: &[IoSlice<'_>], written: &Poll<io::Result<usize>>) {
         self.is_blocked = written.is_pending();
-        let (&Poll::Ready(Ok(mut left)), true) = (written, self.is_http2()) else { return };
-        self.round.written_bytes += left;
-        for slice in slices {
-            let sent = &slice[..left.min(slice.len())];
-            left -= sent.len();
-            self.outgoing.scan(sent, |kind, _| self.resets += usize::from(kind == RST_STREAM));
-        }
+        let (&Poll::Ready(Ok(sent)), true) = (written, self.is_http2()) else { return };
+        self.round.written_bytes += sent;
+        self.outgoing
+            .scan_written(slices, sent, |it| self.resets += usize::from(it.kind == RST_STREAM));
     }
 
     fn end_round(&mut self) {
         let round = std::mem::take(&mut self.round);
-        if round.wasted > 0 {
-            self.held.connection().shedder.note_waste(round.wasted);
-        }
         let buffers = usize::from(self.is_http2()) + usize::from(self.is_encrypted);
         let mut bytes = usize::from(self.is_blocked) * buffers * BLOCKED_BYTES;
         let mut suspected_bytes = usize::from(self.is_encrypted) * TLS_BYTES;
@@ -261,10 +169,8 @@ impl State {
             suspected_bytes += self.count_pinned(&round);
             bytes += CONNECTION_BYTES + self.count_places(&round) * STREAM_BYTES;
             bytes += usize::from(self.is_in_head) * HEAD_BYTES;
-            bytes += usize::from(self.sieve.is_some()) * 2 * SIEVE_BYTES;
         }
         match self.held.connection() {
-            _ if suspected_bytes == 0 => {}
             stranger if stranger.is_strangers() => bytes += suspected_bytes,
             known => known.suspect(suspected_bytes),
         }
@@ -279,7 +185,7 @@ impl State {
         if !self.held.connection().has_unread_body() {
             self.unread = Traffic::default();
         }
-        self.read_bytes + self.unread.read_bytes
+        usize::from(self.table != Table::Gone) * self.read_bytes + self.unread.read_bytes
     }
 
     /// The most places that the library's tables have needed.
@@ -294,135 +200,65 @@ impl State {
     }
 }
 
-#[derive(Clone, Copy, Default)]
-struct FrameHeader([u8; FRAME_HEADER_BYTES]);
-
-impl FrameHeader {
-    /// With the header itself.
-    fn frame_bytes(self) -> usize {
-        let [high, middle, low, ..] = self.0;
-        FRAME_HEADER_BYTES + u32::from_be_bytes([0, high, middle, low]) as usize
-    }
-
-    fn kind(self) -> u8 {
-        self.0[3]
-    }
-
-    fn flags(self) -> u8 {
-        self.0[4]
-    }
-
-    fn stream(self) -> u32 {
-        let [.., a, b, c, d] = self.0;
-        u32::from_be_bytes([a & 0x7f, b, c, d])
-    }
+pub struct Frame {
+    kind: u8,
+    flags: u8,
+    /// Of its payload.
+    first_byte: Option<u8>,
 }
 
 /// Finds where frames end, in bytes that come in any pieces.
-#[derive(Default)]
-struct Frames {
-    header: FrameHeader,
-    /// Of the present frame, with its header.
+#[derive(Clone, Copy, Default)]
+pub struct Frames {
+    /// Of the present frame: its header, and one more byte.
+    start: [u8; FRAME_HEADER_BYTES + 1],
     seen_bytes: usize,
-    /// The latest that has begun.
-    last_stream: u32,
 }
 
 impl Frames {
-    fn may_be_interrupted(&self) -> bool {
-        let is_head = matches!(self.header.kind(), HEADERS | CONTINUATION);
-        self.seen_bytes == 0 && (!is_head || self.header.flags() & END_HEADERS != 0)
+    /// Passes over as much of `bytes` as belongs to the present frame, and returns that if it has ended.
+    fn advance(&mut self, bytes: &mut &[u8]) -> Option<Frame> {
+        if let Some(start) = self.start.get_mut(self.seen_bytes..) {
+            let len = start.len().min(bytes.len());
+            start[..len].copy_from_slice(&bytes[..len]);
+        }
+        // Until the header is whole its length may be wrong, but is then more than has come.
+        let [high, middle, low, kind, flags, .., first_byte] = self.start;
+        let payload_bytes = u32::from_be_bytes([0, high, middle, low]) as usize;
+        let left = FRAME_HEADER_BYTES + payload_bytes - self.seen_bytes;
+        let taken = left.min(bytes.len());
+        *bytes = &bytes[taken..];
+        self.seen_bytes = if taken == left { 0 } else { self.seen_bytes + taken };
+        let first_byte = (payload_bytes > 0).then_some(first_byte);
+        (taken == left).then_some(Frame { kind, flags, first_byte })
     }
 
-    /// `ended` is given the kind and the flags of each.
-    fn scan(&mut self, mut bytes: &[u8], mut ended: impl FnMut(u8, u8)) {
+    fn scan(&mut self, mut bytes: &[u8], mut ended: impl FnMut(Frame)) {
         while !bytes.is_empty() {
-            if let Some(header) = self.header.0.get_mut(self.seen_bytes..) {
-                let len = header.len().min(bytes.len());
-                header[..len].copy_from_slice(&bytes[..len]);
-            }
-            // Until the header is whole this may be wrong, but is then more than has come.
-            let frame_bytes = self.header.frame_bytes();
-            let taken = (frame_bytes - self.seen_bytes).min(bytes.len());
-            (self.seen_bytes, bytes) = (self.seen_bytes + taken, &bytes[taken..]);
-            if self.seen_bytes >= FRAME_HEADER_BYTES && self.header.kind() == HEADERS {
-                self.last_stream = self.last_stream.max(self.header.stream());
-            }
-            if self.seen_bytes == frame_bytes {
-                self.seen_bytes = 0;
-                ended(self.header.kind(), self.header.flags());
-            }
+            self.advance(&mut bytes).into_iter().for_each(&mut ended);
         }
     }
-}
 
-/// Keeps all new requests from the library, whose GOAWAY will then say that they were never begun.
-///
-/// A head may change the table by which later ones are decoded. So once one is skipped all must be,
-/// trailers too. An earlier request that has those is left with a body that never ends, and is then
-/// refused as too slow.
-#[derive(Default)]
-struct Sieve {
-    last_stream: u32,
-    input: BytesMut,
-    /// Of the present frame.
-    left_bytes: usize,
-    is_skipping: bool,
-    /// Of the connection's window.
-    owed_bytes: u32,
-    output: BytesMut,
-}
-
-impl Sieve {
-    /// `None` in the middle of a frame's header.
-    fn after(frames: &Frames) -> Option<Self> {
-        let left_bytes = match frames.seen_bytes {
-            0 => 0,
-            1..FRAME_HEADER_BYTES => return None,
-            seen_bytes => frames.header.frame_bytes() - seen_bytes,
-        };
-        Some(Self { last_stream: frames.last_stream, left_bytes, ..Self::default() })
-    }
-
-    fn poll_fill(
+    /// Scans the first `len` bytes of `slices`.
+    pub fn scan_written(
         &mut self,
-        stream: Pin<&mut impl AsyncRead>,
-        context: &mut Context<'_>,
-    ) -> Poll<io::Result<usize>> {
-        let mut bytes = [0; SIEVE_BYTES];
-        let mut read = ReadBuf::new(&mut bytes);
-        ready!(stream.poll_read(context, &mut read))?;
-        self.input.extend_from_slice(read.filled());
-        Poll::Ready(Ok(read.filled().len()))
+        slices: &[IoSlice<'_>],
+        mut len: usize,
+        mut ended: impl FnMut(Frame),
+    ) {
+        for slice in slices {
+            let sent = &slice[..len.min(slice.len())];
+            len -= sent.len();
+            self.scan(sent, &mut ended);
+        }
     }
 
-    /// Moves what passes to `output`, as far as that has room. Returns how many requests it skipped.
-    fn sift(&mut self, output: &mut ReadBuf<'_>) -> usize {
-        let mut skipped = 0;
-        loop {
-            let mut len = self.left_bytes.min(self.input.len());
-            if !self.is_skipping {
-                len = len.min(output.remaining());
-                output.put_slice(&self.input[..len]);
-            }
-            self.input.advance(len);
-            self.left_bytes -= len;
-            let (0, Some(&header)) = (self.left_bytes, self.input.first_chunk()) else {
-                return skipped;
-            };
-            let header = FrameHeader(header);
-            self.left_bytes = header.frame_bytes();
-            self.is_skipping = match header.kind() {
-                HEADERS => true,
-                CONTINUATION => self.is_skipping,
-                _ => header.stream() > self.last_stream,
-            };
-            skipped += usize::from(header.kind() == HEADERS);
-            if self.is_skipping && header.kind() == DATA {
-                let body_bytes = (self.left_bytes - FRAME_HEADER_BYTES) as u32;
-                self.owed_bytes = self.owed_bytes.saturating_add(body_bytes);
-            }
-        }
+    /// Where frames would begin in `bytes`, if those came next.
+    pub fn starts_in(mut self, bytes: &[u8]) -> impl Iterator<Item = usize> {
+        let mut rest = bytes;
+        let first = (self.seen_bytes == 0).then_some(0);
+        let next = move || self.advance(&mut rest).map(|_| bytes.len() - rest.len());
+        first.into_iter().chain(std::iter::from_fn(next))
     }
 }
 
@@ -437,7 +273,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
     ) -> Poll<io::Result<()>> {
         let Self(stream, meter) = &mut *self;
         let (mut state, before) = (meter.0.lock(), buffer.filled().len());
-        ready!(state.poll_read(Pin::new(stream), context, buffer))?;
+        if state.round.frames >= ROUND_FRAMES || state.round.read_bytes >= ROUND_BYTES {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        ready!(Pin::new(stream).poll_read(context, buffer))?;
         state.handle_read(&buffer.filled()[before..]);
         Poll::Ready(Ok(()))
     }
@@ -458,7 +298,6 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let Self(stream, meter) = &mut *self;
-        ready!(meter.0.lock().poll_update_window(Pin::new(stream), context))?;
         let written = Pin::new(stream).poll_write_vectored(context, slices);
         meter.0.lock().handle_write(slices, &written);
         written
@@ -469,9 +308,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Self(stream, meter) = &mut *self;
-        ready!(meter.0.lock().poll_update_window(Pin::new(stream), context))?;
-        Pin::new(stream).poll_flush(context)
+        Pin::new(&mut self.0).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -481,194 +318,14 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
 
 #[cfg(test)]
 mod tests {
-    use std::convert::Infallible;
-
-    use futures::FutureExt;
-    use http::Response;
-    use hyper::server::conn::http2::Builder;
-    use hyper::service::service_fn;
-    use hyper_util::rt::{TokioExecutor, TokioIo};
     use roost_protocol::scheduler::memory::{Ledger, Use};
-    use roost_protocol::scheduler::tuning::cpu::FLOOD_PER_THREAD_S;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 
     use super::*;
     use crate::connections::tests::connections;
 
-    const SETTINGS: u8 = 4;
-    const PING: u8 = 6;
-    const GOAWAY: u8 = 7;
-
     fn frame(kind: u8, flags: u8, len: u16) -> Vec<u8> {
-        frame_of(1, kind, flags, &vec![HEADERS; len.into()])
-    }
-
-    fn frame_of(stream: u8, kind: u8, flags: u8, payload: &[u8]) -> Vec<u8> {
-        let [high, low] = (payload.len() as u16).to_be_bytes();
-        [&[0, high, low, kind, flags, 0, 0, 0, stream], payload].concat()
-    }
-
-    #[tokio::test]
-    async fn shedding_skips_exactly_the_new_requests_wherever_it_begins_and_however_it_is_read() {
-        let begun = [frame_of(3, HEADERS, 0, &[1; 5]), frame_of(3, CONTINUATION, 4, &[2; 5])];
-        let later = [
-            (frame_of(5, HEADERS, 0, &[3; 5]), false),
-            (frame_of(5, CONTINUATION, END_HEADERS, &[4; 5]), false),
-            (frame_of(3, DATA, 0, &[5; 20]), true),
-            (frame_of(5, DATA, 0, &[6; 2 * SIEVE_BYTES]), false),
-            (frame_of(0, SETTINGS, 1, &[]), true),
-            (frame_of(5, RST_STREAM, 0, &[7; 4]), false),
-            (frame_of(3, HEADERS, END_HEADERS, &[8; 5]), false),
-            (frame_of(1, RST_STREAM, 0, &[9; 4]), true),
-        ];
-        let bytes = |all: bool| {
-            let later = later.iter().filter(|(_, passes)| all || *passes);
-            [PREFACE.to_vec(), begun.concat(), later.flat_map(|it| it.0.clone()).collect()].concat()
-        };
-        for (begins_at, piece) in (1..20).flat_map(|at| [(at, 1), (at, 5)]) {
-            let (connection, sent) = (connections(&Ledger::new(1 << 30), 10)(), bytes(true));
-            let meter = Meter::new(&connection, false);
-            let (mut near, mut buffer) = (Metered(&sent[..], meter.clone()), vec![0; piece]);
-            let mut read = vec![0; PREFACE.len() + begins_at];
-            near.read_exact(&mut read).await.unwrap();
-            connection.shedder.begin();
-            while let len @ 1.. = meter.drive(near.read(&mut buffer)).await.unwrap() {
-                read.extend(&buffer[..len]);
-            }
-            assert_eq!(read, bytes(false), "{begins_at} {piece}");
-        }
-    }
-
-    #[tokio::test]
-    async fn the_window_that_skipped_bodies_took_is_given_back_between_two_frames() {
-        let reply = [frame(HEADERS, 0, 3), frame(CONTINUATION, END_HEADERS, 3)].concat();
-        let update = frame_of(0, WINDOW_UPDATE, 0, &300_u32.to_be_bytes());
-        let [begun, skipped] = [1, 3].map(|stream| frame_of(stream, DATA, 0, &[0; 300]));
-        for cut in 1..reply.len() {
-            let connection = connections(&Ledger::new(1 << 30), 10)();
-            let (meter, (narrow, mut far)) = (Meter::new(&connection, false), duplex(5));
-            meter.0.lock().handle_read(&[PREFACE, &frame(HEADERS, END_HEADERS, 3)].concat());
-            connection.shedder.begin();
-            let (sent, mut heard) = ([&begun[..], &skipped].concat(), Vec::new());
-            let server = async {
-                let mut near = Metered(tokio::io::join(&sent[..], narrow), meter);
-                near.write_all(&reply[..cut]).await?;
-                near.read_to_end(&mut Vec::new()).await?;
-                near.flush().await?;
-                near.write_all(&reply[cut..]).await?;
-                near.flush().await
-            };
-            tokio::try_join!(server, far.read_to_end(&mut heard)).unwrap();
-            assert_eq!(heard, [&reply[..], &update].concat(), "{cut}");
-        }
-    }
-
-    #[tokio::test]
-    async fn a_client_that_is_shed_is_told_which_requests_never_began() {
-        let connection = connections(&Ledger::new(1 << 30), 10)();
-        let (meter, (near, mut far)) = (Meter::new(&connection, false), duplex(1 << 20));
-        let get = |stream| frame_of(stream, HEADERS, END_HEADERS | 1, b"\x82\x86\x84\x01\x01a");
-        let service = service_fn(|_| {
-            assert!(!connection.shedder.has_begun(), "a second request was begun");
-            connection.shedder.begin();
-            async { Ok::<_, Infallible>(Response::new(String::new())) }
-        });
-        let server = meter.drive(async {
-            let (builder, near) =
-                (Builder::new(TokioExecutor::new()), Metered(near, meter.clone()));
-            let mut http = pin!(builder.serve_connection(TokioIo::new(near), service));
-            tokio::select! {
-                ended = &mut http => panic!("{ended:?}"),
-                () = connection.shedder.until_time_to_close(|| 0) => {}
-            }
-            http.as_mut().graceful_shutdown();
-            http.await.unwrap();
-        });
-        let client = async {
-            let (mut header, mut last_begun) = (FrameHeader::default(), None);
-            far.write_all(&[PREFACE, &frame_of(0, SETTINGS, 0, &[]), &get(1)].concat()).await?;
-            while far.read_exact(&mut header.0).await.is_ok() {
-                let mut payload = vec![0; header.frame_bytes() - FRAME_HEADER_BYTES];
-                far.read_exact(&mut payload).await?;
-                match header.kind() {
-                    PING => {
-                        far.write_all(&[get(3), frame_of(0, PING, 1, &payload)].concat()).await?
-                    }
-                    GOAWAY => last_begun = Some(payload[3]),
-                    _ => {}
-                }
-            }
-            io::Result::Ok(last_begun)
-        };
-        assert_eq!(tokio::join!(server, client).1.unwrap(), Some(1));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_connection_is_closed_only_if_it_stays_behind_while_its_client_gives_up() {
-        for (kind, catches_up, is_stale) in
-            [(RST_STREAM, false, true), (RST_STREAM, true, false), (HEADERS, false, false)]
-        {
-            let connection = connections(&Ledger::new(1 << 30), 10)();
-            let (meter, (near, mut far)) = (Meter::new(&connection, false), duplex(1 << 20));
-            let (mut near, mut buffer) = (Metered(near, meter.clone()), vec![0; 1 << 20]);
-            far.write_all(PREFACE).await.unwrap();
-            for _ in (0..4).take_while(|_| !connection.shedder.has_begun()) {
-                far.write_all(&frame(kind, END_HEADERS, 4).repeat(STALE_RESETS)).await.unwrap();
-                assert!(meter.drive(near.read(&mut buffer)).await.unwrap() > 0);
-                assert!(!catches_up || near.read(&mut buffer).now_or_never().is_none());
-                tokio::time::sleep(STALE_AFTER / 2).await;
-            }
-            assert_eq!(connection.shedder.has_begun(), is_stale);
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn in_a_flood_a_connection_that_stays_behind_with_throttled_requests_needs_no_resets() {
-        for is_throttled in [true, false] {
-            let connection = connections(&Ledger::new(1 << 30), 10)();
-            let (meter, shedder) = (Meter::new(&connection, false), &connection.shedder);
-            shedder.note_waste(FLOOD_PER_THREAD_S);
-            meter.0.lock().handle_read(PREFACE);
-            for _ in 0..4 {
-                meter.0.lock().handle_read(&frame(HEADERS, END_HEADERS, 4).repeat(STALE_RESETS));
-                let account = connection.account();
-                (0..STALE_RESETS).for_each(|_| shedder.note_request(&account, 0, || is_throttled));
-                tokio::time::sleep(STALE_AFTER / 2).await;
-            }
-            assert_eq!(shedder.has_begun(), is_throttled);
-        }
-    }
-
-    /// A known issue: nobody knows whose a skipped request is.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the calm tenant's requests are skipped")]
-    async fn a_calm_tenant_is_not_shed_with_a_flood_on_the_same_connection() {
-        let connection = connections(&Ledger::new(1 << 30), 10)();
-        let (meter, shedder) = (Meter::new(&connection, false), &connection.shedder);
-        shedder.note_waste(FLOOD_PER_THREAD_S);
-        meter.0.lock().handle_read(PREFACE);
-        for _ in 0..4 {
-            shedder.note_request(&connection.account(), 1, || false);
-            meter.0.lock().handle_read(&frame(RST_STREAM, 0, 4).repeat(STALE_RESETS));
-            tokio::time::sleep(STALE_AFTER / 2).await;
-        }
-        assert!(!shedder.has_begun(), "the calm tenant's requests are skipped");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_connection_that_stays_behind_with_nothing_but_heads_is_shed() {
-        for has_bodies in [true, false] {
-            let connection = connections(&Ledger::new(1 << 30), 10)();
-            let (meter, mut request) =
-                (Meter::new(&connection, false), frame(HEADERS, END_HEADERS, 4));
-            request.extend(frame(DATA, has_bodies.into(), 0));
-            meter.0.lock().handle_read(PREFACE);
-            for _ in 0..4 {
-                meter.0.lock().handle_read(&request.repeat(STALE_HEADS / 2));
-                tokio::time::sleep(STALE_AFTER / 2).await;
-            }
-            assert_eq!(connection.shedder.has_begun(), !has_bodies);
-        }
+        let [high, low] = len.to_be_bytes();
+        [vec![0, high, low, kind, flags, 0, 0, 0, 1], vec![HEADERS; len.into()]].concat()
     }
 
     #[test]
@@ -687,6 +344,43 @@ mod tests {
             assert!(is_charged_after(&last[..28]));
             assert!(!is_charged_after(&last[28..]));
         }
+    }
+
+    /// How many of a calm tenant's connections are cut near the limit, if each has sent `start` and 2 MB.
+    fn cut_near_the_limit(count: usize, is_encrypted: bool, start: &[&[u8]]) -> usize {
+        let ledger = Ledger::new(256 << 20);
+        ledger.handle_resident(500 << 20, 512 << 20);
+        let (connect, body) = (connections(&ledger, 10_000), frame(0, 0, 16 << 10));
+        let meters = Vec::from_iter((0..count).map(|_| {
+            let connection = connect();
+            connection.belongs_to(&"calm".parse().unwrap());
+            let meter = Meter::new(&connection, is_encrypted);
+            for bytes in [PREFACE].iter().chain(start).chain(&[&body[..]; 128]) {
+                meter.0.lock().handle_read(bytes);
+                meter.0.lock().end_round();
+            }
+            (connection, meter)
+        }));
+        meters.iter().filter(|(connection, _)| connection.cut().is_cancelled()).count()
+    }
+
+    const AGREE: &[u8] = &[0, 0, 0, SETTINGS, ACK, 0, 0, 0, 0];
+    const EMPTY: &[u8] = &[0, 0, 1, HEADERS, END_HEADERS, 0, 0, 0, 1, EMPTY_THE_TABLE];
+
+    #[test]
+    fn a_long_lived_connection_is_not_suspected_once_it_has_given_up_its_table_of_headers() {
+        assert_eq!(cut_near_the_limit(100, false, &[AGREE, EMPTY]), 0);
+        let padded = [0, 0, 1, HEADERS, END_HEADERS | 8, 0, 0, 0, 1, EMPTY_THE_TABLE];
+        for start in [[EMPTY, AGREE], [AGREE, &padded]] {
+            assert!(cut_near_the_limit(100, false, &start) > 50);
+        }
+    }
+
+    /// A known issue: nothing outside the library of TLS shows how much it has buffered.
+    #[test]
+    #[should_panic(expected = "idle connections are cut")]
+    fn nor_are_very_many_encrypted_ones() {
+        assert!(cut_near_the_limit(1500, true, &[AGREE, EMPTY]) == 0, "idle connections are cut");
     }
 
     #[test]

@@ -14,6 +14,7 @@ mod http2;
 mod listing;
 mod problem;
 mod read_buffer;
+mod refusals;
 mod route;
 mod rules;
 mod server;

@@ -1,19 +1,19 @@
 //! Client connections: HTTP/1.1, or HTTP/2 for a client that starts with its preface.
 
-use std::convert::Infallible;
-use std::pin::pin;
+use std::io::{self, Cursor};
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
 use http::header::CONNECTION;
 use http::{HeaderValue, Request, StatusCode, Version};
+use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use hyper_util::server::conn::auto::Builder;
 use roost_host::Listener;
 use roost_node::Node;
 use roost_protocol::pauses::LOOK_EVERY;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -23,8 +23,9 @@ use crate::access::Guard;
 use crate::connections::{Connection, Connections};
 use crate::cork::Corked;
 use crate::handler::Handler;
-use crate::http2::{Meter, Metered};
+use crate::http2::{Meter, Metered, PREFACE};
 use crate::read_buffer::{self, Counted, ReadBuffer};
+use crate::refusals::SlowToRefuse;
 use crate::tls::Tls;
 use crate::turns::{Executor, Turns};
 
@@ -40,7 +41,7 @@ const REFUSING_PERIOD: Duration = Duration::from_secs(1);
 
 const MAX_HEAD_BYTES: u32 = 64 << 10;
 /// A proxy may put all its clients on one connection, and in a failover they all wait at once.
-const MAX_STREAMS: u32 = 1 << 17;
+pub const MAX_STREAMS: u32 = 1 << 17;
 pub const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 
@@ -57,7 +58,7 @@ impl Server {
     pub fn start(listener: Listener, node: Node, guard: Guard, tls: Option<Tls>) -> Self {
         let (closing, tasks) = (CancellationToken::new(), TaskTracker::new());
         tokio::spawn(look_for_pauses(node.clone()));
-        let handler = Arc::new(Handler::new(node, guard));
+        let handler = Arc::new(Handler::new(node, guard, threads()));
         let accept = accept(listener, tls, handler, closing.clone(), tasks.clone());
         tasks.spawn(closing.clone().run_until_cancelled_owned(accept));
         Self { closing, tasks }
@@ -69,6 +70,10 @@ impl Server {
         self.tasks.close();
         self.tasks.wait().await;
     }
+}
+
+fn threads() -> usize {
+    tokio::runtime::Handle::current().metrics().num_workers()
 }
 
 /// It outlasts the listener, or the requests that a stopping node finishes would seem to follow a pause.
@@ -97,9 +102,8 @@ async fn accept(
     tasks: TaskTracker,
 ) {
     let memory = read_buffer::holder(handler.node.memory());
-    let threads = tokio::runtime::Handle::current().metrics().num_workers();
-    let connections = Connections::new(listener.max_connections(), memory, threads);
-    let turns = Turns::new(threads);
+    let connections = Connections::new(listener.max_connections(), memory);
+    let turns = Turns::new(threads());
     let generation_after = |pauses| Generation { pauses, closing: closing.child_token() };
     let mut generation = generation_after(handler.node.pauses());
     let (mut last_pauses, mut taken_since) = (generation.pauses, 0);
@@ -196,13 +200,13 @@ impl Client {
             let received = handler.receive(request, connection);
             let (handler, buffer) = (handler.clone(), buffer.clone());
             async move {
-                let mut reply = handler.answer(received).await;
+                let mut reply = handler.answer(received).await?;
                 if reply.status() == StatusCode::SWITCHING_PROTOCOLS {
                     buffer.end();
                 } else if !is_http2 && !buffer.end_request() {
                     reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
-                Ok::<_, Infallible>(reply)
+                Ok::<_, h2::Error>(reply)
             }
         });
         let idle = async {
@@ -211,32 +215,63 @@ impl Client {
                 sleep(IDLE_PERIOD).await;
             }
         };
-
-        let protocols = protocols(Executor(self.turns.clone(), connection.clone()));
-        let mut http =
-            pin!(protocols.serve_connection_with_upgrades(TokioIo::new(socket.clone()), service));
-        tokio::select! {
+        let mut stop = pin!(closing.run_until_cancelled(idle));
+        let start = tokio::select! {
             biased;
-            ended = socket.drive(&mut http) => {
-                if let Err(error) = ended {
-                    tracing::debug!(%error, "a client's connection failed");
-                }
-                return;
-            }
-            () = closing.cancelled() => {}
-            () = idle => {}
-            () = connection.shedder.until_time_to_close(|| connection.requests()) => {}
+            start = read_start(socket.clone()) => start,
+            _ = &mut stop => return,
+        };
+        let Ok(start) = start else { return };
+        let is_http2 = start == PREFACE;
+        let stream = tokio::io::join(Cursor::new(start).chain(socket.clone()), socket.clone());
+        if is_http2 {
+            let builder = http2_builder(Executor(self.turns.clone(), connection.clone()));
+            let stream = TokioIo::new(SlowToRefuse::new(stream, connection));
+            let http = pin!(builder.serve_connection(stream, service));
+            drive(&socket, http, stop, |http| http.graceful_shutdown()).await;
+        } else {
+            let mut builder = http1::Builder::new();
+            builder.max_buf_size(MAX_HEAD_BYTES as usize).header_read_timeout(None);
+            let http =
+                pin!(builder.serve_connection(TokioIo::new(stream), service).with_upgrades());
+            drive(&socket, http, stop, |http| http.graceful_shutdown()).await;
         }
-        http.as_mut().graceful_shutdown();
-        timeout(CLOSING_TIMEOUT, socket.drive(http)).await.ok();
     }
 }
 
-fn protocols(executor: Executor) -> Builder<Executor> {
-    let mut builder = Builder::new(executor);
-    builder.http1().max_buf_size(MAX_HEAD_BYTES as usize).header_read_timeout(None);
+/// Reads as far as it takes to tell whether a connection begins with HTTP/2's preface.
+async fn read_start(stream: impl AsyncRead + Unpin) -> io::Result<Vec<u8>> {
+    let (mut stream, mut start) = (stream.take(PREFACE.len() as u64), Vec::new());
+    while PREFACE.starts_with(&start) && stream.read_buf(&mut start).await? > 0 {}
+    Ok(start)
+}
+
+/// Runs `http` until it ends, or until `stop` does and the requests that are under way then have.
+async fn drive<H: Future<Output = hyper::Result<()>>>(
+    socket: &Corked<impl Stream>,
+    mut http: Pin<&mut H>,
+    stop: impl Future,
+    shut_down: impl FnOnce(Pin<&mut H>),
+) {
+    tokio::select! {
+        biased;
+        ended = socket.drive(&mut http) => {
+            if let Err(error) = ended {
+                tracing::debug!(%error, "a client's connection failed");
+            }
+            return;
+        }
+        _ = stop => {}
+    }
+    shut_down(http.as_mut());
+    timeout(CLOSING_TIMEOUT, socket.drive(http)).await.ok();
+}
+
+fn http2_builder(executor: Executor) -> http2::Builder<Executor> {
+    let mut builder = http2::Builder::new(executor);
     builder
-        .http2()
+        // Each of its entries could keep a whole read buffer in memory.
+        .header_table_size(0)
         .max_header_list_size(MAX_HEAD_BYTES)
         .max_concurrent_streams(MAX_STREAMS)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)

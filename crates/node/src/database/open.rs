@@ -100,7 +100,7 @@ impl State {
     fn admit_commit(&mut self, memory: &mut Charge, bytes: usize) -> Result<(), Failure> {
         let uncheckpointed_bytes = self.standing.uncheckpointed_bytes as usize;
         if !self.charges.admits(
-            holder,
+            memory.holder(),
             uncheckpointed_bytes,
             self.idempotency_records.memory_bytes(),
         ) {

@@ -49,15 +49,18 @@ pub const SMALLEST_WINDOW: f64 = 4.0;
 /// client's timeout.
 pub const REFUSAL_DELAY: Duration = Duration::from_millis(1500);
 
-/// Clients that give up on this many requests a second take a sixth of a thread just to be read.
-pub const FLOOD_PER_THREAD_S: usize = 8_000;
-/// A flood is watched for this long before any of it is shed, and what was seen is kept as long.
+/// Clients that give up on this many requests a second waste a twentieth of a thread.
+pub const FLOOD_PER_THREAD_S: usize = 2_000;
+/// A flood, and who was throttled in it, is remembered for some rounds of its clients' attempts.
 pub const FLOOD_MEMORY: Duration = Duration::from_secs(10);
-/// A connection is shed after so many throttled requests in a row. So one is spared on which a
-/// hundredth are not, and each that is shed has first brought about a second's work.
-pub const THROTTLED_IN_A_ROW: usize = 1024;
-/// Under what clients give an attempt, so that more work comes before they have left the last.
-pub const LONGEST_SHEDDING: Duration = Duration::from_millis(2500);
+/// The requests of throttled accounts that may be under way in a flood. They keep a thread busy
+/// with the smallest commits, and waste little of it if their clients all give up.
+pub const PLACES_PER_THREAD: usize = 4096;
+/// For each account, however many there are.
+pub const FEWEST_PLACES: usize = 2;
+/// How long HTTP/2's refusal of a surplus request is held back. Most clients give up before this is over,
+/// and so come back as seldom as they can be made to.
+pub const SURPLUS_HELD: Duration = Duration::from_secs(4);
 
 /// How often the node looks at its own load.
 pub const SAMPLE_EVERY: Duration = Duration::from_millis(50);

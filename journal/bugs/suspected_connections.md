@@ -1,0 +1,17 @@
+# suspected_connections: near its memory's limit, a node cut long-lived connections that held next to nothing
+
+**Status:** fixed for HTTP/2, and open for thousands of TLS connections. **Kind:** one tenant harms another.
+
+**How it showed.** In the meter's test, a calm tenant had 100 HTTP/2 connections that had each carried 2 MB. Once the process was near its limit, to which another tenant can take it, most were cut.
+
+**Cause.** Each entry in a connection's table of headers [may keep a whole read buffer](pinned_buffers.md), and an honest client fills that table too. So every connection was suspected of 2 MB.
+
+**Fix.** The node's settings allow no such table. A client that has acknowledged them and emptied the table, as HTTP/2 demands, cannot fill it again, and is no longer suspected. The meter looks for those two frames.
+The node now tells HTTP/1 from HTTP/2 itself, since the library's builder for both has no such setting.
+
+**What is left.** A TLS connection is suspected of 48 KiB, so a node near its limit cuts the largest holder's, idle ones first, once it has about 3,000 for each GiB. The library does not tell how much it has buffered.
+A client that gives its first head after the settings a priority or padding stays suspected.
+
+**Test.** `a_long_lived_connection_is_not_suspected_once_it_has_given_up_its_table_of_headers`, in the API's `http2.rs`. Beside it, `nor_are_very_many_encrypted_ones` is expected to fail.
+
+**Cost.** A client sends all of its headers with each request, its token too.
