@@ -38,6 +38,12 @@ class Proxy(Connection):
         return self.request(head("POST", f"/db/{name}/v3/pipeline"), body)
 
 
+def wait_until(is_so):
+    deadline = time.time() + 20
+    while not is_so() and time.time() < deadline:
+        time.sleep(0.1)
+
+
 def over_http1(count):
     """Requests that lack only their bodies."""
     sockets = [socket.create_connection(("127.0.0.1", fleet.ports[0]), timeout=30) for _ in range(count)]
@@ -54,11 +60,13 @@ proxy.send(b"".join(proxy.post("hot", SLOW) for _ in range(2000)))
 time.sleep(2)
 proxy.send(b"".join(proxy.post("hot", SLOW) for _ in range(BACKLOG)) + proxy.post("calm", pipeline("SELECT 1")) + proxy.post("hot", commit))
 last = next(proxy.ids)
+# Once the calm tenant is answered, all before it have been read, and the places are taken.
+wait_until(lambda: last - 4 in proxy.endings)
 patient = over_http1(OVER_HTTP1)
 for it in patient:
     it.sendall(SLOW)
 refused_http1 = sum(b"far more requests waiting" in it.recv(1000) for it in patient)
-time.sleep(2)
+wait_until(lambda: REFUSED_STREAM in list(proxy.endings.values()) and last - 2 in proxy.endings)
 refused_http2 = list(proxy.endings.values()).count(REFUSED_STREAM)
 calm, step = (proxy.endings.get(stream) == OK for stream in (last - 4, last - 2))
 verdict(refused_http1 and refused_http2 and calm and step,
