@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roost_format::Tenant;
 
 use super::books::Totals;
 use super::{Cause, Charge, Holder, Ledger, OverShare, Use};
@@ -19,7 +20,7 @@ use crate::scheduler::tuning::memory::{
 #[derive(Default)]
 pub(super) struct Queue {
     /// Oldest first.
-    claims: Mutex<BTreeMap<u64, (Use, usize)>>,
+    claims: Mutex<BTreeMap<u64, (Tenant, Use, usize)>>,
     wanted_bytes: AtomicUsize,
 }
 
@@ -36,22 +37,29 @@ struct Claim<'a> {
 }
 
 impl<'a> Claim<'a> {
-    fn new(queue: &'a Queue, purpose: Use, bytes: usize) -> Self {
+    /// `None` if its tenant is waiting for all that it is owed already.
+    fn new(holder: &'a Holder, purpose: Use, bytes: usize) -> Option<Self> {
+        let (queue, tenant) = (&holder.ledger().queue, &holder.account().tenant);
         let mut claims = queue.claims.lock();
-        let number = claims.last_key_value().map_or(0, |(last, _)| last + 1);
-        claims.insert(number, (purpose, bytes));
-        queue.wanted_bytes.fetch_add(bytes, Relaxed);
-        Self { queue, number }
+        let own = claims.values().filter(|(it, ..)| it == tenant);
+        let claimed: usize = own.map(|(.., bytes)| bytes).sum();
+        let [_, held, _] = holder.balances();
+        holder.is_owed(&held.read(), purpose, claimed + bytes).then(|| {
+            let number = claims.last_key_value().map_or(0, |(last, _)| last + 1);
+            claims.insert(number, (tenant.clone(), purpose, bytes));
+            queue.wanted_bytes.fetch_add(bytes, Relaxed);
+            Self { queue, number }
+        })
     }
 
     fn bytes_ahead(&self) -> usize {
-        self.queue.claims.lock().range(..self.number).map(|(_, (_, bytes))| bytes).sum()
+        self.queue.claims.lock().range(..self.number).map(|(_, (.., bytes))| bytes).sum()
     }
 }
 
 impl Drop for Claim<'_> {
     fn drop(&mut self) {
-        let (_, bytes) = self.queue.claims.lock().remove(&self.number).expect("it is queued");
+        let (.., bytes) = self.queue.claims.lock().remove(&self.number).expect("it is queued");
         self.queue.wanted_bytes.fetch_sub(bytes, Relaxed);
     }
 }
@@ -65,7 +73,7 @@ impl Ledger {
     pub(super) fn deficit_bytes(&self) -> usize {
         let wanted @ 1.. = self.queue.wanted_bytes() else { return 0 };
         let (node, claims) = (self.node.read(), self.queue.claims.lock());
-        let free = claims.values().map(|&(purpose, _)| self.free_for(purpose, &node)).min();
+        let free = claims.values().map(|&(_, purpose, _)| self.free_for(purpose, &node)).min();
         let needed = wanted + self.capacity_bytes / LEFT_BY_LARGE_REQUESTS;
         free.map_or(0, |free| needed.saturating_sub(free))
     }
@@ -89,7 +97,7 @@ impl Holder {
     ) -> Result<Charge, OverShare> {
         let Cause::Owed(purpose) = refusal.cause else { return Err(refusal) };
         let bytes = refusal.wanted_bytes;
-        let claim = Claim::new(&self.ledger().queue, purpose, bytes);
+        let claim = Claim::new(self, purpose, bytes).ok_or(refusal)?;
         for _ in 0..OWED_PATIENCE.as_millis() / LOOK_FOR_OWED_EVERY.as_millis() {
             sleep(LOOK_FOR_OWED_EVERY).await;
             match self.check_behind(claim.bytes_ahead(), purpose, bytes) {

@@ -254,6 +254,16 @@ fn very_many_requests_that_grow_together_leave_a_tenant_its_equal_share() {
 }
 
 #[test]
+fn a_tenant_waits_for_no_more_than_its_share_at_once() {
+    let ledger = Ledger::new(576 * MIB);
+    let (calm, _writes, _requests) = beside_180_greedy_tenants(&ledger);
+    let ask_again = || {
+        ask_and_wait(calm.holder(), 2 * MIB, || panic!("a second request waits")).unwrap_err();
+    };
+    ask_and_wait(calm.holder(), 2 * MIB, ask_again).unwrap_err();
+}
+
+#[test]
 fn only_tenants_over_their_share_have_requests_ended_and_only_while_another_waits() {
     let ledger = Ledger::new(576 * MIB);
     let greedy = Vec::from_iter((0..180).map(|n| holder(&ledger, n, n)));
