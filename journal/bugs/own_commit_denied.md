@@ -16,5 +16,5 @@
 
 That mend was then tried on 1.5 million random spellings, with odd spaces, comments and quoted names, against a stock SQLite. Of the 308,000 that ended a transaction, it missed none.
 
-A second attack held the client's pattern against an unpatched SQLite, on 87,000 valid random spellings with comments, quoted names and odd spaces. None ended a transaction unnoticed.
+A third attack held the client's pattern against an unpatched SQLite, on 87,000 valid random spellings with comments, quoted names and odd spaces. None ended a transaction unnoticed.
 In 254, with the likes of a byte order mark between two words, a rollback to a savepoint was taken for an ending, which errs on the safe side.
