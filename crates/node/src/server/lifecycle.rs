@@ -33,6 +33,7 @@ impl Server {
                 .spawn(Runtime::Log, resign_if_contradicted(self.failover.clone(), term.clone()));
             tracing::info!(term = %id, "joined the fleet");
             membership::announce(&self.cluster, id);
+            term.tasks.spawn(Runtime::Log, self.policy.handle_joining());
             if let Some(listed) = self.cluster.roster.peer(id) {
                 // Those who joined at the same moment have not heard of us, nor we of them.
                 let look_again =

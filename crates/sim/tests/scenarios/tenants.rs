@@ -742,6 +742,32 @@ fn a_node_that_missed_an_edit_finds_it_though_its_editor_dies_and_an_older_polic
 }
 
 #[test]
+fn a_node_that_joins_just_after_an_edit_does_not_go_by_the_rules_that_it_started_with() {
+    play(2, config(), async |stage| {
+        let joiner = Machine(1);
+        stage.crash(joiner);
+        stage.sim.sleep(seconds(30)).await;
+        let stall = stage.bucket.inject(Some(joiner), BucketFault::StallUnder(keys::TERMS));
+        stage.start(joiner);
+        stage.sim.sleep(seconds(1)).await;
+        let is_ready = || stage.node(joiner).is_some_and(|node| node.is_ready());
+        assert!(!is_ready());
+        // It has read the rules, and no editor would know of it yet.
+        let mut record = PolicyRecord::decode(&stage.bucket.bytes(keys::POLICY)).unwrap();
+        record.rules = edited(&record.rules, &Edit::Suspend(tenant()), Duration::ZERO).unwrap();
+        stage.bucket.restore(keys::POLICY, record.encode().into());
+        drop(stall);
+        stage.until(is_ready).await;
+        let admit = async |node: Node| {
+            node.until_rules_are_fresh().await;
+            Ok(())
+        };
+        assert!(stage.call(joiner, admit).await.is_ok());
+        assert!(stage.is_suspended_at(joiner));
+    });
+}
+
+#[test]
 fn a_node_whose_listings_hang_still_follows_the_rules() {
     play(2, config(), async |stage| {
         let _hanging = stage.bucket.inject(None, BucketFault::Hang(Requests::Listings));

@@ -4,8 +4,8 @@
 //! Whoever has news tells every peer and writes it to the bucket's one `policy` object. Both parts
 //! can be merged in any order, so news may come by either way, late or twice.
 //!
-//! For news that missed it, a node reads the object when it starts, when a term ends, and every few
-//! seconds. It then writes whatever it knows that the object lacks, so it is enough that the news
+//! For news that missed it, a node reads the object when it starts or joins, when a term ends, and every
+//! few seconds. It then writes whatever it knows that the object lacks, so it is enough that the news
 //! reached one peer or the bucket. That is one small read for each node, whatever the databases.
 //!
 //! The object is created before `fleet`, so in a fleet that exists its absence is damage, and never
@@ -70,6 +70,8 @@ struct Known {
     stored_as: Option<Condition>,
     /// When the bucket or a peer was last asked for news, and answered.
     confirmed: Instant,
+    /// When this node last joined the fleet. Until then, nobody told it of news.
+    joined: Instant,
     /// Until when requests wait for the next such answer.
     awaited_until: Option<Instant>,
 }
@@ -158,14 +160,26 @@ impl Policy {
 
     /// Runs for as long as a round waits, since its listing or its write may hang where reads do not.
     async fn keep_reading(&self) {
-        let Cluster { tasks, store, .. } = &*self.cluster;
+        let tasks = &self.cluster.tasks;
         let mut asked = tasks.now();
         loop {
             tasks.sleep(asked + READ_EVERY - tasks.now()).await;
             asked = tasks.now();
-            _ = self.learn_stored(read_stored(store).await.as_ref());
-            self.confirm(asked);
+            self.read_again().await;
         }
+    }
+
+    /// Requests wait for the news from now on, and the future fetches it.
+    pub fn handle_joining(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
+        let (policy, mut known) = (self.clone(), self.known.lock());
+        (known.joined, known.awaited_until) = (self.cluster.tasks.now(), None);
+        async move { policy.read_again().await }
+    }
+
+    async fn read_again(&self) {
+        let asked = self.cluster.tasks.now();
+        _ = self.learn_stored(read_stored(&self.cluster.store).await.as_ref());
+        self.confirm(asked);
     }
 
     /// Notes that this node has all the news from before `asked`.
@@ -176,12 +190,14 @@ impl Policy {
         self.was_confirmed.notify_waiters();
     }
 
-    /// Returns at once, unless the node has been frozen or cut off. Then the requests that have piled
-    /// up for it would begin a moment before it heard of a revocation, so they wait for the news. They
+    /// Returns at once, unless the node has just joined, or been frozen or cut off. Then requests
+    /// would begin a moment before it heard of a revocation, so they wait for the news. They
     /// do so only briefly, and only once, because a node that stays without news should still serve.
     pub async fn until_fresh(&self) {
         let tasks = &self.cluster.tasks;
-        let is_fresh = |known: &Known| tasks.now() - known.confirmed < STALE_AFTER;
+        let is_fresh = |known: &Known| {
+            known.confirmed >= known.joined && tasks.now() - known.confirmed < STALE_AFTER
+        };
         let give_up = match &mut *self.known.lock() {
             known if is_fresh(known) => return,
             known => *known.awaited_until.get_or_insert(tasks.now() + ANSWER_LIMIT),
