@@ -15,8 +15,9 @@ use futures::FutureExt;
 use futures::future::{join, join_all};
 use roost_format::DatabaseName;
 use roost_node::world::Runtime;
+use roost_protocol::log::READ_LEASE;
 
-use crate::check::require;
+use crate::check::{Moment, require};
 use crate::clients::{Clients, Effect, Hostile, Manner};
 use crate::dice::Dice;
 use crate::faults::{lasting_bucket_fault, stutter_times};
@@ -127,7 +128,10 @@ impl Trouble {
 
     fn inflict(&self, fleet: &Arc<Fleet>, clients: &Arc<Clients>, load: Process) -> Vec<InForce> {
         match *self {
-            Self::OneNode(victim, fault) => fault.inflict(fleet, victim),
+            Self::OneNode(victim, fault) => {
+                fleet.sim.spawn(load, None, hide_the_seal(fleet.clone(), victim).boxed());
+                fault.inflict(fleet, victim)
+            }
             Self::WholeBucket(fault) => vec![fleet.bucket.inject(None, fault)],
             Self::LargeTail(large) => {
                 // It outlasts the other clients, until it has read its databases back.
@@ -144,6 +148,16 @@ impl Trouble {
             }
         }
     }
+}
+
+/// A node that gives up its term is sealed with no wait for its read lease. For as long as that lasts it
+/// hears nothing, so that only its own shut gate keeps it from answering.
+async fn hide_the_seal(fleet: Arc<Fleet>, victim: Machine) {
+    fleet.audit.next(Moment::SealBegun).await;
+    let cut = |peer| fleet.network.cut(peer, victim, Cut::Silent);
+    let _cuts = Vec::from_iter(fleet.machines().into_iter().map(cut));
+    let _deaf = fleet.bucket.inject(Some(victim), BucketFault::Deaf);
+    fleet.sim.sleep(READ_LEASE).await;
 }
 
 impl NodeFault {
