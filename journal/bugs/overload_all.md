@@ -20,7 +20,8 @@ One run each, on four cores of a machine whose other cores were busy. The small 
 | small, `6eb8f3a` | 363 | 0.55 | 0.19 | 809 ms | 1,083 MiB | 79 s |
 | small, surplus requests kept for 4 s (two runs) | 363 | 0.81, 1.14 | 0.45, 0.88 | 6 ms, 2 ms | 677 MiB | over 80 s, with waits still falling |
 | full, the same | 726 | 0.57 | 0.06 | 567 ms | 1,520 MiB | 81 s |
-| **full, only their refusals kept** | 726 | 0.57 | 0.34 | 8 ms | 725 MiB | 86 s |
+| full, only their refusals kept | 726 | 0.57 | 0.34 | 8 ms | 725 MiB | 86 s |
+| **the same, at the capacity that was measured for it** | 683 | 0.73 | 0.43 | 5 ms | 730 MiB | 86 s |
 
 **What is left.**
 

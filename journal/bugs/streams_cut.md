@@ -13,4 +13,4 @@
 **Cost.** What connections hold now counts in the ledger, up to a quarter of it.
 
 **Attacked.** A tenant that had filled the node made a proxy's connection its own with one request, and that was cut first. A connection is now its first tenant's, and goes last if others have used it
-(`a_tenant_that_fills_the_node_does_not_get_a_proxy_cut_by_using_it`). By reading, someone with tokens of two tenants, who is also first on the proxy's connection, can still get it cut. Its Rust tests fail with the fix undone.
+(`a_tenant_that_fills_the_node_does_not_get_a_proxy_cut_by_using_it`). By reading, someone with tokens of two tenants, who is also first on the proxy's connection, [could still get it cut](proxy_cut_by_two_tokens.md). Its Rust tests fail with the fix undone.
