@@ -274,6 +274,24 @@ fn a_query_of_several_seconds_is_not_taken_for_a_runaway() {
     count_beside_runaways(15 * SLOW, 7);
 }
 
+/// Twelve queries of two seconds. Each has a twelfth of the thread, so none can end by its deadline.
+#[test]
+#[should_panic(expected = "24 s of slow queries were not worked off in a minute")]
+fn slow_queries_that_are_too_many_to_end_together_end_in_turn() {
+    play(1, fixed(), async |stage| {
+        let ask_until_answered = async |&database| {
+            let query = count_to(5 * SLOW, None, database);
+            while stage.request(OWNER, query.clone()).await.is_err() {}
+        };
+        let databases = prepare(&stage, 12).await;
+        let (_, alone) = stage.timed(ask_until_answered(&databases[0])).await;
+        assert!(alone < seconds(3), "one took {alone:?}");
+        let all = join_all(databases.iter().map(&ask_until_answered));
+        let answered = stage.sim.within(seconds(60), all).await;
+        assert!(answered.is_some(), "24 s of slow queries were not worked off in a minute");
+    });
+}
+
 #[test]
 fn a_readers_runaway_queries_do_not_stop_their_databases_writers() {
     play(1, fixed(), async |stage| {
