@@ -159,7 +159,7 @@ impl Fiber<'_> {
     fn pause(&self, pause: Pause) {
         if !self.cancelled.get() {
             // Only so many fibers run at once, but any number may wait. A refusal fails the request.
-            self.heap.hold(self.stack.take_growth());
+            self.heap.hold_stack(self.stack.take_growth());
             let _outside = arena::leave();
             let (began, _taken_along) = (self.engine.env.stopwatch(), super::note(None));
             let resume = self.yielder.suspend(pause);

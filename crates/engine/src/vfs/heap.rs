@@ -77,6 +77,19 @@ impl Heap {
     }
 
     fn take(&self, cost: Cost) -> Option<()> {
+        self.take_or(cost, |holder, refusal| wait_if_owed(holder, refusal).map(drop))
+    }
+
+    /// For a fiber that is about to pause, and so must not begin a wait of its own. What its tenant is
+    /// owed is granted at once, since it is in use already.
+    pub fn hold_stack(&self, real_bytes: usize) {
+        self.take_or(Cost { asked_bytes: 0, real_bytes }, |_, refusal| match refusal.cause {
+            Cause::Owed(_) => Ok(()),
+            _ => Err(refusal),
+        });
+    }
+
+    fn take_or(&self, cost: Cost, appeal: Appeal) -> Option<()> {
         let used = self.used.get().plus(cost);
         if used.asked_bytes > self.limit_bytes {
             return None;
@@ -84,7 +97,7 @@ impl Heap {
         if used.real_bytes > self.granted_bytes.get() {
             let more =
                 (used.real_bytes - self.granted_bytes.get()).next_multiple_of(SQL_PIECE_BYTES);
-            self.draw(more)?;
+            self.draw(more, appeal)?;
             self.granted_bytes.update(|granted| granted + more);
         }
         // Its stack may have been counted while it waited.
@@ -92,23 +105,21 @@ impl Heap {
         Some(())
     }
 
-    /// For memory that has a limit of its own.
-    pub fn hold(&self, real_bytes: usize) -> Option<()> {
-        self.take(Cost { asked_bytes: 0, real_bytes })
-    }
-
-    fn draw(&self, bytes: usize) -> Option<()> {
+    fn draw(&self, bytes: usize, appeal: Appeal) -> Option<()> {
         let grow = |charge: &mut Charge| charge.try_resize(charge.bytes() + bytes);
         let Err(refusal) = grow(&mut self.memory.borrow_mut()) else { return Some(()) };
         let holder = self.memory.borrow().holder().clone();
         // A request that has failed already does not wait again.
-        let granted = self.refusal.get().map_or_else(|| wait_if_owed(&holder, refusal), Err);
-        let _granted = granted.map_err(|refusal| self.refusal.set(Some(refusal))).ok()?;
+        let granted = self.refusal.get().map_or_else(|| appeal(&holder, refusal), Err);
+        granted.map_err(|refusal| self.refusal.set(Some(refusal))).ok()?;
         let memory = &mut *self.memory.borrow_mut();
         memory.resize(memory.bytes() + bytes);
         Some(())
     }
 }
+
+/// Whether memory that the ledger has refused is to be had after all.
+type Appeal = fn(&Holder, OverShare) -> Result<(), OverShare>;
 
 /// Suspends the running request, if `refusal` was of memory that its tenant is owed.
 pub fn wait_if_owed(holder: &Holder, refusal: OverShare) -> Result<Charge, OverShare> {
@@ -118,10 +129,13 @@ pub fn wait_if_owed(holder: &Holder, refusal: OverShare) -> Result<Charge, OverS
     fiber::wait(granted).unwrap_or(Err(refusal))
 }
 
-/// An error if the running request should end, for others that are owed its memory.
+/// An error if the running request should end, for others that are owed its memory. That is then its [`refusal`].
 pub fn may_keep_memory() -> Result<(), OverShare> {
-    fiber::with_current(|fiber| fiber.heap.memory.borrow().holder().may_keep_requests())
-        .unwrap_or(Ok(()))
+    let ask = |Fiber { heap, .. }: &Fiber<'_>| {
+        let answer = heap.memory.borrow().holder().may_keep_requests();
+        answer.inspect_err(|&ended| heap.refusal.update(|first| first.or(Some(ended))))
+    };
+    fiber::with_current(ask).unwrap_or(Ok(()))
 }
 
 /// Counts the running request's reply, which is now this long. Returns whether there is room.
@@ -135,9 +149,10 @@ pub fn hold_reply(bytes: usize) -> bool {
     held != Some(None)
 }
 
-/// Counts more changed pages.
+/// Counts more changed pages, which have a limit of their own.
 pub fn hold_pages(bytes: usize) -> bool {
-    fiber::with_current(|fiber| fiber.heap.hold(bytes)) != Some(None)
+    fiber::with_current(|fiber| fiber.heap.take(Cost { asked_bytes: 0, real_bytes: bytes }))
+        != Some(None)
 }
 
 /// Why the ledger would not give the running request more, if it would not.

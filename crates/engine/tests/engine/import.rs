@@ -1,14 +1,17 @@
 //! Files from outside: ordinary ones of every shape, damaged ones, and hostile ones.
 
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, pending};
+use futures::{FutureExt, poll};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use roost_engine::{ImportError, Limits, Spool};
 use roost_format::{PAGE_BYTES, empty_database};
+use roost_protocol::scheduler::Account;
+use roost_protocol::scheduler::memory::{Ledger, Use};
 use rusqlite::types::Value;
 use rusqlite::{Connection, MAIN_DB};
 use serde_json::json;
@@ -451,6 +454,24 @@ async fn a_check_does_not_queue_for_a_thread_again_with_each_page() {
     let before = offloaded_runs();
     import(file).await.unwrap();
     assert!(offloaded_runs() - before < 100, "{}", offloaded_runs() - before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_check_that_is_ended_for_anothers_memory_does_not_blame_its_file() {
+    let file = file(
+        "CREATE TABLE t AS WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 300000)
+         SELECT i FROM n; CREATE INDEX i ON t (i)",
+    );
+    let (ledger, engine) = (Ledger::new(1 << 30), TestDatabase::new().engine.clone());
+    let holder = |n: usize| ledger.holder(&Account::own(&format!("db{n}").parse().unwrap()));
+    let holders = Vec::from_iter((0..1000).map(holder));
+    let _hoard = holders[1].charge(Use::Writes, 600 << 20);
+    let mut calm = holders[2].charge(Use::Writes, 0);
+    let mut owed = pin!(calm.resize_or_wait(1000, |_| pending()));
+    assert!(poll!(&mut owed).is_pending());
+    let import = engine.import(&holders[0], InMemory(file), InMemory::default(), None, &offload);
+    let refusal = import.await.err();
+    assert!(matches!(refusal, Some(ImportError::OverShare(_))), "{refusal:?}");
 }
 
 #[tokio::test(start_paused = true)]

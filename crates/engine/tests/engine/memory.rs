@@ -209,3 +209,21 @@ async fn slow_sql_over_its_tenants_share_is_ended_for_a_tenant_that_waits_for_it
     let sql = [&*hoard];
     assert_eq!(tokio::join!(is_refused(&client, &sql), calm), (true, Ok(())));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_can_be_dropped_while_it_waits_for_the_memory_of_its_stack() {
+    let db = TestDatabase::with_table().await;
+    let (ledger, mut writer) = (db.limit_memory(64 * MIB), db.client());
+    writer.all_ok(&["BEGIN IMMEDIATE"]).await;
+    let other = ledger.holder(&Account::own(&"other".parse().unwrap()));
+    let deep = format!("SELECT printf('%.2000c', 'a') LIKE '{}'", "%a".repeat(2000));
+    let sql = [&deep, "INSERT INTO t VALUES (2)"];
+    for room in (0..MIB).step_by(32 << 10) {
+        let (_rest, client) = (other.charge(Use::Requests, 38 * MIB - room), db.client());
+        let mut waiting = pin!(client.attempt(&sql, db.new_key()));
+        for _ in 0..20 {
+            assert!(poll!(&mut waiting).is_pending());
+            tokio::task::yield_now().await;
+        }
+    }
+}
