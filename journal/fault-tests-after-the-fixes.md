@@ -1,0 +1,73 @@
+# The fault tests after the fixes
+
+Most of the lab's faults and the gray scenes had not been played since the [fixes](bugs/README.md) that followed `b536d18`. Here is every run, the failed ones too, by someone who wrote none of that code.
+No run showed a lost write, a wrong answer or the seal of a healthy node. One found [a new bug](bugs/slow_requests_livelock.md).
+
+All are of `6eb8f3a` in the `quick` profile, unless another commit is named. The lab and the check of the promises had 8 cores of a virtual machine of 32, and the lab kept its data in memory (`--scratch`).
+The other cores were building and testing, which slows these too, so the waits are not those of a quiet machine. Runs marked * also shared their 8 cores with other tests, by mistake.
+
+## The check of the promises
+
+The checker was the one that was saved with the list of promises. In each run 76 promises held, none was broken, and no record decides the other 35.
+
+| commit | seed | requests | acknowledged writes | faults | longest wait of a write, as P5 counts |
+|---|---|---|---|---|---|
+| `6eb8f3a`* | 9201 | 167,292 | 59,818 | 20 | 10.3 s |
+| `ea4c990` | 9204 | 170,859 | 60,808 | 21 | 15.9 s |
+
+## The lab
+
+The workloads are unchanged. *Lag* is `generator_lag_p99_ms`, so the load was on time in all of these. None had a violation during its load.
+
+| workload | longest wait | commit p99 | lag | nodes' cores | result |
+|---|---|---|---|---|---|
+| `random.toml`*, 100 faults, seed 9202 | 12.6 s | 5.6 s | 1.9 ms | 1.7 | passed |
+| `partitions` | 14.2 s | 3.2 s | 1.9 ms | 2.3 | passed |
+| `grey` | 6.8 s | 320 ms | 1.9 ms | 2.0 | passed |
+| `deploy` | 1.7 s | 197 ms | 1.8 ms | 2.4 | passed |
+| `freeze` | 4.6 s | 917 ms | 2.0 ms | 3.4 | missed its mark of 4 s |
+| `hot-kill` | 8.8 s | 7.0 s | 1.9 ms | 2.0 | missed its mark of 7 s |
+| `storm` | 10.5 s | 1.1 s | 2.0 ms | 3.0 | missed its mark of 8 s, and **897 databases were not read back** |
+| `spike` | **160 unanswered** | 51 s | 4.5 ms | 4.3 | **failed** |
+| `spike`, again, to profile it | 59.0 s | 49 s | 4.9 ms | 4.2 | passed |
+| `spike` at `b536d18`, profiled too | 57.6 s | 48 s | 4.6 ms | 4.1 | passed |
+| `overload-one`, `--capacity 354` | 130,515 unanswered, which an overload allows | | 2.0 ms | 2.3 | recovered in 80 s, and so missed its mark of 55 |
+
+**`storm`.** The read-back sent 1,536 scans at once to a node with one thread, where [they all ran out of time](bugs/slow_requests_livelock.md), over and over. So this run says nothing about what those 897 held.
+The same read-back with no fault failed at `ea4c990` too, and passed with two threads.
+
+**`spike`** is at the edge of what this machine can do, and the run that passed does not undo the one that failed. Its comment expects the spike to be one and a half times capacity. Here the fleet did about 6,600 requests a second,
+so it was nearly three times, and the backlog lasted 61 s. The busiest databases want more than an equal share even before the spike, so they catch up last, and some of their requests wait for the whole overload. Clients give up after 60 s.
+It is no regression: `b536d18` takes 826 µs a request against 875 and 844, and its profile has the same shape, with `length()` and the copying of pages at the top.
+One more run was void, since it gave a node of `b536d18` databases in the newer format.
+
+**`overload-one`.** `capacity.py` found the fleet unharmed at 236, 307 and 354 commits a second, and harmed at 400, 377 and 366. Goodput was 1.10 of capacity, and 0.93 in its worst 10 s.
+The others' p99 went from 170 to 174 ms, nobody was refused, and the largest node held 732 MiB of its 3,072.
+
+## `peak-kill` on too few cores
+
+A run of `b536d18` on a slow machine had 48 violations, whose kinds were not kept. These runs are shortened to 60 + 90 s, so the kill comes at second 120.
+
+| `--scale` | nodes | commits a second, of those offered | lag | longest wait | violations |
+|---|---|---|---|---|---|
+| 0.30* | 24 | 12,078 of 12,000 | 30 ms | 7.4 s | 0 |
+| 0.33 | 27 | 7,343 of 13,200 | 31 s | 396,340 unanswered | 9,343, all `SlowFailover` |
+| 0.37* | 30 | 136 of 14,800 | 44 s | 1,171,871 unanswered | 30,864, all `SlowFailover` |
+
+**They are all P5's lateness.** Every touched database was read back, and no other rule was broken. Nor is the failover the cause: most of the requests that `violations.txt` names were already waiting before the kill.
+The check holds a database to P5 once a fault hits its owner or finds it in transit, and cannot tell why it is late.
+
+At 0.30 the cores are 97% busy, and the fleet keeps up. At 0.33 it kept up for 45 s and then slipped behind, 28 s before the kill. Attempts began to time out, each retry took CPU from the work, and within 50 s commits had
+fallen from 13,400 a second to almost none, while 60,000 attempts a second failed. The load never fell, and the fleet did not recover. At 0.37 the same happened in the warm-up.
+
+That is the collapse of [overload_all](bugs/overload_all.md), and it shows that cheap requests need no threefold overload for it: a few percent is enough. Shedding then counted a flood from 8,000 abandoned requests a second for each thread.
+Here a node had a quarter of a core, and was overwhelmed by 2,500. The generator was starved as well, so some of its timeouts were its own. Shedding has been rewritten since, and these runs were not repeated.
+
+The 48 cannot be read any more. That run's longest wait was 47 s, so they were very likely a milder case of the same.
+
+## The gray scenes
+
+All 215 passed, once each, with seed 9203. They ran four at a time on the busy cores, where a thread waited up to 0.52 s in a second.
+By P5's clock no gap and no chore took over 13.5 s, except the chores of the two scenes with a commit of 60 MB at 7 MB/s, which are allowed time for their bytes (21 and 35 s).
+
+On `ea4c990`, 50 of them were played again with seed 9205, above all those of seals, of links between peers and of denied deletes. All passed, and the longest wait was 11.5 s.
