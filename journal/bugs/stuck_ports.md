@@ -16,3 +16,6 @@ So the ports are free, and callers' connections are closed, as soon as the other
 **Limits.** It needs Linux 5.9. It does not help if the hung disk holds the binary, the swap or the files of keys and certificates, since other threads then wait for it too.
 
 **What failed.** `SO_REUSEPORT` was rejected without being built: the stuck process would get half of all new connections, and two running nodes could share a port unnoticed.
+
+**Attacked.** The kernel may give the process's `SIGTERM` to any thread, as when a frozen node is told to stop and then thawed. The handler writes to a descriptor, which those threads no longer had, so a real node ignored the signal and ran on.
+They now block every signal but their own faults (`a_node_stops_whichever_thread_its_signal_falls_on`). By reading: no job of the disk wakes a task, and where a kernel or a sandbox refuses the call, all threads share one table as before.

@@ -84,6 +84,18 @@ async fn a_frozen_node_holds_up_no_survey_and_every_node_can_say_why_it_was_take
     assert_eq!(takeovers[1], takeover);
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_node_stops_whichever_thread_its_signal_falls_on() {
+    for thread in ["disk", "stderr"] {
+        let mut fleet = Fleet::start(1).await;
+        fleet.db(0, "notes").create_notes().await;
+        fleet.signal_by_way_of(0, thread, Signal::TERM);
+        until("the node to end", async || !fleet.is_running(0)).await;
+        assert!(fleet.exits_cleanly(0).await);
+    }
+}
+
 #[tokio::test]
 async fn the_heaviest_tenants_and_databases_are_shown_in_a_bounded_number_of_series() {
     let issuer = Issuer::new().await;

@@ -194,6 +194,17 @@ impl Fleet {
         running.is_some_and(|thread| kill_process(thread, which).is_ok())
     }
 
+    /// The kernel gives a process's signal to any thread that does not block it, and tries this one first.
+    #[cfg(target_os = "linux")]
+    pub fn signal_by_way_of(&self, node: usize, name: &str, which: Signal) {
+        let threads = fs::read_dir(format!("/proc/{}/task", self.node(node).process.id().unwrap()));
+        let named = threads.unwrap().find_map(|thread| {
+            let stat = fs::read_to_string(thread.ok()?.path().join("stat")).ok()?;
+            Pid::from_raw(stat.split_once(&format!(" ({name}) "))?.0.parse().ok()?)
+        });
+        kill_process(named.unwrap(), which).unwrap();
+    }
+
     pub fn size(&self) -> usize {
         self.nodes.len()
     }
