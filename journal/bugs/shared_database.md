@@ -14,5 +14,9 @@ and the other tenant's write ran out of time behind them.
 **Cost.** A failover of a database with several tenants may have half as much again to read. Its writers are served in order of arrival only within a tenant.
 
 **What is left.** Nothing stored says whose a reply is, so after a sleep, a move or a failover they all count as the waker's:
-`a_guests_replies_are_not_held_against_the_tenant_that_wakes_their_database` is expected to fail. One transaction of the guest's still keeps the turn for as long as any may. The allowances of old snapshots and of threads for slow SQL are shared too. No fix has been built for these.
+`a_guests_replies_are_not_held_against_the_tenant_that_wakes_their_database` is expected to fail. One transaction of the guest's still keeps the turn for as long as any may. The allowances of old snapshots and of threads for slow SQL are shared too:
+the engine's `a_guests_snapshots_end_no_other_tenants_transaction` and `a_guests_stuck_statements_keep_no_other_tenant_from_a_thread` are expected to fail. No fix has been built for these.
 A guest that may write can also drop the other's tables, so only a fork keeps the two apart.
+
+**Attacked.** With the round robin, a tenant whose only request gave up and was sent again went behind all other tenants, each time. A repeat now keeps its place among them too (`tenants_take_turns_and_a_repeat_keeps_its_place_among_them`).
+By reading: a guest that has three tenants keeps each under half, and can fill all 384 MB.

@@ -75,7 +75,11 @@ impl Places {
         self.waiting.insert(place, wake);
         match self.tenants.iter_mut().find(|(it, _)| *it == tenant) {
             Some((_, places)) => _ = places.insert(place),
-            None => self.tenants.push_back((tenant, [place].into())),
+            // Last, unless it is a repeat.
+            None => {
+                let later = self.tenants.iter().position(|(_, it)| it.first() > Some(&place));
+                self.tenants.insert(later.unwrap_or(self.tenants.len()), (tenant, [place].into()));
+            }
         }
     }
 
@@ -234,5 +238,29 @@ impl Turn {
                 return may_write.then_some(Some(turn)).ok_or(ExecuteError::Closed);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The order in which places are served, if their tenants join with them in this one.
+    fn served(joining: &[(Place, u64)]) -> Vec<Place> {
+        let mut places = Places::default();
+        joining
+            .iter()
+            .for_each(|&(place, tenant)| places.join(place, tenant, oneshot::channel().0));
+        let next = || {
+            places.serve_next();
+            places.holder.take()
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    #[test]
+    fn tenants_take_turns_and_a_repeat_keeps_its_place_among_them() {
+        assert_eq!(served(&[(1, 7), (2, 7), (3, 7), (4, 8), (5, 9), (6, 8)]), [1, 4, 5, 2, 6, 3]);
+        assert_eq!(served(&[(1, 7), (3, 8), (4, 9), (2, 6)]), [1, 2, 3, 4]);
     }
 }

@@ -306,6 +306,46 @@ async fn the_oldest_readers_are_ended_when_snapshots_keep_too_much() {
     assert_eq!(outcomes, ["TRANSACTION_LOST", "TRANSACTION_LOST", "1", "1", "1"]);
 }
 
+/// A known issue: a database has one allowance of old snapshots, and the oldest reader pays.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "ended for the guest's snapshots")]
+async fn a_guests_snapshots_end_no_other_tenants_transaction() {
+    let limits = Limits { snapshot_bytes_per_database: 2 << 20, ..Limits::default() };
+    let (db, mut guests) = (database_with(limits).await, Vec::new());
+    db.client().all_ok(&["CREATE TABLE big AS SELECT 0 AS x"]).await;
+    db.serve("owner");
+    let mut owner = db.client();
+    owner.all_ok(&["BEGIN", "SELECT count(*) FROM t"]).await;
+    db.serve("guest");
+    for _ in 0..5 {
+        db.client().all_ok(&["UPDATE big SET x = randomblob(900000)"]).await;
+        guests.push(db.client());
+        guests.last_mut().unwrap().all_ok(&["BEGIN", "SELECT count(*) FROM big"]).await;
+    }
+    db.opened.expire_streams();
+    db.serve("owner");
+    assert!(owner.sql("SELECT count(*) FROM t").await == "0", "ended for the guest's snapshots");
+}
+
+/// A known issue: a database has one allowance of threads.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "held up by the guest's threads")]
+async fn a_guests_stuck_statements_keep_no_other_tenant_from_a_thread() {
+    const OFFLOADED: &str = "SELECT length(randomblob(100000) || '')";
+    let db = database_with(Limits { threads_per_database: 1, ..Limits::default() }).await;
+    let slices = std::sync::Mutex::new(Vec::new());
+    let never_ends = |slice: Box<dyn FnOnce() + Send>| slices.lock().unwrap().push(slice);
+    db.serve("guest");
+    let request = db.client().request(&[execute(OFFLOADED)]);
+    let mut stuck = pin!(db.opened.execute(&request, db.new_key(), &never_ends));
+    while slices.lock().unwrap().is_empty() {
+        assert!(poll!(&mut stuck).is_pending());
+    }
+    db.serve("owner");
+    let answer = tokio::time::timeout(Duration::from_secs(20), db.client().sql(OFFLOADED)).await;
+    assert!(answer.is_ok(), "held up by the guest's threads");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_long_pipeline_with_no_statement_shares_its_thread() {
     let client = TestDatabase::with_table().await.client();
