@@ -1,6 +1,6 @@
 # late_layer: a very late copy of a layer's write brought deleted rows back for good
 
-**Status:** fixed. **Kind:** deleted data that stays.
+**Status:** fixed; open in its time, for a write that lands between two searches. **Kind:** deleted data that stays.
 
 **How it showed.** A copy of a write landed seven and a half minutes late, after its database had been deleted, and nothing ever removed it.
 So it was with a late segment, pack or overflow object of a swept term, and with a late layer of a database that lives on.
@@ -17,7 +17,11 @@ In `garbage.rs`: `the_scrubber_finds_a_late_layer_that_nothing_leads_to`, `whate
 There is a new kind of object, which older builds pass over, so the format's version stays.
 
 **What no fix can do.** A copy that lands 14 minutes after a deletion is in the bucket at the fifteenth unless the search goes on without a pause, and one that lands after that cannot be gone before it comes.
-It goes within as long again, or after a day with the scrubber's next round.
+It goes within as long again, or after a day with the scrubber's next round. `a_layer_that_lands_just_after_a_search_still_goes_in_time` is expected to fail.
 
 **What failed.** All were rejected without being built. An empty object in a layer's place would stay for good, and cannot stop the only copy of a write whose sender has died.
 The scrubber alone cannot keep the 15 minutes: for three million databases it would need 3,300 reads a second. Notes alone would be needed for every layer that was ever hedged.
+
+**Attacked.** Only the scrubber passed over a record that had been put back. Beside a late layer a deferred search swapped it for one of the next epoch, and the search after that deleted the layers of a later import, which a repair needs.
+Now no search touches a database that has a layer of a later epoch than its record (`deferred_searches_take_no_layers_from_beside_a_record_that_is_set_back`). If a client wakes such a record, the later layers can still go; and if it is deleted, its layers stay until its epoch has passed theirs.
+By reading only: imports, forks and spills under way, denied records, short listings, frozen searchers and searches that are cut short lose nothing, since each deletion follows the owner's swap or the searcher's own.

@@ -12,3 +12,5 @@ With the real limit it takes thousands of databases.
 **Test.** `deleted_layers_go_although_deletes_were_refused_until_their_node_ended` and `refused_deletes_are_made_up_for_as_soon_in_a_large_bucket`, in the simulator's `deletion.rs`.
 
 **Cost.** While deletes are refused and the list is half full, up to one small write a second. Afterwards each such database is searched ten times in a day, and one that sleeps has its record swapped once.
+
+**Attacked.** By reading only. A node whose deletes are refused stays at one note, and its other notes wait until deletes work again.

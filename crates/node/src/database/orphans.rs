@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_format::{DatabaseName, PartId, keys};
+use roost_format::{Damage, DatabaseName, PartId, keys};
 use roost_protocol::ownership::is_orphan;
 
 use super::Service;
@@ -45,6 +45,11 @@ async fn try_to_remove(service: &Arc<Service>, name: &DatabaseName) -> Result<bo
     }
     let (mut record, when) = read_record(&service.store, Purpose::Cleanup, name).await?;
     let mut strays: Vec<_> = listed.iter().filter_map(|key| keys::part_of(name, key)).collect();
+    // They were listed first, so this record has been put back. Each swap would take it an epoch
+    // nearer to theirs, until a later search took them for orphans.
+    if strays.iter().any(|part| part.layer.epoch > record.epoch) {
+        return Err(Damaged::at(&keys::database(name))(Damage::Older));
+    }
     strays.retain(|part| is_orphan(part.layer, &record));
     if strays.is_empty() {
         return Ok(true);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use roost_format::{Epoch, LayerId, keys};
-use roost_node::Config;
+use roost_node::{Account, Config};
 use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
 use roost_sim::world::BucketFault;
@@ -180,4 +180,26 @@ fn the_scrubber_changes_nothing_beside_a_record_that_is_removed_damaged_or_set_b
             assert!(copies(&stage, &["entities/", "layers/"]) == before);
         });
     }
+}
+
+#[test]
+fn deferred_searches_take_no_layers_from_beside_a_record_that_is_set_back() {
+    play(1, sleepy(), async |stage| {
+        let key = keys::database(&name(0));
+        stage.write(0, SMALL).await;
+        stage.until_asleep(0).await;
+        let (older, (_, layer)) =
+            (stage.bucket.bytes(&key), copies(&stage, &["layers/"]).remove(0));
+        stage.run(1, &["CREATE TABLE t AS SELECT randomblob(1000000)"]).await;
+        let file = stage.export(1).await.unwrap();
+        stage.import(Account::own(&name(0)), "k", &file).await.unwrap();
+        stage.until_asleep(1).await;
+        stage.sim.sleep(seconds(10)).await;
+        let stray = keys::layer(&name(0), LayerId { epoch: Epoch(1), number: 99 });
+        stage.bucket.land_late(&stray, layer);
+        stage.bucket.tamper(&key, |_| Some(older));
+        let before = copies(&stage, &["layers/"]);
+        stage.sim.sleep(ROUNDS * 3).await;
+        assert!(copies(&stage, &["layers/"]) == before, "{:?}", stage.bucket.keys("layers/"));
+    });
 }
