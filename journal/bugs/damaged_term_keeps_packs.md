@@ -16,7 +16,14 @@ and their overflow objects are deleted. If the term is sealed and its packs are 
 **Cost.** Only while a log is damaged: two reads of each of its objects and one of each database's record, every two minutes. An older build's `verify` takes a blanked commit for damage.
 
 **What is left.** A term whose record cannot be read cannot be sealed, and until then only its holder may write in its log. So its segments stay until the record is put back:
-`deleted_data_leaves_the_segments_of_a_term_whose_record_is_damaged` is expected to fail. A pack or a segment that fails a checksum stays as it is, and a damaged pack keeps the segments too.
+`deleted_data_leaves_the_segments_of_a_term_whose_record_is_damaged` is expected to fail. A pack or a segment that fails a checksum stays as it is, and a damaged pack keeps the segments too: `deleted_data_leaves_a_pack_that_is_damaged` is expected to fail.
 
 **What failed.** The first version also erased from a pack that was damaged elsewhere. But a bad copy in a cache can pass for damage, and writing that back would have destroyed other databases' only commits.
 Removing an unsealed term's segments would stop all its databases for good, since its sealer must take each empty cell for a loss.
+
+**Attacked.** The eraser never looked at a bundle's label. With another term's pack in a pack's place, it followed that one's pointers, and deleted the overflow object of a live commit, so putting the right pack back repaired nothing.
+It also took such a pack for whole. Now it passes over a bundle that belongs elsewhere (`nothing_is_erased_on_the_word_of_another_terms_pack`).
+A reader that had a database's record from before its deletion met the blanks, and reported damage. It now reads the record again (`a_reader_whose_commits_are_erased_under_it_reads_the_record_again`).
+
+By reading only: mending reads only lost slots, which are never erased; a name that is used again goes on counting its transactions; and a blank cannot be decoded as a commit.
+So an older build gives no wrong answer and deletes nothing for one. It reports damage in those same two places, in a log that is damaged already, and the format's version stays.

@@ -40,7 +40,7 @@ pub(super) async fn erase_deleted(store: &Store, dead: TermId, sealed: Option<&T
     let has_deleted = |(_, runs): &&(String, Vec<Run>)| runs.iter().any(|run| replaced.follow(run));
 
     for (key, _) in packs.iter().filter(has_deleted) {
-        let Some(found) = store.get(WHY, key, None).await else { continue };
+        let Some(found) = read_in_place(store, dead, key).await else { continue };
         if let Ok((blanked, erased)) = bundle::erase(&found.bytes, |run| replaced.follow(run)) {
             overwrite(store, dead, key, found, blanked, &erased).await;
         }
@@ -49,17 +49,27 @@ pub(super) async fn erase_deleted(store: &Store, dead: TermId, sealed: Option<&T
     let Some(sealed) = sealed.filter(|_| !doomed.is_empty()) else { return };
     // Every commit that a sealed log still needs is in its packs, unless one of those is damaged.
     for pack in &sealed.packs {
-        let found = store.get(WHY, &keys::pack(pack.id), None).await;
+        let found = read_in_place(store, dead, &keys::pack(pack.id)).await;
         if found.is_none_or(|it| bundle::check(&it.bytes).is_err()) {
             return;
         }
     }
     for (key, _) in doomed {
-        let Some(found) = store.get(WHY, key, None).await else { continue };
+        let Some(found) = read_in_place(store, dead, key).await else { continue };
         if let Ok((_, erased)) = bundle::erase(&found.bytes, |run| replaced.follow(run)) {
             overwrite(store, dead, key, found, bundle::seal(), &erased).await;
         }
     }
+}
+
+/// `None` for a bundle that belongs elsewhere. It stands in for no pack, and the numbers in its pointers
+/// may be those of this term's other commits.
+async fn read_in_place(store: &Store, dead: TermId, key: &str) -> Option<Object> {
+    store.get(WHY, key, None).await.filter(|found| match Label::of(&found.bytes) {
+        Ok(Label::Pack(id)) => keys::pack(id) == key,
+        Ok(Label::Segment(term, _)) => term == dead && key.starts_with(&keys::log(dead)),
+        _ => false,
+    })
 }
 
 /// The overflow objects that `erased` commits point to go with them.

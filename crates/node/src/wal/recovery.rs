@@ -116,11 +116,13 @@ impl RecoveryLogs {
             *pointer = self.follow(store, why, term, pointer).await?;
             Ok::<_, Damaged>(())
         };
+        let erased = Damaged::at(&keys::packs(term))(Damage::Missing);
+        let intact = if commits.iter().any(LogRecord::is_blank) { Err(erased) } else { Ok(()) };
         let pointers = commits.iter_mut().filter(|commit| commit.overflow().is_some());
         let reads: Vec<_> = pointers.map(&follow).collect();
-        match try_join_all(reads).await {
-            Ok(_) => Ok(commits),
-            // Overflow objects are deleted only after a swap of the database's record.
+        match try_join_all(reads).await.and(intact) {
+            Ok(()) => Ok(commits),
+            // Commits are erased, and overflow objects deleted, only after a swap of the database's record.
             Err(damaged) => {
                 let key = keys::database(&database.name);
                 let now = store.read::<DatabaseRecord>(why, &key).await.ok().flatten();

@@ -6,10 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_format::bundle::Index;
 use roost_format::{DatabaseRecord, Epoch, IdempotencyBlock, LayerId, Stored, keys};
-use roost_node::{Account, Config};
+use roost_node::{Account, Config, Inspector};
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::{BucketFault, Refuser, Requests};
+use roost_sim::world::{BucketFault, Machine, Refuser, Requests};
 use serde_json::json;
 
 use crate::damage::FLIP_FIRST;
@@ -175,6 +175,24 @@ fn a_deleted_layer_goes_again_although_the_node_that_deleted_it_has_ended() {
     });
 }
 
+/// A known issue: the search after the one at 13 minutes is at 26.
+#[test]
+#[should_panic(expected = "the late layer outlasts")]
+fn a_layer_that_lands_just_after_a_search_still_goes_in_time() {
+    play_seeds(1, 1, wakeful(), async |stage| {
+        let (others, late) = (crowd_the_bucket(&stage), seconds(14 * 60));
+        tell(&stage, 300).await;
+        stage.until(|| stage.times(Moment::Checkpointed) > 0).await;
+        let layer = stage.bucket.keys(&keys::layers(&name(DOOMED))).remove(0);
+        let bytes = stage.bucket.bytes(&layer);
+        delete(&stage).await;
+        stage.sim.sleep(late).await;
+        stage.bucket.land_late(&layer, bytes);
+        stage.sim.sleep(GONE_WITHIN - late).await;
+        assert!(stage.bucket.keys("layers/") == others, "the late layer outlasts its time");
+    });
+}
+
 /// Deletes more databases than the term can have GC intents, and ends their node before any layer has gone.
 async fn delete_while_deletes_are_refused(stage: &Stage) {
     for database in 0..DATABASES {
@@ -300,5 +318,78 @@ fn deleted_data_leaves_the_segments_of_a_term_whose_record_is_damaged() {
     play_seeds(1, 1, wakeful(), async |stage| {
         let left = left_beside_damage(&stage, || stage.bucket.keys("terms/").remove(0)).await;
         assert!(left.is_empty(), "the deleted rows stay in a segment");
+    });
+}
+
+/// A known issue: what fails a checksum may be only a bad read, and is never written back.
+#[test]
+#[should_panic(expected = "the deleted rows stay in a damaged pack")]
+fn deleted_data_leaves_a_pack_that_is_damaged() {
+    play_seeds(1, 1, wakeful(), async |stage| {
+        let has_the_secret = |key: &String| {
+            contents(&stage, key).iter().any(|it| String::from_utf8_lossy(it).contains(SECRET))
+        };
+        let pack = || stage.bucket.keys("packs/").into_iter().find(has_the_secret).unwrap();
+        spread_the_secret(&stage).await;
+        delete(&stage).await;
+        stage.crash(stage.running()[0]);
+        stage.sim.sleep(seconds(1)).await;
+        let key = pack();
+        stage.bucket.tamper(&key, FLIP_FIRST);
+        let damaged = stage.bucket.bytes(&key);
+        stage.grow(1).await;
+        stage.sim.sleep(GONE_WITHIN).await;
+        let stays = !stage.bucket.keys(&key).is_empty() && stage.bucket.bytes(&key) == damaged;
+        assert!(!stays, "the deleted rows stay in a damaged pack");
+    });
+}
+
+#[test]
+fn nothing_is_erased_on_the_word_of_another_terms_pack() {
+    play(1, wakeful(), async |stage| {
+        let overflow = async |database| {
+            stage.write(database, Effect::Row { bytes: 400_000 }).await;
+            stage.sim.sleep(seconds(5)).await;
+            let key = stage.bucket.keys("packs/").remove(0);
+            (stage.bucket.bytes(&key), key)
+        };
+        let (stranger, _) = overflow(1).await;
+        stage.delete(1).await.unwrap();
+        stage.crash(stage.running()[0]);
+        stage.grow(1).await;
+        stage.until(|| stage.bucket.keys("packs/").is_empty()).await;
+        let (intact, key) = overflow(0).await;
+        stage.crash(stage.running()[0]);
+        stage.sim.sleep(seconds(1)).await;
+        stage.bucket.tamper(&key, |_| Some(stranger));
+        stage.grow(1).await;
+        stage.sim.sleep(GONE_WITHIN).await;
+        stage.bucket.restore(&key, intact);
+        assert!(!stage.bucket.keys("overflow/").is_empty(), "a live commit has been deleted");
+        stage.read_back(1).await;
+    });
+}
+
+#[test]
+fn a_reader_whose_commits_are_erased_under_it_reads_the_record_again() {
+    play(1, wakeful(), async |stage| {
+        spread_the_secret(&stage).await;
+        stage.crash(stage.running()[0]);
+        stage.sim.sleep(seconds(1)).await;
+        stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
+        stage.grow(1).await;
+        stage.sim.sleep(seconds(10)).await;
+        let stall = stage.bucket.inject(Some(Machine(9)), BucketFault::StallUnder("packs/"));
+        let pages = |inspector: Inspector| async move {
+            inspector.state(&name(DOOMED)).await.map(|it| it.map_or(0, |it| it.record.page_count))
+        };
+        let erase = async {
+            stage.sim.sleep(seconds(2)).await;
+            delete(&stage).await;
+            stage.sim.sleep(GONE_WITHIN).await;
+            drop(stall);
+        };
+        let (read, ()) = futures::join!(stage.inspect(Machine(9), 1000.0, pages), erase);
+        assert_eq!(read, Ok(0));
     });
 }
