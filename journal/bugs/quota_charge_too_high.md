@@ -1,6 +1,6 @@
 # quota_charge_too_high: a fault could leave a tenant charged for storage that it had freed
 
-**Status:** fixed. **Kind:** false refusal.
+**Status:** fixed; open for about 40 s after an import that fails at the last moment. **Kind:** false refusal.
 
 **How it showed.** A database of 1 MB was emptied, and its node killed at once. After a wake and a sleep the tenant was still charged the megabyte.
 
@@ -23,3 +23,7 @@ A database whose import failed at the last moment is closed and woken once.
 **Attacked.** The 32 were chosen by `ORDER BY random()`, so each audit read the whole ledger, idle databases and all, and no number of them was sure to find a lost refund. They now go round the ledger from a place
 that it keeps, at the cost of one more commit (`audits_go_round_the_ledger_and_so_find_every_lost_refund`). One damaged database among them also made the whole audit fail
 (`a_damaged_database_keeps_no_audit_from_finding_a_lost_refund`).
+
+**Attacked again.** While the raise of a failed import stood, a write that was within the quota got a final 403, which also bound its key. The ledger now answers 503 for as long as an import's raise is unsettled
+(`a_refusal_for_the_room_of_an_import_that_failed_is_not_final`). The room still cannot be used meanwhile: `the_room_of_an_import_that_failed_can_be_used_at_once` is expected to fail.
+A ledger whose record, or whose dead owner's, is damaged stops no deletion (`a_damaged_ledger_stops_no_deletion`). By reading: one that hangs does, with 503, and 32 rows stay unsettled only while their databases are damaged or stay awake after a failed deletion.

@@ -142,7 +142,8 @@ impl Ledgers for Frontend {
             if has_a_row(&results[0]) {
                 return Ok(());
             }
-            if !are_all || !matches!(settled, Some(Ok(_) | Err(Failure::Damaged(_)))) {
+            // An import that has had its raise may yet fail, or have failed.
+            if !are_all || !matches!(settled, Some(Ok(true) | Err(Failure::Damaged(_)))) {
                 return Err(unusable("it may be owed refunds that could not be measured yet"));
             }
             let [databases, bytes, was] = integers(&results[1])?;

@@ -499,6 +499,32 @@ fn expired_replies_do_not_stay_beside_more_pages_than_a_checkpoint_may_merge() {
     });
 }
 
+/// A known issue: a merge never waits for memory, and the database then sleeps.
+#[test]
+#[should_panic(expected = "expired replies are still in the bucket")]
+fn expired_replies_do_not_stay_although_memory_was_short_when_they_expired() {
+    play_seeds(1, 1, Config { memory_bytes: 4 << 30, ..sleepy() }, async |stage| {
+        stage.allow_bytes(20_000_000).await;
+        let fill = "INSERT INTO t VALUES (randomblob(9e6))";
+        let stash = [CREATE, fill, "SELECT randomblob(9e6), randomblob(9e6)"];
+        stage.send(&batch(Some("k"), NEW, &stash)).await.unwrap();
+        stage.sim.sleep(seconds(500)).await;
+        let memory = stage.node(stage.running()[0]).unwrap().memory().clone();
+        let holder = memory.holder(&Account::own(&name(0)));
+        let take = || holder.try_charge(Use::Checkpoints, 1 << 20).ok();
+        let mut in_use = Vec::new();
+        for _ in 0..2000 {
+            in_use.extend(std::iter::from_fn(take));
+            // Enough for a checkpoint, and not for the merge.
+            in_use.truncate(in_use.len() - 6);
+            stage.sim.sleep(seconds(1) / 10).await;
+        }
+        drop(in_use);
+        stage.sim.sleep(seconds(900)).await;
+        assert!(stage.stored_bytes() < 15_000_000, "expired replies are still in the bucket");
+    });
+}
+
 #[test]
 fn large_replies_do_not_stay_under_a_name_outside_every_quota_when_their_owner_dies() {
     play(2, sleepy(), async |stage| {

@@ -19,7 +19,7 @@ use roost_sim::world::{BucketFault, Cut, Machine, Requests, Verb};
 use serde_json::{Value, json};
 
 use crate::damage::FLIP_FIRST;
-use crate::stage::{ROUND_TRIP, Stage, config, name, pipeline, play, seconds, sleepy};
+use crate::stage::{ROUND_TRIP, Stage, config, name, pipeline, play, play_seeds, seconds, sleepy};
 
 const NAMES: usize = 12;
 const LIMIT: Stored = Stored { databases: 8, bytes: 1536 << 10 };
@@ -331,33 +331,85 @@ fn a_tenant_of_many_databases_is_not_refused_for_an_import_whose_node_died() {
     });
 }
 
+/// An import of 1 MB fails after its raise, under a quota of so many `bytes`.
+async fn fail_an_import(stage: &Stage, bytes: u64) {
+    stage.edit(Machine(0), quota(Some(Stored { bytes, ..LIMIT }), None)).await;
+    stage.sql(1, &FILL).await.unwrap();
+    stage.sql(0, &[CREATE]).await.unwrap();
+    let file = stream::iter([Ok::<_, Failure>(stage.export(1).await.unwrap())]);
+    let (node, was_removed) = (stage.node(Machine(0)).unwrap(), Arc::new(AtomicBool::new(false)));
+    let is_removed = was_removed.clone();
+    node.follow_keys(move |_| is_removed.load(Relaxed));
+    let held = hold_up_the_ledger(stage).await;
+    let (signer, pauses) = (Some(Signer([1; 4])), node.pauses());
+    let admitted = Some(Admitted { signer, is_suspendable: true, pauses });
+    let import = async move |node: Node| {
+        let caller = Caller { admitted, ..Caller::ANY_WRITER };
+        node.import(&Account::own(&name(0)), caller, None, file).await
+    };
+    let remove_its_key = async {
+        for _ in 0..50 {
+            node.pauses();
+            stage.sim.sleep(ROUND_TRIP).await;
+        }
+        was_removed.store(true, Relaxed);
+        drop(held);
+    };
+    assert!(join(stage.call(Machine(0), import), remove_its_key).await.0.is_err());
+}
+
+#[test]
+fn a_refusal_for_the_room_of_an_import_that_failed_is_not_final() {
+    play(1, config(), async |stage| {
+        fail_an_import(&stage, 2_500_000).await;
+        let written = format!("{:?}", stage.sql(2, &FILL).await);
+        assert!(!written.contains("QUOTA"), "{written}");
+    });
+}
+
+/// A known issue: its raise stands until its owner has ended the epoch.
+#[test]
+#[should_panic(expected = "refused within its quota")]
+fn the_room_of_an_import_that_failed_can_be_used_at_once() {
+    play_seeds(1, 1, config(), async |stage| {
+        fail_an_import(&stage, 2_500_000).await;
+        let keep_it_awake = async {
+            for _ in 0..30 {
+                stage.sql(0, &["SELECT 1"]).await.unwrap();
+                stage.sim.sleep(seconds(1)).await;
+            }
+        };
+        let (written, ()) = join(stage.sql(2, &FILL), keep_it_awake).await;
+        assert!(written.is_ok_and(|it| it["type"] == "ok"), "refused within its quota");
+    });
+}
+
+#[test]
+fn a_damaged_ledger_stops_no_deletion() {
+    for prefix in ["entities/", "terms/"] {
+        play(1, config(), move |stage| async move {
+            stage.edit(Machine(0), quota(Some(LIMIT), None)).await;
+            stage.sql(0, &[CREATE]).await.unwrap();
+            let in_force = stage.node(Machine(0)).unwrap().in_force();
+            let ledger = in_force.storage_quota_of(&tenant()).unwrap().ledger();
+            stage.until_asleep(0).await;
+            stage.sql(1, &[CREATE]).await.unwrap();
+            stage.crash(Machine(0));
+            stage.sim.sleep(seconds(1)).await;
+            let mut damaged = stage.bucket.keys(prefix);
+            damaged.retain(|key| keys::name_of(key).is_none_or(|it| it == ledger));
+            stage.bucket.tamper(&damaged[0], FLIP_FIRST);
+            stage.start(Machine(0));
+            stage.sim.sleep(seconds(30)).await;
+            stage.delete(0).await.unwrap();
+        });
+    }
+}
+
 #[test]
 fn an_import_that_fails_is_refunded_although_its_database_never_sleeps() {
     play(1, config(), async |stage| {
-        stage.edit(Machine(0), quota(Some(Stored { bytes: 1 << 30, ..LIMIT }), None)).await;
-        stage.sql(1, &FILL).await.unwrap();
-        stage.sql(0, &[CREATE]).await.unwrap();
-        let file = stream::iter([Ok::<_, Failure>(stage.export(1).await.unwrap())]);
-        let (node, was_removed) =
-            (stage.node(Machine(0)).unwrap(), Arc::new(AtomicBool::new(false)));
-        let is_removed = was_removed.clone();
-        node.follow_keys(move |_| is_removed.load(Relaxed));
-        let held = hold_up_the_ledger(&stage).await;
-        let (signer, pauses) = (Some(Signer([1; 4])), node.pauses());
-        let admitted = Some(Admitted { signer, is_suspendable: true, pauses });
-        let import = async move |node: Node| {
-            let caller = Caller { admitted, ..Caller::ANY_WRITER };
-            node.import(&Account::own(&name(0)), caller, None, file).await
-        };
-        let remove_its_key = async {
-            for _ in 0..50 {
-                node.pauses();
-                stage.sim.sleep(ROUND_TRIP).await;
-            }
-            was_removed.store(true, Relaxed);
-            drop(held);
-        };
-        assert!(join(stage.call(Machine(0), import), remove_its_key).await.0.is_err());
+        fail_an_import(&stage, 1 << 30).await;
         let (counted, truth) = stage.counted_and_true().await;
         assert_ne!(counted, truth);
         for _ in 0..60 {
