@@ -19,3 +19,9 @@ with FTS5, and 0.61 s in place of 0.18 s with FTS4. Into an R-tree they took 0.1
 before it was merged, and `a_failed_statement_takes_no_earlier_write_out_of_a_search_index` pins it.
 They then found that FTS4's statement sets `last_insert_rowid()` to 0, just before the client's statement reads it. Stock SQLite does that too, ahead of a `SAVEPOINT` or a write of many rows. The patch now keeps that and
 `changes()` as they were: `what_a_search_table_writes_between_statements_shows_in_no_count`.
+
+**Attacked.** About 1,300 random transactions on FTS3, FTS4, FTS5 and R-trees were held against an unpatched SQLite that left out the statements which failed. Nothing was found that stock SQLite does not do too.
+But with failed allocations, 84 of 1,098 ended with a wrong index. A statement with a journal begins by having FTS write out the terms of the earlier ones. If memory ran out there,
+only the statement was undone, and `COMMIT` kept rows that no search found. Stock SQLite does that for a write of many rows, and the fix had spread it to writes of one.
+Now such a failure undoes the whole transaction, and the client gets `TRANSACTION_LOST`. `a_lack_of_memory_takes_no_earlier_write_out_of_a_search_index` failed before, and
+some 8,000 more transactions with failed allocations or interrupts left no wrong index.

@@ -562,6 +562,31 @@ async fn a_failed_statement_takes_no_earlier_write_out_of_a_search_index() {
     }
 }
 
+/// A write begins by having FTS5 write out the terms of the one before. For that it takes two buffers
+/// of a page each, and the query's reply leaves less and less room for them.
+#[tokio::test(start_paused = true)]
+async fn a_lack_of_memory_takes_no_earlier_write_out_of_a_search_index() {
+    let limits = Limits { memory_bytes: 1 << 20, ..Limits::default() };
+    let mut client = TestDatabase::with_limits(limits).client();
+    let pages = "INSERT INTO f(f, rank) VALUES ('pgsz', 60000)";
+    client.all_ok(&["CREATE VIRTUAL TABLE f USING fts5(x)", pages]).await;
+    let mut failures = 0;
+    for rows in 25..50 {
+        client.all_ok(&["BEGIN", "INSERT INTO f VALUES ('word')"]).await;
+        let query = format!(
+            "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {rows}) \
+             SELECT hex(zeroblob(10000)) FROM n"
+        );
+        let outcomes = client.all(&[&query, "INSERT INTO f VALUES ('word')"]).await;
+        failures += usize::from(outcomes[1] == "SQLITE_NOMEM");
+        let ending = client.sql("COMMIT").await;
+        assert!(["", "TRANSACTION_LOST"].contains(&&*ending), "{ending}");
+        let unindexed = "SELECT rowid FROM f EXCEPT SELECT rowid FROM f('word')";
+        assert_eq!(client.all(&[unindexed, "PRAGMA integrity_check"]).await, ["", "ok"]);
+    }
+    assert!(failures > 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn what_a_search_table_writes_between_statements_shows_in_no_count() {
     for module in ["fts4", "fts5"] {
