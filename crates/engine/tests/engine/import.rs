@@ -356,6 +356,12 @@ async fn no_check_that_an_import_would_refuse_is_added_while_checks_are_ignored(
 }
 
 #[tokio::test]
+async fn no_check_that_an_import_would_refuse_is_added_for_never_being_evaluated() {
+    let mut client = TestDatabase::with_table().await.client();
+    assert_eq!(client.sql("ALTER TABLE t ADD y CHECK (1 OR y REGEXP 'a')").await, "SQLITE_ERROR");
+}
+
+#[tokio::test]
 async fn sql_leaves_no_index_stale() {
     for script in [
         r#"CREATE INDEX i ON t (x || "y"); INSERT INTO t VALUES (1); ALTER TABLE t ADD Y"#,
