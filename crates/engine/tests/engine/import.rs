@@ -614,21 +614,15 @@ async fn an_abandoned_import_stops_and_gives_back_its_thread() {
     assert_eq!(db.client().sql("SELECT length(randomblob(100000))").await, "100000");
 }
 
-/// Each row had a statement's time.
-#[tokio::test]
+/// Each row had a statement's time. The clock stands still, so that is counted in steps of SQLite's.
+#[tokio::test(start_paused = true)]
 async fn an_export_with_a_slow_index_can_be_imported() {
-    let limits = Limits { statement_time: Duration::from_millis(50), ..Limits::default() };
+    let limits = Limits { statement_time: Duration::from_micros(200), ..Limits::default() };
     let db = TestDatabase::with_limits(limits.clone());
     let schema =
         ["CREATE TABLE t (n)", "CREATE INDEX i ON t (instr(printf('%.*c', n, 'a'), 'ab'))"];
     for sql in schema.into_iter().chain(["INSERT INTO t VALUES (500000)"; 1000]) {
-        // A busy machine may use up the time of any one.
-        while !db
-            .client()
-            .attempt(&[sql], db.new_key())
-            .await
-            .is_ok_and(|made| db.client().accept(made)[0]["type"] == "ok")
-        {}
+        db.client().all_ok(&[sql]).await;
     }
     import_within(limits, pages_of(&db)).await.unwrap();
 }
