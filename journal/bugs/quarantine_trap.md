@@ -1,6 +1,6 @@
 # quarantine_trap: a crash that an agent hid in a view got the application's token held everywhere
 
-**Status:** fixed for the traps of one database; open for traps in several, and for one in the close of a shared connection. **Kind:** broken promise (P6).
+**Status:** fixed for the traps of one database; open for traps in several, for one in the close of a shared connection, and for a statement that crashes in two ways. **Kind:** broken promise (P6).
 
 **How it showed.** The application ran its ordinary `SELECT` in an agent's database, and that text was held on every database. After a second trap all its SQL was.
 
@@ -35,3 +35,8 @@ it may end a third node. The two cases leave the same evidence, since a sender c
 
 **Attacked.** One statement through a view or a `WITH` table ended three nodes, where two are promised. Its text is now held on all after a second database, like any other:
 `a_statement_through_a_view_ends_two_nodes_however_many_databases_it_is_sent_to`.
+
+A later attack mixed the kinds of crash. A close is put down to a whole request, and a statement to its own text. So a request that crashed once in each way, on two databases, could end a third node,
+where before a close had held it everywhere. Both have one history, which now counts as the text does: `a_request_that_crashes_in_a_statement_and_in_a_close_ends_two_nodes` failed before.
+If the histories differ, or the close was of a shared connection, nothing ties the two crashes together, and a third node can end: `a_statement_that_also_crashes_a_shared_close_ends_two_nodes` is expected to fail.
+Holding the text on all after any such pair would let one trap, and a close that another has crashed, get it held everywhere.

@@ -280,8 +280,8 @@ pub struct Holds {
 #[derive(Default)]
 struct Tally<'a> {
     holds: Holds,
-    /// Where each text of each sender crashed first.
-    texts: BTreeMap<(Sender, Fingerprint), Place>,
+    /// Where each text and each history of each sender crashed first.
+    firsts: BTreeMap<(Sender, Fingerprint), Place>,
     histories: BTreeMap<(Group, Fingerprint), Vec<&'a Evidence>>,
     totals: BTreeMap<Party, usize>,
     by_place: BTreeMap<(Party, Place), usize>,
@@ -303,7 +303,7 @@ impl<'a> Tally<'a> {
             }
         }
         if let Some((text, history)) = fingerprints(evidence.activity) {
-            self.hold_text(text, crash);
+            self.hold_text(text, history, crash);
             self.hold_history(history, evidence, id);
         }
         match held_database(crash).cloned() {
@@ -335,13 +335,16 @@ impl<'a> Tally<'a> {
         }
     }
 
-    fn hold_text(&mut self, text: Fingerprint, crash: &Crash) {
+    fn hold_text(&mut self, text: Fingerprint, history: Fingerprint, crash: &Crash) {
         let Crash { id, ref evidence, .. } = *crash;
         let may_be_its_second = matches!(evidence.activity, Activity::Closing(..))
             && self.unexplained.overlaps(evidence.senders());
-        let place = place_of(evidence).filter(|_| !may_be_its_second);
-        let first = self.texts.entry((evidence.sender, text)).or_insert_with(|| place.clone());
-        let place = place.filter(|name| first.as_ref() == Some(name));
+        let mut place = place_of(evidence).filter(|_| !may_be_its_second);
+        // A crash names a statement's text or its whole request's, but the history is the same for both.
+        for print in [text, history] {
+            let first = self.firsts.entry((evidence.sender, print)).or_insert(place.clone());
+            place = place.filter(|name| first.as_ref() == Some(name));
+        }
         // After a view or a trigger the pair is held there instead, until the database is replaced.
         if place.is_none() || held_database(crash).is_none() {
             self.holds.statements.insert((evidence.sender, text, place), id);

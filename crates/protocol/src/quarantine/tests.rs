@@ -281,6 +281,24 @@ fn a_request_that_crashes_closes_ends_two_nodes() {
     }
 }
 
+/// A close is put down to the whole request, whose text is not that of any of its statements.
+#[test]
+fn a_request_that_crashes_in_a_statement_and_in_a_close_ends_two_nodes() {
+    let statement = |name| writer(1, name, on_tables(2, 10));
+    let crashes = after([statement("a"), closing("b", false)]);
+    assert_eq!(refusal(&crashes, visit("c")), Some(Scope::Statement));
+    let crashes = after([closing("a", false), statement("b")]);
+    assert_eq!(refusal(&crashes, statement("c")), Some(Scope::Statement));
+}
+
+/// A known issue: nothing shows that the two crashes had one cause.
+#[test]
+#[should_panic(expected = "it may end a third node")]
+fn a_statement_that_also_crashes_a_shared_close_ends_two_nodes() {
+    let crashes = after([visit("a"), closing("b", true)]);
+    assert!(refusal(&crashes, visit("c")).is_some(), "it may end a third node");
+}
+
 /// A known issue: the request may have ended two nodes by then, and could end a third.
 #[test]
 #[should_panic(expected = "held on a sound database")]
