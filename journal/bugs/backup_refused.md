@@ -45,3 +45,8 @@ see [stale_index](stale_index.md) and [vec_inner_table](vec_inner_table.md).
 A fourth ran some 20,000 random scripts. Two kinds of export were refused: see [inner_table_as_parent](inner_table_as_parent.md) and [search_text_in_utf16](search_text_in_utf16.md). So was an FTS4 table
 with external content that is named `content`, as the column is that stands in for the content's. `importing-column.patch` gives that column a name which cannot clash.
 And under `ignore_check_constraints`, `ADD COLUMN` took a `CHECK` with an unknown function. With `added-checks.patch` it does not; a database that has one already must drop that column. See also [secure_delete_revives](secure_delete_revives.md).
+
+A fifth found that `ADD COLUMN` still took `CHECK (1 OR unknown(x))`, whose call is never compiled. It now looks at every `CHECK` that it adds: `no_check_that_an_import_would_refuse_is_added_for_never_being_evaluated`.
+On a real node, 48 files that each take over an hour to check left small queries and a small import unhindered, and their checks ended with their connections. Being 48 tenants, they left a query of half a second
+too small a share, and it got 429. A client that sends more bytes behind its file and then hangs up is not noticed until the check ends, which gains it no more than staying would.
+`an_export_with_a_slow_index_can_be_imported` went by the wall clock, and failed twice on a crowded machine. It now counts steps.

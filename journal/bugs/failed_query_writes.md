@@ -11,3 +11,5 @@
 **Test.** `a_query_of_an_r_tree_that_does_not_compile_waits_for_no_writer` in `crates/engine/tests/engine/sqlite.rs`, which failed before the fix.
 
 **Cost.** None.
+
+**Attacked.** By reading only: a write that fails to compile still binds its key, alone, in a batch and in a script.

@@ -26,3 +26,6 @@ the cascade, and in the expected failure, which forbids it. A connection does no
 And a pragma inside a transaction is ignored by SQLite itself, so there the `DELETE` cascades on any SQLite.
 
 **The second fix, attacked.** The `DROP` was refused when it was quoted, qualified, repeated, stored, in a script, or of a renamed table. Tables with triggers, and FTS and R-tree tables, could still be dropped, and the JavaScript and Python clients' tests of libSQL passed. Refusing a `DELETE` only after a stream that wrote nothing with its pragma was weighed too. That spares a dump, but one refused `drizzle-kit push` would stop every cascading `DELETE` of the application that shares its token.
+
+**The judgement, checked.** By reading the two tests. Their streams are the same, and one wants the cascade that the other forbids, so no server passes both. The same is true of the `DROP`, where the refusal was chosen:
+so what is shown is that a refusal costs a promise, and not that none can be built.

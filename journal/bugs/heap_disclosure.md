@@ -15,3 +15,6 @@ That does nothing about a read beyond a block, or of a stack.
 `crates/engine/src/vfs/arena.rs`. Both failed before the fix. Over a million random calls of every function, in all three encodings, under AddressSanitizer and with marked memory, showed no other such read.
 
 **Cost.** One more patch, and the zeroing. In four pairs of runs of `commit_cost` on a busy machine, a small append took 17 to 19 µs without it and 18 to 24 µs with it. An update and a read showed no difference beyond the noise.
+
+**Attacked.** By reading only, which found no other way. There is no lookaside, each connection has its own page cache, every block and every growth goes through the two functions that zero it,
+both file systems zero a short read, and a pooled connection serves one database. Stacks are used again uncleared, as is said above.

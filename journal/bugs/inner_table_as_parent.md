@@ -12,3 +12,6 @@ the export failed the integrity check. So it did after a `DELETE` that a key to 
 **Test.** `an_inner_table_of_an_index_is_no_parent_of_a_foreign_key` in `crates/engine/tests/engine/sqlite.rs`, and a case of `whatever_sql_can_build_can_be_imported`. Both failed before the fix.
 
 **Cost.** A key to `NAME_content` works in stock SQLite for as long as it refuses nothing. Here its child cannot be written while foreign keys are on, and its actions do not run.
+
+**Attacked.** On a real node, with a key to an inner table of `vec0`, and one to a table that became an inner one later. Both exports were imported. The cost is a real difference from stock SQLite, and
+`api.md` states it. A child's rows from before stay when their parent goes.

@@ -1,6 +1,6 @@
 # optimize_binds_no_key: a request that optimized bound no key, although a late copy of it could commit
 
-**Status:** fixed. **Kind:** wrong answer.
+**Status:** fixed for a statement that runs; open for a query that fails or is skipped. **Kind:** wrong answer.
 
 **How it showed.** `PRAGMA optimize` found nothing to do, and cost no commit. After rows had been added, a copy under the same key wrote statistics, which change the order of rows.
 
@@ -13,3 +13,6 @@
 **Cost.** Each such request of a writer takes the writer's turn and waits for the bucket.
 
 **What failed.** A `SELECT` that is skipped, or names a table that is not there yet, still counts as a read: a view can hide `optimize()` in any, and reads must cost no write. Its late copy changes none of the client's tables.
+
+**Attacked.** That remainder is shown by `no_copy_of_a_failed_query_that_optimizes_commits`, which is expected to fail. Its first request is byte for byte an ordinary read of a table that is not there yet.
+So it can bind its key only if every failed read costs a write, or if no view may call `optimize()`, as it may in stock SQLite. The rest was only read.

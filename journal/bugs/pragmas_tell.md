@@ -20,3 +20,5 @@ are used again had `module_list` for its probe, and now looks at the pool's char
 `PRAGMA temp.page_count` was suspected too, but no pragma's answer changed after any of ten ways of touching the TEMP database: a connection that has opened it is never used again.
 `nothing_tells_that_another_stream_has_opened_the_temp_database` pins that, and fails if such a connection is pooled.
 The new probe for reuse is as strict as the old, since the pool can be empty after a tainting statement only if that took its connection.
+
+That judgement was checked by reading: the pool takes no connection whose cache is larger than an empty one, and an open TEMP database has a cache of its own.

@@ -11,3 +11,5 @@
 **Test.** `a_search_table_in_utf_16_keeps_the_text_that_it_has_indexed` in `crates/engine/tests/engine/import.rs`, which failed before the fix.
 
 **Cost.** One more patch, and in UTF-16 a copy of each text that is taken out of the index.
+
+**Attacked.** By reading only.

@@ -12,3 +12,5 @@ Of 1,054 random scripts of such steps, 4 showed it.
 **Test.** `a_secure_delete_during_a_merge_brings_no_older_entry_back` in `crates/engine/tests/engine/sqlite.rs`. Its statements fail the integrity check without the patch.
 
 **Cost.** One more patch, and a second look-up for each term of a secure delete.
+
+**Attacked.** With 1,498 random scripts of replacements, deletions and partial merges, at every `detail`, with prefixes, and with `secure-delete` turned on and off. Every index matched its rows.

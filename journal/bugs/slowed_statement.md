@@ -23,3 +23,6 @@ The hostile audit is unchanged, and in one run its three runaways that share two
 
 **What failed.** Sparing statements that had run for under a second, or under three, only moved the line. Counting all that a thread loses was left out on purpose: on a machine that other
 processes keep busy, no runaway would ever be told that it is one.
+
+**Attacked.** On real nodes, twelve requests each committed and then ran away, with keys and without, directly and forwarded. All got 429 after 15 s, and none left a row. A `COMMIT` that was sent again got `TRANSACTION_LOST`.
+A statement's time can now fall, so it was checked, by reading, that one which has been told to stop stays stopped. Runaways that are many enough, and whose clients keep sending them, never get `SQLITE_INTERRUPT`; that is the stated cost.

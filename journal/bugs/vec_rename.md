@@ -13,3 +13,6 @@ A `DROP` that failed also freed the table's description while SQLite kept using 
 `a_vector_table_that_was_renamed_without_its_inner_tables_can_go_back` covers the older build's, and the import of a table that was renamed.
 
 **Cost.** One more patch.
+
+**Attacked.** With fourteen scripts on a real node, each then exported and imported: names that clash with inner tables, views, triggers, a TEMP table of the same name, a savepoint, and `legacy_alter_table`.
+Nothing was lost. A view that names an inner table makes the rename fail, with an error that says so.

@@ -143,3 +143,24 @@ async fn a_request_that_optimizes_binds_its_key() {
         assert!(db.recover() != pages, "a late copy of {sql} commits nothing");
     }
 }
+
+/// A known issue: nothing tells that query from one that only reads, and a read must cost no write.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a late copy commits")]
+async fn no_copy_of_a_failed_query_that_optimizes_commits() {
+    let db = TestDatabase::with_table().await;
+    let (txid, query) = (db.opened.txid(), "SELECT * FROM tidy");
+    assert_eq!(db.client().sql(query).await, "SQLITE_ERROR");
+    let is_bound = db.opened.txid() > txid;
+    db.client()
+        .all_ok(&[
+            "CREATE VIRTUAL TABLE f USING fts4",
+            "CREATE VIEW tidy AS SELECT optimize(f) FROM f",
+            "INSERT INTO f VALUES ('a')",
+            "INSERT INTO f VALUES ('b')",
+        ])
+        .await;
+    let pages = db.recover();
+    db.client().all_ok(&[query]).await;
+    assert!(is_bound || db.recover() == pages, "a late copy commits");
+}
