@@ -1,6 +1,6 @@
-# restart_claims_late: after a whole fleet's restart, a few databases miss the 20 s
+# restart_claims_late: after a whole fleet's restart, a few databases missed the 20 s
 
-**Status:** open, until the full size has been timed with the second fix. **Kind:** broken promise (P5).
+**Status:** fixed, with a small margin. **Kind:** broken promise (P5).
 
 **How it showed.** In `tests/faults/restart.toml`, 12 to 24 of 60,000 databases were late by up to 1.3 s, in three runs of three. None was at `9353c57`.
 After the first fix below, 0 to 3 were. Those were first asked for a write 17 s after the kill, and waited just over 3 s for it.
@@ -20,7 +20,15 @@ A quarter of the fleet, on a quarter of the bucket's limits, on four quiet cores
 | before | 1.91 and 1.85 s | 12,592 and 12,611 |
 | after | 1.42 and 1.41 s | 12,923 and 12,921 |
 
-The bucket takes 875 writes a second there, so the claims are about 0.4 s ahead.
+The bucket takes 875 writes a second there, so the claims are about 0.4 s ahead. The full size, in turns on one quiet machine of 32 cores:
+
+| | late databases, in three runs | longest waits |
+|---|---|---|
+| `b536d18`, before | 42, 0 and 2 | 15.6, 11.4 and 11.3 s. The host was busy in the first |
+| `088e629`, after | 0, 0 and 0 | 9.8, 11.5 and 10.0 s |
+
+**The margin is small.** Three runs are few, and the older build has passed single runs too. The claims still take nearly all of the bucket's limit, so a busy host, a slower bucket
+or a few thousand more databases would make some late again.
 
 **Test.** `a_node_that_restarts_seals_its_last_term_without_waiting_for_reads_that_it_does_not_need`, in the simulator, and
 `the_first_nodes_of_a_restart_to_end_their_seals_use_the_writes_that_the_others_cannot_yet`, in `protocol`. They test the mechanisms. The 20 s are `tests/repro/fault_workload.py`, which needs a large machine.
