@@ -16,3 +16,12 @@ If no call passes either way and clients reach both, one node is sealed and is n
 and `of_two_nodes_that_clients_both_reach_one_is_sealed_once_and_says_that_it_is_not_ready`.
 
 **Cost.** Such a failover begins up to 10.5 s later than the lower term's did. If the turns meet, both nodes are sealed, which costs a second failover. Each request takes one more lock, twice.
+
+**Attacked.** In the simulator two ways still missed P5's 20 s, both for the node with the higher term. A client that gave up after 12 to 14 s and asked again put its node's turn off, and waited up to 23 s. Now the earlier turn stands.
+And a link that lost only large messages took 5 s to find, on top of the late turn, so there that turn now comes 3.5 s sooner. The tests are `of_two_nodes_with_a_broken_link_one_loses_no_turn_when_its_client_asks_again`
+and `either_of_two_nodes_takes_over_in_time_when_large_messages_hang`, which fail without these changes. The second case still takes over 18 s.
+
+Clients came to both nodes, 0 to 8 s apart, in 192 runs. In the 14 where the turns met, both nodes were sealed, and mostly one of them once more after both had joined again. One side was served within 15 s in each, and no run went on sealing.
+
+Two real nodes, before those changes, were played through proxies that went silent, refused, blocked one direction or held large messages, with clients at either or both. In eight runs one term was sealed each time, and no acknowledged row was lost.
+The clients of the node that carried on waited 5 to 9 s, or 16 s for large messages. By reading, only a request that is routed to a database counts as a client, and no health check does. Any tenant's does, so one that reaches the cut-off node can tie the turns, and then the lower term wins, as it did before.

@@ -18,3 +18,6 @@ is given three times as long before it counts as cut off, up to 10 s. In the sim
 **Cost.** A node that is cut off just after its answers were over a second late is sealed up to 6.5 s later. A watcher has up to 50 bare pings outstanding to a peer in doubt.
 
 **What failed.** The first two changes alone: the padded pings of six nodes, sent together, left a gap of over 3.5 s between answers.
+
+**Attacked.** In the simulator, fleets of 2, 3 and 7 had one link full for 3 to 12 s, and then a second fault. After a freeze the databases were back within 4 s, and after a cut within 13 s. When large messages began to hang it took up to 14 s,
+but 20.2 s in [a fleet of two](two_nodes_broken_link.md), before its late turn was brought forward.

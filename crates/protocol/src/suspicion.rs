@@ -176,6 +176,8 @@ pub struct Tiebreak {
     has_lower_term: bool,
     /// When a client first reached this node after the link had broken.
     reached_at: Option<Instant>,
+    /// How many turns pass before those of nodes that have only older requests.
+    late_turns: u32,
 }
 
 /// The requests that clients have brought to this node.
@@ -187,17 +189,23 @@ pub struct Demand {
 
 impl Tiebreak {
     pub fn new(ours: TermId, theirs: TermId, now: Instant) -> Self {
-        Self { began: now, has_lower_term: ours < theirs, reached_at: None }
+        Self { began: now, has_lower_term: ours < theirs, reached_at: None, late_turns: 2 }
+    }
+
+    /// For a link that loses only large messages. Finding that out has taken as long as a turn.
+    pub fn found_late(self) -> Self {
+        Self { late_turns: 1, ..self }
     }
 
     /// A request from before the link broke counts for less, since its client may have been cut off too.
     pub fn is_our_turn(&mut self, demand: Demand, now: Instant) -> bool {
         self.reached_at = self.reached_at.or(demand.last_arrival.filter(|&at| at >= self.began));
         let turns_ahead = u32::from(!self.has_lower_term);
-        match self.reached_at {
-            Some(reached_at) => now >= reached_at + TIEBREAK_STEP * turns_ahead,
-            None => demand.under_way > 0 && now >= self.began + TIEBREAK_STEP * (2 + turns_ahead),
-        }
+        let by_new_request = self.reached_at.map(|at| at + TIEBREAK_STEP * turns_ahead);
+        let by_old_request = self.began + TIEBREAK_STEP * (self.late_turns + turns_ahead);
+        // A client that gives up and asks again must not put the turn off.
+        let has_clients = demand.under_way > 0 || self.reached_at.is_some();
+        by_new_request.is_some_and(|turn| now >= turn) || has_clients && now >= by_old_request
     }
 }
 

@@ -135,7 +135,9 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Lead
     }
     let began = watcher.tasks.now();
     let suspicion = Mutex::new(Suspicion::new(first, began));
-    let tiebreak = Mutex::new(Tiebreak::new(watcher.id, subject, began));
+    let tiebreak = Tiebreak::new(watcher.id, subject, began);
+    let is_padded = padding_for(&failover.cluster, peer) > 0;
+    let tiebreak = Mutex::new(if is_padded { tiebreak.found_late() } else { tiebreak });
     if let Some((found, asked)) = glimpse {
         suspicion.lock().handle_look(found.sighting, asked, watcher.wal.log.healthy_since());
     }

@@ -137,6 +137,21 @@ fn two_nodes_of_which_one_cannot_dial_the_other_serve_the_clients_of_both() {
     }
 }
 
+/// Its request came just before the link broke, so its node has one of the late turns.
+#[test]
+fn of_two_nodes_with_a_broken_link_one_loses_no_turn_when_its_client_asks_again() {
+    for via in [Machine(0), Machine(1)] {
+        play(2, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let name = name((0..).find(|&database| stage.owner(database) != via).unwrap());
+            let manner = Manner { via: Some(via), timeout: seconds(14), ..Manner::DOGGED };
+            let _cuts = stage.network.split(&[Machine(0)], &[Machine(1)], Cut::Silent);
+            let (_, wait) = stage.timed(stage.clients.write(&name, ROW, manner)).await;
+            assert!(wait < seconds(20), "too late for P5: {wait:?}");
+        });
+    }
+}
+
 /// The other's clients are refused, as are those of any node that no peer can reach.
 #[test]
 fn of_two_nodes_that_clients_both_reach_one_is_sealed_once_and_says_that_it_is_not_ready() {
@@ -223,6 +238,22 @@ fn a_node_whose_large_messages_hang_is_sealed_and_stays_away_until_they_pass() {
             drop(black_hole);
             stage.until(|| stage.has_settled()).await;
             stage.read_back(DATABASES).await;
+        });
+    }
+}
+
+#[test]
+fn either_of_two_nodes_takes_over_in_time_when_large_messages_hang() {
+    for via in [Machine(0), Machine(1)] {
+        play(2, config(), move |stage| async move {
+            stage.write_all(DATABASES, Manner::DOGGED).await;
+            let database = (0..).find(|&database| stage.owner(database) != via).unwrap();
+            let _black_hole = stage.network.hold_messages_over(1400, via);
+            let sql = format!("SELECT 1 -- {}", "x".repeat(2000));
+            let body = json!({"requests": [{"type": "execute", "stmt": {"sql": sql}}]});
+            let request = pipeline(database, body.to_string());
+            let (answer, wait) = stage.timed(stage.request(via, request)).await;
+            assert!(answer.is_ok(), "too late for P5: {wait:?}");
         });
     }
 }
