@@ -11,7 +11,7 @@ Before it began its seal, a new process waited for three waves of reads in a row
 **Fix.** First, a new process may save up a whole second of writes, which it had been denied by a rule that was meant for reads. That was not enough.
 
 Second, it now lists the members while it reads the fleet's secret, and begins the seal as soon as it has its own last term's record. It writes its next term's record meanwhile.
-A look goes on to its second wave as soon as two samples side by side show where the log ends. None of this touches what a seal writes or waits for: a look that misses the newest segment only costs time.
+A look goes on to its second wave as soon as two samples side by side show where the log ends.
 
 A quarter of the fleet, on a quarter of the bucket's limits, on four quiet cores, in turns. Times are from when the first process serves:
 
@@ -43,3 +43,6 @@ or a few thousand more databases would make some late again.
 - *A fairer order.* Near the end the nodes' queues differ by up to 2 s. In a model of 24 nodes, over 60 seeds, a rate that grows with the square of the wait shortened the worst wait by 0.15 s, with up to twice the 503s.
   Counting the claims that wait to read added nothing, and telling neighbours one's queue gained 0.3 s.
 - A tenth of the size passes before and after, since `--scale` leaves the bucket's limits as they are.
+
+**Attacked.** On a sound bucket, by reading and by new seeds, a look that ends early misses nothing: the seal takes every slot from the watermark on, and waits anew for a later segment. No seal begins before the fleet's secret and its policy have been read; only reads do.
+But the look had also carried a seal past removed segments, which was [hole_passes_for_the_end](hole_passes_for_the_end.md). Its fix adds a listing to the seal of a young log, and came after the runs above.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::channel::oneshot;
-use futures::future::join;
+use futures::future::join3;
 use roost_format::{LogRecord, PackRef, Slot, TermId, TermRecord};
 use roost_protocol::seal::Tail;
 
@@ -40,7 +40,9 @@ pub(super) async fn fence(
         let records: Vec<_> = to_pack.await.unwrap_or_default();
         (pack_for_successors(failover, term, &records).await, records.len())
     };
-    let ((mut last_pack, packed), ()) = join(pack_early, taker.take_all(&mut found, read)).await;
+    let ((mut last_pack, packed), (), listed) =
+        join3(pack_early, taker.take_all(&mut found, read), taker.list_first_round()).await;
+    taker.take_beyond_a_hole(&mut found, listed).await;
 
     let Found { tail, newest_seen, versions } = found;
     if let Some((slot, damage)) = too_new(&tail) {

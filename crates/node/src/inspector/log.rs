@@ -14,7 +14,7 @@ use super::{Inspector, WHY};
 use crate::request::Damaged;
 use crate::storage::store::Store;
 use crate::wal::recovery::Unreadable;
-use crate::wal::{is_free, seal_for};
+use crate::wal::{is_free, listed_in_first_round, seal_for};
 use crate::world::Condition;
 
 const SLOTS_AT_ONCE: usize = 64;
@@ -140,9 +140,11 @@ impl Inspector {
                 free => (slot, seal_for(record, slot, &Condition::of(free))),
             }
         };
+        // Otherwise a whole window of cells that were removed would pass for the end of the log.
+        let furthest = listed_in_first_round(record, &listed).pop();
         let (mut contents, mut read_twice) = (BTreeMap::new(), BTreeSet::new());
         loop {
-            let mut tail = Tail::new(term, record.ring, record.watermark, None);
+            let mut tail = Tail::new(term, record.ring, record.watermark, furthest);
             contents.iter().for_each(|(&slot, content)| tail.handle_content(slot, content));
             while let open @ [_, ..] = &tail.open_slots()[..] {
                 let mut reads =

@@ -1,6 +1,7 @@
 //! Finding the newest segment of a peer's log. Keys say nothing of that, so labels are read.
 //!
-//! A look may miss the newest, which only costs time. What it does find was in the bucket when it says.
+//! A look may miss the newest, which only costs time: a seal finds the end of the log for itself.
+//! What it does find was in the bucket when it says.
 
 use std::collections::BTreeMap;
 

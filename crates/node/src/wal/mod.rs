@@ -24,7 +24,7 @@ use roost_protocol::intake::MAX_INLINE_BYTES;
 use roost_protocol::scheduler::Account;
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use self::cells::{is_free, seal_for};
+pub(crate) use self::cells::{is_free, listed_in_first_round, seal_for};
 pub(crate) use self::compactor::pack_for_another;
 use self::epochs::LoggedEpochs;
 use self::garbage::Series;

@@ -1,23 +1,26 @@
 //! Taking every slot of a log that its holder could still use: each is found full, or gets a seal.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::oneshot;
 use futures::stream::FuturesUnordered;
 use roost_breaks::broken;
 use roost_format::bundle::{self, Label};
-use roost_format::{Damage, LogRecord, Loss, Member, Slot, TermId, TermRecord};
+use roost_format::{Damage, LogRecord, Loss, Member, Slot, TermId, TermRecord, keys};
 use roost_protocol::log::WINDOW;
 use roost_protocol::seal::Tail;
 
 use super::look::look_everywhere;
-use super::{Look, is_free, seal_for};
+use super::{Look, is_free, listed_in_first_round, seal_for};
 use crate::cluster::Cluster;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
 use crate::world::{Condition, Instant, Object, Version};
+
+const LISTING_LIMIT: Duration = Duration::from_secs(1);
 
 /// Ends the log of a term that cannot be sealed, because its record is lost. Its holder can get no new
 /// read lease after this. If the record is put back, a sealer finds these seals as it would a rival's.
@@ -53,6 +56,17 @@ pub(crate) struct Found {
     pub versions: BTreeMap<Slot, Version>,
 }
 
+impl Found {
+    fn add(&mut self, slot: Slot, content: Object, now: Instant) {
+        let used_to = self.tail.used_to();
+        self.tail.handle_content(slot, &content.bytes);
+        self.versions.insert(slot, content.version);
+        if self.tail.used_to() > used_to {
+            self.newest_seen = now;
+        }
+    }
+}
+
 pub(crate) struct Taker<'a> {
     pub cluster: &'a Cluster,
     pub sealing: &'a TermRecord,
@@ -79,11 +93,32 @@ impl Taker<'_> {
             }
             takes.extend(open.into_iter().filter(|&slot| begun.insert(slot)).map(&take));
             let Some((slot, content)) = takes.next().await else { return };
-            let used_to = tail.used_to();
-            tail.handle_content(slot, &content.bytes);
-            found.versions.insert(slot, content.version);
-            if tail.used_to() > used_to {
-                found.newest_seen = self.cluster.tasks.now();
+            found.add(slot, content, self.cluster.tasks.now());
+        }
+    }
+
+    /// It may find nothing, since a fault of listings must not stop every failover.
+    pub async fn list_first_round(&self) -> Vec<Slot> {
+        let (record, Cluster { store, tasks, .. }) = (self.sealing, self.cluster);
+        if record.watermark.0 >= record.ring.cells() {
+            return Vec::new();
+        }
+        let log = keys::log(record.member.term);
+        let listed = tasks.within(LISTING_LIMIT, store.list(Purpose::Seal, &log, None)).await;
+        listed_in_first_round(record, &listed.unwrap_or_default())
+    }
+
+    /// In the first round a cell that was emptied from outside looks free, so a whole window of those
+    /// passes for the end of the log. A segment that is `listed` beyond it shows that the log goes on,
+    /// and names those that are missing.
+    pub async fn take_beyond_a_hole(&self, found: &mut Found, listed: Vec<Slot>) {
+        for slot in listed {
+            if slot.0 < found.tail.used_to().0 + WINDOW {
+                continue;
+            }
+            if let Held::Content(content) = self.read(slot, &self.sealing.key_of(slot)).await {
+                found.add(slot, content, self.cluster.tasks.now());
+                self.take_all(found, oneshot::channel().0).await;
             }
         }
     }

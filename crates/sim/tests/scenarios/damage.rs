@@ -2,12 +2,12 @@
 
 use futures::future::join;
 use roost_format::bundle::{self, Index};
-use roost_format::{DatabaseName, keys};
-use roost_node::{Config, Failure};
+use roost_format::{Cell, DatabaseName, keys};
+use roost_node::{Config, Failure, Inspector};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::{BucketFault, Cut, Verb};
+use roost_sim::world::{BucketFault, Cut, Machine, Verb};
 
 use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 
@@ -207,6 +207,32 @@ fn segments_that_were_removed_before_they_were_packed_are_missed() {
         replace_the_node(&stage, remove_all).await;
         expect_only_the_first_to_stop(&stage, log).await;
     });
+}
+
+/// A seal ends at a window of free slots, and in a log's first round a cell that was emptied looks free.
+#[test]
+fn a_whole_window_of_removed_segments_does_not_pass_for_the_end_of_the_log() {
+    for (from, to, length) in [(1, 40, 70), (0, 40, 50)] {
+        play(1, config(), move |stage| async move {
+            stage.write(0, ROW).await;
+            let first = stage.bucket.keys("log/").remove(0);
+            let log = first.rsplit_once('/').unwrap().0;
+            let term = keys::term_of(&log.replace("log/", keys::TERMS)).unwrap();
+            let cell = |cell| keys::cell(term, Cell(cell));
+            let no_watermark = stage.bucket.inject(None, BucketFault::StallUnder(keys::TERMS));
+            while stage.bucket.keys(&cell(length)).is_empty() {
+                stage.write(0, ROW).await;
+            }
+            stage.crash(stage.owner(0));
+            stage.sim.sleep(seconds(1)).await;
+            drop(no_watermark);
+            (from..to).for_each(|it| stage.bucket.tamper(&cell(it), REMOVE));
+            let is_missed = |it: Inspector| async move { it.state(&name(0)).await.is_err() };
+            assert!(stage.inspect(Machine(9), 1000.0, is_missed).await, "an export would be older");
+            stage.grow(1).await;
+            expect_damage(&stage, log).await;
+        });
+    }
 }
 
 #[test]
