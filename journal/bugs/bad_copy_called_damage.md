@@ -15,3 +15,5 @@
 **What is left.** A cache that ignores the header can give every read, by every route and in any ranges, just what a damaged object would. No reader can tell the two apart, so a node that did not say `DAMAGED` there could never name real damage either.
 Nothing is lost by it: no object is deleted or overwritten on that verdict unless a client deletes or replaces the database, and the error ends with the bad copy.
 `a_bad_copy_that_every_route_serves_is_not_called_damage` in the simulator's `garbling.rs` shows it, and is expected to fail.
+
+**Attacked.** By reading only. The argument holds: such a cache and real damage give the same replies to every read, and a conditional write tests only the version, which the bad copy shares.

@@ -18,3 +18,4 @@ Now each jump is also the name of an empty object under `jumps/`, which is writt
 
 **Attacked.** Three restores in a row under a jumping clock held while the marker's requests stalled, landed late, or came back cut or garbled. If the record is lost and a cache also serves a bad copy
 of the marker, or the bucket denies it, the marker counts as lost too, and `epoch` or `txid` went back. That is the second case above.
+The names under `jumps/` were attacked by reading, and with real nodes of the earlier build, which served and verified such a database. Nothing was found.

@@ -21,3 +21,4 @@ To serve the database in the first is to lose commits unnoticed in the second. T
 Putting the old segment back shows no more, since a backup taken a moment earlier holds it in both cases. Only a second write for every acknowledgement could tell them apart, and then the removal of both would not be noticed.
 
 **Attacked.** By reading only. The list is made after the log has been renounced, and a cell is marked as landed before any commit in it is acknowledged. So no listed cell holds an acknowledged commit. Every rescuer reads the same list. An export past a loss still stops at a database's first missing commit. Nothing was found.
+A second reader checked the argument that a crash allows no fix, and found it sound. A list that is kept across a lost swap stays true, since the log was renounced before it was made.

@@ -1,6 +1,6 @@
 # owner_taken_for_gone: a database whose log could not be read was replaced behind a living owner
 
-**Status:** fixed. **Kind:** lost data.
+**Status:** fixed; open if a term loses both its record and the end of its log. **Kind:** lost data.
 
 **How it showed.** As in [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md), with one more fault: a firewall refused connections to the frozen owner, or its term's record was lost too.
 The database was deleted, and the owner thawed and acknowledged a write to it.
@@ -25,3 +25,14 @@ In return a silent owner no longer holds up a replacement.
 
 **What failed.** At first the owner only looked at its record, and did not settle its doubts beforehand. A spell of lost replies then came back a round later as commits of four round trips, which a test forbids.
 Saving an unreadable object elsewhere and sealing over it was rejected: if the fault is a cache's, what is saved is the bad copy, and the only good one is destroyed.
+
+**Attacked.** With the term's record removed, and the first 32 cells of its ring too, the log looked empty. Only those cells were sealed, and the thawed owner acknowledged a write to the deleted database.
+Now every cell is read, and a first round is sealed to the ring's end, which costs such a replacement up to 512 reads and writes: `nor_does_one_whose_log_has_lost_its_start_too`, which failed before.
+Real nodes of this build and of the first of version 2 sealed each other, with announcements in the record, and lost nothing. Renewals on a narrow route were not tried.
+
+**What is left.** Both need the term's record to be lost, and have a test that is expected to fail.
+
+- If the end of the log is unreadable too, the database cannot be replaced until an operator removes those objects: `a_database_whose_term_has_lost_both_its_record_and_its_log_is_deleted`.
+  Only a write over them could fence the owner, and each may be the only copy of another database's commits. The earlier build allowed the replacement, and lost a write by it.
+- If a whole window of segments was removed from the end of a log that has gone round, its owner is past the seals: `nor_does_one_whose_log_has_lost_its_end_too`.
+  Sealing further would replace old segments, and without the watermark nothing says that they are needless. Refusing would leave no way out of the first case, whose remedy is such a removal.

@@ -19,26 +19,9 @@ use crate::world::Condition;
 
 /// `known` is a segment that was seen before.
 pub(crate) async fn look(cluster: &Cluster, record: &TermRecord, known: Option<Slot>) -> Look {
-    search(cluster, record, known, Look::has_found_the_end).await
-}
-
-/// For a log whose watermark is not known, where a gap that an earlier round left could pass for its end.
-pub(super) async fn look_everywhere(cluster: &Cluster, record: &TermRecord) -> Look {
-    search(cluster, record, None, |_| false).await
-}
-
-async fn search(
-    cluster: &Cluster,
-    record: &TermRecord,
-    known: Option<Slot>,
-    has_enough_samples: fn(&Look) -> bool,
-) -> Look {
     let reported = || *cluster.roster.peer(record.member.term)?.landed_to.lock();
     let near = known.or_else(|| Some(Slot(reported()?.0.saturating_sub(1))));
-    let mut look = Look {
-        sighting: Sighting { newest: None, at: cluster.tasks.now() },
-        free: BTreeMap::new(),
-    };
+    let mut look = Look::begin(cluster);
     if let Some(Slot(first)) = near {
         look.read(cluster, record, first..=first + WINDOW, |_| false).await;
         if look.sighting.newest < Some(Slot(first + WINDOW)) {
@@ -48,13 +31,24 @@ async fn search(
     // The log may be anywhere, and every cell tells roughly where.
     let watermark = record.watermark.0;
     let samples = (watermark..watermark + record.ring.cells()).step_by(WINDOW as usize);
-    look.read(cluster, record, samples, has_enough_samples).await;
+    look.read(cluster, record, samples, Look::has_found_the_end).await;
     let next = look.sighting.newest.map_or(watermark, |newest| newest.next().0);
     look.read(cluster, record, next..next + WINDOW, |_| false).await;
     look
 }
 
+/// For a log whose watermark is not known, where any gap could pass for its end.
+pub(super) async fn look_everywhere(cluster: &Cluster, record: &TermRecord) -> Look {
+    let mut look = Look::begin(cluster);
+    look.read(cluster, record, 0..record.ring.cells(), |_| false).await;
+    look
+}
+
 impl Look {
+    fn begin(cluster: &Cluster) -> Self {
+        Self { sighting: Sighting { newest: None, at: cluster.tasks.now() }, free: BTreeMap::new() }
+    }
+
     /// Two samples side by side tell that, so the slowest of the others need not be waited for.
     fn has_found_the_end(&self) -> bool {
         self.sighting.newest.is_some_and(|Slot(used)| self.free.contains_key(&Slot(used + WINDOW)))

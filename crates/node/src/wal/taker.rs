@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::oneshot;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use roost_breaks::broken;
 use roost_format::bundle::{self, Label};
@@ -38,10 +39,15 @@ pub(crate) async fn fence_without_record(cluster: &Cluster, term: TermId) -> Res
     // In the ring's first round, a cell that has an object is full.
     let has_gone_round = tail.used_to().0 + WINDOW > record.ring.cells();
     let may_be_free = |loss: &Loss| has_gone_round && tail.may_be_free(loss);
-    match tail.losses().into_iter().find(may_be_free) {
-        Some(loss) => Err(Damaged::at(&record.key_of(loss.slot))(Damage::Checksum)),
-        None => Ok(()),
+    let unfenced = |slot| Err(Damaged::at(&record.key_of(slot))(Damage::Checksum));
+    if let Some(loss) = tail.losses().into_iter().find(may_be_free) {
+        return unfenced(loss.slot);
     }
+    // What looked like the end of a first round may be a stretch that was removed.
+    let rest = Vec::from_iter((tail.used_to().0 + WINDOW..record.ring.cells()).map(Slot));
+    let contents = join_all(rest.iter().map(|&slot| taker.take(slot))).await;
+    let is_seal = |content: &Object| Label::of_whole(&content.bytes) == Ok(Label::Seal);
+    contents.iter().position(|it| !is_seal(it)).map_or(Ok(()), |index| unfenced(rest[index]))
 }
 
 /// It is no loss, though we cannot read it. A newer node will finish the seal.

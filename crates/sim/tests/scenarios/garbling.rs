@@ -1,6 +1,7 @@
 //! What one node read at one moment is no verdict on the bucket.
 
 use futures::future::{join, join_all};
+use roost_format::bundle::Label;
 use roost_format::{Ring, Stored, TermId, TermRecord, keys};
 use roost_node::{Account, Caller, Config, Failure, Node};
 use roost_protocol::log::READ_LEASE_OUTLASTED;
@@ -12,7 +13,7 @@ use roost_sim::world::BucketFault::{
 };
 use roost_sim::world::{Cut, Machine};
 
-use crate::damage::{FLIP_FIRST, REMOVE};
+use crate::damage::{FLIP_FIRST, REMOVE, replace_the_node};
 use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 
 const DATABASES: usize = 6;
@@ -86,6 +87,10 @@ enum Harm {
     Nothing,
     DatabasesRecord,
     TermsRecord,
+    /// So many of the ring's first cells are removed with it, so that the log seems to be empty.
+    TermsRecordAndCells(usize),
+    /// All that the ring's second round has written is removed with it, and the rest can be read.
+    TermsRecordAndLastRound,
     /// The cells get what they held a round before, so the owner finds versions that it did not announce.
     OlderSegments,
 }
@@ -105,9 +110,23 @@ async fn delete_behind_a_frozen_owner(stage: Stage, cut: Cut, harm: Harm) {
     let _cut = stage.network.split(&[owner], &stage.all_but(owner), cut);
     let _unaware = stage.bucket.inject(Some(owner), StallUnder("terms/"));
     let frozen = stage.host(owner).unwrap().freeze(None);
-    let garbling = stage.bucket.inject(None, CachesBadCopies("log/"));
-    if harm == Harm::TermsRecord {
+    let garbling = (harm != Harm::TermsRecordAndLastRound)
+        .then(|| stage.bucket.inject(None, CachesBadCopies("log/")));
+    let is_record_lost = matches!(
+        harm,
+        Harm::TermsRecord | Harm::TermsRecordAndCells(_) | Harm::TermsRecordAndLastRound
+    );
+    if is_record_lost {
         stage.bucket.tamper(&keys::term(term), REMOVE);
+    }
+    if harm == Harm::TermsRecordAndLastRound {
+        let cells = stage.bucket.keys(&keys::log(term));
+        let is_new = |key: &&String| matches!(Label::of(&stage.bucket.bytes(key)), Ok(Label::Segment(_, slot)) if slot.0 >= cells.len() as u64);
+        cells.iter().filter(is_new).for_each(|key| stage.bucket.tamper(key, REMOVE));
+    }
+    if let Harm::TermsRecordAndCells(count) = harm {
+        let cells = stage.bucket.keys(&keys::log(term));
+        cells.iter().take(count).for_each(|key| stage.bucket.tamper(key, REMOVE));
     }
     stage.sim.sleep(seconds(30)).await;
     if harm == Harm::DatabasesRecord {
@@ -121,7 +140,7 @@ async fn delete_behind_a_frozen_owner(stage: Stage, cut: Cut, harm: Harm) {
     let reply = stage.request(owner, pipeline(0, insert)).await;
     let has_written = reply.is_ok_and(|reply| !String::from_utf8_lossy(&reply).contains("error"));
     assert!(!(deleted.is_ok() && has_written), "a write to a deleted database was acknowledged");
-    assert!(deleted.is_ok() || harm == Harm::TermsRecord, "{deleted:?}");
+    assert!(deleted.is_ok() || is_record_lost, "{deleted:?}");
 }
 
 async fn delete_through(stage: &Stage, via: Machine) -> Result<(), Unanswered> {
@@ -150,6 +169,28 @@ fn nor_does_one_that_is_behind_a_firewall_that_refuses_connections() {
 fn nor_does_one_whose_term_has_lost_its_record() {
     let harm = Harm::TermsRecord;
     play(2, small_ring(), move |stage| delete_behind_a_frozen_owner(stage, Cut::Silent, harm));
+}
+
+#[test]
+fn nor_does_one_whose_log_has_lost_its_start_too() {
+    // Its next slot lies past the first window, and only the smaller ring has come round.
+    for (cells, removed) in [(512, 512), (512, 32), (72, 32)] {
+        let (ring, harm) = (Ring::of(cells), Harm::TermsRecordAndCells(removed));
+        play(2, Config { ring, ..small_ring() }, move |stage| async move {
+            stage.sim.sleep(seconds(if cells == 72 { 45 } else { 0 })).await;
+            delete_behind_a_frozen_owner(stage, Cut::Silent, harm).await;
+        });
+    }
+}
+
+/// A known issue: the owner is about to replace an old segment, and nothing says which.
+#[test]
+#[should_panic(expected = "a write to a deleted database was acknowledged")]
+fn nor_does_one_whose_log_has_lost_its_end_too() {
+    play(2, Config { ring: Ring::of(100), ..small_ring() }, async |stage| {
+        stage.sim.sleep(seconds(70)).await;
+        delete_behind_a_frozen_owner(stage, Cut::Silent, Harm::TermsRecordAndLastRound).await;
+    });
 }
 
 #[test]
@@ -182,6 +223,24 @@ fn a_database_whose_log_is_all_noise_is_deleted_whether_or_not_its_owner_answers
             delete_through(&stage, other).await.unwrap();
         });
     }
+}
+
+/// A known issue: the old segments' versions were in the record, and no other may be written over.
+#[test]
+#[should_panic(expected = "the damaged database cannot be deleted")]
+fn a_database_whose_term_has_lost_both_its_record_and_its_log_is_deleted() {
+    play(1, small_ring(), async |stage| {
+        stage.run(0, &["CREATE TABLE t (x)"]).await;
+        stage.sim.sleep(seconds(50)).await;
+        let term = term_of_the_first(&stage);
+        let objects = [stage.bucket.keys(&keys::log(term)), vec![keys::term(term)]].concat();
+        let harm =
+            || objects.iter().for_each(|it| stage.bucket.tamper(it, |_| Some(b"noise".into())));
+        replace_the_node(&stage, harm).await;
+        let is_refused =
+            matches!(stage.delete(0).await, Err(Unanswered::Failed(Failure::Damaged(_))));
+        assert!(!is_refused, "the damaged database cannot be deleted");
+    });
 }
 
 fn expect_no_alarm(stage: &Stage) {
