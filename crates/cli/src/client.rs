@@ -55,6 +55,8 @@ pub struct Client {
     /// Counts through the URLs.
     turn: Cell<usize>,
     has_connected: Cell<bool>,
+    /// The latest that a database has asked for. Each refusal would cost a stream its TEMP objects.
+    stamp: Cell<Option<KeyStamp>>,
 }
 
 /// How an attempt failed.
@@ -120,6 +122,7 @@ impl Connection {
             patience: self.patience,
             turn: Cell::new(0),
             has_connected: Cell::new(false),
+            stamp: Cell::new(None),
         })
     }
 }
@@ -141,6 +144,11 @@ impl Client {
         self.persist(method, path, attempt).await
     }
 
+    fn new_key(&self) -> String {
+        let stamp = self.stamp.get().map(|stamp| stamp.to_string()).unwrap_or_default();
+        format!("{stamp}{:032x}", rand::random::<u128>())
+    }
+
     /// Makes attempts at one request, through one node after another.
     pub async fn persist<T>(
         &self,
@@ -148,7 +156,7 @@ impl Client {
         path: &str,
         attempt: impl AsyncFn(RequestBuilder) -> std::result::Result<T, Miss>,
     ) -> Result<T> {
-        let mut key = format!("{:032x}", rand::random::<u128>());
+        let mut key = self.new_key();
         let (mut deadline, mut pause) = (None, FIRST_PAUSE);
         // The start of the first attempt that may have applied.
         let mut in_doubt_since: Option<Stopwatch> = None;
@@ -187,9 +195,10 @@ impl Client {
                 Err(Miss::Final(error)) if error.code == Failure::KEYS_LOST => {
                     match KeyStamp::named_in(&error.message) {
                         _ if in_doubt_since.is_some() => return Err(in_doubt(&error.message)),
-                        Some(stamp) => key = format!("{stamp}{:032x}", rand::random::<u128>()),
+                        Some(stamp) => self.stamp.set(Some(stamp)),
                         None => return Err(error),
                     }
+                    key = self.new_key();
                     error.message
                 }
                 Err(Miss::Final(error)) => return Err(error),

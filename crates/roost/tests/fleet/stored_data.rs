@@ -335,4 +335,7 @@ async fn commands_go_on_writing_to_a_restored_database_that_refuses_plain_keys()
     fleet.import_notes("a", 3).await;
     fleet.roost(&["sql", "a", "INSERT INTO notes (body) VALUES ('new')"]).await.ok();
     assert_eq!(fleet.notes_in_bucket("a").await.len(), 4);
+    // Each refusal would cost a shell its TEMP tables.
+    let script = "CREATE TEMP TABLE t (x);\nINSERT INTO t VALUES (1);\n";
+    run(&mut fleet.command(&["shell", "a"]), script).await.ok();
 }
