@@ -1,6 +1,6 @@
 # keys_lost_with_damage: a repeat applied again once its damaged database had been restored or deleted
 
-**Status:** fixed; open for a repeat that itself replaces the damaged database. **Kind:** wrong answer.
+**Status:** fixed; open if the creation marker is lost too. **Kind:** wrong answer.
 
 **How it showed.** In the simulator: a keyed write, a checkpoint, a flipped bit in the database's record, an import of its backup, and a repeat of the write within its ten minutes.
 In the same way a repeated import undid the restore, and a repeated `COMMIT` was told that it had not committed.
@@ -18,7 +18,17 @@ In `salvage.rs`, `a_repeat_of_an_import_whose_key_was_lost_does_not_undo_a_resto
 **Cost.** Availability: for ten minutes of such a database's waking time, and at most twenty by the wall clock, a client that sets its own keys must stamp them to write. Our own pay one more round trip and commit for each write.
 Protocol: one more error code. Nothing stored changes its layout.
 
-**What is left.** The request that replaces the damaged database is not asked for a stamp, since there is no record yet to keep one in, and any client must be able to restore. So if it is itself a repeat of a deletion or an import whose key was lost, it
-replaces what could not be read, and might have been repaired. `a_repeat_of_an_import_whose_key_was_lost_does_not_replace_the_damaged_database` shows that, and is expected to fail.
-A node's own retry of a request with no key is not refused either. For that to apply twice, the write, the damage and the restore must all fall within the request's 20 s.
-A wall clock that is over ten minutes ahead of the replacing node's ends the notice early.
+**Attacked.** In the simulator, four more ways were found. Each has a test that failed before it was mended.
+
+- A repeat of a deletion or an import replaced the damaged database, which might have been repaired. That request cannot be asked for a stamp, since any client must be able to restore. So the keys of those requests are now kept
+  in the creation marker too, for twenty minutes. One that is there, and has lost its record, gets `DAMAGED`: `a_repeat_of_an_import_whose_key_was_lost_does_not_replace_the_damaged_database` and the test after it.
+  It costs each keyed deletion or import a write and one or two reads. The marker has one more field, its last. If a node dies between that write and its swap, a restore needs a new key.
+- A node's own retry of a keyless write applied again, if the damage and the restore fell within its 20 s. A call now says whether an earlier one is in doubt, and if so ends in 504:
+  `a_nodes_own_retry_of_a_keyless_write_does_not_apply_once_damage_has_taken_its_key`. So while a notice lasts, a write that meets a failover may get 504 though it did not apply.
+- The same retry of a keyed deletion was told `KEYS_LOST`. Its client had sent only one copy, and so would have stamped a new key and deleted again: `a_nodes_own_retry_of_a_deletion_whose_key_was_lost_ends_in_doubt`.
+- A refusal costs a stream its TEMP objects. The stream is told, so nothing goes to the wrong table, but `roost shell` lost them at each write. It now keeps the stamp: `commands_go_on_writing_to_a_restored_database_that_refuses_plain_keys`.
+
+With real nodes, the first build of version 2 served a database whose age had jumped, passed calls both ways, and read the new markers. It refuses no repeat, and hashes a stamped key differently, so finish an upgrade before restoring.
+
+**What is left.** A repeat whose reply was lost with the damage cannot be given it. If the marker is lost with the record, nothing knows the key of a deletion or an import, and its repeat replaces the damaged database.
+`nor_does_one_whose_marker_was_lost_too` shows that, and is expected to fail. A wall clock that is over ten minutes ahead of the replacing node's ends the notice early.

@@ -110,12 +110,14 @@ impl Stored for DatabaseRecord {
     const KIND: [u8; 4] = *b"enty";
 }
 
-/// What a creation marker holds once its database has been replaced with its last commits unknown.
-/// Until then it is empty.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+/// What must outlast the loss of a database's record. Until there is some, its creation marker is empty.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CreationMarker {
-    /// The epoch that the latest such replacement jumped to.
+    /// The epoch that it jumped to when it was last replaced with its last commits unknown.
     pub jumped_to: Epoch,
+    /// The keys of its recent deletions and imports, each with its time in seconds since 1970.
+    #[serde(deserialize_with = "crate::envelope::appended")]
+    pub replacements: Vec<(crate::RequestKey, u64)>,
 }
 
 impl Stored for CreationMarker {

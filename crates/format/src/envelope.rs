@@ -76,7 +76,7 @@ fn checked(bytes: &[u8]) -> Result<&[u8], Damage> {
 }
 
 /// For a last field that the first builds of this version neither write nor read.
-pub(crate) fn appended<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+pub fn appended<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
     rest: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(rest).unwrap_or_default())

@@ -160,7 +160,11 @@ fn specimens() -> Vec<(String, Bytes)> {
         (keys::overflow_object(TERM, 5), overflow.remove(0)),
         (keys::database(&name()), database().encode()),
         (keys::creation_marker(&name()), Bytes::new()),
-        (keys::creation_marker(&name()), CreationMarker { jumped_to: Epoch(7) }.encode()),
+        (
+            keys::creation_marker(&name()),
+            CreationMarker { jumped_to: Epoch(7), replacements: vec![(RequestKey([3; 16]), 8)] }
+                .encode(),
+        ),
         (keys::part(&name(), part), layer),
         search(Subject::Layers(vec![name()])),
         search(Subject::Term(TERM)),

@@ -120,6 +120,9 @@ pub(crate) struct Call {
     pub addressee: Addressee,
     /// On the receiver's clock. Nothing of the call is published after it.
     pub deadline: Instant,
+    /// An earlier call for the same copy of the request may have applied, unknown to its client.
+    #[serde(deserialize_with = "roost_format::appended")]
+    pub is_in_doubt: bool,
 }
 
 impl Call {

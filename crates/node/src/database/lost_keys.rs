@@ -5,18 +5,30 @@
 //! idempotency record itself and lasts as long as those that were lost would have. While it does, a
 //! write under a client's key is refused, and told a *stamp* that did not exist before the loss. A key
 //! that begins with that stamp was made afterwards, so its records are all here. A client that knows
-//! its request to be new sends it again under such a key.
+//! its request to be new sends it again under such a key. A node knows the same of a request
+//! that came with no key.
+//!
+//! The replacement itself is asked for no stamp, since any client must be able to restore. So the keys
+//! of deletions and imports are kept in the creation marker too, where the same damage does not reach.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_format::{Age, DatabaseRecord, Epoch, IdempotencyBlock, IdempotencyRecord, RequestKey};
+use roost_format::{
+    Age, CreationMarker, DatabaseRecord, Epoch, IdempotencyBlock, IdempotencyRecord, RequestKey,
+    Stored, keys,
+};
 use roost_protocol::idempotency::LIFETIME;
+use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Holder;
 
 use super::open::OpenDatabase;
-use super::{Term, repeats};
+use super::{Service, Term, marker, repeats};
+use crate::cluster::admin::{AdminKind, Replacement};
+use crate::cluster::messages::Call;
 use crate::request::Failure;
+use crate::runtime::purpose::Purpose;
+use crate::storage::store::Written;
 
 const NOTICE: RequestKey = RequestKey(*b"records are lost");
 /// A database's age stands still while it sleeps, so the wall clock ends a notice too. This is twice
@@ -43,11 +55,12 @@ pub(super) fn leave_notice(term: &Term, record: &mut DatabaseRecord, jumped_to: 
 /// For a request whose key has no record. `Some` is what it must be told in place of a commit.
 pub(super) async fn refusal(
     term: &Term,
+    call: &Call,
     database: &OpenDatabase,
     holder: &Holder,
     key: RequestKey,
 ) -> Result<Option<Failure>, Failure> {
-    if key.is_made_up() {
+    if key.is_made_up() && !call.is_in_doubt {
         return Ok(None);
     }
     let Some(notice) = repeats::find(term, database, holder, NOTICE).await? else {
@@ -55,5 +68,64 @@ pub(super) async fn refusal(
     };
     let (written, stamp) = (Duration::from_millis(notice.request), notice.request as u32);
     let is_over = term.tasks.wall_clock().saturating_sub(written) > NOTICE_LASTS;
-    Ok((!is_over && key.stamp() != stamp).then(|| Failure::keys_lost(stamp)))
+    // A client that has sent only one copy would take a stamp as leave to send another.
+    let refusal = || if call.is_in_doubt { in_doubt() } else { Failure::keys_lost(stamp) };
+    Ok((!is_over && key.stamp() != stamp).then(refusal))
+}
+
+fn in_doubt() -> Failure {
+    Failure::unknown("Damage has taken the record of whether an earlier attempt applied")
+}
+
+/// Comes before anything that settles a replacement under a client's key.
+pub(super) async fn note_replacement(
+    service: &Service,
+    account: &Account,
+    Replacement { key, kind, .. }: &Replacement,
+) {
+    if key.is_made_up() || *kind == AdminKind::Fork {
+        return;
+    }
+    loop {
+        let (mut marker, when) = match marker::read(service, account).await {
+            (Ok(marker), when) => (marker, when),
+            (Err(damage), _) if damage.is_of_version() => return,
+            (Err(_), when) => (CreationMarker::default(), when),
+        };
+        let now = service.tasks.wall_clock();
+        marker.replacements.retain(|&(_, noted_s)| is_recent(noted_s, now));
+        if marker.replacements.iter().any(|(noted, _)| noted == key) {
+            return;
+        }
+        marker.replacements.push((*key, now.as_secs()));
+        let (why, place) = (Purpose::Client(account), keys::creation_marker(&account.database));
+        if let Written::Won(_) = service.store.write(why, &place, marker.encode(), when).await {
+            return;
+        }
+    }
+}
+
+/// For a replacement of a damaged database, whose key is not among the records that are left of it.
+pub(super) async fn check_replacement(
+    service: &Service,
+    call: &Call,
+    key: RequestKey,
+) -> Result<(), Failure> {
+    if key.is_made_up() {
+        return if call.is_in_doubt { Err(in_doubt()) } else { Ok(()) };
+    }
+    let noted = marker::read(service, &call.account()).await.0.unwrap_or_default().replacements;
+    let now = service.tasks.wall_clock();
+    if noted.iter().any(|&(noted, noted_s)| noted == key && is_recent(noted_s, now)) {
+        return Err(Failure::Damaged(
+            "The database is damaged, and an earlier copy of this request may have applied before \
+            that. This copy did not. To replace the database now, use a new Idempotency-Key"
+                .into(),
+        ));
+    }
+    Ok(())
+}
+
+fn is_recent(noted_s: u64, now: Duration) -> bool {
+    now.saturating_sub(Duration::from_secs(noted_s)) <= NOTICE_LASTS
 }

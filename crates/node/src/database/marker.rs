@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::join;
-use roost_format::{Damage, DatabaseName, DatabaseRecord, keys};
+use roost_format::{CreationMarker, Damage, DatabaseName, DatabaseRecord, keys};
 use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
 
@@ -104,6 +104,18 @@ fn look_for_evidence(
             Ok(evidence) => evidence,
             Err(oneshot::Canceled) => look(&term.service, account).await,
         }
+    }
+}
+
+/// With the condition on which it can be replaced.
+pub(super) async fn read(
+    service: &Service,
+    account: &Account,
+) -> (Result<CreationMarker, Damage>, Condition) {
+    let (why, key) = (Purpose::Client(account), keys::creation_marker(&account.database));
+    match service.store.get_checked(why, &key, None, |it| CreationMarker::of(it)).await {
+        Some((object, read)) => (read, Condition::Matches(object.version)),
+        None => (Err(Damage::Missing), Condition::Absent),
     }
 }
 

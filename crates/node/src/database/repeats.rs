@@ -18,7 +18,7 @@ use roost_protocol::scheduler::memory::{Holder, Use};
 use super::checkpoint::{Then, checkpoint, room_for};
 use super::open::{HeldKey, MaintenanceLock, OpenDatabase, Ungated};
 use super::{Term, lost_keys};
-use crate::cluster::messages::Sql;
+use crate::cluster::messages::{Call, Sql};
 use crate::request::Failure;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::world::{Instant, Runtime};
@@ -175,9 +175,9 @@ pub(super) async fn bind_reused_key(
 pub(super) async fn recall(
     term: &Arc<Term>,
     database: &Arc<OpenDatabase>,
+    call: &Call,
     sql: &Sql,
     request: &Request,
-    deadline: Instant,
 ) -> Result<Recalled, Failure> {
     let (step, issued) = request.transaction_step().unzip();
     let looks_like_a_write = !sql.caller.read_only && !request.looks_like_a_read();
@@ -207,7 +207,8 @@ pub(super) async fn recall(
         KeyUse::AnotherRequest => {
             if refusal_binds_key(sql) {
                 let holder = request.holder();
-                Box::pin(bind_reused_key(term, database, holder, (key, hash), deadline)).await?;
+                Box::pin(bind_reused_key(term, database, holder, (key, hash), call.deadline))
+                    .await?;
             }
             return Err(Failure::key_reused());
         }
@@ -236,7 +237,7 @@ pub(super) async fn recall(
     // A step commits only in a transaction that this epoch has open, so no copy of it did before.
     let refusal = match step {
         Some(_) => None,
-        None => Box::pin(lost_keys::refusal(term, database, request.holder(), key)).await?,
+        None => Box::pin(lost_keys::refusal(term, call, database, request.holder(), key)).await?,
     };
     Ok(Recalled::First(Box::new(FirstCopy { key, hash, step, may_commit, refusal, _held: held })))
 }

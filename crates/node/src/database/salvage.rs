@@ -30,7 +30,7 @@ use super::quota::ask_to_replace;
 use super::repeats::KeyUse;
 use super::replace::{own_record, recall, replaced};
 use super::spill::Spill;
-use super::{Service, Term, lost_keys, repeats};
+use super::{Service, Term, lost_keys, marker, repeats};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Pin, Replacement};
 use crate::cluster::envelope::ask;
 use crate::cluster::membership;
@@ -106,6 +106,11 @@ pub(super) async fn serve(
     {
         return Ok(answer);
     }
+    // A replacement's key is never in a log alone.
+    let may_be_lost = remains.lacks_keys || remains.lost == Lost::Record;
+    if let Some(replacement) = replacement.filter(|_| may_be_lost) {
+        lost_keys::check_replacement(service, call, replacement.key).await?;
+    }
     let pin = Pin::to(&remains.record);
     match epoch {
         Some(epoch) if epoch < pin.epoch => return Ok(Answer::EpochOver),
@@ -124,7 +129,7 @@ pub(super) async fn serve(
 
     remains.wait_out_owner(term, &account).await?;
     let jump = remains.jump(service, &account).await?;
-    let last_epoch = jump.as_ref().map_or(remains.record.epoch, |jump| jump.epoch);
+    let last_epoch = jump.as_ref().map_or(remains.record.epoch, |jump| jump.marker.jumped_to);
     ask_to_replace(service, &account, last_epoch, contents, call.deadline)
         .await
         .map_err(unbound)?;
@@ -188,8 +193,7 @@ enum Lost {
 /// empty object, which no damage to bytes can reach. Should both be lost, the wall clock is left: no
 /// database has had a claim in each millisecond, or a commit in each microsecond.
 struct Jump {
-    epoch: Epoch,
-    /// Of the marker.
+    marker: CreationMarker,
     when: Condition,
 }
 
@@ -314,23 +318,18 @@ impl Remains {
             return Ok(None);
         }
         let (why, key) = (Purpose::Client(account), keys::creation_marker(&self.record.name));
-        let found = service.store.get_checked(why, &key, None, |it| CreationMarker::of(it)).await;
-        let (read, when) = match found {
-            Some((object, read)) => (read, Condition::Matches(object.version)),
-            None => (Err(Damage::Missing), Condition::Absent),
-        };
-        let earlier = match read {
-            Ok(marker) => marker.jumped_to,
-            Err(damage) => {
-                write_off(service, why, Damaged { key, damage }).await.map(|()| Epoch(0))?
-            }
-        };
+        let (read, when) = marker::read(service, account).await;
+        if let Err(damage) = read {
+            write_off(service, why, Damaged { key, damage }).await?;
+        }
+        let CreationMarker { jumped_to: earlier, replacements } = read.unwrap_or_default();
         let listed = service.store.list(why, &keys::jumps(&self.record.name), None).await;
         let listed = listed.iter().filter_map(|key| keys::number_of(key)).map(Epoch);
         let earlier = listed.fold(earlier, Epoch::max);
         let by_the_clock = service.tasks.wall_clock().as_millis() as u64;
         let past_the_known = earlier.max(self.record.epoch).0.saturating_add(LEAST_JUMP);
-        Ok(Some(Jump { epoch: Epoch(by_the_clock.max(past_the_known)), when }))
+        let jumped_to = Epoch(by_the_clock.max(past_the_known));
+        Ok(Some(Jump { marker: CreationMarker { jumped_to, replacements }, when }))
     }
 
     /// `None` unless the swap is known to have won.
@@ -345,14 +344,18 @@ impl Remains {
         let (service, why) = (&term.service, Purpose::Client(account));
         let Self { record: mut old, when, lost, lacks_keys } = self;
         if lacks_keys || jump.is_some() {
-            lost_keys::leave_notice(term, &mut old, jump.as_ref().map(|jump| jump.epoch));
+            lost_keys::leave_notice(
+                term,
+                &mut old,
+                jump.as_ref().map(|jump| jump.marker.jumped_to),
+            );
         }
         let (mut epoch, mut txid) = (old.epoch, old.txid);
-        if let Some(jump) = jump {
-            (epoch, txid) = (jump.epoch, txid.max(TxId(jump.epoch.0.saturating_mul(1000))));
-            let (key, marker) =
-                (keys::creation_marker(&old.name), CreationMarker { jumped_to: epoch });
-            let Written::Won(_) = service.store.write(why, &key, marker.encode(), jump.when).await
+        if let Some(Jump { marker, when }) = jump {
+            epoch = marker.jumped_to;
+            txid = txid.max(TxId(epoch.0.saturating_mul(1000)));
+            let key = keys::creation_marker(&old.name);
+            let Written::Won(_) = service.store.write(why, &key, marker.encode(), when).await
             else {
                 return None;
             };
@@ -365,6 +368,7 @@ impl Remains {
         let old = DatabaseRecord { txid, ..old };
         let mut record = replaced(term, old, replacement, &own, contents).await;
         let spill = Spill::write(term, why, &mut record).await;
+        lost_keys::note_replacement(service, account, replacement).await;
         record.epoch = epoch;
         begin_epoch(&mut record);
         let key = keys::database(&record.name);

@@ -103,7 +103,7 @@ async fn run(
         // A failover outlasts several attempts of each request, and only the last is worth running.
         let entered = term.databases.enter(term, &account, call.addressee, if_unused);
         let in_use = unless(&mut hang_up, entered).await.ok_or_else(hung_up)??;
-        let recalled = recall(term, &in_use, sql, &request, call.deadline);
+        let recalled = recall(term, &in_use, call, sql, &request);
         let recalled = unless(&mut hang_up, recalled).await;
         let ungated = match recalled.ok_or_else(hung_up)? {
             Ok(Recalled::First(first)) => {

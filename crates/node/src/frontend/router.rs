@@ -266,6 +266,7 @@ impl Journey<'_> {
             work: self.work.clone(),
             addressee: self.next.addressee(),
             deadline: self.void_at,
+            is_in_doubt: !self.in_doubt.is_empty(),
         };
         if peer.member.address == self.frontend.config.address {
             let outcome;

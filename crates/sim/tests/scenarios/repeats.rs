@@ -692,6 +692,90 @@ fn once_keys_are_lost_a_new_write_applies_once_under_a_stamped_key_and_later_und
     }
 }
 
+/// The owner's write under `prefix` lands, and it dies unaware. The node that sent it the request is frozen
+/// while the database's record is damaged and `replace` runs, and then tries again.
+async fn retry_across_damage<T: Send + 'static, F>(
+    stage: &Stage,
+    prefix: &str,
+    request: impl FnOnce(Node) -> F,
+    replace: impl AsyncFnOnce(Machine),
+) -> Result<T, Unanswered>
+where
+    F: Future<Output = Result<T, Failure>> + Send + 'static,
+{
+    let owner = stage.owner(0);
+    let [router, third] = stage.all_but(owner)[..] else { panic!("three nodes are needed") };
+    let objects =
+        || Vec::from_iter(stage.bucket.keys(prefix).iter().map(|key| stage.bucket.bytes(key)));
+    let trouble = async {
+        let before = objects();
+        while objects() == before {
+            stage.sim.sleep(ROUND_TRIP / 20).await;
+        }
+        let _frozen = stage.host(router).unwrap().freeze(None);
+        stage.crash(owner);
+        stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
+        replace(third).await;
+    };
+    join(stage.call(router, request), trouble).await.0
+}
+
+async fn delete_and_begin_again(stage: &Stage, via: Machine) {
+    let delete = async |node: Node| node.delete(&account(0), Caller::ANY_WRITER, None).await;
+    stage.call(via, delete).await.unwrap();
+    stage.request(via, batch(None, NEW, &[CREATE])).await.unwrap();
+}
+
+#[test]
+fn a_nodes_own_retry_of_a_keyless_write_does_not_apply_once_damage_has_taken_its_key() {
+    play(3, config(), async |stage| {
+        stage.must(&[CREATE]).await;
+        let log = keys::log(stage.audit.record(&name(0)).unwrap().owner.unwrap());
+        let write = async |node: Node| node.request(batch(None, NEW, &[INSERT])).await;
+        let replace = async |via| delete_and_begin_again(&stage, via).await;
+        let ended = retry_across_damage(&stage, &log, write, replace).await;
+        assert_eq!(stage.rows().await, "0", "the deleted row is back");
+        assert!(matches!(ended, Err(Unanswered::Failed(Failure::OutcomeUnknown(_)))), "{ended:?}");
+    });
+}
+
+/// `KEYS_LOST` would tell a client that has sent one copy to send another under a new key.
+#[test]
+fn a_nodes_own_retry_of_a_deletion_whose_key_was_lost_ends_in_doubt() {
+    for (key, is_replaced) in [(Some("k"), true), (None, true), (Some("k"), false), (None, false)] {
+        play(3, config(), move |stage| async move {
+            stage.must(&[CREATE]).await;
+            let delete =
+                async move |node: Node| node.delete(&account(0), Caller::ANY_WRITER, key).await;
+            let replace = async |via| match is_replaced {
+                true => delete_and_begin_again(&stage, via).await,
+                false => stage.sim.sleep(seconds(1)).await,
+            };
+            let ended = retry_across_damage(&stage, "entities/", delete, replace).await;
+            let is_unknown = matches!(ended, Err(Unanswered::Failed(Failure::OutcomeUnknown(_))));
+            assert!(is_unknown, "{key:?}, {is_replaced}: {ended:?}");
+        });
+    }
+}
+
+#[test]
+fn a_stream_whose_write_is_refused_for_lost_keys_does_not_lose_its_temp_table_unawares() {
+    play(1, config(), async |stage| {
+        let (_, backup) = write_and_lose_the_key(&stage).await;
+        stage.import(account(0), "restore", &backup).await.unwrap();
+        let run = async |key: Option<String>, baton: &Value, sql: &str| {
+            let requests = [json!({"type": "execute", "stmt": {"sql": sql}})];
+            let body = json!({"baton": baton, "requests": requests}).to_string();
+            stage.send(&Request { idempotency_key: key, ..pipeline(0, body) }).await
+        };
+        let baton = run(None, NEW, "CREATE TEMP TABLE t(x)").await.unwrap()["baton"].take();
+        let refused = run(Some("b".into()), &baton, "DELETE FROM t").await;
+        let stamp = KeyStamp::named_in(&refused.unwrap_err().to_string()).unwrap();
+        _ = run(Some(format!("{stamp}b")), &baton, "DELETE FROM t").await;
+        assert_eq!(stage.rows().await, "1", "the permanent table was emptied");
+    });
+}
+
 #[test]
 fn a_commit_whose_record_was_lost_with_damage_is_not_called_lost() {
     play(1, config(), async |stage| {

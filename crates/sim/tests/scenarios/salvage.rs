@@ -453,12 +453,41 @@ fn a_repeat_of_an_import_whose_key_was_lost_does_not_undo_a_restore() {
     }
 }
 
-/// A known issue: it is the very request that an operator would send to restore the database.
+#[test]
+fn a_repeat_of_an_import_whose_key_was_lost_does_not_replace_the_damaged_database() {
+    for kind in ["entities/", "layers/"] {
+        play(1, config(), move |stage| async move {
+            let file = import_and_lose(&stage, kind).await;
+            _ = stage.import_once(own(), "first".into(), &file).await;
+            assert!(stage.export(0).await.is_err(), "the repeat replaced the database");
+            stage.import_once(own(), "restore".into(), &file).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn nor_does_a_repeat_of_a_deletion_that_replaced_it_before() {
+    play(1, config(), async |stage| {
+        let delete = async |node: Node| node.delete(&own(), Caller::ANY_WRITER, Some("k")).await;
+        let harm = || stage.bucket.tamper(&keys::database(&name(0)), FLIP_FIRST);
+        for is_repeat in [false, true] {
+            stage.run(0, &["CREATE TABLE t (x)"]).await;
+            replace_the_node(&stage, harm).await;
+            assert_eq!(stage.call(stage.running()[0], delete).await.is_err(), is_repeat);
+        }
+        expect_damage(&stage, "entities/").await;
+        stage.sim.sleep(seconds(1200)).await;
+        stage.call(stage.running()[0], delete).await.unwrap();
+    });
+}
+
+/// A known issue: nothing tells it from the request that an operator would send to restore the database.
 #[test]
 #[should_panic(expected = "the repeat replaced the database")]
-fn a_repeat_of_an_import_whose_key_was_lost_does_not_replace_the_damaged_database() {
+fn nor_does_one_whose_marker_was_lost_too() {
     play(1, config(), async |stage| {
         let file = import_and_lose(&stage, "entities/").await;
+        stage.bucket.tamper(&keys::creation_marker(&name(0)), FLIP_FIRST);
         _ = stage.import_once(own(), "first".into(), &file).await;
         assert!(stage.export(0).await.is_err(), "the repeat replaced the database");
     });
