@@ -12,5 +12,6 @@
 
 **Cost.** A read with a limit fetches one item more.
 
-**What is left.** The session sees only what is read from it. A summary that is made from a `previous_response_id` lacks whatever that response never saw.
-And under an outer `EncryptedSession`, a read that the application makes from within the summary's own task passes for the SDK's.
+**Attacked.** A summary that is made from a response's id still erased what that response never saw: see [summary_of_a_response](summary_of_a_response.md). The rest was read against the SDK's code, and nothing was found.
+
+**What is left.** Under an outer `EncryptedSession`, a read that the application makes from within the summary's own task passes for the SDK's.

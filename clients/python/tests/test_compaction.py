@@ -250,3 +250,60 @@ async def test_a_session_with_a_limit_is_compacted_though_that_hides_items(
     await session.add_items(HISTORY)
     await session.run_compaction({"force": True})
     assert await session.get_items(100) == SUMMARY
+
+
+@pytest.mark.parametrize("kind", [RoostSession, ReadsInATask])
+@pytest.mark.parametrize("is_encrypted", [False, True])
+@pytest.mark.parametrize("is_streamed", [False, True])
+@pytest.mark.parametrize("news", ["before", "meanwhile", "after", "after, for a new worker"])
+async def test_the_summary_of_a_response_replaces_no_turn_that_the_response_has_not_seen(
+    client: roost.Client,
+    name: str,
+    kind: type[RoostSession],
+    is_encrypted: bool,
+    is_streamed: bool,
+    news: str,
+) -> None:
+    def worker() -> Any:
+        inner = compacting(kind(name, client))
+        inner.compaction_mode, inner.should_trigger_compaction = "auto", lambda _: False
+        return encrypted(inner) if is_encrypted else inner
+
+    async def add_news(now: str) -> str:
+        if news.startswith(now):
+            await worker().add_items(said("news"))
+        return "Be brief."
+
+    session = worker()
+    await add_news("before")
+    model = ScriptedModel([[assistant_message("Hello.")]])
+    agent = Agent(name="scripted", model=model, instructions=lambda _, __: add_news("meanwhile"))
+    if is_streamed:
+        run = Runner.run_streamed(agent, "Hi.", session=session, run_config=OFFLINE)
+        _ = [event async for event in run.stream_events()]
+    else:
+        await Runner.run(agent, "Hi.", session=session, run_config=OFFLINE)
+    await add_news("after")
+
+    session = worker() if "new worker" in news else session
+    with contextlib.suppress(roost.Conflict):
+        await session.run_compaction({"force": True, "response_id": "latest"})
+    if news != "before":
+        assert said("news")[0] in await session.get_items()
+        session = worker()
+        await session.run_compaction({"force": True, "compaction_mode": "input"})
+    assert await session.get_items() == SUMMARY
+
+
+@pytest.mark.parametrize("is_automatic", [False, True])
+async def test_one_worker_can_have_its_latest_response_summarised_at_any_time(
+    client: roost.Client, name: str, is_automatic: bool
+) -> None:
+    session = compacting(RoostSession(name, client))
+    session.compaction_mode, session.should_trigger_compaction = "auto", lambda _: is_automatic
+    for _ in range(2):
+        await asyncio.create_task(take_a_turn(session))
+        await session.get_items()
+        for _ in range(2):
+            await session.run_compaction({"force": True, "response_id": "latest"})
+            assert await session.get_items() == SUMMARY

@@ -9,7 +9,8 @@ from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from itertools import takewhile
-from typing import Any, TypeVar, cast
+from types import FrameType
+from typing import Any, TypeAlias, TypeVar, cast
 
 from agents import TResponseInputItem
 from agents.memory import (
@@ -30,6 +31,7 @@ __all__ = ["RoostSession"]
 
 _SCHEMA = "CREATE TABLE IF NOT EXISTS items (id INTEGER PRIMARY KEY, item TEXT NOT NULL)"
 _NEWEST = "SELECT id, item FROM items ORDER BY id DESC LIMIT ?"
+_NEWEST_ID = "SELECT max(id) FROM items"
 _OLDEST = "SELECT id, item FROM items ORDER BY id LIMIT 256"
 _POP = "DELETE FROM items WHERE id = (SELECT max(id) FROM items) RETURNING item"
 # Each addition starts a random way past the newest id. So no id comes back after a pop or a
@@ -40,6 +42,8 @@ _CHANGED = "SESSION_CHANGED"
 _EXPECT_NEWEST = expect(_CHANGED, "(SELECT max(id) FROM items) IS ?")
 # The SDK's functions that clear a session in order to refill it, and undo what they take for that.
 _REFILLERS = ("_replace_underlying_session_items", "_restore_underlying_session_items")
+# Those in which it reads for a compaction, and not for a model.
+_COMPACTORS = ("_run_compaction_locked", "_defer_compaction")
 
 
 @dataclass
@@ -50,14 +54,19 @@ class _Replacement:
     items: list[TResponseInputItem] = field(default_factory=list)
 
 
+_History: TypeAlias = tuple[str, int | None]
+"""A database, and its newest id."""
+
+
 @dataclass
 class _Read:
     """What one call of `get_items` saw."""
 
-    newest: set[tuple[str, int | None]] = field(default_factory=set)
-    """Each database that it read, with its newest id."""
+    newest: set[_History] = field(default_factory=set)
     is_whole: bool = False
     """Its caller's limit hid nothing that the session would have shown without it."""
+    is_for_a_response: bool = False
+    """It served a requested compaction that summarises a model's response, and not the items."""
 
 
 _F = TypeVar("_F", bound=Callable[..., Awaitable[list[TResponseInputItem]]])
@@ -67,6 +76,8 @@ _replacement: ContextVar[_Replacement | None] = ContextVar("replacement", defaul
 _this_read: ContextVar[_Read | None] = ContextVar("this_read", default=None)
 _last_reads: ContextVar[tuple[_Read, ...]] = ContextVar("last_reads", default=())
 """The last two calls of `get_items`."""
+_turn: ContextVar[tuple[object, set[_History]] | None] = ContextVar("turn", default=None)
+"""The session that was last read for a model, what it held, and what it has made of that since."""
 
 
 def _as_one_read(get_items: _F) -> _F:
@@ -77,7 +88,8 @@ def _as_one_read(get_items: _F) -> _F:
         if _this_read.get() is not None:
             return await get_items(*args, **kwargs)
         limit = args[1] if args[1:] else kwargs.get("limit")
-        seen = _Read(is_whole=limit is None)
+        compactor = _caller_among(_COMPACTORS)
+        seen = _Read(is_whole=limit is None, is_for_a_response=_summarises_a_response(compactor))
         token = _this_read.set(seen)
         try:
             items = await get_items(*args, **kwargs)
@@ -85,6 +97,8 @@ def _as_one_read(get_items: _F) -> _F:
             _this_read.reset(token)
         if seen.newest:
             _last_reads.set((*_last_reads.get()[-1:], seen))
+            if compactor is None:
+                _turn.set((args[0], set(seen.newest)))
         return items
 
     return cast(_F, remembering)
@@ -126,6 +140,8 @@ class RoostSession(SessionABC):
         self._databases = Databases(client, prefix, strict)
         self._database = self._databases.database(session_id)
         self.database_name = self._database.name
+        # The latest history of which a turn through this object had seen all, or its summary.
+        self._end_of_turn: _History | None = None
 
     def __init_subclass__(cls, **options: Any) -> None:
         super().__init_subclass__(**options)
@@ -180,6 +196,12 @@ class RoostSession(SessionABC):
         newest = {it for seen in reads for name, it in seen.newest if name == self.database_name}
         if len(newest) != 1 or not all(seen.is_whole for seen in reads):
             raise _conflict()
+        if reads[-1].is_for_a_response and self._end_of_turn not in reads[-1].newest:
+            message = (
+                "the response to be summarised may not have seen the whole session, which is left "
+                'as it is; pass compaction_mode="input"'
+            )
+            raise Conflict(_CHANGED, message)
         replacement = _Replacement(self.database_name)
         token = _replacement.set(replacement)
         try:
@@ -243,11 +265,20 @@ class RoostSession(SessionABC):
         rows = [[json.dumps(item, separators=(",", ":"))] for item in then_add]
         statements: list[Statement] = [
             _SCHEMA,
+            _NEWEST_ID,
             *first,
             *((_ADD_FIRST, (1 + secrets.randbits(_ID_GAP_BITS), item)) for [item] in rows[:1]),
             *inserts("INSERT INTO items (item) VALUES {}", [], rows[1:]),
+            _NEWEST_ID,
         ]
-        await await_session_mutation(self._databases.arun(self._database.batch(statements)))
+        done = await await_session_mutation(self._databases.arun(self._database.batch(statements)))
+        before, after = ((self.database_name, _newest_id(it.rows)) for it in (done[1], done[-1]))
+        session, seen = _turn.get() or (None, set())
+        if session is self and before in seen:
+            seen.add(after)
+            self._end_of_turn = after
+        elif first and before == self._end_of_turn:
+            self._end_of_turn = after
 
     async def _rows(self, query: Query) -> list[Row]:
         found = await self._databases.arun(or_empty(read(self._database, [query]), None))
@@ -262,12 +293,20 @@ def _conflict() -> Conflict:
     return Conflict(_CHANGED, "the session changed while it was compacted, and is left as it is")
 
 
+def _caller_among(names: tuple[str, ...]) -> FrameType | None:
+    """The SDK's calls look like any others, so only the stack can tell what they are for."""
+    frames = (frame for frame, _ in traceback.walk_stack(inspect.currentframe()))
+    return next((frame for frame in frames if frame.f_code.co_name in names), None)
+
+
+def _summarises_a_response(compactor: FrameType | None) -> bool:
+    """Only for the runner's compactions does the SDK check that the response saw every item."""
+    known = compactor.f_locals if compactor else {}
+    return known.get("resolved_mode") == "previous_response_id" and not known.get("is_automatic")
+
+
 def _refuse_to_refill() -> None:
-    """Through a wrapper the SDK's calls look like any others, so only the stack can tell."""
-    if any(
-        frame.f_code.co_name in _REFILLERS
-        for frame, _ in traceback.walk_stack(inspect.currentframe())
-    ):
+    if _caller_among(_REFILLERS):
         raise Rejected(
             "UNSAFE_COMPACTION",
             "a wrapper between the compaction and this session would clear it and then refill it, "
