@@ -7,12 +7,12 @@ A quota that had been refused for its prefix was set later, and a repeated `quar
 
 **Cause.** These routes ignored `Idempotency-Key`. Making a change twice is harmless only if no other comes between.
 
-**Fix.** Their outcomes are recorded in `rules/replies`, by a hash of the key and the request, before the reply leaves. `policy/repeats.rs` says why a second object is enough.
+**Fix.** Their outcomes are recorded in `rules/replies`, by a hash of the key and the request, before the reply leaves. A change writes [its intent](rule_change_repeated.md) there first.
 
 **Test.** `a_late_copy_of_an_order_to_resume_does_not_undo_a_later_suspension`, `a_late_copy_of_a_change_that_was_refused_changes_no_rule` and `a_late_copy_of_a_lift_forgives_no_later_crash`, on real nodes. Each fails without the fix.
 
-**Cost.** Format: one new object, which an older build neither reads nor removes. A change takes one more round trip to the bucket, and three with a key. It is in force after the first of them.
+**Cost.** Format: one new object, which an older build neither reads nor removes. The round trips are counted [with the intents](rule_change_repeated.md).
 
 **What failed.** Making each change conditional on the revision was rejected on paper: the holder of a stolen token could keep its own revocation from ever applying, by changing other rules.
 
-**What is left.** The change and its record are two writes. So a copy can apply a second time before its operator has been answered, or beside a copy that is being refused for a rule which changes at that moment.
+**Attacked.** The change and its record were two writes, which is [rule_change_repeated](rule_change_repeated.md).

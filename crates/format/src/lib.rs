@@ -40,7 +40,7 @@ pub use layer::{LayerId, LayerIndex, LayerRef, NewLayer, PART_BYTES, PartId};
 pub use name::{BadName, DatabaseName};
 pub use page::{PAGE_BYTES, PackedPage, Page, PageNo, empty_database};
 pub use placement::{Assignment, PlacementRecord, Unit};
-pub use policy::{OperatorReplies, OperatorReply, PolicyRecord, Quota, Rules};
+pub use policy::{EditIntent, OperatorReplies, OperatorReply, PolicyRecord, Quota, Rules};
 pub use ring::{Cell, Ring};
 pub use seal_note::{Reason, SealNote};
 pub use search::{DeferredSearch, SearchId, Subject};

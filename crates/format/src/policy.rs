@@ -43,9 +43,22 @@ impl Quota {
     }
 }
 
-/// What operators' latest requests with an idempotency key were told, newest first.
+/// What has become of operators' latest requests with an idempotency key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OperatorReplies(pub Vec<OperatorReply>);
+pub struct OperatorReplies {
+    /// Newest first.
+    pub replies: Vec<OperatorReply>,
+    pub intents: Vec<EditIntent>,
+}
+
+/// A request is about to swap in a revision of the rules, or has done so.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EditIntent {
+    pub request: [u8; 16],
+    pub revision: u64,
+    /// A hash of the rules that it would make.
+    pub rules: [u8; 16],
+}
 
 impl Stored for OperatorReplies {
     const KIND: [u8; 4] = *b"oprs";

@@ -125,9 +125,9 @@ fn policy() -> PolicyRecord {
 
 fn operator_replies() -> OperatorReplies {
     let outcomes = [Ok(vec!["lifted".into()]), Err("refused".into())];
-    OperatorReplies(
-        outcomes.map(|outcome| OperatorReply { request: [1; 16], at_s: 2, outcome }).into(),
-    )
+    let replies = outcomes.map(|outcome| OperatorReply { request: [1; 16], at_s: 2, outcome });
+    let intents = vec![EditIntent { request: [3; 16], revision: 4, rules: [5; 16] }];
+    OperatorReplies { replies: replies.into(), intents }
 }
 
 fn placement() -> PlacementRecord {

@@ -87,3 +87,22 @@ fn the_refusal_of_a_keyed_request_costs_a_commit_only_if_it_could_have_written()
         }
     });
 }
+
+#[test]
+fn the_repeat_of_a_lift_whose_node_died_before_it_answered_forgives_no_later_crash() {
+    play(2, config(), async |stage| {
+        let (doomed, other) = (Machine(0), Machine(1));
+        let lift = async |node: Node| {
+            node.lift_quarantine(None, Caller::ANY_WRITER, None, Some("k")).await
+        };
+        stage.report(other, opening_crashed(0)).await;
+        let kill = async {
+            stage.until_the_policy_changes().await;
+            stage.crash(doomed);
+        };
+        assert!(futures::future::join(stage.call(doomed, lift), kill).await.0.is_err());
+        stage.report(other, opening_crashed(1)).await;
+        assert_eq!(stage.call(other, lift).await.ok(), Some(vec![CrashId(0).to_string()]));
+        assert!(stage.is_held(other, 1).await);
+    });
+}

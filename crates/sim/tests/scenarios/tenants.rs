@@ -1028,3 +1028,63 @@ fn a_commit_that_a_revocation_stopped_is_not_acknowledged_to_a_new_token() {
         assert_eq!(counted["response"]["result"]["rows"][0][0]["value"] == "1", is_acknowledged);
     });
 }
+
+impl Stage {
+    async fn edit_with_a_key(&self, via: Machine, edit: Edit) -> Result<(), Unanswered> {
+        let edit = async move |node: Node| {
+            node.edit_rules(&edit, Caller::ANY_WRITER, None, Some("k")).await
+        };
+        self.call(via, edit).await
+    }
+
+    pub async fn until_the_policy_changes(&self) {
+        let before = self.bucket.bytes(keys::POLICY);
+        while self.bucket.bytes(keys::POLICY) == before {
+            self.sim.sleep(Duration::from_millis(1)).await;
+        }
+    }
+}
+
+#[test]
+fn the_repeat_of_an_edit_whose_node_died_before_it_answered_undoes_no_later_edit() {
+    play(2, config(), async |stage| {
+        let (doomed, other) = (Machine(0), Machine(1));
+        stage.edit(other, Edit::Suspend(tenant())).await;
+        let kill = async {
+            stage.until_the_policy_changes().await;
+            stage.crash(doomed);
+        };
+        assert!(join(stage.edit_with_a_key(doomed, Edit::Resume(tenant())), kill).await.0.is_err());
+        stage.edit(other, Edit::Suspend(tenant())).await;
+        assert!(stage.edit_with_a_key(other, Edit::Resume(tenant())).await.is_ok());
+        assert!(stage.is_suspended_at(other));
+    });
+}
+
+#[test]
+fn no_copy_of_an_edit_applies_beside_one_that_is_refused() {
+    for half_trips in 0..12 {
+        crate::stage::play_seeds(1, 2, config(), move |stage| async move {
+            let (slow, fast) = (Machine(0), Machine(1));
+            let Edit::SetQuota(_, limits) = quota(Some(LIMIT), None) else { unreachable!() };
+            stage.edit(fast, Edit::SetQuota(name(1).into(), limits)).await;
+            let overtake = async {
+                stage.sim.sleep(ROUND_TRIP * half_trips / 2).await;
+                let held = stage.bucket.inject(Some(slow), BucketFault::Deaf);
+                stage.edit(fast, Edit::RemoveQuota(name(1).into())).await;
+                let copy = stage.edit_with_a_key(fast, quota(Some(LIMIT), None));
+                let let_the_first_end = async {
+                    stage.until_the_policy_changes().await;
+                    let _held = stage.bucket.inject(Some(fast), BucketFault::Stall);
+                    drop(held);
+                    stage.sim.sleep(seconds(2)).await;
+                };
+                _ = futures::future::select(Box::pin(copy), Box::pin(let_the_first_end)).await;
+            };
+            let told =
+                join(stage.edit_with_a_key(slow, quota(Some(LIMIT), None)), overtake).await.0;
+            let rules = PolicyRecord::decode(&stage.bucket.bytes(keys::POLICY)).unwrap().rules;
+            assert_eq!(told.is_ok(), rules.quotas.contains_key(&tenant()), "{told:?}");
+        });
+    }
+}

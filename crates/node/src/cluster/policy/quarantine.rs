@@ -71,15 +71,19 @@ impl Policy {
         };
         let lift = async {
             self.reconcile(&self.cluster.store).await;
-            let news = self.known.lock().crashes.lifting(is_chosen);
-            let earlier = self.recall(request).await;
+            let chosen = self.known.lock().crashes.lifting(is_chosen);
             self.authorize(by, tenant)?;
-            if let Some(outcome) = earlier {
-                return Ok(outcome.unwrap_or_default());
+            // The record comes first, so that every copy lifts the same crashes.
+            let ids = chosen.iter().map(|crash| crash.id.to_string()).collect();
+            let ids = self.record(request, Ok(ids)).await.unwrap_or_default();
+            if key.is_some() {
+                // Another copy may have chosen crashes that this node has not heard of.
+                self.reconcile(&self.cluster.store).await;
+                self.authorize(by, tenant)?;
             }
-            let ids = news.iter().map(|crash| crash.id.to_string()).collect();
+            let news = self.known.lock().crashes.lifting(|it| ids.contains(&it.id.to_string()));
             self.publish_as_usual(news).await;
-            Ok(self.record(request, Ok(ids)).await.unwrap_or_default())
+            Ok(ids)
         };
         let lifted = self.cluster.tasks.within(self.cluster.config.patience, lift).await;
         lifted.ok_or_else(|| Failure::unknown("The bucket did not answer in time"))?

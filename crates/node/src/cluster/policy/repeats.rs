@@ -1,11 +1,13 @@
 //! Idempotency records for operators' requests, so that a late copy of "resume" undoes no later suspension.
 //!
-//! A record is written after its change and before its reply. A copy reads the state that it would
-//! change, then looks here, and then swaps. If it found no record, nobody had been answered when it
-//! read that state. So its swap fails if the operator has made another change after the answer.
+//! A change and its record are in two objects, so an editor first writes its *intent* here: which
+//! revision it is about to swap in, and a hash of those rules. And whoever replaces a revision first
+//! settles the intents up to it: one whose hash matches has won, and becomes a record. So the fate of a
+//! request can always be told, though its node died between the two writes. Refusals are recorded by
+//! the same compare-and-swap as intents, so no copy applies beside one that is refused.
 
 use bytes::Bytes;
-use roost_format::{OperatorReplies, OperatorReply, Stored, keys};
+use roost_format::{EditIntent, OperatorReplies, OperatorReply, Rules, Stored, keys};
 use roost_protocol::rules::MAX_RULES;
 use serde::Serialize;
 
@@ -18,7 +20,7 @@ use crate::world::Condition;
 /// Far longer than the ten minutes that are promised, since it goes by wall clocks.
 const KEPT_S: u64 = 24 * 3600;
 
-/// The ids of the crashes that were lifted, or why the request was refused.
+/// The ids of the crashes that are lifted, or why the request was refused.
 pub(super) type Outcome = Result<Vec<String>, String>;
 
 /// A key together with what it asked for, if the request has a key.
@@ -27,56 +29,94 @@ pub(super) struct Request(Option<[u8; 16]>);
 
 impl Request {
     pub fn new(key: Option<&str>, what: &impl Serialize) -> Self {
-        Self(key.map(|key| {
-            let bytes = postcard::to_stdvec(&(key, what)).expect("writing to memory cannot fail");
-            *blake3::hash(&bytes).as_bytes().first_chunk().expect("32 bytes")
-        }))
+        Self(key.map(|key| hash(&(key, what))))
+    }
+}
+
+fn hash(what: &impl Serialize) -> [u8; 16] {
+    let bytes = postcard::to_stdvec(what).expect("writing to memory cannot fail");
+    *blake3::hash(&bytes).as_bytes().first_chunk().expect("32 bytes")
+}
+
+/// The object as it was read, with the changes that are to be swapped in.
+pub(super) struct Records {
+    stored: OperatorReplies,
+    when: Condition,
+    now_s: u64,
+}
+
+impl Records {
+    pub fn outcome(&self, Request(request): Request) -> Option<Outcome> {
+        let found = self.stored.replies.iter().find(|it| Some(it.request) == request);
+        found.map(|it| it.outcome.clone())
+    }
+
+    pub fn add(&mut self, request: Request, outcome: Outcome) {
+        let (Request(Some(request)), None) = (request, self.outcome(request)) else { return };
+        let (replies, at_s) = (&mut self.stored.replies, self.now_s);
+        replies.retain(|it| at_s.saturating_sub(it.at_s) < KEPT_S);
+        replies.truncate(MAX_RULES - 1);
+        replies.insert(0, OperatorReply { request, at_s, outcome });
+    }
+
+    pub fn intend(&mut self, Request(request): Request, next: &Rules) {
+        let Some(request) = request else { return };
+        let intent = EditIntent { request, revision: next.revision, rules: hash(next) };
+        if !self.stored.intents.contains(&intent) {
+            self.stored.intents.push(intent);
+        }
+    }
+
+    pub fn has_intent(&self, Request(request): Request) -> bool {
+        self.stored.intents.iter().any(|it| Some(it.request) == request)
+    }
+
+    /// An intent for an older revision has lost, or the editor of the next would have settled it.
+    pub fn settle(&mut self, current: &Rules) {
+        let due = self.stored.intents.extract_if(.., |it| it.revision <= current.revision);
+        let (due, winner) = (Vec::from_iter(due), hash(current));
+        for won in due.into_iter().filter(|it| it.rules == winner) {
+            self.add(Request(Some(won.request)), Ok(Vec::new()));
+        }
     }
 }
 
 impl Policy {
-    /// It takes as long without a key. Otherwise a thief's keyless edits would win every race
-    /// against the revocation of its token.
-    pub(super) async fn recall(&self, Request(request): Request) -> Option<Outcome> {
-        let (OperatorReplies(replies), _) = self.read_replies().await;
-        replies.into_iter().find(|it| Some(it.request) == request).map(|it| it.outcome)
-    }
-
     /// Returns what the operator is to be told, which is another copy's outcome if that was first.
-    pub(super) async fn record(&self, Request(request): Request, outcome: Outcome) -> Outcome {
-        let Some(request) = request else { return outcome };
-        loop {
-            let (OperatorReplies(mut replies), when) = self.read_replies().await;
-            if let Some(first) = replies.iter().find(|it| it.request == request) {
-                return first.outcome.clone();
+    pub(super) async fn record(&self, request: Request, outcome: Outcome) -> Outcome {
+        while request.0.is_some() {
+            let mut records = self.read_records().await;
+            if let Some(first) = records.outcome(request) {
+                return first;
             }
-            let at_s = self.cluster.tasks.wall_clock().as_secs();
-            replies.truncate(MAX_RULES - 1);
-            replies.insert(0, OperatorReply { request, at_s, outcome: outcome.clone() });
-            let bytes = OperatorReplies(replies).encode();
-            let write =
-                self.cluster.store.write(Purpose::Lease, keys::OPERATOR_REPLIES, bytes, when);
-            if let Written::Won(_) = write.await {
-                return outcome;
+            records.stored.intents.retain(|it| Some(it.request) != request.0);
+            records.add(request, outcome.clone());
+            if self.swap_records(records).await {
+                break;
             }
         }
+        outcome
+    }
+
+    pub(super) async fn swap_records(&self, Records { stored, when, .. }: Records) -> bool {
+        let (store, key) = (&self.cluster.store, keys::OPERATOR_REPLIES);
+        if matches!(when, Condition::Absent) && stored == OperatorReplies::default() {
+            return true;
+        }
+        matches!(store.write(Purpose::Lease, key, stored.encode(), when).await, Written::Won(_))
     }
 
     /// Damage here must not keep an operator from revoking a token.
-    async fn read_replies(&self) -> (OperatorReplies, Condition) {
+    pub(super) async fn read_records(&self) -> Records {
         let (store, key) = (&self.cluster.store, keys::OPERATOR_REPLIES);
         let check = |bytes: &Bytes| OperatorReplies::decode(bytes);
-        let Some((object, replies)) = store.get_checked(Purpose::Lease, key, None, check).await
-        else {
-            return (OperatorReplies::default(), Condition::Absent);
-        };
-        let mut replies = replies.unwrap_or_else(|damage| {
+        let (object, decoded) = store.get_checked(Purpose::Lease, key, None, check).await.unzip();
+        let stored = decoded.transpose().unwrap_or_else(|damage| {
             let consequence = "a repeat of an operator's earlier request would apply again";
             store.report_damage(&Damaged::at(key)(damage), consequence);
-            OperatorReplies::default()
+            None
         });
         let now_s = self.cluster.tasks.wall_clock().as_secs();
-        replies.0.retain(|it| now_s.saturating_sub(it.at_s) < KEPT_S);
-        (replies, Condition::of(Some(object)))
+        Records { stored: stored.unwrap_or_default(), when: Condition::of(object), now_s }
     }
 }

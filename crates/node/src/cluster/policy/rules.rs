@@ -5,10 +5,10 @@ use std::sync::Arc;
 use futures::future::{join, join_all};
 use roost_engine::Caller;
 use roost_format::{Damage, PolicyRecord, Rules, Sender, Stored, Tenant, keys};
-use roost_protocol::rules::{BadEdit, Edit, InForce, edited};
+use roost_protocol::rules::{Edit, InForce, edited};
 use tokio::sync::watch;
 
-use super::repeats::{Outcome, Request};
+use super::repeats::Request;
 use super::{ANSWER_LIMIT, Policy, copies, read_stored};
 use crate::cluster::Cluster;
 use crate::cluster::envelope::ask;
@@ -18,13 +18,6 @@ use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
 use crate::world::{Condition, Instant, Runtime};
-
-enum Edited {
-    Now(Rules),
-    /// By another copy of the request.
-    Earlier(Outcome),
-    Refused(BadEdit),
-}
 
 impl Policy {
     pub fn in_force(&self) -> Arc<InForce> {
@@ -87,17 +80,12 @@ impl Policy {
             let peers = self.peers();
             let asked = join_all(peers.iter().map(|peer| self.ask_for_rules(peer)));
             join(asked, self.learn_latest_copy()).await;
-            Ok::<_, Failure>(match self.store_edit(edit, request, by, tenant, deadline).await? {
-                Edited::Earlier(outcome) => outcome,
-                Edited::Refused(why) => self.record(request, Err(format!("{why}."))).await,
-                Edited::Now(rules) => {
-                    self.spread(rules).await;
-                    self.record(request, Ok(Vec::new())).await
-                }
-            })
+            self.spread(self.store_edit(edit, request, by, tenant, deadline).await?).await;
+            // An editor of an older build settles no intent.
+            _ = self.record(request, Ok(Vec::new())).await;
+            Ok(())
         };
-        let outcome = tasks.within(config.patience, work).await.ok_or_else(too_late)??;
-        outcome.map(drop).map_err(|why| Failure::bad_request("BAD_REQUEST", why))
+        tasks.within(config.patience, work).await.ok_or_else(too_late)?
     }
 
     /// For rules that have won their swap.
@@ -125,6 +113,7 @@ impl Policy {
         }
     }
 
+    /// Returns the rules that this or an earlier copy of the request has made, or later ones.
     /// Nobody hears of a revision before the bucket has it, so no two differ that have one number.
     ///
     /// The operator is judged by the very revision that the edit replaces. So no edit follows its
@@ -136,12 +125,12 @@ impl Policy {
         by: Caller,
         tenant: Option<&Tenant>,
         deadline: Instant,
-    ) -> Result<Edited, Failure> {
+    ) -> Result<Rules, Failure> {
         let mut may_have_landed = false;
         let Cluster { tasks, store, .. } = &*self.cluster;
         loop {
             let found = read_stored(store).await;
-            let earlier = self.recall(request).await;
+            let mut records = self.read_records().await;
             // After a pause of this process, the timer may be the last to know.
             if tasks.now() >= deadline {
                 return Err(too_late());
@@ -156,15 +145,28 @@ impl Policy {
                 }
                 allowed => allowed?,
             }
-            let rules = match (earlier, edited(&rules, edit, tasks.wall_clock())) {
-                (Some(outcome), _) => return Ok(Edited::Earlier(outcome)),
-                (None, Err(why)) => return Ok(Edited::Refused(why)),
-                (None, Ok(rules)) => rules,
-            };
+            records.settle(&rules);
+            let refusal = |why| Failure::bad_request("BAD_REQUEST", why);
+            if let Some(earlier) = records.outcome(request) {
+                return earlier.map(|_| rules).map_err(refusal);
+            }
+            let next = edited(&rules, edit, tasks.wall_clock()).map_err(|why| format!("{why}."));
+            match &next {
+                Ok(next) => records.intend(request, next),
+                // Another copy has read later rules, and may yet win.
+                Err(_) if records.has_intent(request) => continue,
+                Err(why) => records.add(request, Err(why.clone())),
+            }
+            // Even with nothing to add. Otherwise a thief's keyless edits would win every race
+            // against the revocation of its token.
+            if !self.swap_records(records).await {
+                continue;
+            }
+            let rules = next.map_err(refusal)?;
             let (record, when) = (PolicyRecord { crashes, rules }, Condition::of(found));
             let written = store.write(Purpose::Lease, keys::POLICY, record.encode(), when).await;
             if let Written::Won(_) = written {
-                return Ok(Edited::Now(record.rules));
+                return Ok(record.rules);
             }
             may_have_landed = true;
         }
