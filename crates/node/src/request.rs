@@ -136,6 +136,12 @@ impl Failure {
         Self::bad_request(Self::REPLY_DELETED, message)
     }
 
+    pub(crate) fn outlived_key() -> Self {
+        let message = "An earlier request with this key was answered, and this copy has outlasted \
+            that reply. It was not executed. Do not send it again.";
+        Self::bad_request(Self::REPLY_DELETED, message)
+    }
+
     /// Clients find the stamp in this message with [`KeyStamp::named_in`].
     pub(crate) fn keys_lost(stamp: u32) -> Self {
         let message = format!(

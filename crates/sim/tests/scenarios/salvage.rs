@@ -492,3 +492,54 @@ fn nor_does_one_whose_marker_was_lost_too() {
         assert!(stage.export(0).await.is_err(), "the repeat replaced the database");
     });
 }
+
+impl Stage {
+    /// Its file arrives only after `upload_s`.
+    async fn import_slowly(&self, key: &'static str, file: &Bytes, upload_s: u64) -> String {
+        let (send, sent) = futures::channel::oneshot::channel();
+        let slow = Box::pin(stream::once(async { Ok::<Bytes, Failure>(sent.await.unwrap()) }));
+        let import =
+            async move |node: Node| node.import(&own(), Caller::ANY_WRITER, Some(key), slow).await;
+        let upload = async {
+            // Keys age only while their database is awake.
+            for _ in 0..upload_s / 10 {
+                self.sim.sleep(seconds(10)).await;
+                self.run(0, &["SELECT 1"]).await;
+            }
+            _ = send.send(file.clone());
+        };
+        format!("{:?}", join(self.call(self.running()[0], import), upload).await.0)
+    }
+}
+
+#[test]
+fn a_copy_of_an_import_that_outlasts_the_key_of_another_erases_no_later_write() {
+    for (other_at_s, upload_s, told) in
+        [(0, 100, "Ok"), (0, 900, Failure::REPLY_DELETED), (200, 1100, Failure::REPLY_DELETED)]
+    {
+        play(1, config(), move |stage| async move {
+            stage.run(0, &["CREATE TABLE t (x)"]).await;
+            let file = stage.export(0).await.unwrap();
+            let other = async {
+                stage.sim.sleep(seconds(other_at_s)).await;
+                stage.import(own(), "k", &file).await.unwrap();
+                stage.run(0, &["CREATE TABLE since (x)"]).await;
+                stage.export(0).await.unwrap()
+            };
+            let (slow, since) = join(stage.import_slowly("k", &file, upload_s), other).await;
+            assert!(stage.export(0).await.unwrap() == since, "it applied again");
+            assert!(slow.contains(told), "{slow}");
+            assert_eq!(stage.import_slowly("new", &file, 900).await, "Ok(())");
+        });
+    }
+}
+
+#[test]
+fn a_slow_import_is_told_the_stamp_once_keys_have_been_lost() {
+    play(1, config(), async |stage| {
+        let file = import_and_lose(&stage, "entities/").await;
+        stage.import(own(), "restore", &file).await.unwrap();
+        let told = stage.import_slowly("first", &file, 200).await;
+        assert!(KeyStamp::named_in(&told).is_some(), "{told}");
+    });
+}

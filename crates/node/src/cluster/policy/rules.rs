@@ -159,7 +159,7 @@ impl Policy {
             }
             // Even with nothing to add. Otherwise a thief's keyless edits would win every race
             // against the revocation of its token.
-            if !self.swap_records(records).await {
+            if !self.swap_records(records).await || self.authorize(by, tenant).is_err() {
                 continue;
             }
             let rules = next.map_err(refusal)?;

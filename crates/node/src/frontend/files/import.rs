@@ -1,7 +1,7 @@
 //! Giving a database other contents: those of a file, or of another database.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,21 +9,26 @@ use futures::future::{Either, select};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_engine::{Caller, ImportError, Imported, Spool as _};
-use roost_format::{Activity, Fingerprint, PAGE_BYTES, PackedPage};
+use roost_format::{Activity, Fingerprint, PAGE_BYTES, PackedPage, RequestKey};
 use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
 
 use super::export::Snapshot;
 use super::spool::Spool;
 use super::stage::{Stretches, replace};
-use super::{confirm, in_background};
-use crate::cluster::admin::{AdminKind, Replacement};
+use super::{ask, confirm, in_background};
+use crate::cluster::admin::{AdminKind, AdminOp, Answer, Replacement};
 use crate::frontend::Frontend;
 use crate::request::Failure;
+use crate::runtime::tasks::unless;
 
 /// Packing this many pages takes about a millisecond.
 const PAGES_PER_TURN: u32 = 64;
 const AUTHORIZED_EVERY: Duration = Duration::from_secs(1);
+/// A dated copy arrives with two minutes of its key left.
+const PROBE_EVERY: Duration = Duration::from_secs(60);
+/// With the time that an answer may take, this is less than a key lasts.
+const MAX_UNWATCHED: Duration = Duration::from_secs(480);
 
 impl Frontend {
     /// The most that a file may have.
@@ -37,7 +42,22 @@ impl Frontend {
         account: &Account,
         caller: Caller,
         key: Option<&str>,
+        file: impl Stream<Item = Result<Bytes, E>> + Unpin,
+    ) -> Result<(), E> {
+        let (key, settled) = (self.request_key(key), Arc::default());
+        let watch = watch_key(self, account, caller, key, &settled);
+        let import = self.import_unless_settled(account, caller, key, file, settled.clone());
+        let unwatched = || Failure::unknown("The database's owner has not answered for too long");
+        unless(watch, import).await.ok_or_else(unwatched)?
+    }
+
+    async fn import_unless_settled<E: From<Failure>>(
+        self: &Arc<Self>,
+        account: &Account,
+        caller: Caller,
+        key: RequestKey,
         mut file: impl Stream<Item = Result<Bytes, E>> + Unpin,
+        settled: Arc<OnceLock<Failure>>,
     ) -> Result<(), E> {
         let (frontend, account, name) = (self.clone(), account.clone(), account.database.clone());
         let turn = self.transfers.take(&self.tasks, &account).await?;
@@ -50,13 +70,13 @@ impl Frontend {
             hash.update(&chunk);
             spool.write(spool.len_bytes(), &chunk).await.map_err(|_| disk_failed())?;
         }
-        let (hash, key) = (hash.finalize(), frontend.request_key(key));
+        let hash = hash.finalize();
         let replacement =
             Replacement::new(caller, &account.tenant, key, AdminKind::Import, hash.as_bytes());
         let print =
             Fingerprint(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes")));
         let evidence = caller.evidence(&account, Activity::Import(print));
-        let target = account.clone();
+        let (target, seen) = (account.clone(), settled.clone());
         let work = async move {
             let _turn = turn;
             frontend.policy.holds().check(&evidence)?;
@@ -71,13 +91,22 @@ impl Frontend {
                 };
             let Imported { spool, page_count } =
                 checked.map_err(|error| failure(&frontend, error))?;
+            if let Some(refusal) = seen.get() {
+                return Err(refusal.clone());
+            }
             let spool = Arc::new(Mutex::new(spool));
             let read = || std::future::ready(Ok(pack(&frontend, &spool, page_count)));
             replace(&frontend, &account, replacement, read).await?;
             frontend.policy.release_database(&name).await;
             Ok(())
         };
-        Ok(confirm(self, &target, replacement, in_background(self, work).await).await?)
+        match (in_background(self, work).await, settled.get()) {
+            // The probe itself was refused, and has bound the key.
+            (Err(_), Some(refusal)) if *refusal != Failure::outlived_key() => {
+                Err(refusal.clone().into())
+            }
+            (ended, _) => Ok(confirm(self, &target, replacement, ended).await?),
+        }
     }
 
     /// Copies one state of `from` to `to`, which must not exist. The key belongs to `to`.
@@ -103,6 +132,38 @@ impl Frontend {
         };
         confirm(self, target, replacement, in_background(self, work).await).await
     }
+}
+
+/// An upload and its check may outlast the record of another copy, and would then apply again. So the
+/// owner is asked now and then whether the key has been used. Returns if a record could have come and
+/// gone since its last answer.
+async fn watch_key(
+    frontend: &Arc<Frontend>,
+    account: &Account,
+    caller: Caller,
+    key: RequestKey,
+    settled: &OnceLock<Failure>,
+) {
+    // The file's hash is not known yet. No file has this one, so any record is another request's.
+    let probe = Replacement::new(caller, &account.tenant, key, AdminKind::Import, b"");
+    let tasks = &frontend.tasks;
+    let next_answer = async || loop {
+        tasks.sleep(PROBE_EVERY).await;
+        if let Ok(answer) = ask(frontend, account, AdminOp::Prepare(probe)).await {
+            break answer;
+        }
+    };
+    while !key.is_made_up() && settled.get().is_none() {
+        match tasks.within(MAX_UNWATCHED, Box::pin(next_answer())).await {
+            Some(Answer::Refused(why)) if why == Failure::key_reused() => {
+                _ = settled.set(Failure::outlived_key());
+            }
+            Some(Answer::Refused(why)) => _ = settled.set(why),
+            Some(_) => {}
+            None => return,
+        }
+    }
+    std::future::pending().await
 }
 
 /// Returns once an operator has stopped the caller. The check of a file may go on for hours.
