@@ -15,4 +15,9 @@ The simulator's `an_undated_copy_that_is_held_back_for_over_ten_minutes_applies_
 **Cost.** Protocol: one header. A client whose clock is over 8 minutes slow sends each request twice.
 
 **What is left.** Without a date, a late copy is byte for byte a new request. Only keeping every key for ever could tell them apart, which is 16 bytes for each write, or 55 GB a day at 40,000 writes a second.
-The date helps only if the client's clock is under a minute ahead of the node's, and under 8 minutes behind. It is checked on arrival, so an import whose body then takes minutes can still outlive its key.
+The date helps only if the client's clock is under a minute ahead of the node's, and under 8 minutes behind.
+
+**Attacked.** An import that arrived in time and then took minutes applied again: see [import_outlasts_key](import_outlasts_key.md).
+And the date made the Python client fail any import that a buffering proxy took over 8 minutes to pass on. With no copy in doubt, it now sends that again undated, as the command does
+(`test_an_import_that_a_proxy_has_taken_long_to_pass_on_is_sent_again_without_its_date`, which failed before). On real nodes, malformed dates got 400, and the released build ignored the header.
+By reading, both clients call a 412 unknown after an attempt in doubt, and a copy is dated only where it enters the fleet.

@@ -11,3 +11,5 @@
 **Test.** The simulator's `a_node_whose_listings_hang_still_follows_the_rules`. It fails without the fix.
 
 **Cost.** Those reads are of the whole object.
+
+**Attacked.** By reading only; nothing was found.

@@ -14,3 +14,5 @@ A suspension that came 0.1 s after a node's start then reached that node 4.9 s a
 **Cost.** One read for each term, and a round trip to the bucket for the first requests that a node takes.
 
 **What is left.** A node that is sent requests before it is ready, or whose announcement does not reach the editor, still has the 7 s of any node that was not told.
+
+**Attacked.** By reading only; nothing was found.

@@ -16,3 +16,4 @@ A quota that had been refused for its prefix was set later, and a repeated `quar
 **What failed.** Making each change conditional on the revision was rejected on paper: the holder of a stolen token could keep its own revocation from ever applying, by changing other rules.
 
 **Attacked.** The change and its record were two writes, which is [rule_change_repeated](rule_change_repeated.md).
+The released build ran on a bucket that had `rules/replies`, and changed the rules there. It left the object alone, and back under this build a repeat from before still changed nothing. So the format's version stays.

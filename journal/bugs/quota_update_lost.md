@@ -11,3 +11,5 @@
 **Test.** `operators_who_set_different_limits_at_once_undo_none_of_each_others`. It fails without the fix.
 
 **Cost.** Protocol: the command needs a node that knows `PATCH`, and gets 405 from an older one.
+
+**Attacked.** On real nodes, the released command still set a quota on this build's, and this command got a clear error from the released node and changed nothing. The rest was read, and nothing was found.

@@ -185,3 +185,13 @@ def test_a_copy_that_has_outlived_its_key_is_refused_and_a_slow_clock_stops_no_c
     url = f"{fleet.urls[0]}/db/{db.name}/v3/pipeline"
     assert httpx.post(url, headers=held.headers, content=held.body).status_code == 412
     assert db.execute(COUNT).rows == [(1,)]
+
+
+def test_an_import_that_a_proxy_has_taken_long_to_pass_on_is_sent_again_without_its_date(
+    proxy: Proxy, db: roost.Database, tmp_path: Path
+) -> None:
+    db.export_file(tmp_path / "backup")
+    proxy.faults = [faults.Fault(status=412, code="TOO_LATE")]
+    with roost.Client(proxy.url, deadline_s=1e-9) as hasty:
+        hasty.database(db.name).import_file(tmp_path / "backup")
+    assert ["Roost-Not-After" in seen.headers for seen in proxy.seen] == [True, False]

@@ -117,8 +117,10 @@ class Fleet:
                 return outcome
             if failure.code == "REPLY_DELETED":
                 raise OutcomeUnknown(failure.code, failure.message)
-            if failure.code == "TOO_LATE" and dating and deadline.left_s() > 0:
-                log.info("this machine's clock is far behind that of %s", self._urls[node])
+            # A proxy that passes a file on only when it has all of it can make the first copy late.
+            may_go_on = deadline.left_s() > 0 or (call.is_bulk and not in_doubt)
+            if failure.code == "TOO_LATE" and dating and may_go_on:
+                log.info("the request was late by the clock of %s", self._urls[node])
                 dating = {}
                 continue
             stamp = KEY_STAMP.search(failure.message) if failure.code == "KEYS_LOST" else None
