@@ -18,3 +18,7 @@ and `test_a_run_whose_thread_is_deleted_is_refused_though_it_ends_in_an_interrup
 
 **What failed.** The first fix looked only at the task's own results. Random graphs, with a second worker let in after a random request of the first, then lost an update in 12 of 400 histories.
 A write cannot simply expect its checkpoint, or expect it to be the latest: LangGraph saves in the background, so it may come before that checkpoint or after the next.
+
+**Attacked.** One worker played 878 random histories of eight steps here and on `InMemorySaver`: nested subgraphs, the functional API, `Send`, parallel interrupts, retries, edits, forks and time travel, under each durability.
+The only `Conflict` was the documented one, for parallel calls of a subgraph that has `checkpointer=True`. Of 445 histories with no failing node, 5 differed, and each of those differs from run to run in memory too.
+Of the rest, whose nodes may fail at every other call and so race with their neighbours, 14 differed; those were not traced. Then a second worker was let in between two requests, 522 times. That found [subgraph_save_dropped](subgraph_save_dropped.md).

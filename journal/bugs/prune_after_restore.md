@@ -11,3 +11,5 @@
 **Test.** `test_a_prune_is_refused_if_an_older_thread_has_taken_the_place_of_what_it_read`. It fails without the fix.
 
 **Cost.** One look in an index for each namespace.
+
+**Attacked.** By reading only; nothing was found.

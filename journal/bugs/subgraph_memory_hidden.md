@@ -13,3 +13,5 @@
 **Cost.** One or two statements more in a subgraph's save. As at the root, what a refused run had saved before it was overtaken stays.
 
 **What failed.** Checking the root for every save refused an `update_state` of a subgraph, with one worker, in 5 of 200 random histories (`test_a_subgraph_can_be_edited_after_its_parent_has_moved_on`).
+
+**Attacked.** With [pending_writes_lost](pending_writes_lost.md).

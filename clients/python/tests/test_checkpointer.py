@@ -16,7 +16,7 @@ from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.conformance import checkpointer_test, validate
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.types import Command, Durability, interrupt
-from proxy import Proxy
+from proxy import EXPIRED, Proxy
 
 import roost
 from roost.langgraph import RoostSaver
@@ -578,3 +578,52 @@ def test_an_update_that_saves_no_checkpoint_is_not_hidden_by_a_run_that_has_not_
     proxy.after_each = lambda: say(fast, not is_update_slow) if len(proxy.seen) == 1 else None
     say(slow, is_update_slow)
     assert set() < acknowledged <= set(fast.get_state(thread(name)).values["log"])
+
+
+def with_a_subgraph(client: roost.Client, **options: Any) -> Any:
+    def ask(state: Turns) -> Turns:
+        return {"log": [] if options else [interrupt("first?"), interrupt("second?")]}
+
+    inner = StateGraph(Turns).add_node(ask).add_edge(START, "ask").compile(**options)
+    return StateGraph(Turns).add_node("in", inner).add_edge(START, "in").compile(RoostSaver(client))
+
+
+@pytest.mark.parametrize("durability", ["sync", "async", "exit"])
+def test_a_run_whose_subgraph_could_not_save_its_answer_does_not_show_the_next_question(
+    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str, durability: Durability
+) -> None:
+    fast, slow = with_a_subgraph(client), with_a_subgraph(proxied)
+    [asked] = fast.invoke({"log": []}, thread(name))["__interrupt__"]
+
+    def overtake() -> None:
+        if len(proxy.seen) == 2:
+            fast.invoke(Command(resume={asked.id: "fast"}), thread(name))
+
+    proxy.after_each = overtake
+    with pytest.raises(roost.Conflict):
+        slow.invoke(Command(resume={asked.id: "slow"}), thread(name), durability=durability)
+    assert slow.invoke(Command(resume="next"), thread(name))["log"] == ["fast", "next"]
+
+
+UNTOLD = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="LangGraph drops the error, and calls the saver no more",
+)
+
+
+@pytest.mark.parametrize("durability", ["sync", pytest.param("exit", marks=UNTOLD)])
+def test_a_run_whose_subgraph_could_not_save_does_not_stop_quietly_at_its_breakpoint(
+    proxied: roost.Client, proxy: Proxy, name: str, durability: Durability
+) -> None:
+    graph = with_a_subgraph(proxied, interrupt_after=["ask"])
+    graph.invoke({"log": []}, thread(name), interrupt_before=["in"])
+    proxy.seen.clear()
+
+    def refuse_the_subgraphs_saves() -> None:
+        if len(proxy.seen) == 2:
+            proxy.faults = [EXPIRED] * (1 if durability == "exit" else 99)
+
+    proxy.after_each = refuse_the_subgraphs_saves
+    with pytest.raises(roost.Rejected):
+        graph.invoke(None, thread(name), durability=durability)

@@ -5,7 +5,7 @@ import secrets
 import zlib
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, TypeAlias
 
 from langchain_core.runnables import RunnableConfig
 from langgraph.checkpoint.base import (
@@ -31,6 +31,8 @@ from ._pieces import HEAD_BYTES, INLINE_BYTES, Hints, Piece, Tip, Tips, cut, joi
 
 _PAGE_ROWS = 256
 _REQUEST_BYTES = 4 << 20
+
+_Statements: TypeAlias = Callable[[Tips, bool], tuple[list[Statement], Tips]]
 
 
 class _ReadId(str):
@@ -110,7 +112,7 @@ class Thread:
                 *([(sql.EXPECT_CHANNELS, [ns, _json(unsent)])] if unsent else []),
             ], {key: piece.tip for key, piece in pieces.items()}
 
-        yield from self._save(statements)
+        yield from self._save(config, statements)
         self._hints.note_saved(checkpoint["id"])
         return self._config(ns, checkpoint["id"])
 
@@ -137,12 +139,24 @@ class Thread:
                 seen = [ns, checkpoint_id, checkpoint_id.run, checkpoint_id.latest]
                 batch.append((sql.EXPECT_NOT_OVERTAKEN, seen))
             if any(name == INTERRUPT for name, _ in writes):
+                if not ns and (unsaved := self._hints.failure(_step(checkpoint_id))):
+                    raise unsaved
                 batch += _expect_no_rival_at_interrupt(ns, checkpoint_id, task)
         batch += inserts(sql.PUT_WRITES, [ns, checkpoint_id, task, path], rows)
         if rows:
-            yield from self._save(lambda *_: (batch, {}))
+            yield from self._save(config, lambda *_: (batch, {}))
 
-    def _save(self, statements: Callable[[Tips, bool], tuple[list[Statement], Tips]]) -> Plan[None]:
+    def _save(self, config: RunnableConfig, statements: _Statements) -> Plan[None]:
+        try:
+            yield from self._send(statements)
+        except Error as error:
+            if root := _root_checkpoint(config):
+                # A copy, since the traceback would keep the whole state in memory.
+                copy = type(error)(error.code, error.message)
+                self._hints.note_failure(_step(root), _namespace(config), copy)
+            raise
+
+    def _send(self, statements: _Statements) -> Plan[None]:
         """One request, unless what it builds on has been deleted or pruned. Then it sends all."""
         name = self._database.name
         known, is_whole = self._hints.get(name), False
@@ -164,6 +178,9 @@ class Thread:
 
     def get(self, config: RunnableConfig) -> Plan[CheckpointTuple | None]:
         ns = _namespace(config)
+        if root := _root_checkpoint(config):
+            # The subgraph is tried again.
+            self._hints.forget_failure(_step(root), ns)
         queries = [sql.GET_CHECKPOINT, sql.GET_CHANNELS, sql.GET_PIECES, sql.GET_WRITES]
         args = [ns, get_checkpoint_id(config) or None]
         results = yield from or_empty(read(self._database, [(it, args) for it in queries]), [])
@@ -310,6 +327,17 @@ def _is_of_a_run(config: RunnableConfig) -> bool:
     return any(key.startswith("__pregel_") for key in config["configurable"])
 
 
+def _root_checkpoint(config: RunnableConfig) -> str | None:
+    """For a running subgraph, the checkpoint that the root graph is at."""
+    root: str | None = config["configurable"].get("checkpoint_map", {}).get("")
+    return root if _namespace(config) and _is_of_a_run(config) else None
+
+
+def _step(checkpoint_id: str) -> str:
+    """Names one run's step from a checkpoint. Only the run that made it has its bare id."""
+    return checkpoint_id.run if isinstance(checkpoint_id, _ReadId) else checkpoint_id
+
+
 def _expect_no_rival(
     config: RunnableConfig, checkpoint_id: str, metadata: CheckpointMetadata
 ) -> list[Statement]:
@@ -347,8 +375,7 @@ def _found_nothing(config: RunnableConfig, source: str | None) -> bool:
 
 def _expect_no_rival_at_root(config: RunnableConfig) -> list[Statement]:
     """A subgraph may keep its state from run to run, so one that is overtaken must save no more."""
-    root = config["configurable"].get("checkpoint_map", {}).get("")
-    if not (root and _is_of_a_run(config)):
+    if not (root := _root_checkpoint(config)):
         return []
     return [(sql.EXPECT_NONE_LATER, ["", root.latest if isinstance(root, _ReadId) else root])]
 
