@@ -25,5 +25,8 @@ Removing an unsealed term's segments would stop all its databases for good, sinc
 It also took such a pack for whole. Now it passes over a bundle that belongs elsewhere (`nothing_is_erased_on_the_word_of_another_terms_pack`).
 A reader that had a database's record from before its deletion met the blanks, and reported damage. It now reads the record again (`a_reader_whose_commits_are_erased_under_it_reads_the_record_again`).
 
+In a build that erased before every sweep, 200 seeds made 1,101 erasures and kept every promise. One of the checker's rules had to be off for that, since a seal then takes the place of a segment above the watermark:
+a sealed log's bytes do change, though no commit that a record needs does. With that rule on, and the scrubber hurried too, 19 seeds broke it, and in one more the garbage went late, which was not traced.
+
 By reading only: mending reads only lost slots, which are never erased; a name that is used again goes on counting its transactions; and a blank cannot be decoded as a commit.
 So an older build gives no wrong answer and deletes nothing for one. It reports damage in those same two places, in a log that is damaged already, and the format's version stays.
