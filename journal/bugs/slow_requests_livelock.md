@@ -1,6 +1,6 @@
 # slow_requests_livelock: too many slow requests at once all miss their deadlines, again and again
 
-**Status:** open. **Kind:** hang, broken promise ("An overload ends when its work is done").
+**Status:** fixed. **Kind:** hang, broken promise ("An overload ends when its work is done").
 
 **How it showed.** `workloads/storm.toml` on 8 cores, where each node has one request thread. Its load passed, but the read-back called 897 of 8,000 databases `Unreadable`.
 That asks for 1,536 databases at once, each with a scan and `PRAGMA integrity_check` of 1 to 50 MB of cold pages, and all the large ones have one home. For three minutes its thread was busy, and the attempts ended with 504.
@@ -12,7 +12,15 @@ With two threads, all 2,000 databases were read in 114 s and were sound. That wa
 One that needs more is dropped, its work is lost, and its client sends it again. The small ones end and leave. Once all that are left need more than their share, none ever ends, though one after another they soon would.
 The window does not help, since it goes by the wait for a request's first turn, which an idle account gets at once.
 
-**Fix.** None has been tried. It needs admission control: once requests that had begun are dropped for want of CPU, only a few of those accounts' next ones should begin at a time, newest first, and the rest get 429 before they cost anything.
-That must not hold up the same accounts' small requests or open transactions, nor let runaways keep the places. It must also cover the request threads, since a scan of cold pages does most of its work there.
+**Fix.** Admission control for [reruns](../../docs/scheduler.md#cpu), in `runtime/scheduler/reruns.rs`. The owner remembers the account and the body's hash of a slow request that it dropped.
+When that comes again it needs one of four places for each thread, and if it is dropped even then, one of a set with one for each thread. The rest get 429 after a second, and have run nothing.
+A place is taken before the request begins, so it covers the request threads too, and no rerun waits while it holds the writer's turn. Other requests of the same account have other bodies, and pass.
 
-**Test.** `slow_queries_that_are_too_many_to_end_together_end_in_turn` in the simulator's `cpu.rs` is expected to fail. Twelve queries of two seconds share one thread, and are not all answered in a minute.
+**Test.** In the simulator's `cpu.rs`: `slow_queries_that_are_too_many_to_end_together_end_in_turn`, `queries_that_each_need_a_whole_thread_end_in_turn`
+and `slow_queries_whose_clients_give_up_early_end_in_turn_and_hold_up_no_small_commit`. The twelve nodes of one thread, on 4 cores, now read all 2,000 databases in 65 s, where a build without the fix left 822 unread. `storm.toml` itself was not run again.
+
+**Cost.** A lock and a reading of the clock for each request. The first attempts are still lost. A slow request that was dropped for another reason, such as a stall of the bucket, is a rerun too,
+and a rerun keeps its place while it waits for a page or the writer's turn. Two tenants' runaways can fill the first set of places and one tenant's the second, and others' reruns get 429 until a place is free.
+
+**What failed.** Nothing else was built. Serving slow work in order of arrival would put one tenant's query behind others' runaways, since without tokens each database is a tenant.
+A request whose body differs each time, as with a new baton or a timestamp among its arguments, is not known again, and still gets only an equal share.

@@ -22,7 +22,7 @@ use super::table::{Absent, IfUnused};
 use super::{Service, Term, admin, foreign_keys, marker};
 use crate::cluster::messages::{Addressee, Call, Outcome, Sql, Work};
 use crate::request::{Description, Failure};
-use crate::runtime::scheduler::{Permit, Turn};
+use crate::runtime::scheduler::{Permit, Run, Turn};
 use crate::runtime::tasks::unless;
 use crate::world::{Condition, HangUp, Instant};
 
@@ -111,6 +111,8 @@ async fn run(
                 if foreign_keys::off_since(term, &in_use, &request).await?.is_some() {
                     request.expect_foreign_keys_off();
                 }
+                let admitted = unless(&mut hang_up, admit_run(term, &account, &request, call));
+                let mut run = admitted.await.ok_or_else(hung_up)??;
                 let running = in_use.begin_running(&account.tenant, sql.caller);
                 let wait = first_turn(term, running, &account, &request, call.deadline, feedback);
                 let Some((running, turn)) = unless(&mut hang_up, wait).await.ok_or_else(hung_up)?
@@ -124,8 +126,14 @@ async fn run(
                 let cpu = &term.service.scheduler.cpu;
                 // Boxed, or every request that waits for its turn would have room for it.
                 let work = Box::pin(in_use.execute(term, &first, &request, running, call.deadline));
-                let work = cpu.run(&account, turn, &mut feedback.used, work);
-                match unless(hang_up, work).await.ok_or_else(hung_up)? {
+                let work = cpu.run(&account, turn, &mut run.used, work);
+                let executed = unless(hang_up, work).await;
+                feedback.used += run.used;
+                match executed {
+                    None | Some(Err(Failure::Overloaded(_))) => drop(run),
+                    Some(_) => run.finish(),
+                }
+                match executed.ok_or_else(hung_up)? {
                     Ok(ungated) => Ok(ungated),
                     Err(failure) => {
                         let refuse =
@@ -189,6 +197,24 @@ async fn parse(
         let offload = scheduler.offload.of(account);
         Ok(Box::pin(engine.parse_offloaded(holder, *caller, *endpoint, body, &offload)).await?)
     }
+}
+
+/// Only a slow request that has been dropped before can wait here.
+async fn admit_run<'a>(
+    term: &'a Term,
+    account: &'a Account,
+    request: &Request,
+    call: &Call,
+) -> Result<Run<'a>, Failure> {
+    let reruns = &term.service.scheduler.reruns;
+    if request.in_transaction() {
+        return Ok(reruns.begin(account, request.body_hash()));
+    }
+    let wait = LONGEST_WAIT.min((call.deadline - term.tasks.now()) / 2);
+    let run = reruns.admit(account, request.body_hash(), wait).await;
+    run.ok_or_else(|| {
+        Failure::overloaded("Too many slow requests on this node are being sent again")
+    })
 }
 
 /// Waits until the request may begin. `None` if that takes too long.

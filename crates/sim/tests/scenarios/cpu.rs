@@ -276,7 +276,6 @@ fn a_query_of_several_seconds_is_not_taken_for_a_runaway() {
 
 /// Twelve queries of two seconds. Each has a twelfth of the thread, so none can end by its deadline.
 #[test]
-#[should_panic(expected = "24 s of slow queries were not worked off in a minute")]
 fn slow_queries_that_are_too_many_to_end_together_end_in_turn() {
     play(1, fixed(), async |stage| {
         let ask_until_answered = async |&database| {
@@ -289,6 +288,36 @@ fn slow_queries_that_are_too_many_to_end_together_end_in_turn() {
         let all = join_all(databases.iter().map(&ask_until_answered));
         let answered = stage.sim.within(seconds(60), all).await;
         assert!(answered.is_some(), "24 s of slow queries were not worked off in a minute");
+    });
+}
+
+/// Even two at a time are too many.
+#[test]
+fn queries_that_each_need_a_whole_thread_end_in_turn() {
+    play(1, fixed(), async |stage| {
+        let ask_until_answered = async |&database| {
+            let query = count_to(21 * SLOW, None, database);
+            while stage.request(OWNER, query.clone()).await.is_err() {}
+        };
+        let databases = prepare(&stage, 3).await;
+        let all = join_all(databases.iter().map(&ask_until_answered));
+        assert!(stage.sim.within(seconds(75), all).await.is_some(), "they never end");
+    });
+}
+
+#[test]
+fn slow_queries_whose_clients_give_up_early_end_in_turn_and_hold_up_no_small_commit() {
+    play(1, fixed(), async |stage| {
+        let databases = prepare(&stage, 16).await;
+        let ask = async |&database| insist(&stage, &count_to(SLOW, None, database)).await;
+        let all = stage.sim.within(seconds(20), join_all(databases.iter().map(&ask)));
+        let commits = async {
+            stage.sim.sleep(ATTEMPT_TIMEOUT).await;
+            neighbours_wait(&stage, databases[15]).await
+        };
+        let (answered, wait) = join(all, commits).await;
+        assert!(answered.is_some(), "they never end");
+        assert!(wait < ROUND_TRIP * 4, "it may wait for its account's CPU, and no more: {wait:?}");
     });
 }
 

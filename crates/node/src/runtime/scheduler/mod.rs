@@ -3,7 +3,7 @@
 //! The decisions are made by the state machines of [`roost_protocol::scheduler`], which this runs.
 //! At the owner, every slice of SQL takes its turn on the request threads ([`Cpu`]) or the offload
 //! threads ([`OffloadThreads`]). An account that has to wait long for those is held back at the node
-//! that took its request ([`Throttle`]).
+//! that took its request ([`Throttle`]). Slow requests that were dropped run again a few at a time ([`Reruns`]).
 
 mod admission;
 mod cpu;
@@ -11,6 +11,7 @@ mod handoff;
 mod load;
 mod meter;
 mod offload;
+mod reruns;
 mod semaphores;
 mod throttle;
 
@@ -27,6 +28,8 @@ pub(crate) use self::cpu::Turn;
 pub(crate) use self::load::{CpuLoad, watch_load};
 pub(crate) use self::meter::{CpuMeter, CpuUsage};
 use self::offload::OffloadThreads;
+use self::reruns::Reruns;
+pub(crate) use self::reruns::Run;
 pub(crate) use self::semaphores::{Permit, Semaphores};
 pub(crate) use self::throttle::{Place, Throttle};
 use super::tasks::Tasks;
@@ -34,6 +37,7 @@ use super::tasks::Tasks;
 pub(crate) struct Scheduler {
     pub cpu: Arc<Cpu>,
     pub offload: Arc<OffloadThreads>,
+    pub reruns: Reruns,
     load: Mutex<CpuLoad>,
     /// Since the load was last sampled.
     had_long_wait: AtomicBool,
@@ -46,6 +50,7 @@ impl Scheduler {
         Arc::new(Self {
             cpu: Cpu::new(tasks.clone(), meter.clone(), threads),
             offload: OffloadThreads::new(tasks.clone(), meter.clone(), threads),
+            reruns: Reruns::new(tasks.clone(), threads),
             load: Mutex::default(),
             had_long_wait: AtomicBool::new(false),
             had_any_wait: AtomicBool::new(false),

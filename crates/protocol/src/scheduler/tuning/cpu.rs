@@ -36,6 +36,13 @@ pub const OFFLOAD_THREADS: usize = 256;
 /// So that one tenant's stuck slices leave threads for the others.
 pub const OFFLOAD_THREADS_PER_TENANT: usize = OFFLOAD_THREADS / 8;
 
+/// How many slow requests that were dropped unfinished may run again at once. Half may be one tenant's.
+pub const RERUNS_PER_THREAD: usize = 4;
+/// A database has no more offload threads than this.
+pub const RERUNS_PER_DATABASE: usize = 2;
+/// Such a request is forgotten once it has not been sent for this long.
+pub const DROPPED_MEMORY: Duration = Duration::from_secs(60);
+
 /// How long calls should wait at a busy owner: long enough that it never runs dry between two
 /// segments of its log. An account whose call waits longer is using more than its share.
 pub const TARGET_WAIT: Duration = Duration::from_millis(100);
