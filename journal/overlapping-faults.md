@@ -91,3 +91,4 @@ The check has [since been changed](bugs/first_wake_called_slow.md) to excuse an 
 The same reader ran 800 more random faults on `ee5cc7c`, with new seeds and no violation, and found it safe that a seal of an unwell node waits for no read lease.
 That rests on the node's shutting its output gate before it says that it has given up. The model of read leases now has such a seal, and a flaw that leaves the gate open.
 The break `an-unwell-node-keeps-its-gate-open` does the same in the node, and `a_node_that_has_given_up_its_term_answers_no_read_on_the_rest_of_its_lease` plays the stale read.
+In lasting runs the sick node hears nothing for a read lease once a seal has begun, and 3 of the first 128 seeds catch that break.

@@ -19,7 +19,8 @@ const FIVE_MEGABYTES: Effect = Effect::Blob { bytes: 5_000_000 / 3 };
 async fn kill_with_a_long_tail(stage: &Stage) {
     stage.write_all(DATABASES, Manner::DOGGED).await;
     let owner = stage.owner(0);
-    let _no_packs = stage.bucket.inject(Some(owner), StallUnder("packs/"));
+    // For everyone, or the owner would hand over to a peer that does better.
+    let _no_packs = stage.bucket.inject(None, StallUnder("packs/"));
     for _ in 0..80 {
         stage.write(0, Effect::Blob { bytes: 55_000 }).await;
     }
@@ -205,6 +206,23 @@ fn a_successor_whose_route_swallows_only_a_very_large_claim_hands_over_in_time()
             assert!(wait < seconds(20), "too late for P5: {wait:?}");
         });
     }
+}
+
+#[test]
+fn a_large_upload_is_tried_as_soon_as_it_is_overdue_and_not_when_its_next_copy_is_due() {
+    play(3, config(), async |stage| {
+        stage.bucket.set_climate(Climate { link_bytes_per_s: 3e6, ..Climate::steady(ROUND_TRIP) });
+        stage.write(0, Effect::Blob { bytes: 400_000 }).await;
+        let fault = Hang(Requests::WritesOver { bytes: 1 << 20 });
+        let _fault = stage.bucket.inject(Some(stage.owner(0)), fault);
+        let until_a_trial = async {
+            let next = || stage.bucket.requests_during(stage.sim.sleep(ROUND_TRIP));
+            while !next().await.iter().any(|request| request.key.ends_with("~trial")) {}
+        };
+        let commit = wait_for(&stage, Effect::Blob { bytes: 1_400_000 });
+        let (_, ((), took)) = join(commit, stage.timed(until_a_trial)).await;
+        assert!(took < seconds(3), "{took:?}");
+    });
 }
 
 /// A known issue: a trial that is lost cannot be told from one that crawls, until its time is up.

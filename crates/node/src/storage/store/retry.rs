@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::{FuturesUnordered, select};
 use roost_format::bundle::Label;
-use roost_protocol::health::Wait;
+use roost_protocol::health::{ROUND, Wait};
 use roost_protocol::scheduler::bucket::Priority;
 use roost_protocol::scheduler::tuning::bucket::MOST_IN_FLIGHT;
 use roost_protocol::seal_progress::PROGRESS_BYTES;
@@ -15,6 +15,7 @@ use super::Store;
 use super::queues::Permit;
 use crate::runtime::metrics::{Answer, Trip, Verb};
 use crate::runtime::purpose::Purpose;
+use crate::runtime::tasks::unless;
 use crate::world::{BucketError, Instant, Progress, Runtime};
 
 /// Copies of one request that may be in flight at once. A large one has one fewer, since its copies
@@ -100,6 +101,10 @@ impl Store {
         };
         let (mut pause, since) = (FIRST_PAUSE, self.tasks.now());
         let (mut error, mut _overdue) = (None, None);
+        let listed_as = (why, cost.verb(), key);
+        let list = |wait, error: Option<&BucketError>| {
+            self.overdue.enter(listed_as, wait, error, self.tasks.now())
+        };
         loop {
             let slow = self.time_before_a_copy(why, cost);
             let patience = if probe.is_empty() {
@@ -108,7 +113,19 @@ impl Store {
                 (slow * (2 << probes_lost.min(MAX_DOUBLINGS))).min(ATTEMPT_LIMIT.max(slow * 2))
             };
             let mut answers = select(&mut copies, &mut probe);
-            match self.while_moving(&progress, patience, answers.next()).await {
+            // A large upload may be overdue for seconds before its next copy is due.
+            let list_once_overdue = async {
+                if cost.is_large_upload() && _overdue.is_none() {
+                    let wait = Wait { since, bytes: cost.bytes, has_failed: error.is_some() };
+                    while !self.is_overdue(wait) {
+                        self.tasks.sleep(ROUND).await;
+                    }
+                    _overdue = Some(list(wait, error.as_ref()));
+                }
+                std::future::pending::<()>().await;
+            };
+            let answer = self.while_moving(&progress, patience, answers.next());
+            match unless(list_once_overdue, answer).await.expect("listing never ends") {
                 Some(Some(Ok(answer))) => return answer,
                 Some(failed) => {
                     error = failed.and_then(Result::err);
@@ -122,10 +139,8 @@ impl Store {
                 }
             }
             let wait = Wait { since, bytes: cost.bytes, has_failed: error.is_some() };
-            let now = self.tasks.now();
             if self.is_overdue(wait) {
-                _overdue =
-                    Some(self.overdue.enter((why, cost.verb(), key), wait, error.as_ref(), now));
+                _overdue = Some(list(wait, error.as_ref()));
             }
             let most_copies = MAX_COPIES - usize::from(cost.bytes >= MOST_IN_FLIGHT);
             if copies.is_empty() {
