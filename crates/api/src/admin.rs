@@ -10,6 +10,7 @@ use roost_format::DatabaseName;
 use serde_json::json;
 
 use crate::access::{Access, Denied};
+use crate::connections::Connection;
 use crate::handler::{Body, Handler, Reply, json_reply, reply};
 use crate::listing;
 use crate::problem::Problem;
@@ -71,6 +72,7 @@ impl Handler {
         route: FleetRoute,
         head: &FleetHead,
         body: &mut Body,
+        connection: &Connection,
     ) -> Result<Reply, Problem> {
         self.confirm(access, None).await?;
         let FleetHead { query, key, .. } = head;
@@ -81,7 +83,7 @@ impl Handler {
             FleetRoute::Metrics => Ok(self.metrics()),
             FleetRoute::Quarantine => Ok(self.quarantine()),
             FleetRoute::Lift(which) => self.lift(&which, access, key.as_deref()).await,
-            FleetRoute::Rules(route) => self.rules(route, access, head, body).await,
+            FleetRoute::Rules(route) => self.rules(route, access, head, body, connection).await,
         }
     }
 

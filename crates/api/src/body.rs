@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::connections::Connection;
 use crate::handler::Reply;
 use crate::problem::Problem;
 
@@ -38,14 +39,18 @@ pub async fn until_hoarding(holder: &Holder) {
 }
 
 /// A body is charged as it arrives, not as it is announced, so promising one reserves next to nothing.
-pub async fn read(holder: &Holder, body: &mut impl Chunks) -> Result<(Bytes, Charge), Problem> {
+pub async fn read(
+    holder: &Holder,
+    connection: &Connection,
+    body: &mut impl Chunks,
+) -> Result<(Bytes, Charge), Problem> {
     if body.size_hint().lower() > MAX_BODY_BYTES as u64 {
         return Err(Problem::TooLarge);
     }
     let mut charge = holder.charge(Use::Requests, 0);
     let bytes = tokio::select! {
         biased;
-        bytes = collect(body, &mut charge) => bytes?,
+        bytes = collect(connection, body, &mut charge) => bytes?,
         () = sleep(BODY_TIMEOUT) => return Err(Problem::BodyTooSlow),
         () = until_hoarding(holder) => return Err(Problem::Hoarding),
     };
@@ -56,9 +61,10 @@ pub async fn read(holder: &Holder, body: &mut impl Chunks) -> Result<(Bytes, Cha
 /// For the small bodies that are parsed here. An error can quote a whole body, at seven times its size.
 pub async fn read_json<T: DeserializeOwned>(
     holder: &Holder,
+    connection: &Connection,
     body: &mut impl Chunks,
 ) -> Result<Result<T, String>, Problem> {
-    let (json, _charge) = read(holder, body).await?;
+    let (json, _charge) = read(holder, connection, body).await?;
     if json.len() > MAX_JSON_BYTES {
         return Ok(Err(format!("it is over {MAX_JSON_BYTES} bytes")));
     }
@@ -132,8 +138,12 @@ pub trait Chunks: Body<Data = Bytes> + Unpin {}
 
 impl<B: Body<Data = Bytes> + Unpin> Chunks for B {}
 
-pub async fn collect(body: &mut impl Chunks, charge: &mut Charge) -> Result<Bytes, Problem> {
-    let mut bytes = Vec::new();
+pub async fn collect(
+    connection: &Connection,
+    body: &mut impl Chunks,
+    charge: &mut Charge,
+) -> Result<Bytes, Problem> {
+    let (mut bytes, mut unread) = (Vec::new(), None);
     while let Some(frame) = body.frame().await.transpose().map_err(|_| Problem::BodyBroken)? {
         let Ok(chunk) = frame.into_data() else { continue };
         if bytes.len() + chunk.len() > MAX_BODY_BYTES {
@@ -146,7 +156,11 @@ pub async fn collect(body: &mut impl Chunks, charge: &mut Charge) -> Result<Byte
         }
         bytes.extend_from_slice(&chunk);
         let held = bytes.capacity().min(MAX_BODY_BYTES) + READ_BUFFER_BYTES.min(2 * bytes.len());
-        charge.resize_or_wait(held, sleep).await.map_err(Failure::from)?;
+        if charge.try_resize(held).is_err() {
+            // HTTP/2 takes in more meanwhile, and has it until the body has been read.
+            unread.get_or_insert_with(|| connection.leave_body_unread());
+            charge.resize_or_wait(held, sleep).await.map_err(Failure::from)?;
+        }
     }
     Ok(bytes.into())
 }
@@ -185,6 +199,11 @@ mod tests {
     use roost_protocol::scheduler::memory::Ledger;
 
     use super::*;
+    use crate::connections::tests::connections;
+
+    async fn read(holder: &Holder, body: &mut impl Chunks) -> Result<(Bytes, Charge), Problem> {
+        super::read(holder, &connections(&ledger(), 10)(), body).await
+    }
 
     fn streamed(chunks: impl Stream<Item = Bytes> + Unpin) -> impl Chunks {
         StreamBody::new(chunks.map(|c| Ok::<_, Infallible>(Frame::data(c))))
@@ -247,6 +266,21 @@ mod tests {
         let whole = futures::future::join_all(bodies).await;
         assert!(whole.iter().any(Result::is_err));
         assert!(whole.into_iter().flatten().all(|body| body.to_bytes().len() == 300_000));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_answers_for_a_body_that_waits_for_memory() {
+        let ledger = ledger();
+        let (connection, calm) = (connections(&ledger, 10)(), holder(&ledger, 0));
+        let hoard = holder(&ledger, 1).charge(Use::Requests, 1 << 30);
+        let mut body = streamed(stream::iter([Bytes::from("{"), Bytes::from("}")]));
+        let give_back = async {
+            sleep(Duration::from_secs(1)).await;
+            assert!(connection.has_unread_body());
+            drop(hoard);
+        };
+        let (read, ()) = tokio::join!(super::read(&calm, &connection, &mut body), give_back);
+        assert!(read.is_ok() && !connection.has_unread_body());
     }
 
     #[tokio::test]

@@ -58,7 +58,8 @@ impl Handler {
             if operation != Operation::Fork {
                 return Ok(None);
             }
-            let Fork { to } = body::read_json(&holder, body).await?.or(Err(Problem::BadFork))?;
+            let Fork { to } =
+                body::read_json(&holder, connection, body).await?.or(Err(Problem::BadFork))?;
             Ok(Some(to.parse()?))
         };
         let target = self.count_while(account, read_target).await?;

@@ -136,7 +136,8 @@ impl Handler {
     pub async fn answer(&self, mut received: Box<Received>) -> Result<Reply, h2::Error> {
         if let Ok(Job::Sql(pass, head)) = &received.job
             && head.attempt.is_surplus()
-            && let Err(problem) = pass_if_a_step(&pass.holder, &mut received.body).await
+            && let Err(problem) =
+                pass_if_a_step(&pass.holder, received.open.connection(), &mut received.body).await
         {
             if let Problem::Surplus = problem {
                 if head.is_http2 {
@@ -236,14 +237,14 @@ impl Handler {
     ) -> Result<Reply, Problem> {
         match job {
             Job::Answered(reply) => Ok(reply),
-            Job::Sql(pass, head) => self.hrana(pass, head, body).await,
+            Job::Sql(pass, head) => self.hrana(pass, head, body, connection).await,
             // Boxed, so that its size is not added to that of every request's task.
             Job::Describe(pass) => Box::pin(self.describe(pass)).await,
             Job::Whole(pass, operation, key) => {
                 Box::pin(self.whole(pass, operation, key.as_deref(), body, connection)).await
             }
             Job::Fleet(access, route, head) => {
-                Box::pin(self.about_fleet(&access, route, &head, body)).await
+                Box::pin(self.about_fleet(&access, route, &head, body, connection)).await
             }
         }
     }
@@ -268,11 +269,18 @@ impl Handler {
         Ok(try_join(counted, read).await?.1)
     }
 
-    async fn hrana(&self, pass: Pass, head: SqlHead, body: &mut Body) -> Result<Reply, Problem> {
+    async fn hrana(
+        &self,
+        pass: Pass,
+        head: SqlHead,
+        body: &mut Body,
+        connection: &Connection,
+    ) -> Result<Reply, Problem> {
         let Pass { access, holder } = pass;
         let SqlHead { endpoint, idempotency_key, strict, wants_route, attempt, .. } = head;
         let account @ Account { tenant, database: name } = holder.account();
-        let (body, _charge) = self.count_while(account, body::read(&holder, body)).await?;
+        let (body, _charge) =
+            self.count_while(account, body::read(&holder, connection, body)).await?;
         self.confirm(&access, Some(name)).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
         let (tenant, caller) = (tenant.clone(), access.caller());
@@ -305,9 +313,13 @@ impl Handler {
 
 /// A surplus request may go on if it is a step of a transaction, for which all that have places may be
 /// waiting. Then `body` is as if it had not been read.
-async fn pass_if_a_step(holder: &Holder, body: &mut Body) -> Result<(), Problem> {
+async fn pass_if_a_step(
+    holder: &Holder,
+    connection: &Connection,
+    body: &mut Body,
+) -> Result<(), Problem> {
     let mut charge = holder.charge(Use::Requests, 0);
-    let read = timeout(REFUSAL_DELAY, body::collect(body, &mut charge)).await;
+    let read = timeout(REFUSAL_DELAY, body::collect(connection, body, &mut charge)).await;
     let bytes = read.or(Err(Problem::Surplus))??;
     if !continues_a_stream(&bytes) {
         return Err(Problem::Surplus);

@@ -9,16 +9,19 @@ use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::Instant;
 
 use crate::connections::{Connection, Held};
+use crate::server::MAX_STREAMS;
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEADER_BYTES: usize = 9;
 const HEADERS: u8 = 1;
-const RST_STREAM: u8 = 3;
+pub const RST_STREAM: u8 = 3;
 const SETTINGS: u8 = 4;
 const PUSH_PROMISE: u8 = 5;
 const CONTINUATION: u8 = 9;
@@ -39,8 +42,8 @@ const TLS_BYTES: usize = 48 << 10;
 pub const HEAD_BYTES: usize = 256 << 10;
 /// A stream's place in the library's tables, which never shrink.
 const STREAM_BYTES: usize = 1 << 10;
-/// It remembers up to so many streams that it has reset, each in half a place.
-const REMEMBERED_RESETS: usize = 1024;
+/// It remembers up to so many streams that it has reset, each in half a place, and for five seconds.
+const REMEMBERED_RESETS: usize = 2 * MAX_STREAMS as usize;
 /// What it keeps of a frame is a slice of the buffer that this was read into, and keeps all of that.
 /// Its table of headers has room for over a hundred such slices. So has a body that is not being
 /// read, for thousands.
@@ -62,7 +65,6 @@ struct State {
     /// What has yet to come of it. `None` once something else has.
     preface: Option<&'static [u8]>,
     incoming: Frames,
-    outgoing: Frames,
     round: Traffic,
     read_bytes: usize,
     table: Table,
@@ -73,7 +75,29 @@ struct State {
     /// Frames that may each have an answer waiting for the client to read it.
     unanswered: usize,
     most_places: usize,
-    resets: usize,
+    resets: Resets,
+}
+
+/// The streams that the library has reset.
+struct Resets {
+    /// Of each of the last seconds, the present one first.
+    counts: [usize; 6],
+    counted_from: Instant,
+    most_remembered: usize,
+}
+
+impl Resets {
+    fn count(&mut self, now: Instant) {
+        let seconds = (now - self.counted_from).as_secs();
+        self.counted_from += Duration::from_secs(seconds);
+        for _ in 0..seconds.min(self.counts.len() as u64) {
+            self.counts.rotate_right(1);
+            self.counts[0] = 0;
+        }
+        self.counts[0] += 1;
+        let remembered = REMEMBERED_RESETS.min(self.counts.iter().sum());
+        self.most_remembered = self.most_remembered.max(remembered);
+    }
 }
 
 /// The table of headers. The node's settings allow none, but the library keeps one until its client
@@ -99,7 +123,6 @@ impl Meter {
             is_encrypted,
             preface: Some(PREFACE),
             incoming: Frames::default(),
-            outgoing: Frames::default(),
             round: Traffic::default(),
             read_bytes: 0,
             table: Table::Allowed,
@@ -108,8 +131,13 @@ impl Meter {
             is_blocked: false,
             unanswered: 0,
             most_places: 0,
-            resets: 0,
+            resets: Resets { counts: [0; 6], counted_from: Instant::now(), most_remembered: 0 },
         })))
+    }
+
+    /// The library has reset a stream, whether or not its client is told yet.
+    pub fn count_reset(&self) {
+        self.0.lock().resets.count(Instant::now());
     }
 
     /// Runs the user of the [`Metered`] stream.
@@ -152,12 +180,10 @@ impl State {
         });
     }
 
-    fn handle_write(&mut self, slices: &[IoSlice<'_>], written: &Poll<io::Result<usize>>) {
+    fn handle_write(&mut self, written: &Poll<io::Result<usize>>) {
         self.is_blocked = written.is_pending();
         let (&Poll::Ready(Ok(sent)), true) = (written, self.is_http2()) else { return };
         self.round.written_bytes += sent;
-        self.outgoing
-            .scan_written(slices, sent, |it| self.resets += usize::from(it.kind == RST_STREAM));
     }
 
     fn end_round(&mut self) {
@@ -167,6 +193,8 @@ impl State {
         let mut suspected_bytes = usize::from(self.is_encrypted) * TLS_BYTES;
         if self.is_http2() {
             suspected_bytes += self.count_pinned(&round);
+            // They are certain, but a proxy that passes on a flood should be cut only if it must be.
+            suspected_bytes += self.resets.most_remembered * STREAM_BYTES / 2;
             bytes += CONNECTION_BYTES + self.count_places(&round) * STREAM_BYTES;
             bytes += usize::from(self.is_in_head) * HEAD_BYTES;
         }
@@ -196,12 +224,12 @@ impl State {
         let streams = self.held.connection().requests() + self.unanswered.max(round.frames / 2);
         self.most_places =
             self.most_places.max(streams + self.unread.frames.min(QUEUED_FRAMES) / 4);
-        self.most_places + self.resets.min(REMEMBERED_RESETS) / 2
+        self.most_places
     }
 }
 
 pub struct Frame {
-    kind: u8,
+    pub kind: u8,
     flags: u8,
     /// Of its payload.
     first_byte: Option<u8>,
@@ -299,7 +327,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
     ) -> Poll<io::Result<usize>> {
         let Self(stream, meter) = &mut *self;
         let written = Pin::new(stream).poll_write_vectored(context, slices);
-        meter.0.lock().handle_write(slices, &written);
+        meter.0.lock().handle_write(&written);
         written
     }
 
@@ -392,13 +420,26 @@ mod tests {
             state.handle_read(PREFACE);
             for _ in 0..100 {
                 state.handle_read(&frame(HEADERS, END_HEADERS, 0).repeat(100));
-                state.handle_write(&[], &written);
+                state.handle_write(&written);
                 state.end_round();
             }
             ledger.held_bytes(Use::Requests)
         };
         assert!(held_after(Poll::Ready(Ok(0))) < 1000 * STREAM_BYTES);
         assert!(held_after(Poll::Pending) > 10_000 * STREAM_BYTES);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn streams_that_were_reset_are_charged_while_the_library_remembers_them() {
+        let ledger = Ledger::new(1 << 30);
+        let meter = Meter::new(&connections(&ledger, 10)(), false);
+        meter.0.lock().handle_read(PREFACE);
+        for _ in 0..20 {
+            (0..2000).for_each(|_| meter.count_reset());
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        meter.0.lock().end_round();
+        assert_eq!(ledger.held_bytes(Use::Requests), CONNECTION_BYTES + 6000 * STREAM_BYTES);
     }
 
     #[test]

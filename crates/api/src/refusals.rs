@@ -2,7 +2,7 @@
 //!
 //! Keeping a request for some seconds costs several times what reading it did, since all that belongs to
 //! it has left the processor's caches when it is dropped. So the library refuses a
-//! [surplus](crate::shedding) request at once and forgets it, and only the 13 bytes that say so wait here.
+//! [surplus](crate::shedding) request at once and drops it, and only the 13 bytes that say so wait here.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::connections::{Connection, Held};
-use crate::http2::Frames;
+use crate::http2::{Frame, Frames, Meter, RST_STREAM};
 use crate::server::MAX_STREAMS;
 
 /// RST_STREAM with REFUSED_STREAM, by which a client knows that its request was never begun.
@@ -38,12 +38,13 @@ pub struct SlowToRefuse<S> {
     sent_bytes: usize,
     timer: Option<Pin<Box<Sleep>>>,
     held: Held,
+    meter: Meter,
 }
 
 impl<S: AsyncWrite + Unpin> SlowToRefuse<S> {
-    pub fn new(stream: S, connection: &Arc<Connection>) -> Self {
+    pub fn new(stream: S, connection: &Arc<Connection>, meter: Meter) -> Self {
         let (frames, waiting, sent_bytes, timer) = Default::default();
-        Self { stream, frames, waiting, sent_bytes, timer, held: connection.hold(0) }
+        Self { stream, frames, waiting, sent_bytes, timer, held: connection.hold(0), meter }
     }
 
     fn charge(&mut self) {
@@ -94,13 +95,19 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for SlowToRefuse<S> {
             Some((0, refusal)) => {
                 self.waiting.push_back((Instant::now() + SURPLUS_HELD, refusal));
                 self.charge();
+                self.meter.count_reset();
                 return Poll::Ready(Ok(refusal.len()));
             }
             Some((at, _)) => &[IoSlice::new(&first[..at])],
             None => slices,
         };
         let sent = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
-        self.frames.scan_written(slices, sent, |_| ());
+        let Self { frames, meter, .. } = &mut *self;
+        frames.scan_written(slices, sent, |Frame { kind, .. }| {
+            if kind == RST_STREAM {
+                meter.count_reset();
+            }
+        });
         Poll::Ready(Ok(sent))
     }
 
@@ -162,7 +169,8 @@ mod tests {
         for (width, repeats) in [(5, 1), (100, 30), (1 << 20, 1), (1 << 20, 3000)] {
             let (ledger, up, down) = (Ledger::new(1 << 30), duplex(1 << 20), duplex(width));
             let (near, far) = (join(up.0, down.0), join(down.1, up.1));
-            let near = TokioIo::new(SlowToRefuse::new(near, &connections(&ledger, 10)()));
+            let open = connections(&ledger, 10)();
+            let near = TokioIo::new(SlowToRefuse::new(near, &open, Meter::new(&open, false)));
             let service = service_fn(move |request: Request<_>| async move {
                 match request.uri().path() {
                     "/calm" => Ok(Response::new(lookalike.repeat(repeats))),

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use crate::access::Access;
 use crate::admin::FleetHead;
 use crate::body;
+use crate::connections::Connection;
 use crate::handler::{Body, Handler, Reply, json_reply};
 use crate::listing;
 use crate::problem::Problem;
@@ -65,6 +66,7 @@ impl Handler {
         access: &Access,
         FleetHead { method, query, key }: &FleetHead,
         body: &mut Body,
+        connection: &Connection,
     ) -> Result<Reply, Problem> {
         let is_put = method == Method::PUT;
         let edit = match route {
@@ -84,15 +86,16 @@ impl Handler {
             RuleRoute::Suspension(name) if is_put => Edit::Suspend(name),
             RuleRoute::Suspension(name) => Edit::Resume(name),
             RuleRoute::Quota(name) if is_put => {
-                let quota = quota_change(self.read_json(body).await?)?.applied_to(&name, None);
+                let quota =
+                    quota_change(self.read_json(connection, body).await?)?.applied_to(&name, None);
                 Edit::SetQuota(name, quota)
             }
             RuleRoute::Quota(name) if method == Method::PATCH => {
-                Edit::ChangeQuota(name, quota_change(self.read_json(body).await?)?)
+                Edit::ChangeQuota(name, quota_change(self.read_json(connection, body).await?)?)
             }
             RuleRoute::Quota(name) => Edit::RemoveQuota(name),
             RuleRoute::Revocation(id) if is_put => {
-                let RevocationBody { expires } = self.read_json(body).await?;
+                let RevocationBody { expires } = self.read_json(connection, body).await?;
                 Edit::Revoke(id, expires)
             }
             RuleRoute::Revocation(id) => Edit::Reinstate(id),
@@ -103,9 +106,13 @@ impl Handler {
         Ok(json_reply(&json!({ "ok": true })))
     }
 
-    async fn read_json<T: DeserializeOwned>(&self, body: &mut Body) -> Result<T, Problem> {
+    async fn read_json<T: DeserializeOwned>(
+        &self,
+        connection: &Connection,
+        body: &mut Body,
+    ) -> Result<T, Problem> {
         let payer = self.node.memory().holder(&Account::own(&DatabaseName::internal("rules")));
-        body::read_json(&payer, body).await?.map_err(Problem::BadRule)
+        body::read_json(&payer, connection, body).await?.map_err(Problem::BadRule)
     }
 }
 

@@ -175,7 +175,7 @@ impl Client {
     async fn serve(&self, stream: impl Stream, is_encrypted: bool) {
         let Self { connection, handler, closing, .. } = self;
         let meter = Meter::new(connection, is_encrypted);
-        let http = Box::pin(meter.drive(self.serve_http(Metered(stream, meter.clone()))));
+        let http = Box::pin(meter.drive(self.serve_http(stream, &meter)));
         let served = connection.cut().run_until_cancelled(self.turns.read(connection, http)).await;
         let upgrade = connection.upgrade.lock().take();
         if let (Some(()), Some(upgrade)) = (served, upgrade) {
@@ -185,10 +185,10 @@ impl Client {
         }
     }
 
-    async fn serve_http(&self, stream: impl Stream) {
+    async fn serve_http(&self, stream: impl Stream, meter: &Meter) {
         let Self { connection, handler, closing, .. } = self;
         let buffer = ReadBuffer::new(&read_buffer::holder(handler.node.memory()));
-        let socket = Corked::new(Counted(stream, buffer.clone()));
+        let socket = Corked::new(Counted(Metered(stream, meter.clone()), buffer.clone()));
         let service = service_fn(|request: Request<_>| {
             buffer.end_head();
             let is_http2 = request.version() == Version::HTTP_2;
@@ -226,7 +226,7 @@ impl Client {
         let stream = tokio::io::join(Cursor::new(start).chain(socket.clone()), socket.clone());
         if is_http2 {
             let builder = http2_builder(Executor(self.turns.clone(), connection.clone()));
-            let stream = TokioIo::new(SlowToRefuse::new(stream, connection));
+            let stream = TokioIo::new(SlowToRefuse::new(stream, connection, meter.clone()));
             let http = pin!(builder.serve_connection(stream, service));
             drive(&socket, http, stop, |http| http.graceful_shutdown()).await;
         } else {
