@@ -17,22 +17,35 @@ use crate::scheduler::tuning::memory::{
     LEFT_BY_LARGE_REQUESTS, LOOK_FOR_OWED_EVERY, OWED_PATIENCE, SMALL_TENANT, shared_bytes,
 };
 
+/// Tens of thousands may be in it, and each looks often. So nothing here visits them all.
 #[derive(Default)]
 pub(super) struct Queue {
-    /// Oldest first.
-    claims: Mutex<BTreeMap<u64, (Tenant, Use, usize)>>,
-    wanted_bytes: AtomicUsize,
+    claims: Mutex<Claims>,
+    /// For each [`Use`].
+    wanted_bytes: [AtomicUsize; Use::ALL.len()],
+}
+
+#[derive(Default)]
+struct Claims {
+    /// The bytes of each, oldest first.
+    in_order: BTreeMap<u64, usize>,
+    by_tenant: BTreeMap<Tenant, usize>,
 }
 
 impl Queue {
     pub fn wanted_bytes(&self) -> usize {
-        self.wanted_bytes.load(Relaxed)
+        self.wanted_bytes.iter().map(|it| it.load(Relaxed)).sum()
+    }
+
+    fn wanted_for(&self, purpose: Use) -> &AtomicUsize {
+        &self.wanted_bytes[purpose as usize]
     }
 }
 
 /// A place in the queue, until it is dropped.
 struct Claim<'a> {
-    queue: &'a Queue,
+    holder: &'a Holder,
+    purpose: Use,
     number: u64,
 }
 
@@ -41,26 +54,43 @@ impl<'a> Claim<'a> {
     fn new(holder: &'a Holder, purpose: Use, bytes: usize) -> Option<Self> {
         let (queue, tenant) = (&holder.ledger().queue, &holder.account().tenant);
         let mut claims = queue.claims.lock();
-        let own = claims.values().filter(|(it, ..)| it == tenant);
-        let claimed: usize = own.map(|(.., bytes)| bytes).sum();
+        let claimed = claims.by_tenant.get(tenant).unwrap_or(&0) + bytes;
         let [_, held, _] = holder.balances();
-        holder.is_owed(&held.read(), purpose, claimed + bytes).then(|| {
-            let number = claims.last_key_value().map_or(0, |(last, _)| last + 1);
-            claims.insert(number, (tenant.clone(), purpose, bytes));
-            queue.wanted_bytes.fetch_add(bytes, Relaxed);
-            Self { queue, number }
+        holder.is_owed(&held.read(), purpose, claimed).then(|| {
+            let number = claims.in_order.last_key_value().map_or(0, |(last, _)| last + 1);
+            claims.in_order.insert(number, bytes);
+            claims.by_tenant.insert(tenant.clone(), claimed);
+            queue.wanted_for(purpose).fetch_add(bytes, Relaxed);
+            Self { holder, purpose, number }
         })
     }
 
+    /// It stops counting once they would leave nothing.
     fn bytes_ahead(&self) -> usize {
-        self.queue.claims.lock().range(..self.number).map(|(_, (.., bytes))| bytes).sum()
+        let ledger = self.holder.ledger();
+        let kept_back = match self.purpose {
+            Use::Requests => ledger.capacity_bytes / LEFT_BY_LARGE_REQUESTS,
+            _ => 0,
+        };
+        let room = ledger.free_for(self.purpose, &ledger.node.read()).saturating_sub(kept_back);
+        let claims = ledger.queue.claims.lock();
+        let mut older = claims.in_order.range(..self.number).map(|(_, bytes)| bytes);
+        let add = |sum: usize, bytes| Some(sum + bytes).filter(|&sum| sum < room);
+        older.try_fold(0, add).unwrap_or(ledger.capacity_bytes)
     }
 }
 
 impl Drop for Claim<'_> {
     fn drop(&mut self) {
-        let (.., bytes) = self.queue.claims.lock().remove(&self.number).expect("it is queued");
-        self.queue.wanted_bytes.fetch_sub(bytes, Relaxed);
+        let (queue, tenant) = (&self.holder.ledger().queue, &self.holder.account().tenant);
+        let mut claims = queue.claims.lock();
+        let bytes = claims.in_order.remove(&self.number).expect("it is queued");
+        if let Some((tenant, claimed)) = claims.by_tenant.remove_entry(tenant)
+            && claimed > bytes
+        {
+            claims.by_tenant.insert(tenant, claimed - bytes);
+        }
+        queue.wanted_for(self.purpose).fetch_sub(bytes, Relaxed);
     }
 }
 
@@ -72,8 +102,9 @@ impl Ledger {
     /// What must come back before the whole queue can be served.
     pub(super) fn deficit_bytes(&self) -> usize {
         let wanted @ 1.. = self.queue.wanted_bytes() else { return 0 };
-        let (node, claims) = (self.node.read(), self.queue.claims.lock());
-        let free = claims.values().map(|&(_, purpose, _)| self.free_for(purpose, &node)).min();
+        let purposes =
+            Use::ALL.into_iter().filter(|&it| self.queue.wanted_for(it).load(Relaxed) > 0);
+        let free = purposes.map(|purpose| self.free_for(purpose, &self.node.read())).min();
         let needed = wanted + self.capacity_bytes / LEFT_BY_LARGE_REQUESTS;
         free.map_or(0, |free| needed.saturating_sub(free))
     }
