@@ -12,3 +12,6 @@ They took each tenant past the lower limit for new requests, which then refused 
 **Test.** `a_check_does_not_queue_for_a_thread_again_with_each_page` in the engine, `buffers_that_only_save_time_do_not_get_their_tenants_requests_refused` in `protocol`, and the scene, which is unchanged.
 
 **Cost.** On a small or busy node, imports write smaller slices and use the disk sooner.
+
+**Attacked.** On a machine with four times as many busy threads as cores, the scene held in two runs of three. In the third no import was served in its 20 s, and a calm request waited 11 s, though none was refused.
+With 32 tenants none was served either, and the wait was 5.7 s; the test bucket then took seconds over a write. The long waits were not traced, and the scene was not run on a quiet machine.

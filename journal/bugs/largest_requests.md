@@ -22,3 +22,6 @@ Beside that, `so_is_one_whose_body_can_never_fit` is expected to fail.
 **Attacked,** in its first form. The exception ignored what the request's own database held in TEMP tables and open transactions, so a database that hoarded those was no longer refused, and the engine's
 `the_streams_of_a_database_share_one_account` failed. That must now be under a 32nd of the ledger too. The fix's own test fails without the fix.
 With that limit, a real node of 1 GiB took four values of 15 MiB in a row into one database, with reads of them between. Two were refused once, and passed when sent again.
+
+**Attacked again.** The scene holds. By reading, only an owner gives the 413, after it has looked for an earlier copy, and a failure to bind the key replaces it. An import's check gets 429 in its place.
+A step whose body alone is within one piece of the limit is refused before its stream is touched, so its transaction stays open although the message says otherwise. That was not run.

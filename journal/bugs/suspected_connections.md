@@ -15,3 +15,6 @@ A client that gives its first head after the settings a priority or padding stay
 **Test.** `a_long_lived_connection_is_not_suspected_once_it_has_given_up_its_table_of_headers`, in the API's `http2.rs`. Beside it, `nor_are_very_many_encrypted_ones` is expected to fail.
 
 **Cost.** A client sends all of its headers with each request, its token too.
+
+**Attacked.** With no table of headers, curl, nghttp2, Node, Python's h2 and HAProxy were all served. The last three mixed two tenants' tokens on their connections, and each request was judged by its own. nginx was not run.
+By reading, the library lets no table grow again after the two frames that the meter looks for. The meter had [missed the streams that were reset](remembered_resets.md).

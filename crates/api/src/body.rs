@@ -1,6 +1,7 @@
 //! Reading request bodies, and charging them and replies to the node's memory.
 
 use std::fmt::Display;
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -52,7 +53,6 @@ pub async fn read(
         biased;
         bytes = collect(connection, body, &mut charge) => bytes?,
         () = sleep(BODY_TIMEOUT) => return Err(Problem::BodyTooSlow),
-        () = until_hoarding(holder) => return Err(Problem::Hoarding),
     };
     charge.resize(bytes.len());
     Ok((bytes, charge))
@@ -144,7 +144,14 @@ pub async fn collect(
     charge: &mut Charge,
 ) -> Result<Bytes, Problem> {
     let (mut bytes, mut unread) = (Vec::new(), None);
-    while let Some(frame) = body.frame().await.transpose().map_err(|_| Problem::BodyBroken)? {
+    let holder = charge.holder().clone();
+    let mut hoarding = pin!(until_hoarding(&holder));
+    // Only a wait for its client is held against it, and not one for memory.
+    while let Some(frame) = tokio::select! {
+        biased;
+        frame = body.frame() => frame.transpose().map_err(|_| Problem::BodyBroken)?,
+        () = &mut hoarding => return Err(Problem::Hoarding),
+    } {
         let Ok(chunk) = frame.into_data() else { continue };
         if bytes.len() + chunk.len() > MAX_BODY_BYTES {
             return Err(Problem::TooLarge);
@@ -281,6 +288,22 @@ mod tests {
         };
         let (read, ()) = tokio::join!(super::read(&calm, &connection, &mut body), give_back);
         assert!(read.is_ok() && !connection.has_unread_body());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_small_request_waits_while_the_process_is_at_its_limit() {
+        let ledger = ledger();
+        let (connection, calm) = (connections(&ledger, 10)(), holder(&ledger, 0));
+        let _held = calm.charge(Use::Requests, REQUEST_BYTES);
+        let _hoard = holder(&ledger, 1).charge(Use::Requests, 400 << 20);
+        ledger.handle_resident(2 << 30, 2 << 30);
+        connection.begin_request().charge_to(&calm, 0).expect("its head is refused");
+        let shrink = async {
+            sleep(Duration::from_secs(1)).await;
+            ledger.handle_resident(1 << 30, 2 << 30);
+        };
+        let mut body = Full::new(Bytes::from("{}"));
+        assert!(tokio::join!(read(&calm, &mut body), shrink).0.is_ok(), "its body is refused");
     }
 
     #[tokio::test]

@@ -26,7 +26,7 @@ use http_body_util::{Either, Full, StreamBody};
 use parking_lot::Mutex;
 use roost_format::{DatabaseName, Tenant};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
+use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare, Use};
 use roost_protocol::scheduler::tuning::memory::{REQUEST_BYTES, connections_bytes};
 use tokio_util::sync::CancellationToken;
 
@@ -371,7 +371,12 @@ impl OpenRequest {
     /// With `more_bytes` that it may come to hold unseen.
     pub fn charge_to(&mut self, holder: &Holder, more_bytes: usize) -> Result<(), OverShare> {
         self.connection().belongs_to(&holder.account().tenant);
-        self.paid = Some(holder.try_charge(Use::Requests, REQUEST_BYTES + more_bytes)?);
+        match holder.try_charge(Use::Requests, REQUEST_BYTES + more_bytes) {
+            Ok(paid) => self.paid = Some(paid),
+            // Its connection pays for its head, and it waits for all else that its tenant is owed.
+            Err(OverShare { cause: Cause::Owed(_), .. }) if more_bytes == 0 => {}
+            Err(refusal) => return Err(refusal),
+        }
         Ok(())
     }
 
