@@ -36,3 +36,6 @@ One run each, on four cores of a machine whose other cores were busy. The small 
 
 **What failed.** GOAWAY with no skipping, since the library reads all that came before it. Skipping, as above. Keeping surplus requests in the library, which still collapsed at full size.
 Asking that an account be throttled at that very moment, since it catches up while it is turned away.
+
+**Attacked.** On one connection, 12,800 writes of a flood came plain, padded, with CONTINUATION, with trailers, and with the rest of their bodies 5 s late. None that was refused had run, all that were answered had, the connection lasted, and a calm tenant on it was served.
+A flood with forged batons is not shed, but is refused without waiting for a turn: a calm tenant waited 0.3 s beside one. The library [remembered each refusal](remembered_resets.md), and nobody was charged for that.
