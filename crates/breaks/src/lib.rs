@@ -141,7 +141,7 @@ breaks! {
     TheSpoolIsTrusted,
     /// A busy log's segment may state a read lease that runs out before that of an earlier one.
     TheLeaseIsNotStretched,
-    /// The sweep does not look for a dead term's orphan layers.
+    /// The sweep does not look for a dead term's orphan layers, and the scrubber does not make up for it.
     GcIntentsAreNotSearched,
     /// A layer is written before the term has published a GC intent for its database.
     AGcIntentIsNotPublished,

@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use roost_breaks::broken;
 use roost_format::{DatabaseName, DatabaseRecord, TermId, TermRecord, TermState, keys};
 use roost_protocol::ownership::{accounts_for, is_orphan};
 
@@ -95,7 +96,7 @@ async fn scrub_layers(service: &Arc<Service>, name: &DatabaseName, listed: &[Str
     }
     // The page may be an hour old, and may have ended among this database's layers.
     let listed = service.store.list(Purpose::Cleanup, &keys::layers(name), None).await;
-    if accounts_for(&record, &parts(&listed)) {
+    if accounts_for(&record, &parts(&listed)) && !broken!(GcIntentsAreNotSearched) {
         orphans::remove(service, name).await;
     }
 }
