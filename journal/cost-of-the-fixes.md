@@ -1,6 +1,6 @@
 # What the fixes cost together
 
-Each file in [bugs/](bugs/README.md) says what its own fix cost. This is their sum in the main job: about 7% of CPU.
+Each file in [bugs/](bugs/README.md) says what its own fix cost. This is their sum in the main job: about 7 to 10% of CPU.
 
 `workloads/dense.toml`, shortened to 35 + 25 s, ran on a quiet machine of 32 cores with the `quick` profile. `b536d18` and `4bd1ccc` took turns, three runs each.
 No run had a violation or an unanswered request.
@@ -18,5 +18,22 @@ No run had a violation or an unanswered request.
 CPU and p99.9 are worse in every run. One run of `b536d18` missed the mark of 140 ms for p50. Two of `4bd1ccc` did, and one of those missed that of 250 ms for p99 too.
 
 An earlier comparison, of `32b02b6`, showed no cost in CPU (382, 373 and 387 µs against 379, 379 and 396). So it came later, perhaps with the counting of laps in the B-tree or the turns at reading. We did not trace it.
+
+## With the later fixes
+
+The same comparison at `1b25c8d`, which zeroes SQLite's memory, sheds by request and scrubs the bucket. The host was busier, and kept the first run of `b536d18` and the first two of `1b25c8d` waiting for their cores.
+Again no run had a violation or an unanswered request.
+
+| | `b536d18` | `1b25c8d` |
+|---|---|---|
+| seconds spent waiting for the host's cores | 23, 3, 2 | 11, 14, 2 |
+| node CPU a request, µs | 405, 375, 369 | 413, 419, 396 |
+| commit p50, ms | 153, 138, 136 | 147, 151, 140 |
+| commit p99, ms | 752, 249, 237 | 300, 570, 243 |
+| commit p99.9, ms | 2,083, 430, 366 | 503, 1,508, 386 |
+| longest wait, ms | 2,806, 1,315, 1,178 | 1,109, 3,331, 1,086 |
+| largest node, MB | 1,983, 1,936, 1,933 | 1,971, 1,972, 1,939 |
+
+The medians of CPU differ by 10%, and the two quietest runs by 7%. All three runs of `1b25c8d` missed the mark for p50, the last by 0.1 ms, and two that for p99. One run of `b536d18` missed both.
 
 This workload has no tokens, no failed requests and no faults, and few changes of schema, so it does not show the costs that fall on those.

@@ -7,31 +7,32 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 
 | bug | kind | what went wrong |
 |---|---|---|
-| [backup_refused](backup_refused.md) | wrong answer | Some exports could not be imported (fixed, but for indexes that are too slow to check) |
-| [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stay in the packs of a dead term that is damaged |
+| [bad_copy_called_damage](bad_copy_called_damage.md) | wrong answer | One bad copy in a cache made a sound object look damaged (fixed; open for a cache that ignores what a request tells it) |
+| [copy_outlives_key](copy_outlives_key.md) | lost data | A copy that a proxy holds back for over ten minutes applies again (fixed for our own clients; open for requests that bear no date) |
+| [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for the segments of a term whose record cannot be read, and for the damaged object itself) |
 | [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) |
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; open for a record that is removed with its marker) |
 | [failover_moves_commits_twice](failover_moves_commits_twice.md) | hang | On a narrow link, a database with large recent commits is back too late |
 | [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed for `DROP TABLE`; open for a `DELETE` or `REPLACE` on a later stream) |
-| [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applies again once its damaged database has been restored or deleted |
-| [largest_requests](largest_requests.md) | broken promise | On a node of 1 GiB, a value of 15 MiB got 429 however often it was sent (fixed for nodes of 1 GiB and more) |
+| [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed, but for the two cases below) |
+| [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open if the creation marker is lost too) |
+| [largest_requests](largest_requests.md) | broken promise | On a small node, a value of 15 MiB got 429 however often it was sent (fixed, except for a body that is itself too large for its node) |
 | [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error (fixed; open until a log has gone round once) |
-| [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (open, and narrowed) |
-| [many_tenants](many_tenants.md) | broken promise (P6) | Beside 180 greedy tenants, a calm one was refused far within its share (fixed for small requests) |
+| [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (fixed; open in its time, for a write that lands between two searches) |
 | [narrow_link_swallows](narrow_link_swallows.md) | hang | A narrow link that also swallows large writes is found out too late |
 | [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good (fixed for a shutdown; open after a crash, where only an export saves them) |
-| [overload_all](overload_all.md) | broken promise ("An overload ends when its work is done") | At three times its capacity a fleet gets little done, and is slow to recover |
-| [owner_taken_for_gone](owner_taken_for_gone.md) | lost data | A database whose log cannot be read can still be replaced behind a living owner |
-| [proxy_cut_by_two_tokens](proxy_cut_by_two_tokens.md) | one tenant harms another | The holder of two tenants' tokens can get a proxy's connection cut |
+| [optimize_binds_no_key](optimize_binds_no_key.md) | wrong answer | A request that optimized bound no key, although a late copy of it could commit (fixed for a statement that runs; open for a query that fails or is skipped) |
+| [overload_all](overload_all.md) | broken promise ("An overload ends when its work is done") | At three times its capacity a fleet got little done, and did not recover (the collapse is fixed, and the marks on goodput and on the time to recover are still missed) |
+| [owner_taken_for_gone](owner_taken_for_gone.md) | lost data | A database whose log could not be read was replaced behind a living owner (fixed; open if a term loses both its record and the end of its log) |
 | [quarantine_counts_tokens](quarantine_counts_tokens.md) | crash, broken promise (P6) | A tenant with many tokens could end any number of nodes (fixed; open for tokens that name one database and no tenant) |
-| [quarantine_trap](quarantine_trap.md) | broken promise (P6) | A crash that an agent hid in a view got the application's token held everywhere (fixed for the traps of one database; open for traps in several) |
-| [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault could leave a tenant charged for storage that it had freed (fixed; open for a deletion or a failed import in a tenant of over 32 databases) |
-| [refused_deletes_stay](refused_deletes_stay.md) | deleted data that stays | Deleted layers stay for good if deletes are refused until their node ends |
-| [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes (fixed; open for replies that outlast a refused wake, or lie among live pages) |
-| [restart_claims_late](restart_claims_late.md) | broken promise (P5) | After a whole fleet's restart, claims begin a second later than they did, and a few databases miss the 20 s |
-| [slowed_statement](slowed_statement.md) | wrong answer | A statement that others' SQL has slowed is stopped as a runaway (open, and narrowed) |
-| [stuck_ports](stuck_ports.md) | hang | A process that is stuck in a hung disk keeps its ports from its successor |
-| [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow |
+| [quarantine_trap](quarantine_trap.md) | broken promise (P6) | A crash that an agent hid in a view got the application's token held everywhere (fixed for the traps of one database; open for traps in several, for one in the close of a shared connection, and for a statement that crashes in two ways) |
+| [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault could leave a tenant charged for storage that it had freed (fixed; open for about 40 s after an import that fails at the last moment) |
+| [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes (fixed; open for replies whose merge finds no memory) |
+| [shared_database](shared_database.md) | broken promise | A guest can get another tenant of the same database refused (fixed for the writer's turn, recent commits and kept replies; open for replies after a wake, old snapshots and threads) |
+| [subgraph_save_dropped](subgraph_save_dropped.md) | lost data | A LangGraph run returned, though its subgraph had failed to save (fixed for `interrupt()`; open for a subgraph's breakpoints without `durability="sync"`) |
+| [suspected_connections](suspected_connections.md) | one tenant harms another | Near its memory's limit, a node cut long-lived connections that held next to nothing (fixed for HTTP/2, and open for thousands of TLS connections) |
+| [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for over 4 s at once) |
+| [wakes_past_the_limit](wakes_past_the_limit.md) | false refusal, in an overload | When more databases wake than the bucket can take, some get 429 |
 
 ## Fixed
 
@@ -40,21 +41,24 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [applied_import_refused](applied_import_refused.md) | wrong answer | The repeat of an import that had been applied was told that it was not executed |
 | [authorizer_off](authorizer_off.md) | security, lost data, crash | A read-only token switched the sandbox off and wrote a file on the node |
 | [b_tree_never_stops](b_tree_never_stops.md) | hang | A statement with thousands of cursors held its thread for seconds after it was stopped |
+| [backup_refused](backup_refused.md) | wrong answer | Some exports could not be imported |
 | [body_charge](body_charge.md) | refusal, memory | A body was charged for the braces in its values, and not for its arrays |
 | [borrowed_connection_memory](borrowed_connection_memory.md) | crash | Connections that waiting requests had borrowed were charged to nobody |
 | [changes_in_trigger](changes_in_trigger.md) | wrong answer | Changes() in a trigger gave the count of an earlier request or another stream |
 | [checkpoint_refuses_writer](checkpoint_refuses_writer.md) | broken promise (P6) | A calm tenant's writes got 429 while its database was checkpointed |
 | [checkpoint_with_holes](checkpoint_with_holes.md) | lost data | A run that went on through a prune or a deletion saved checkpoints that lacked channels |
 | [cold_pages_hold_the_turn](cold_pages_hold_the_turn.md) | hang | Scattered updates of a cold database never ended, and stopped its other writes |
+| [command_forgets_doubt](command_forgets_doubt.md) | wrong answer | A command said that it was refused, though its first copy had applied |
 | [commit_repeated_late](commit_repeated_late.md) | wrong answer | A COMMIT that was repeated after ten minutes was told that it had not committed |
 | [commit_starves](commit_starves.md) | hang | A commit of just under 256 KB never entered a busy log |
 | [commit_told_lost](commit_told_lost.md) | wrong answer | A COMMIT that was sent again under another key was told that it had not committed |
+| [compaction_window](compaction_window.md) | lost data | `run_compaction` erased another worker's turn that lay before its own last one |
 | [compile_never_stops](compile_never_stops.md) | hang | One query was compiled for minutes and could not be stopped |
 | [connections_taken](connections_taken.md) | security, hang | A stranger took all of a node's connections |
 | [copy_to_a_read_thread](copy_to_a_read_thread.md) | refusal | `copy_thread` refused a target that had only been read |
 | [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md) | hang | A damaged database could be neither deleted nor restored |
 | [damaged_ledger](damaged_ledger.md) | hang | A tenant whose ledger was damaged could never grow or restore a database again |
-| [data_version_misses_import](data_version_misses_import.md) | wrong answer | data_version stayed the same across an import that changed every row |
+| [data_version_misses_import](data_version_misses_import.md) | wrong answer | Data_version stayed the same across an import that changed every row |
 | [deep_where_overflows](deep_where_overflows.md) | security, crash | A read-only token overflowed a fiber's stack |
 | [deferral_outlives_transaction](deferral_outlives_transaction.md) | wrong answer | Foreign keys stayed deferred after a lost transaction |
 | [delta_channel_race](delta_channel_race.md) | wrong answer | A refused LangGraph run's write showed in another run's `DeltaChannel` |
@@ -64,8 +68,10 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [escaped_text_memory](escaped_text_memory.md) | security, crash | A reply took six times a text before anyone was asked |
 | [export_never_ends](export_never_ends.md) | hang | Beside a busy node, `export --bucket` and `verify` could read its log for ever |
 | [failed_batch_applies](failed_batch_applies.md) | wrong answer | A batch was reported as rolled back, and an earlier copy of it then committed |
+| [failed_query_writes](failed_query_writes.md) | broken promise | A query of an R-tree with a wrong column ended another stream's transaction |
 | [failed_release](failed_release.md) | lost data | After a RELEASE had failed, the rest of its transaction was committed alone |
-| [false_corruption](false_corruption.md) | wrong answer | integrity_check called a sound FTS5 table corrupt |
+| [false_corruption](false_corruption.md) | wrong answer | Integrity_check called a sound FTS5 table corrupt |
+| [follower_stalls](follower_stalls.md) | security | While listings hung, a node stopped reading the rules |
 | [foreign_crash_file](foreign_crash_file.md) | false refusal | A crash in one fleet got a sender held in another |
 | [foreign_object](foreign_object.md) | hang | A stray key stopped a first start, or made `verify` loop |
 | [forked_client](forked_client.md) | security, wrong answer | After a fork, processes shared a connection and took each other's replies |
@@ -82,19 +88,27 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [h2_resets](h2_resets.md) | security, crash | One connection with no token filled a node with unread resets |
 | [half_failing_route](half_failing_route.md) | hang | A node that lost six reads in ten kept its databases, and they waited for a minute |
 | [half_transaction](half_transaction.md) | lost data | After `ON CONFLICT ROLLBACK`, the rest of a Python transaction committed statement by statement |
+| [heap_disclosure](heap_disclosure.md) | security | `concat()` in a UTF-16 database returned other tenants' rows |
 | [hoarder_cannot_be_read](hoarder_cannot_be_read.md) | broken promise | A sleeping database with large kept replies was refused even a read |
 | [idle_drop_applies](idle_drop_applies.md) | lost data | A DROP ... IF EXISTS that found nothing bound no key, and a late copy dropped what was made since |
+| [import_outlasts_key](import_outlasts_key.md) | lost data | A slow copy of an import applied again, and erased later writes |
 | [import_schema_memory](import_schema_memory.md) | crash | An import of 1 MB took a node far past its memory |
 | [import_undecodable_row](import_undecodable_row.md) | wrong answer | A file with a row that cannot be decoded was imported |
+| [imports_starve](imports_starve.md) | broken promise (a transfer's buffers "only save time") | Many imports at once took half a minute, and got each other refused |
+| [inner_table_as_parent](inner_table_as_parent.md) | lost data, wrong answer | A foreign key to an inner table corrupted a full-text index, and made exports that were refused |
+| [joiner_misses_edit](joiner_misses_edit.md) | security | A node that was starting during a revocation admitted the token for 5 s |
 | [keyed_write_dropped_at_owner](keyed_write_dropped_at_owner.md) | hang | A keyed write was dropped when its client hung up on the owner itself |
 | [large_history](large_history.md) | hang | A history of over 32 MiB was acknowledged and could never be read |
 | [large_messages_hang](large_messages_hang.md) | hang | A node that only large messages did not reach kept its databases |
+| [late_rule_change](late_rule_change.md) | security | A late copy of `roost tenant resume` undid a later suspension |
 | [like_poison](like_poison.md) | security, wrong answer, lost data | One tenant's pragma changed what LIKE matched in every database of the node |
 | [like_poison_by_memory](like_poison_by_memory.md) | security, wrong answer, lost data | A failed allocation changed what LIKE matched in every database of the node |
 | [long_numbers](long_numbers.md) | hang | Reading long texts as numbers could not be paused or stopped |
 | [long_paths](long_paths.md) | security, crash | The URLs of requests that waited were charged to nobody |
 | [lost_policy](lost_policy.md) | security | If `policy` was lost while no node ran, every revoked token worked again |
+| [lost_transaction_commits](lost_transaction_commits.md) | wrong answer | The Python client called a transaction lost, and it committed |
 | [manual_compaction](manual_compaction.md) | lost data | `run_compaction` erased a turn that another worker had just added |
+| [many_tenants](many_tenants.md) | broken promise (P6) | Beside 180 greedy tenants, a calm one was refused far within its share |
 | [merge_outgrows_node](merge_outgrows_node.md) | crash | Every checkpoint of a large database rewrote most of it in memory |
 | [move_loses_temp](move_loses_temp.md) | broken promise | A handover gave a stream with TEMP tables an error, though moves promise none |
 | [needless_cell](needless_cell.md) | lost data, hang | One bit in the label of an old segment stopped all of a dead node's databases |
@@ -108,19 +122,25 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [own_commit_denied](own_commit_denied.md) | wrong answer | The Python client said that nothing was applied, after a COMMIT of the caller's own |
 | [padding_fills_the_link](padding_fills_the_link.md) | other promise | A tenant's large requests got a sound node sealed, if its link to its peers was full |
 | [peer_room](peer_room.md) | hang | One tenant's large requests got a healthy node sealed |
+| [pending_writes_lost](pending_writes_lost.md) | lost data | A LangGraph run's acknowledged answer or update was lost to another worker's |
 | [pinned_buffers](pinned_buffers.md) | security, crash | A byte that HTTP/2 kept held on to the whole buffer that it was read into |
 | [policy_denied](policy_denied.md) | security | A node that could not read `policy` as it started admitted revoked tokens |
 | [pragmas_tell](pragmas_tell.md) | wrong answer | Another stream's read changed what module_list showed and what optimize committed |
+| [proxy_cut_by_two_tokens](proxy_cut_by_two_tokens.md) | one tenant harms another | The holder of two tenants' tokens could get a proxy's connection cut |
+| [prune_after_restore](prune_after_restore.md) | lost data | A prune emptied a LangGraph thread that had just been restored |
 | [python_import_wal](python_import_wal.md) | lost data | `import_file` left out the rows in a `-wal` file |
 | [quarantine_loses_tenant](quarantine_loses_tenant.md) | false refusal | Tokens that named only a scope were quarantined with the operators |
 | [quota_refusal_applies](quota_refusal_applies.md) | lost data, wrong answer | A write or an import that a quota had refused applied later, and erased newer rows |
+| [quota_update_lost](quota_update_lost.md) | lost data | `roost tenant quota` undid a limit that another operator had just set |
 | [read_behind_writers](read_behind_writers.md) | broken promise | A read waited behind 64 waiting writers, and the transaction that waited for it was lost |
 | [recount_share](recount_share.md) | fairness between tenants | A tenant's deletions escaped its share of the bucket |
+| [refused_deletes_stay](refused_deletes_stay.md) | deleted data that stays | Deleted layers stayed for good if deletes were refused until their node ended |
 | [refused_fork_applies](refused_fork_applies.md) | wrong answer | A fork that had got 409 or 404 took effect later |
 | [refused_import_stays](refused_import_stays.md) | a quota that leaks | The layers of a refused import stayed in the bucket |
 | [refused_pragma](refused_pragma.md) | wrong answer | A pragma took effect although its request was refused |
 | [refused_write_creates](refused_write_creates.md) | wrong answer | A write that its quota refused created the database |
 | [remembered_replies](remembered_replies.md) | broken promise, crash | The last replies of ended streams filled the ledger, and other tenants were refused |
+| [remembered_resets](remembered_resets.md) | security, crash | Streams that HTTP/2 had reset took a node past its memory |
 | [removed_key](removed_key.md) | security, lost data | A token whose key was removed still finished an import and an export |
 | [repeat_loses_its_place](repeat_loses_its_place.md) | broken promise | A writer that timed out went to the back of the queue each time that it was sent again |
 | [repeat_told_not_executed](repeat_told_not_executed.md) | wrong answer | A repeat of a committed write was told that the request was not executed |
@@ -128,22 +148,29 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [repeats_hold_the_threads](repeats_hold_the_threads.md) | hang | 1,500 small repeats stopped a healthy node, and got it sealed |
 | [replaced_behind_a_lost_slot](replaced_behind_a_lost_slot.md) | lost data | An owner acknowledged a write to a database that had been deleted |
 | [request_heads](request_heads.md) | security, crash | The headers of requests that waited were charged to nobody |
+| [restart_claims_late](restart_claims_late.md) | broken promise (P5) | After a whole fleet's restart, a few databases missed the 20 s |
 | [reused_key_applies](reused_key_applies.md) | wrong answer, lost data | A request was refused for reusing a key, and a copy of it applied a minute later |
 | [revoked_admin](revoked_admin.md) | security | A revoked admin token undid its own revocation |
 | [rival_sealers](rival_sealers.md) | hang | On a narrow bucket every node stepped in to rescue a seal, which then never ended |
 | [route_drops_over_2mb](route_drops_over_2mb.md) | hang | A node whose route swallowed only large writes found itself well |
+| [rule_change_repeated](rule_change_repeated.md) | security | A change of the rules applied twice, or applied though it was refused |
 | [runaways_near_their_limit](runaways_near_their_limit.md) | hang | Runaways that shared their threads were answered late, or got 504 |
 | [scan_and_writer_deadlock](scan_and_writer_deadlock.md) | hang | Ordinary transactions on a database that had just woken deadlocked |
 | [scan_turns_unfair](scan_turns_unfair.md) | hang | One tenant's runaway queries failed every other tenant's cold reads |
 | [seal_pack_vanishes](seal_pack_vanishes.md) | hang | A blip as the sealer wrote the last pack held a failover up for a minute |
 | [seal_read_stalls](seal_read_stalls.md) | hang | Reads that stopped halfway held a failover up for 40 s |
+| [search_half_write](search_half_write.md) | lost data | A failed write to a full-text table left its deletions in the transaction |
 | [search_table_names](search_table_names.md) | lost data | A full-text table could take a name that made it unusable, or its export unfit to import |
+| [search_text_in_utf16](search_text_in_utf16.md) | wrong answer | FTS5 stored another text than it had indexed, and the export was refused |
+| [secure_delete_revives](secure_delete_revives.md) | wrong answer | FTS5's secure delete brought an older entry back, and the export was refused |
 | [seek_holds_thread](seek_holds_thread.md) | hang | A read-only token held the request threads for seconds |
 | [seek_never_stops](seek_never_stops.md) | hang | One tenant took all the threads for slow SQL with queries that could not be stopped |
 | [shadow_table_write](shadow_table_write.md) | security | A trigger wrote any bytes to the inner tables of FTS or an R-tree |
 | [silent_rollback](silent_rollback.md) | lost data | SQLite rolled back with no statement failing for it, and the rest of the transaction committed by itself |
 | [sleep_blocks_large_database](sleep_blocks_large_database.md) | hang | A large database answered nothing for 30 s as it fell asleep |
 | [slow_import_repeat](slow_import_repeat.md) | lost data | A slow repeat of `roost import` outlived its key, and was applied again |
+| [slow_requests_livelock](slow_requests_livelock.md) | hang, broken promise ("An overload ends when its work is done") | Too many slow requests at once all miss their deadlines, again and again |
+| [slowed_statement](slowed_statement.md) | wrong answer | A statement that others' SQL had slowed was stopped as a runaway |
 | [small_blocks_memory](small_blocks_memory.md) | crash | Small blocks took eight times what they were charged |
 | [small_request_flood](small_request_flood.md) | hang | One tenant's flood of small requests delayed the others, and got a healthy node sealed |
 | [snapshot_outlives_rollback](snapshot_outlives_rollback.md) | wrong answer | After a failed write to an R-tree, a stream's next read missed others' commits |
@@ -161,8 +188,11 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [stray_transaction](stray_transaction.md) | lost data | A stopped query left its stream in a transaction that nobody had begun |
 | [streams_cut](streams_cut.md) | fairness between tenants | A stranger's hoard of streams got an honest proxy cut |
 | [stuck_interrupt](stuck_interrupt.md) | hang | After a write to an R-tree, one stopped query made every later statement fail |
+| [stuck_ports](stuck_ports.md) | hang | A process that was stuck in a hung disk kept its ports from its successor |
 | [stuck_predecessor](stuck_predecessor.md) | hang | A process that was stuck in a hung disk kept its successor from starting |
 | [subclass_compaction](subclass_compaction.md) | lost data | A subclass of `RoostSession` lost every turn if its worker died during a compaction |
+| [subgraph_memory_hidden](subgraph_memory_hidden.md) | lost data | A refused LangGraph run hid what a subgraph remembered of an acknowledged one |
+| [summary_of_a_response](summary_of_a_response.md) | lost data | `run_compaction` erased a turn that the summarised response had not seen |
 | [temp_lost_silently](temp_lost_silently.md) | lost data | A stream lost its TEMP tables untold, and its DELETE emptied a permanent one |
 | [temp_outlives_its_loss](temp_outlives_its_loss.md) | lost data | A DELETE that was meant for a lost TEMP table emptied the permanent one, in two more ways |
 | [tenants_share_keys](tenants_share_keys.md) | lost data | Two tenants of one database shared idempotency keys |
@@ -171,6 +201,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [tokenizer_pointer](tokenizer_pointer.md) | security, crash | A read-only token read an address in the node, and made it call one |
 | [too_many_small](too_many_small.md) | hang | A node with too many active databases collapsed while its peers had room |
 | [trials_fill_the_link](trials_fill_the_link.md) | other promise | A node on a narrow link filled it with its own trials, and gave up its databases |
+| [two_nodes_broken_link](two_nodes_broken_link.md) | hang | A fleet of two with a broken link could keep the node that no client reaches |
 | [two_nodes_stuck_threads](two_nodes_stuck_threads.md) | hang | In a fleet of two, a node whose request threads were stuck could keep its databases |
 | [two_workers](two_workers.md) | lost data | Of two workers' acknowledged turns on one LangGraph thread, one dropped out of its state |
 | [unfenced_owner](unfenced_owner.md) | lost data | A deleted database's old owner went on acknowledging writes |
@@ -182,10 +213,12 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [vec_filters](vec_filters.md) | wrong answer, lost data | A vector table chose the wrong rows for a fraction, a word or an absent key |
 | [vec_half_row](vec_half_row.md) | wrong answer | A failed write to a vector table left half a row in its transaction |
 | [vec_inner_table](vec_inner_table.md) | wrong answer | SQL could change the inner table that holds vectors, and so make an export that was refused |
+| [vec_rename](vec_rename.md) | wrong answer | A vec0 table that was renamed failed until it was renamed back |
 | [verify_blames_the_bucket](verify_blames_the_bucket.md) | wrong answer | One garbled reply made `verify` call a sound layer damaged |
 | [very_large_write_swallowed](very_large_write_swallowed.md) | hang | A route that swallowed only very large writes was found out after more than 20 s |
 | [waiting_repeats](waiting_repeats.md) | crash | 200 small repeats of one write took a node far past its memory |
 | [waiting_uploads](waiting_uploads.md) | crash | Imports that waited for a turn held their bodies uncharged |
+| [waits_for_memory](waits_for_memory.md) | crash, hang and wrong answer, brought by the fix of [many_tenants](many_tenants.md) | Waiting for a share of memory could end a node, stall it, or get a sound file refused |
 | [young_transaction_expires](young_transaction_expires.md) | broken promise | A transaction of three seconds was ended for being five minutes old |
 
 ## Checks that were too weak
