@@ -14,6 +14,16 @@ The checker was the one that was saved with the list of promises. In each run 76
 |---|---|---|---|---|---|
 | `6eb8f3a`* | 9201 | 167,292 | 59,818 | 20 | 10.3 s |
 | `ea4c990` | 9204 | 170,859 | 60,808 | 21 | 15.9 s |
+| `af41e4f`* | 9301 | 167,449 | 61,360 | 21 | 9.8 s |
+| `af41e4f`* | 9302 | 160,868 | 59,272 | 21 | 13.9 s |
+| `af41e4f`* | 9303 | 165,434 | 59,974 | 23 | 17.1 s |
+
+The three of `af41e4f` ran side by side, each with 8 cores and a network namespace, while a build used most of the same cores (load average up to 53). Their records were also read for what the checks let pass:
+
+- The wait of 17.1 s was a client that tried a frozen node and then a cut-off one, for 8 s each. Its third try took 0.4 s. No try of a write through a sound node failed later than 9.3 s by P5's clock.
+- Through sound nodes, 24 requests got a 504 and 4 a 503, and 1,700 to 2,400 a run got no reply before their client gave up.
+- With no fault in the last 10 s, the greedy tenant got five of those 504s, and one request of seed 9301, 2 s into the load, outlasted its client's 4 s. Its cause was not found. The others with no reply then were of clients that give up within 0.15 s on purpose.
+- No request got a 500, no node panicked or ended by itself, and the largest held 371 MiB of its 1,024. Drains took 4.2 to 11.7 s.
 
 ## The lab
 
