@@ -24,4 +24,4 @@ Beside that, `so_is_one_whose_body_can_never_fit` is expected to fail.
 With that limit, a real node of 1 GiB took four values of 15 MiB in a row into one database, with reads of them between. Two were refused once, and passed when sent again.
 
 **Attacked again.** The scene holds. By reading, only an owner gives the 413, after it has looked for an earlier copy, and a failure to bind the key replaces it. An import's check gets 429 in its place.
-A step whose body alone is within one piece of the limit is refused before its stream is touched, so its transaction stays open although the message says otherwise. That was not run.
+A step whose body alone is within one piece of the limit was refused before its stream was touched, which was [too_large_step_stays_open](too_large_step_stays_open.md).

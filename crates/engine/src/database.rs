@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_format::{Changes, DatabaseName, Epoch, TxId};
-use roost_protocol::scheduler::memory::{Reclaimable, Use};
+use roost_protocol::scheduler::memory::{Cause, Reclaimable, Use};
 use roost_protocol::scheduler::tuning::memory::SQL_PIECE_BYTES;
 use tokio::sync::Semaphore;
 
@@ -135,12 +135,18 @@ impl Database {
         // bounds their number, and shares them between tenants as memory is shared.
         let part = request.holder.ledger_bytes() / shared.engine.limits.requests_per_node;
         let mut memory = request.holder.charge(Use::Requests, 0).beside(request.body_charge_bytes);
-        memory
+        let granted = memory
             .resize_or_wait(part.max(SQL_PIECE_BYTES), |time| shared.engine.env.sleep(time))
-            .await?;
+            .await;
+        // A step that can be sent again leaves its transaction as it is.
+        if granted.is_err_and(|refusal| !matches!(refusal.cause, Cause::TooLarge { .. })) {
+            granted?;
+        }
         match Ticket::admit(shared, request, key).await? {
             stream::Admitted::Repeat(answer) => Ok(Some(answer.into())),
             stream::Admitted::Run(ticket, held) => {
+                // One that is refused for good is told that it is rolled back, as dropping these does.
+                granted?;
                 let request = request.clone();
                 let run = move || stream::run(&request, ticket, held, turn);
                 vfs::run(&shared.engine, &shared.allowance, offload, memory, run)

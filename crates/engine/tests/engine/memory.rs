@@ -5,10 +5,11 @@ use std::pin::pin;
 use futures::poll;
 use roost_engine::{ExecuteError, Limits};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Ledger, Use};
+use roost_protocol::scheduler::memory::{Cause, Ledger, Use};
+use roost_protocol::scheduler::tuning::memory::largest_bytes;
 use serde_json::json;
 
-use crate::harness::{Client, TestDatabase};
+use crate::harness::{Client, TestDatabase, execute, offload};
 
 const MIB: usize = 1 << 20;
 const ENDLESS: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)";
@@ -34,6 +35,30 @@ async fn a_request_past_its_share_is_refused_whole_whatever_it_spends_memory_on(
         let sql = [&["INSERT INTO t VALUES (2)"], greed].concat();
         assert!(is_refused(&db.client(), &sql).await, "{}", greed[0]);
         assert_eq!(db.client().sql("SELECT count(*) FROM t").await, "1");
+    }
+}
+
+/// Its body leaves it no room even to begin. A 413 says that the transaction is rolled back, and a 429
+/// that nothing has changed.
+#[tokio::test(start_paused = true)]
+async fn a_step_that_cannot_begin_loses_its_transaction_only_if_it_is_too_large_for_good() {
+    for is_too_large in [false, true] {
+        let db = TestDatabase::with_table().await;
+        let (ledger, mut client) = (db.limit_memory(32 * MIB), db.client());
+        client.all_ok(&["BEGIN", "INSERT INTO t VALUES (2)"]).await;
+        let mut step = client.request(&[execute("INSERT INTO t VALUES (3)")]);
+        let most_bytes = largest_bytes(Use::Requests, 32 * MIB);
+        let held = ledger.holder(step.holder().account()).charge(Use::Requests, most_bytes);
+        step.note_body_charge(if is_too_large { most_bytes } else { 0 });
+        let refused = db.opened.execute(&step, db.new_key(), &offload).await;
+        let Err(ExecuteError::OverShare(refusal)) = refused else { panic!("{refused:?}") };
+        assert_eq!(refusal.cause == Cause::TooLarge { most_bytes }, is_too_large);
+        drop(held);
+
+        let commit = &client.send(&[execute("COMMIT")]).await[0];
+        assert_eq!(commit["error"]["code"] == "TRANSACTION_LOST", is_too_large, "{commit}");
+        let rows = if is_too_large { "1" } else { "2" };
+        assert_eq!(db.client().sql("SELECT count(*) FROM t").await, rows);
     }
 }
 
@@ -102,7 +127,7 @@ async fn a_reader_pays_for_the_pages_that_it_keeps_and_is_told_if_it_is_ended_fo
     assert!(offer.bytes > 900_000 && offer.bytes == ledger.held_bytes(Use::Writes));
 
     db.opened.reclaim_stream(*stream);
-    let error = &reader.send(&[crate::harness::execute("SELECT 1")]).await[0]["error"];
+    let error = &reader.send(&[execute("SELECT 1")]).await[0]["error"];
     assert_eq!(error["code"], "TRANSACTION_LOST");
     assert!(error["message"].as_str().unwrap().contains("short of memory"));
     db.opened.close();
