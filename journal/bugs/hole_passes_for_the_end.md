@@ -1,6 +1,6 @@
 # hole_passes_for_the_end: 32 removed segments in a row ended a log without an error, though later ones named them
 
-**Status:** fixed, but for the two cases below. **Kind:** lost data.
+**Status:** fixed; open if listings hang, or if the hole reaches the ring's last cell. **Kind:** lost data.
 
 **How it showed.** In the simulator a node wrote 70 segments and died, and cells 1 to 39 were removed before its seal. The successor served the database without its acknowledged rows, and an export from the bucket read the same.
 
@@ -11,8 +11,9 @@ Since [restart_claims_late](restart_claims_late.md) the look stops at the first 
 The inspector already had a listing, and now reads as far as that goes.
 
 **What is left.** A sealer that gets no listing within a second ends without it, or a fault of listings alone would stop every failover of a young log. And a listing cannot show the second round, so a hole that runs from the first round through its last cell is still taken for the end.
-Both need a removal between a node's death and its seal, as does [last_segments](last_segments.md), whose test shows the same loss.
+Both need a removal between a node's death and its seal, as does [last_segments](last_segments.md).
 
 **Test.** `a_whole_window_of_removed_segments_does_not_pass_for_the_end_of_the_log`, which fails without either half of the fix.
+Two are expected to fail: `a_window_of_removed_segments_is_noticed_while_listings_hang` and `a_window_of_removed_segments_is_noticed_if_it_ends_the_rings_first_round`.
 
 **Cost.** One listing for the seal of a young log, beside its other requests. If listings hang, such a seal takes up to a second longer.

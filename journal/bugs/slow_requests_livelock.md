@@ -1,6 +1,6 @@
 # slow_requests_livelock: too many slow requests at once all miss their deadlines, again and again
 
-**Status:** fixed. **Kind:** hang, broken promise ("An overload ends when its work is done").
+**Status:** fixed for retries with the same body; open for others, and for places that runaways have filled (P6). **Kind:** hang, broken promise ("An overload ends when its work is done").
 
 **How it showed.** `workloads/storm.toml` on 8 cores, where each node has one request thread. Its load passed, but the read-back called 897 of 8,000 databases `Unreadable`.
 That asks for 1,536 databases at once, each with a scan and `PRAGMA integrity_check` of 1 to 50 MB of cold pages, and all the large ones have one home. For three minutes its thread was busy, and the attempts ended with 504.
@@ -18,6 +18,7 @@ A place is taken before the request begins, so it covers the request threads too
 
 **Test.** In the simulator's `cpu.rs`: `slow_queries_that_are_too_many_to_end_together_end_in_turn`, `queries_that_each_need_a_whole_thread_end_in_turn`
 and `slow_queries_whose_clients_give_up_early_end_in_turn_and_hold_up_no_small_commit`. The twelve nodes of one thread, on 4 cores, now read all 2,000 databases in 65 s, where a build without the fix left 822 unread. `storm.toml` itself was not run again.
+Two are expected to fail: `slow_queries_whose_retries_have_other_bodies_end_in_turn` and `the_reruns_of_two_tenants_runaways_get_no_other_tenants_rerun_refused`.
 
 **Cost.** A lock and a reading of the clock for each request. The first attempts are still lost. A slow request that was dropped for another reason, such as a stall of the bucket, is a rerun too,
 and a rerun keeps its place while it waits for a page or the writer's turn. Two tenants' runaways can fill the first set of places and one tenant's the second, and others' reruns get 429 until a place is free.

@@ -321,6 +321,44 @@ fn slow_queries_whose_clients_give_up_early_end_in_turn_and_hold_up_no_small_com
     });
 }
 
+/// A known issue: a rerun is known by its body.
+#[test]
+#[should_panic(expected = "they never end")]
+fn slow_queries_whose_retries_have_other_bodies_end_in_turn() {
+    play(1, fixed(), async |stage| {
+        let databases = prepare(&stage, 16).await;
+        let ask = async |&database| {
+            for rows in SLOW.. {
+                let attempt = stage.request(OWNER, count_to(rows, None, database));
+                if let Some(Ok(_)) = stage.sim.within(ATTEMPT_TIMEOUT, attempt).await {
+                    return;
+                }
+            }
+        };
+        let all = join_all(databases.iter().map(&ask));
+        assert!(stage.sim.within(seconds(20), all).await.is_some(), "they never end");
+    });
+}
+
+/// A known issue: two tenants can take all the places for reruns.
+#[test]
+#[should_panic(expected = "Too many slow requests on this node are being sent again")]
+fn the_reruns_of_two_tenants_runaways_get_no_other_tenants_rerun_refused() {
+    play(1, fixed(), async |stage| {
+        let databases = prepare(&stage, 3).await;
+        let give_up_and_ask_again = async |request: Request, pause| {
+            let first = stage.request(OWNER, request.clone());
+            assert!(stage.sim.within(ATTEMPT_TIMEOUT, first).await.is_none(), "it is too quick");
+            stage.sim.sleep(pause).await;
+            stage.request(OWNER, request).await
+        };
+        let runaways = (0..4).map(|n| count_to(ENDLESS + n as u64, None, databases[n % 2]));
+        let runaways = join_all(runaways.map(|it| give_up_and_ask_again(it, seconds(1))));
+        let calm = give_up_and_ask_again(count_to(5 * SLOW, None, databases[2]), seconds(2));
+        beside(runaways, calm).await.unwrap();
+    });
+}
+
 #[test]
 fn a_readers_runaway_queries_do_not_stop_their_databases_writers() {
     play(1, fixed(), async |stage| {

@@ -1,5 +1,7 @@
 //! Objects that are damaged or missing. Each stops only what depends on it, and the error names it.
 
+use std::ops::Range;
+
 use futures::future::join;
 use roost_format::bundle::{self, Index};
 use roost_format::{Cell, DatabaseName, keys};
@@ -7,7 +9,7 @@ use roost_node::{Config, Failure, Inspector};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
-use roost_sim::world::{BucketFault, Cut, Machine, Verb};
+use roost_sim::world::{BucketFault, Cut, Machine, Requests, Verb};
 
 use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 
@@ -231,6 +233,78 @@ fn a_whole_window_of_removed_segments_does_not_pass_for_the_end_of_the_log() {
             assert!(stage.inspect(Machine(9), 1000.0, is_missed).await, "an export would be older");
             stage.grow(1).await;
             expect_damage(&stage, log).await;
+        });
+    }
+}
+
+/// Fills a young log to a few slots beyond the `hole`, while its watermark stays before that.
+/// Then its node dies, and the segments in the hole are removed.
+async fn die_with_a_hole(stage: &Stage, hole: Range<u16>) {
+    stage.write(0, ROW).await;
+    let term = stage.audit.record(&name(0)).unwrap().owner.unwrap();
+    let cell = |cell| keys::cell(term, Cell(cell));
+    let write_until = async |last| {
+        while stage.bucket.keys(&cell(last)).is_empty() {
+            stage.write(0, ROW).await;
+        }
+    };
+    write_until(hole.start - 5).await;
+    let _no_watermark = stage.bucket.inject(None, BucketFault::StallUnder(keys::TERMS));
+    write_until(hole.end - 1).await;
+    for _ in 0..5 {
+        stage.write(0, ROW).await;
+    }
+    stage.crash(stage.owner(0));
+    stage.sim.sleep(seconds(1)).await;
+    hole.for_each(|it| stage.bucket.tamper(&cell(it), REMOVE));
+}
+
+async fn expect_the_hole_to_be_noticed(stage: &Stage) {
+    let read = pipeline(0, r#"{"requests":[{"type":"execute","stmt":{"sql":"SELECT 1"}}]}"#);
+    match stage.request(stage.running()[0], read).await {
+        Err(Unanswered::Failed(Failure::Damaged(_))) => {}
+        Ok(_) => panic!("the hole passes for the end"),
+        Err(other) => panic!("{other:?}"),
+    }
+}
+
+/// A known issue: the seal waits only a second for its listing.
+#[test]
+#[should_panic(expected = "the hole passes for the end")]
+fn a_window_of_removed_segments_is_noticed_while_listings_hang() {
+    play(1, config(), async |stage| {
+        die_with_a_hole(&stage, 20..70).await;
+        // A node needs a listing to join, and so to begin the seal.
+        let hang_listings = async {
+            while stage.times(Moment::SealBegun) == 0 {
+                stage.sim.sleep(seconds(1) / 1000).await;
+            }
+            stage.bucket.inject(None, BucketFault::Hang(Requests::Listings))
+        };
+        let (_, _no_listings) = join(stage.grow(1), hang_listings).await;
+        expect_the_hole_to_be_noticed(&stage).await;
+    });
+}
+
+/// A known issue: a listing does not show which cells are in their second round.
+#[test]
+#[should_panic(expected = "the hole passes for the end")]
+fn a_window_of_removed_segments_is_noticed_if_it_ends_the_rings_first_round() {
+    play(1, config(), async |stage| {
+        die_with_a_hole(&stage, 440..512).await;
+        stage.grow(1).await;
+        expect_the_hole_to_be_noticed(&stage).await;
+    });
+}
+
+/// The control for the two before it.
+#[test]
+fn a_window_of_removed_segments_is_noticed_if_a_later_one_is_listed() {
+    for (from, to) in [(20, 70), (440, 505)] {
+        play(1, config(), move |stage| async move {
+            die_with_a_hole(&stage, from..to).await;
+            stage.grow(1).await;
+            expect_the_hole_to_be_noticed(&stage).await;
         });
     }
 }
