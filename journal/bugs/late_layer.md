@@ -25,3 +25,5 @@ The scrubber alone cannot keep the 15 minutes: for three million databases it wo
 **Attacked.** Only the scrubber passed over a record that had been put back. Beside a late layer a deferred search swapped it for one of the next epoch, and the search after that deleted the layers of a later import, which a repair needs.
 Now no search touches a database that has a layer of a later epoch than its record (`deferred_searches_take_no_layers_from_beside_a_record_that_is_set_back`). If a client wakes such a record, the later layers can still go; and if it is deleted, its layers stay until its epoch has passed theirs.
 In a build whose scrubber took a step every 150 ms, and whose searches began after 7 s, 300 new seeds passed. By reading: imports, forks and spills under way, denied records, short listings, frozen searchers and searches that are cut short lose nothing, since each deletion follows the owner's swap or the searcher's own.
+That check was attacked by reading: a checkpoint, a spill and an import each give a layer an epoch that its record has already had, so on a sound bucket it never stops a search. In 600 new seeds it never did.
+With one database the scrubber hid a sweep that searched for nothing, from every seed and from the tests of garbage. `the_sweep_finds_the_orphans_of_more_databases_than_the_scrubber_could` fails on such a sweep.

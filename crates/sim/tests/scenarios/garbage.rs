@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use roost_format::{Epoch, LayerId, keys};
 use roost_node::{Account, Config};
 use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
-use roost_sim::world::BucketFault;
+use roost_sim::world::{BucketFault, Requests};
 
+use crate::damage::replace_the_node;
 use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds, sleepy};
 
 const SMALL: Effect = Effect::Blob { bytes: 300_000 };
@@ -42,6 +44,23 @@ fn a_layer_goes_whose_writer_died_before_naming_it() {
             expect_orphans_to_go(&stage, in_use).await;
         });
     }
+}
+
+/// The scrubber looks at three databases in a minute, so it cannot stand in for the sweep here.
+#[test]
+fn the_sweep_finds_the_orphans_of_more_databases_than_the_scrubber_could() {
+    const DATABASES: usize = 8;
+    play(1, sleepy(), async |stage| {
+        join_all((0..DATABASES).map(|database| stage.write(database, SMALL))).await;
+        let no_swaps = stage.bucket.inject(None, BucketFault::Hang(Requests::Under("entities/")));
+        let layers = |database| stage.bucket.keys(&keys::layers(&name(database)));
+        stage.until(|| (0..DATABASES).all(|database| !layers(database).is_empty())).await;
+        let orphans = stage.bucket.keys(keys::LAYERS);
+        replace_the_node(&stage, || drop(no_swaps)).await;
+        let are_gone = || stage.bucket.keys(keys::LAYERS).iter().all(|it| !orphans.contains(it));
+        assert!(stage.sim.eventually(seconds(60), are_gone).await);
+        stage.read_back(DATABASES).await;
+    });
 }
 
 #[test]
