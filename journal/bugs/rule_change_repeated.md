@@ -14,3 +14,6 @@ and `the_repeat_of_a_lift_whose_node_died_before_it_answered_forgives_no_later_c
 
 **Cost.** Format: `rules/replies` gains a list, before any release had it. A change is in force after a read and a write of that object, and with a key is answered after another of each.
 So a bucket that refuses writes there refuses changes too. An editor of an older build settles no intent, and its changes can still be undone by a repeat that has not been answered.
+
+**Attacked.** In the simulator a thief raced the revocation of its token with keyless, keyed and refused changes. Up to 16 at a time delayed it by at most 6 s. Many more can [outrun it](thief_outruns_revocation.md).
+The settling of intents was only read, and nothing was found.

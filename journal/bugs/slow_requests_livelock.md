@@ -25,3 +25,6 @@ and a rerun keeps its place while it waits for a page or the writer's turn. Two 
 
 **What failed.** Nothing else was built. Serving slow work in order of arrival would put one tenant's query behind others' runaways, since without tokens each database is a tenant.
 A request whose body differs each time, as with a new baton or a timestamp among its arguments, is not known again, and still gets only an equal share.
+
+**Attacked.** By reading only, and nothing was found. The 429 comes after the look for the key and before any SQL, binds no key, and is not passed on while an earlier attempt is in doubt.
+A place is given back on every way out, also from a wait that is cut short. No step of a transaction waits for one.

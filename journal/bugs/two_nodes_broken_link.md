@@ -25,3 +25,4 @@ Clients came to both nodes, 0 to 8 s apart, in 192 runs. In the 14 where the tur
 
 Two real nodes, before those changes, were played through proxies that went silent, refused, blocked one direction or held large messages, with clients at either or both. In eight runs one term was sealed each time, and no acknowledged row was lost.
 The clients of the node that carried on waited 5 to 9 s, or 16 s for large messages. By reading, only a request that is routed to a database counts as a client, and no health check does. Any tenant's does, so one that reaches the cut-off node can tie the turns, and then the lower term wins, as it did before.
+Those changes were in turn only read. They move no more than the time of a seal. If only the node with the higher term finds the link late, both turns can fall together, and then each may seal the other.

@@ -1088,3 +1088,39 @@ fn no_copy_of_an_edit_applies_beside_one_that_is_refused() {
         });
     }
 }
+
+/// A thief keeps so many edits under way, each with a new key, while its token is being revoked.
+async fn revoke_beside_a_thief(stage: Stage, edits_at_once: usize) {
+    let (stolen, pauses) = (TokenId([1; 8]), stage.node(Machine(0)).unwrap().pauses());
+    let admitted = Some(Admitted { signer: None, is_suspendable: false, pauses });
+    let thief = Caller { sender: Sender::Token(stolen), admitted, ..Caller::ANY_WRITER };
+    let is_over = AtomicBool::new(false);
+    let keep_editing = async |_| {
+        while !is_over.load(Relaxed) {
+            stage.sim.sleep(stage.sim.dice().seconds(0.001..0.1)).await;
+            let (edit, key) = (Edit::Resume(tenant()), format!("{:?}", stage.sim.now()));
+            let edit =
+                async move |node: Node| node.edit_rules(&edit, thief, None, Some(&key)).await;
+            _ = stage.call(Machine(0), edit).await;
+        }
+    };
+    let revoke = async {
+        stage.sim.sleep(seconds(3)).await;
+        let revoked = stage.edit_with_a_key(Machine(1), Edit::Revoke(stolen, None)).await;
+        assert!(revoked.is_ok(), "the thief has outrun its revocation");
+        is_over.store(true, Relaxed);
+    };
+    join(join_all((0..edits_at_once).map(&keep_editing)), revoke).await;
+}
+
+#[test]
+fn a_thief_that_keeps_changing_the_rules_is_revoked() {
+    play(2, config(), |stage| revoke_beside_a_thief(stage, 2));
+}
+
+/// A known issue: each editor is as likely to win a swap as any other.
+#[test]
+#[should_panic(expected = "the thief has outrun its revocation")]
+fn so_is_one_that_sends_hundreds_of_changes_at_once() {
+    play_seeds(8, 2, config(), |stage| revoke_beside_a_thief(stage, 300));
+}
