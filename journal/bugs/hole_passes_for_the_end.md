@@ -17,3 +17,8 @@ Both need a removal between a node's death and its seal, as does [last_segments]
 Two are expected to fail: `a_window_of_removed_segments_is_noticed_while_listings_hang` and `a_window_of_removed_segments_is_noticed_if_it_ends_the_rings_first_round`.
 
 **Cost.** One listing for the seal of a young log, beside its other requests. If listings hang, such a seal takes up to a second longer.
+
+**Attacked.** No false loss was found. By reading: on a sound bucket nothing but seals can lie beyond the end, since an owner writes only within a window of a slot that has landed, and a seal there moves nothing.
+In 600 new seeds, a build that said so never found anything beyond the end. A sealer that the sweep overtakes loses its swap; that, and the inspector's half, were only read.
+But a [fence without a record](owner_taken_for_gone.md) leaves up to 480 such seals, and once the record was put back the sealer read them one by one. In the simulator the term's databases waited 97 s.
+It now reads them at once, and they wait 3 s: `a_term_that_was_fenced_without_its_record_is_soon_sealed_once_that_is_put_back`.

@@ -28,6 +28,14 @@ Protocol: one more error code. Nothing stored changes its layout.
 - The same retry of a keyed deletion was told `KEYS_LOST`. Its client had sent only one copy, and so would have stamped a new key and deleted again: `a_nodes_own_retry_of_a_deletion_whose_key_was_lost_ends_in_doubt`.
 - A refusal costs a stream its TEMP objects. The stream is told, so nothing goes to the wrong table, but `roost shell` lost them at each write. It now keeps the stamp: `commands_go_on_writing_to_a_restored_database_that_refuses_plain_keys`.
 
+The marker's keys were attacked in turn, and in the simulator a repeat got past them in two ways.
+
+- A key was noted once, when the owner first heard of it, so the note of an import that took twenty minutes ended as it applied. A note is now renewed once it is a minute old,
+  which costs a slow import a write each minute or two: `the_note_of_a_slow_imports_key_lasts_as_long_as_its_record_would_have`.
+- A marker that the store denied was taken for one with no keys. Now it must be missing from a listing too: `a_marker_that_the_bucket_denies_for_a_while_lets_no_repeat_through`.
+
+Races for the marker were only read: each write is a swap from what was read, and keeps the other field. While `births/` stalls or is denied, a deletion or an import with a key waits, and may end in 504.
+
 With real nodes, the first build of version 2 served a database whose age had jumped, passed calls both ways, and read the new markers. It refuses no repeat, and hashes a stamped key differently, so finish an upgrade before restoring.
 
 **What is left.** A repeat whose reply was lost with the damage cannot be given it. If the marker is lost with the record, nothing knows the key of a deletion or an import, and its repeat replaces the damaged database.

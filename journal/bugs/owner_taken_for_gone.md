@@ -28,6 +28,7 @@ Saving an unreadable object elsewhere and sealing over it was rejected: if the f
 
 **Attacked.** With the term's record removed, and the first 32 cells of its ring too, the log looked empty. Only those cells were sealed, and the thawed owner acknowledged a write to the deleted database.
 Now every cell is read, and a first round is sealed to the ring's end, which costs such a replacement up to 512 reads and writes: `nor_does_one_whose_log_has_lost_its_start_too`, which failed before.
+In the simulator those seals made the term's own seal take 97 s once its record was put back, which is [mended](hole_passes_for_the_end.md). By reading, they replace no segment.
 Real nodes of this build and of the first of version 2 sealed each other, with announcements in the record, and lost nothing. Renewals on a narrow route were not tried.
 
 **What is left.** Both need the term's record to be lost, and have a test that is expected to fail.

@@ -23,6 +23,7 @@ use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::memory::Holder;
 
 use super::open::OpenDatabase;
+use super::salvage::read_marker;
 use super::{Service, Term, marker, repeats};
 use crate::cluster::admin::{AdminKind, Replacement};
 use crate::cluster::messages::Call;
@@ -34,6 +35,8 @@ const NOTICE: RequestKey = RequestKey(*b"records are lost");
 /// A database's age stands still while it sleeps, so the wall clock ends a notice too. This is twice
 /// what keys are promised, for clocks that disagree.
 const NOTICE_LASTS: Duration = Duration::from_secs(1200);
+/// An import may apply long after its key was first noted, and the note must outlast its record.
+const NOTE_RENEWED_AFTER: Duration = Duration::from_secs(60);
 
 /// For a replacement that lacks some records. `jumped_to` is its epoch, if the last one is unknown.
 ///
@@ -93,10 +96,10 @@ pub(super) async fn note_replacement(
             (Err(_), when) => (CreationMarker::default(), when),
         };
         let now = service.tasks.wall_clock();
-        marker.replacements.retain(|&(_, noted_s)| is_recent(noted_s, now));
-        if marker.replacements.iter().any(|(noted, _)| noted == key) {
+        if has_noted(&marker, *key, now, NOTE_RENEWED_AFTER) {
             return;
         }
+        marker.replacements.retain(|&(it, at_s)| it != *key && since(at_s, now) <= NOTICE_LASTS);
         marker.replacements.push((*key, now.as_secs()));
         let (why, place) = (Purpose::Client(account), keys::creation_marker(&account.database));
         if let Written::Won(_) = service.store.write(why, &place, marker.encode(), when).await {
@@ -114,9 +117,8 @@ pub(super) async fn check_replacement(
     if key.is_made_up() {
         return if call.is_in_doubt { Err(in_doubt()) } else { Ok(()) };
     }
-    let noted = marker::read(service, &call.account()).await.0.unwrap_or_default().replacements;
-    let now = service.tasks.wall_clock();
-    if noted.iter().any(|&(noted, noted_s)| noted == key && is_recent(noted_s, now)) {
+    let (marker, _) = read_marker(service, &call.account()).await?;
+    if has_noted(&marker, key, service.tasks.wall_clock(), NOTICE_LASTS) {
         return Err(Failure::Damaged(
             "The database is damaged, and an earlier copy of this request may have applied before \
             that. This copy did not. To replace the database now, use a new Idempotency-Key"
@@ -126,6 +128,10 @@ pub(super) async fn check_replacement(
     Ok(())
 }
 
-fn is_recent(noted_s: u64, now: Duration) -> bool {
-    now.saturating_sub(Duration::from_secs(noted_s)) <= NOTICE_LASTS
+fn has_noted(marker: &CreationMarker, key: RequestKey, now: Duration, within: Duration) -> bool {
+    marker.replacements.iter().any(|&(it, at_s)| it == key && since(at_s, now) <= within)
+}
+
+fn since(at_s: u64, now: Duration) -> Duration {
+    now.saturating_sub(Duration::from_secs(at_s))
 }

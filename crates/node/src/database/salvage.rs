@@ -317,12 +317,9 @@ impl Remains {
         if self.lost == Lost::Layers {
             return Ok(None);
         }
-        let (why, key) = (Purpose::Client(account), keys::creation_marker(&self.record.name));
-        let (read, when) = marker::read(service, account).await;
-        if let Err(damage) = read {
-            write_off(service, why, Damaged { key, damage }).await?;
-        }
-        let CreationMarker { jumped_to: earlier, replacements } = read.unwrap_or_default();
+        let (marker, when) = read_marker(service, account).await?;
+        let CreationMarker { jumped_to: earlier, replacements } = marker;
+        let why = Purpose::Client(account);
         let listed = service.store.list(why, &keys::jumps(&self.record.name), None).await;
         let listed = listed.iter().filter_map(|key| keys::number_of(key)).map(Epoch);
         let earlier = listed.fold(earlier, Epoch::max);
@@ -393,6 +390,19 @@ async fn is_sealed(service: &Service, why: Purpose<'_>, term: TermId) -> Result<
         Err(damaged) => damaged,
     };
     write_off(service, why, damaged).await.map(|()| false)
+}
+
+/// An empty one stands in for one that is lost.
+pub(super) async fn read_marker(
+    service: &Service,
+    account: &Account,
+) -> Result<(CreationMarker, Condition), Failure> {
+    let (read, when) = marker::read(service, account).await;
+    if let Err(damage) = read {
+        let key = keys::creation_marker(&account.database);
+        write_off(service, Purpose::Client(account), Damaged { key, damage }).await?;
+    }
+    Ok((read.unwrap_or_default(), when))
 }
 
 /// Whether to go on without an object. Not if it is of another format, or is denied only to readers.

@@ -118,15 +118,16 @@ impl Taker<'_> {
     /// passes for the end of the log. A segment that is `listed` beyond it shows that the log goes on,
     /// and names those that are missing.
     pub async fn take_beyond_a_hole(&self, found: &mut Found, listed: Vec<Slot>) {
-        for slot in listed {
-            if slot.0 < found.tail.used_to().0 + WINDOW {
-                continue;
-            }
-            if let Held::Content(content) = self.read(slot, &self.sealing.key_of(slot)).await {
+        let end = Slot(found.tail.used_to().0 + WINDOW);
+        let read = async |slot| (slot, self.read(slot, &self.sealing.key_of(slot)).await);
+        for (slot, held) in
+            join_all(listed.into_iter().filter(|&slot| slot >= end).map(&read)).await
+        {
+            if let Held::Content(content) = held {
                 found.add(slot, content, self.cluster.tasks.now());
-                self.take_all(found, oneshot::channel().0).await;
             }
         }
+        self.take_all(found, oneshot::channel().0).await;
     }
 
     /// Puts a seal in the slot unless it is full.

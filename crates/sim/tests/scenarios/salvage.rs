@@ -543,3 +543,55 @@ fn a_slow_import_is_told_the_stamp_once_keys_have_been_lost() {
         assert!(KeyStamp::named_in(&told).is_some(), "{told}");
     });
 }
+
+#[test]
+fn the_note_of_a_slow_imports_key_lasts_as_long_as_its_record_would_have() {
+    play(1, config(), async |stage| {
+        stage.run(0, &["CREATE TABLE t (x)"]).await;
+        let file = stage.export(0).await.unwrap();
+        assert_eq!(stage.import_slowly("first", &file, 1200).await, "Ok(())");
+        stage.sim.sleep(seconds(120)).await;
+        stage.run(0, &["CREATE TABLE since (x)"]).await;
+        replace_the_node(&stage, || stage.bucket.tamper(&keys::database(&name(0)), REMOVE)).await;
+        _ = stage.import_once(own(), "first".into(), &file).await;
+        assert!(stage.export(0).await.is_err(), "the repeat replaced the database");
+    });
+}
+
+#[test]
+fn a_marker_that_the_bucket_denies_for_a_while_lets_no_repeat_through() {
+    play(1, config(), async |stage| {
+        let file = import_and_lose(&stage, "layers/").await;
+        expect_damage(&stage, "layers/").await;
+        let lying = stage.bucket.inject(None, BucketFault::DeniesKeys("births/"));
+        let heal = async {
+            stage.sim.sleep(seconds(10)).await;
+            drop(lying);
+        };
+        _ = join(stage.import_once(own(), "first".into(), &file), heal).await;
+        stage.sim.sleep(seconds(10)).await;
+        assert!(stage.export(0).await.is_err(), "the repeat replaced the database");
+    });
+}
+
+/// The deletion has filled the ring's first round with seals, and the sealer reads them all.
+#[test]
+fn a_term_that_was_fenced_without_its_record_is_soon_sealed_once_that_is_put_back() {
+    play(1, config(), async |stage| {
+        stage.run(0, &["CREATE TABLE t (x)"]).await;
+        stage.write(1, ROW).await;
+        let key = stage.bucket.keys(keys::TERMS).remove(0);
+        let intact = stage.bucket.bytes(&key);
+        replace_the_node(&stage, || stage.bucket.tamper(&key, REMOVE)).await;
+        stage.delete(0).await.unwrap();
+        stage.bucket.restore(&key, intact);
+        let served = async {
+            while stage.request(stage.running()[0], pipeline(1, CHECK)).await.is_err() {
+                stage.sim.sleep(seconds(1)).await;
+            }
+        };
+        let ((), waited) = stage.timed(served).await;
+        assert!(waited < seconds(20), "{waited:?}");
+        stage.clients.read_back(&name(1)).await;
+    });
+}
