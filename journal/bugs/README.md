@@ -14,7 +14,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; open for a record that is removed with its marker) |
 | [failover_moves_commits_twice](failover_moves_commits_twice.md) | hang | On a narrow link, a database with large recent commits is back too late |
 | [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed for `DROP TABLE`; open for a `DELETE` or `REPLACE` on a later stream) |
-| [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed, but for the two cases below) |
+| [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; open if listings hang, or if the hole reaches the ring's last cell) |
 | [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open if the creation marker is lost too) |
 | [largest_requests](largest_requests.md) | broken promise | On a small node, a value of 15 MiB got 429 however often it was sent (fixed, except for a body that is itself too large for its node) |
 | [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error (fixed; open until a log has gone round once) |
@@ -29,8 +29,10 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault could leave a tenant charged for storage that it had freed (fixed; open for about 40 s after an import that fails at the last moment) |
 | [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes (fixed; open for replies whose merge finds no memory) |
 | [shared_database](shared_database.md) | broken promise | A guest can get another tenant of the same database refused (fixed for the writer's turn, recent commits and kept replies; open for replies after a wake, old snapshots and threads) |
+| [slow_requests_livelock](slow_requests_livelock.md) | hang, broken promise ("An overload ends when its work is done") | Too many slow requests at once all miss their deadlines, again and again (fixed for retries with the same body; open for others, and for places that runaways have filled (P6)) |
 | [subgraph_save_dropped](subgraph_save_dropped.md) | lost data | A LangGraph run returned, though its subgraph had failed to save (fixed for `interrupt()`; open for a subgraph's breakpoints without `durability="sync"`) |
 | [suspected_connections](suspected_connections.md) | one tenant harms another | Near its memory's limit, a node cut long-lived connections that held next to nothing (fixed for HTTP/2, and open for thousands of TLS connections) |
+| [thief_outruns_revocation](thief_outruns_revocation.md) | security | A stolen operator's token can put off its own revocation |
 | [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for over 4 s at once) |
 | [wakes_past_the_limit](wakes_past_the_limit.md) | false refusal, in an overload | When more databases wake than the bucket can take, some get 429 |
 
@@ -169,7 +171,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [silent_rollback](silent_rollback.md) | lost data | SQLite rolled back with no statement failing for it, and the rest of the transaction committed by itself |
 | [sleep_blocks_large_database](sleep_blocks_large_database.md) | hang | A large database answered nothing for 30 s as it fell asleep |
 | [slow_import_repeat](slow_import_repeat.md) | lost data | A slow repeat of `roost import` outlived its key, and was applied again |
-| [slow_requests_livelock](slow_requests_livelock.md) | hang, broken promise ("An overload ends when its work is done") | Too many slow requests at once all miss their deadlines, again and again |
 | [slowed_statement](slowed_statement.md) | wrong answer | A statement that others' SQL had slowed was stopped as a runaway |
 | [small_blocks_memory](small_blocks_memory.md) | crash | Small blocks took eight times what they were charged |
 | [small_request_flood](small_request_flood.md) | hang | One tenant's flood of small requests delayed the others, and got a healthy node sealed |
@@ -199,6 +200,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [text_in_overflow](text_in_overflow.md) | hang | A large commit hung for ever if one of its objects began with text and a reply was lost |
 | [tls_buffers](tls_buffers.md) | security, crash | A stranger filled a node with TLS messages that never ended |
 | [tokenizer_pointer](tokenizer_pointer.md) | security, crash | A read-only token read an address in the node, and made it call one |
+| [too_large_step_stays_open](too_large_step_stays_open.md) | wrong answer, brought by the fix of [largest_requests](largest_requests.md) | A step was told that its transaction was rolled back, and that could still commit |
 | [too_many_small](too_many_small.md) | hang | A node with too many active databases collapsed while its peers had room |
 | [trials_fill_the_link](trials_fill_the_link.md) | other promise | A node on a narrow link filled it with its own trials, and gave up its databases |
 | [two_nodes_broken_link](two_nodes_broken_link.md) | hang | A fleet of two with a broken link could keep the node that no client reaches |
