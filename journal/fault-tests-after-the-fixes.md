@@ -81,3 +81,17 @@ All 215 passed, once each, with seed 9203. They ran four at a time on the busy c
 By P5's clock no gap and no chore took over 13.5 s, except the chores of the two scenes with a commit of 60 MB at 7 MB/s, which are allowed time for their bytes (21 and 35 s).
 
 On `ea4c990`, 50 of them were played again with seed 9205, above all those of seals, of links between peers and of denied deletes. All passed, and the longest wait was 11.5 s.
+
+## At `79fc3cf`
+
+| run | cores | result |
+|---|---|---|
+| the check of the promises, seed 9401 | 8, of a busy machine | 76 held, and none was broken. |
+| `storm` | 8, of a busy machine | No violation, and all 8,000 databases were read back. It missed its mark of 8 s, with 9.4. |
+| `spike` | 8, of a busy machine | **Failed,** with 4,874 requests unanswered and no violation. |
+| `spike` again, beside `6eb8f3a`, to compare them | 8 each, of a quiet machine | Both passed. Goodput was 3,785 a second, against 4,072. |
+| `peak-kill`, full size | all 32 | **Failed,** with 9,947 violations, all of them P5's lateness, and 2,534,668 requests unanswered. Nothing was lost, and no healthy node was sealed. |
+
+In `peak-kill` the commits' p50 had crept from 123 to 169 ms by a quarter of a minute before the kill. From about the kill on it was over 16 s, and the fleet had not recovered when the run ended two minutes later.
+Nodes, bucket and generator took 30.6 of the 32 cores, and the generator fell 54 s behind. So the machine was too small, and this looks like the collapse of the starved runs above, which shedding by request has not ended.
+`b536d18` once passed this test on another machine of 32 cores, and was not run on this one. Whether the fixes' cost in CPU made the difference is not known.
