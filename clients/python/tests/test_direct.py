@@ -1,7 +1,11 @@
 """A direct client finds each database's owner, and does without it when it must."""
 
+import contextlib
 import logging
+import threading
 import time
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 
@@ -29,6 +33,34 @@ def test_requests_come_to_go_straight_to_the_owner(
             deadline = time.monotonic() + 30
             while any(asked_for(db, caplog) != [fleet.owner(db).url] for _ in range(2)):
                 assert time.monotonic() < deadline
+
+
+@pytest.mark.parametrize("route", ["{0} {0}", "here {0}", "{0}", "here elsewhere"])
+def test_no_route_sends_a_client_to_a_url_that_it_was_not_given(
+    fleet: LocalFleet, name: str, route: str, caplog: pytest.LogCaptureFixture
+) -> None:
+    class Misleading(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            with contextlib.closing(HTTPConnection(fleet.urls[0].removeprefix("http://"))) as node:
+                node.request("POST", self.path, body)
+                reply = node.getresponse()
+                status, body = reply.status, reply.read()
+            self.send_response_only(status)
+            self.send_header("Roost-Route", route.format(fleet.urls[1]))
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with HTTPServer(("127.0.0.1", 0), Misleading) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        given = f"http://127.0.0.1:{server.server_port}"
+        try:
+            with roost.Client(given, direct=True) as client:
+                asked = [url for _ in range(3) for url in asked_for(client.database(name), caplog)]
+        finally:
+            server.shutdown()
+    assert set(asked) == {given}
 
 
 def test_a_dead_owner_is_tried_once_and_every_write_applies_once(
