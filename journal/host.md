@@ -47,7 +47,7 @@ missing bucket is "not found"), so outcomes come from the HTTP status and the st
 The start-up probe is two races of three writers (create, then swap) and a delete: seven requests and
 two round trips of waiting. Racers resend until they get a definite answer, so lost replies and late
 writes change no verdict (400 seeds, up to 40% of writes troubled). By hand, a two-node fleet passed
-the probe, a drain and a kill on SeaweedFS and on Azurite. `gs://` has only met canned replies, and no
+the probe, a drain and a kill on SeaweedFS and on Azurite. `gs://` has only met canned replies and our own stand-in, and no
 real cloud has been tried.
 
 ## A test that was wrong

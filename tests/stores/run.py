@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a command against each store that we did not write: SeaweedFS as s3://, Azurite as az://.
+"""Runs a command against SeaweedFS as s3://, Azurite as az://, and our own stand-in for Google's store as gs://.
 
     tests/stores/run.py WEED AZURITE_BLOB COMMAND...
 
@@ -109,12 +109,22 @@ def azurite(program, directory):
         }
 
 
+@contextlib.contextmanager
+def google(program, directory):
+    (port,) = free_ports(1)
+    endpoint = f"http://{HOST}:{port}"
+    with running([sys.executable, program, str(port)], directory, {}):
+        put_once_it_is_up(f"{endpoint}/{NAME}/ready")
+        yield {"ROOST_TEST_BUCKET": f"gs://{NAME}", "ROOST_TEST_ENDPOINT": endpoint}
+
+
 def main(weed, azurite_blob, *command):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     # Real credentials are none of these stores' business.
-    for name in [name for name in os.environ if name.startswith(("AWS_", "AZURE_"))]:
+    for name in [name for name in os.environ if name.startswith(("AWS_", "AZURE_", "GOOGLE_"))]:
         del os.environ[name]
-    for store, program in ((seaweedfs, weed), (azurite, azurite_blob)):
+    stand_in = os.path.join(os.path.dirname(__file__), "gcs.py")
+    for store, program in ((seaweedfs, weed), (azurite, azurite_blob), (google, stand_in)):
         print(f"-- {store.__name__}", flush=True)
         with tempfile.TemporaryDirectory() as directory, store(os.path.abspath(program), directory) as env:
             subprocess.run(command, env=os.environ | env, check=True)
