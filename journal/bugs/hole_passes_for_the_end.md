@@ -1,6 +1,6 @@
 # hole_passes_for_the_end: 32 removed segments in a row ended a log without an error, though later ones named them
 
-**Status:** fixed; open if listings hang, or if the hole reaches the ring's last cell. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data.
 
 **How it showed.** In the simulator a node wrote 70 segments and died, and cells 1 to 39 were removed before its seal. The successor served the database without its acknowledged rows, and an export from the bucket read the same.
 
@@ -10,15 +10,17 @@ Since [restart_claims_late](restart_claims_late.md) the look stops at the first 
 **Fix.** While the watermark is in the first round, the sealer lists the log as it takes the slots. It reads whatever is listed beyond its end, and goes on from there. The later segments name the missing ones, so those are losses like any other.
 The inspector already had a listing, and now reads as far as that goes.
 
-**What is left.** A sealer that gets no listing within a second ends without it, or a fault of listings alone would stop every failover of a young log. And a listing cannot show the second round, so a hole that runs from the first round through its last cell is still taken for the end.
-Both need a removal between a node's death and its seal, as does [last_segments](last_segments.md).
+At first a sealer that got no listing within a second ended without it, and a hole that ran through the ring's last cell was missed, since no listing shows the second round.
+Now a late listing is raced by reads of the first round's labels. And the sealer and the inspector read the labels of the second round's first window, in which any log that came so far has landed. If one of those cells has been removed, they read the rest of that round.
+A hole with no segment after it is [last_segments](last_segments.md).
 
-**Test.** `a_whole_window_of_removed_segments_does_not_pass_for_the_end_of_the_log`, which fails without either half of the fix.
-Two are expected to fail: `a_window_of_removed_segments_is_noticed_while_listings_hang` and `a_window_of_removed_segments_is_noticed_if_it_ends_the_rings_first_round`.
+**Test.** `a_whole_window_of_removed_segments_does_not_pass_for_the_end_of_the_log`, and the four whose names begin with `a_window_of_removed_segments_is_noticed`. One of those is a control, and the others failed before.
 
-**Cost.** One listing for the seal of a young log, beside its other requests. If listings hang, such a seal takes up to a second longer.
+**Cost.** One listing and up to 32 small reads for the seal of a young log, beside its other requests. If listings hang, such a seal takes a second longer, and then up to eight waves of 64 reads.
 
-**Attacked.** No false loss was found. By reading: on a sound bucket nothing but seals can lie beyond the end, since an owner writes only within a window of a slot that has landed, and a seal there moves nothing.
+**What failed.** Reading every label in place of the listing was rejected by arithmetic: 24 young logs would take two seconds of the bucket's limit on reads, in a restart that has none to spare.
+
+**Attacked,** before the second round was read. No false loss was found. By reading: on a sound bucket nothing but seals can lie beyond the end, since an owner writes only within a window of a slot that has landed, and a seal there moves nothing.
 In 600 new seeds, a build that said so never found anything beyond the end. A sealer that the sweep overtakes loses its swap; that, and the inspector's half, were only read.
 But a [fence without a record](owner_taken_for_gone.md) leaves up to 480 such seals, and once the record was put back the sealer read them one by one. In the simulator the term's databases waited 97 s.
 It now reads them at once, and they wait 3 s: `a_term_that_was_fenced_without_its_record_is_soon_sealed_once_that_is_put_back`.

@@ -40,9 +40,9 @@ pub(super) async fn fence(
         let records: Vec<_> = to_pack.await.unwrap_or_default();
         (pack_for_successors(failover, term, &records).await, records.len())
     };
-    let ((mut last_pack, packed), (), listed) =
-        join3(pack_early, taker.take_all(&mut found, read), taker.list_first_round()).await;
-    taker.take_beyond_a_hole(&mut found, listed).await;
+    let ((mut last_pack, packed), (), full) =
+        join3(pack_early, taker.take_all(&mut found, read), taker.survey()).await;
+    taker.take_beyond_a_hole(&mut found, full).await;
 
     let Found { tail, newest_seen, versions } = found;
     if let Some((slot, damage)) = too_new(&tail) {

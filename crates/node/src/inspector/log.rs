@@ -14,7 +14,7 @@ use super::{Inspector, WHY};
 use crate::request::Damaged;
 use crate::storage::store::Store;
 use crate::wal::recovery::Unreadable;
-use crate::wal::{is_free, listed_in_first_round, seal_for};
+use crate::wal::{Survey, is_free, seal_for};
 use crate::world::Condition;
 
 const SLOTS_AT_ONCE: usize = 64;
@@ -141,7 +141,8 @@ impl Inspector {
             }
         };
         // Otherwise a whole window of cells that were removed would pass for the end of the log.
-        let furthest = listed_in_first_round(record, &listed).pop();
+        let survey = Survey { store: &self.store, why: WHY, record, is_free: &|_| false };
+        let furthest = survey.second_round().await.into_iter().chain(survey.listed(&listed)).max();
         let (mut contents, mut read_twice) = (BTreeMap::new(), BTreeSet::new());
         loop {
             let mut tail = Tail::new(term, record.ring, record.watermark, furthest);

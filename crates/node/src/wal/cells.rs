@@ -178,12 +178,6 @@ pub(crate) fn is_free(term: TermId, slot: Slot, found: Option<&Object>) -> bool 
     found.is_none_or(|found| Label::of_whole(&found.bytes).is_ok_and(gives_way))
 }
 
-/// The slots of the ring's first round, from the watermark on, that a listing of the log shows to be full.
-pub(crate) fn listed_in_first_round(record: &TermRecord, listed: &[String]) -> Vec<Slot> {
-    let first_round = (record.watermark.0..record.ring.cells()).map(Slot);
-    first_round.filter(|&slot| listed.binary_search(&record.key_of(slot)).is_ok()).collect()
-}
-
 /// What ends a slot that is free on this condition.
 ///
 /// A cell that has been written and is empty now was emptied from outside, perhaps of acknowledged

@@ -12,6 +12,7 @@ pub(crate) mod mend;
 mod overflow;
 pub(crate) mod recovery;
 mod shipper;
+mod survey;
 pub(crate) mod taker;
 
 use std::sync::Arc;
@@ -24,7 +25,7 @@ use roost_protocol::intake::MAX_INLINE_BYTES;
 use roost_protocol::scheduler::Account;
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use self::cells::{is_free, listed_in_first_round, seal_for};
+pub(crate) use self::cells::{is_free, seal_for};
 pub(crate) use self::compactor::pack_for_another;
 use self::epochs::LoggedEpochs;
 use self::garbage::Series;
@@ -34,6 +35,7 @@ pub(crate) use self::look::look;
 use self::overflow::Overflows;
 use self::shipper::Shipper;
 pub(crate) use self::shipper::{Look, Remembered};
+pub(crate) use self::survey::Survey;
 use crate::cluster::Cluster;
 use crate::cluster::membership::Reserved;
 use crate::runtime::tasks::Tasks;

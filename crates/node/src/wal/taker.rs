@@ -1,27 +1,24 @@
 //! Taking every slot of a log that its holder could still use: each is found full, or gets a seal.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::oneshot;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use roost_breaks::broken;
 use roost_format::bundle::{self, Label};
-use roost_format::{Damage, LogRecord, Loss, Member, Slot, TermId, TermRecord, keys};
+use roost_format::{Damage, LogRecord, Loss, Member, Slot, TermId, TermRecord};
 use roost_protocol::log::WINDOW;
 use roost_protocol::seal::Tail;
 
 use super::look::look_everywhere;
-use super::{Look, is_free, listed_in_first_round, seal_for};
+use super::{Look, Survey, is_free, seal_for};
 use crate::cluster::Cluster;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
 use crate::world::{Condition, Instant, Object, Version};
-
-const LISTING_LIMIT: Duration = Duration::from_secs(1);
 
 /// Ends the log of a term that cannot be sealed, because its record is lost. Its holder can get no new
 /// read lease after this. If the record is put back, a sealer finds these seals as it would a rival's.
@@ -103,25 +100,20 @@ impl Taker<'_> {
         }
     }
 
-    /// It may find nothing, since a fault of listings must not stop every failover.
-    pub async fn list_first_round(&self) -> Vec<Slot> {
-        let (record, Cluster { store, tasks, .. }) = (self.sealing, self.cluster);
-        if record.watermark.0 >= record.ring.cells() {
-            return Vec::new();
-        }
-        let log = keys::log(record.member.term);
-        let listed = tasks.within(LISTING_LIMIT, store.list(Purpose::Seal, &log, None)).await;
-        listed_in_first_round(record, &listed.unwrap_or_default())
+    /// The full slots that a hole in a young log could hide.
+    pub async fn survey(&self) -> Vec<Slot> {
+        let Cluster { store, tasks, .. } = self.cluster;
+        let is_free = &|slot| self.free.contains_key(&slot);
+        let survey = Survey { store, why: Purpose::Seal, record: self.sealing, is_free };
+        let (first, second) = join(survey.first_round(tasks), survey.second_round()).await;
+        [first, second].concat()
     }
 
-    /// In the first round a cell that was emptied from outside looks free, so a whole window of those
-    /// passes for the end of the log. A segment that is `listed` beyond it shows that the log goes on,
-    /// and names those that are missing.
-    pub async fn take_beyond_a_hole(&self, found: &mut Found, listed: Vec<Slot>) {
+    /// Goes on from whatever the [survey](Self::survey) has found beyond the end.
+    pub async fn take_beyond_a_hole(&self, found: &mut Found, full: Vec<Slot>) {
         let end = Slot(found.tail.used_to().0 + WINDOW);
         let read = async |slot| (slot, self.read(slot, &self.sealing.key_of(slot)).await);
-        for (slot, held) in
-            join_all(listed.into_iter().filter(|&slot| slot >= end).map(&read)).await
+        for (slot, held) in join_all(full.into_iter().filter(|&slot| slot >= end).map(&read)).await
         {
             if let Held::Content(content) = held {
                 found.add(slot, content, self.cluster.tasks.now());

@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use futures::future::join;
-use roost_format::bundle::{self, Index};
-use roost_format::{Cell, DatabaseName, keys};
+use roost_format::bundle::{self, Index, Label};
+use roost_format::{Cell, DatabaseName, Slot, keys};
 use roost_node::{Config, Failure, Inspector};
+use roost_protocol::log::RING;
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
@@ -242,14 +243,18 @@ fn a_whole_window_of_removed_segments_does_not_pass_for_the_end_of_the_log() {
 async fn die_with_a_hole(stage: &Stage, hole: Range<u16>) {
     stage.write(0, ROW).await;
     let term = stage.audit.record(&name(0)).unwrap().owner.unwrap();
-    let cell = |cell| keys::cell(term, Cell(cell));
+    let cell = |slot: u16| keys::cell(term, RING.cell(Slot(slot.into())));
+    let has_landed = |slot: u16| {
+        let label = Ok(Label::Segment(term, Slot(slot.into())));
+        stage.bucket.keys(&cell(slot)).iter().any(|it| Label::of(&stage.bucket.bytes(it)) == label)
+    };
     let write_until = async |last| {
-        while stage.bucket.keys(&cell(last)).is_empty() {
+        while !has_landed(last) {
             stage.write(0, ROW).await;
         }
     };
     write_until(hole.start - 5).await;
-    let _no_watermark = stage.bucket.inject(None, BucketFault::StallUnder(keys::TERMS));
+    let _no_watermark = stage.bucket.inject(None, BucketFault::Hang(Requests::Under(keys::TERMS)));
     write_until(hole.end - 1).await;
     for _ in 0..5 {
         stage.write(0, ROW).await;
@@ -268,9 +273,7 @@ async fn expect_the_hole_to_be_noticed(stage: &Stage) {
     }
 }
 
-/// A known issue: the seal waits only a second for its listing.
 #[test]
-#[should_panic(expected = "the hole passes for the end")]
 fn a_window_of_removed_segments_is_noticed_while_listings_hang() {
     play(1, config(), async |stage| {
         die_with_a_hole(&stage, 20..70).await;
@@ -286,9 +289,8 @@ fn a_window_of_removed_segments_is_noticed_while_listings_hang() {
     });
 }
 
-/// A known issue: a listing does not show which cells are in their second round.
+/// A listing does not show which cells are in their second round.
 #[test]
-#[should_panic(expected = "the hole passes for the end")]
 fn a_window_of_removed_segments_is_noticed_if_it_ends_the_rings_first_round() {
     play(1, config(), async |stage| {
         die_with_a_hole(&stage, 440..512).await;
@@ -297,7 +299,17 @@ fn a_window_of_removed_segments_is_noticed_if_it_ends_the_rings_first_round() {
     });
 }
 
-/// The control for the two before it.
+#[test]
+fn a_window_of_removed_segments_is_noticed_if_it_reaches_into_the_second_round() {
+    play(1, config(), async |stage| {
+        die_with_a_hole(&stage, 470..550).await;
+        let is_missed = |it: Inspector| async move { it.state(&name(0)).await.is_err() };
+        assert!(stage.inspect(Machine(9), 1000.0, is_missed).await, "an export would be older");
+        stage.grow(1).await;
+        expect_the_hole_to_be_noticed(&stage).await;
+    });
+}
+
 #[test]
 fn a_window_of_removed_segments_is_noticed_if_a_later_one_is_listed() {
     for (from, to) in [(20, 70), (440, 505)] {
