@@ -161,6 +161,9 @@ impl Index {
 
 /// Holds a whole bundle against all of its checksums.
 pub fn check(bundle: &Bytes) -> Result<(), Damage> {
+    if Displaced::by(bundle).is_ok() {
+        return Ok(());
+    }
     Index::decode(bundle)?.runs.into_iter().try_for_each(|(run, place)| {
         if place.end > bundle.len() as u64 {
             return Err(Damage::Malformed);
@@ -246,6 +249,37 @@ pub fn seal() -> Bytes {
 /// knows as much as its writer did: that a segment may have been there.
 pub fn seal_of_removed(slot: Slot) -> Bytes {
     assemble(Label::Seal, vec![slot], 0, [].iter())
+}
+
+/// What a cell held before it was sealed without its term's record. It stands where the seal's index
+/// would, so a reader that does not look for it finds a loss, and never an empty slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Displaced {
+    Nothing,
+    /// It has been [set aside](crate::keys::set_aside) under this number, and had this version.
+    Object {
+        number: u64,
+        version: String,
+    },
+}
+
+impl Stored for Displaced {
+    const KIND: [u8; 4] = *b"dspl";
+}
+
+impl Displaced {
+    pub fn seal(&self) -> Bytes {
+        let (label, body) = (Label::Seal.encode(), self.encode());
+        let lengths = ([label.len() as u8], (body.len() as u32).to_le_bytes());
+        [&lengths.0[..], &label, &lengths.1, &body].concat().into()
+    }
+
+    pub fn by(seal: &[u8]) -> Result<Self, Damage> {
+        if Label::of(seal)? != Label::Seal {
+            return Err(Damage::Misplaced);
+        }
+        Self::decode(seal.get(index_place(seal)?).ok_or(Damage::Malformed)?)
+    }
 }
 
 #[cfg(test)]

@@ -75,6 +75,11 @@ pub fn cell(term: TermId, cell: Cell) -> String {
     format!("log/{term}/{cell:05}")
 }
 
+/// Where a fence has put what the cell with this key held.
+pub fn set_aside(cell: &str, number: u64) -> String {
+    format!("{cell}.{number:016x}")
+}
+
 pub fn packs(term: TermId) -> String {
     format!("packs/{term}/")
 }

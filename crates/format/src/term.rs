@@ -99,6 +99,11 @@ impl TermRecord {
         u64::from(cell.0) < self.watermark.0 && !self.unwritten.contains(&cell)
     }
 
+    /// The version of the needless object in the slot's cell, if the holder has announced one.
+    pub fn announced(&self, slot: Slot) -> Option<&String> {
+        self.needless.iter().find(|(its_slot, _)| *its_slot == slot).map(|(_, version)| version)
+    }
+
     /// A loss that may have been of this database's commits.
     pub fn loss_of(&self, name: &DatabaseName) -> Option<&Loss> {
         self.losses

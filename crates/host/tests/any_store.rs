@@ -162,3 +162,13 @@ async fn it_passes_the_probe() {
     let store = Store::new().await;
     probe(Arc::new(store.under(""))).await.unwrap();
 }
+
+#[tokio::test]
+async fn the_store_copies_an_object() {
+    let store = Store::new().await;
+    let bucket = store.under("copies");
+    create(&bucket, "log/1", "segment").await;
+    bucket.copy(LANE, "log/1", "log/1.aside").await.unwrap();
+    assert_eq!(bucket.get(LANE, "log/1.aside", None).await.unwrap().unwrap().bytes, "segment");
+    assert!(bucket.copy(LANE, "log/2", "log/2.aside").await.is_err());
+}

@@ -127,6 +127,17 @@ pub trait Bucket: Send + Sync {
         self.list_page(runtime, prefix, after, usize::MAX)
     }
 
+    /// Has the store copy an object, so that its bytes pass through nothing on the way. Not every
+    /// store can, and no reply is proof that it has.
+    fn copy(
+        &self,
+        _: Runtime,
+        _from: &str,
+        _to: &str,
+    ) -> BoxFuture<'static, Result<(), BucketError>> {
+        Box::pin(async { Err(BucketError::Failed("the bucket cannot copy".into())) })
+    }
+
     /// Succeeds if all the keys (at most 1,000) are gone, whether or not they were there.
     fn delete(
         &self,

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use s3s::dto::{
-    self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
-    DeletedObject, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput,
-    PutObjectInput, PutObjectOutput, StreamingBlob,
+    self, CopyObjectInput, CopyObjectOutput, CopySource, DeleteObjectInput, DeleteObjectOutput,
+    DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, GetObjectInput, GetObjectOutput,
+    HeadObjectInput, HeadObjectOutput, PutObjectInput, PutObjectOutput, StreamingBlob,
 };
 use s3s::{S3Request, S3Result, s3_error};
 
@@ -13,7 +13,7 @@ use super::body::Body;
 use super::conditions::{self, quoted};
 use super::passage::{Charge, Passage, slow_down};
 use crate::inject::Access;
-use crate::store::{Object, path};
+use crate::store::{Condition, Object, path};
 
 const BATCH_KEYS_MAX: usize = 1_000;
 
@@ -30,6 +30,22 @@ pub(super) async fn put(mut request: S3Request<PutObjectInput>) -> S3Result<PutO
         Ok(store.commit(&path, store.stage(&path, body.chunks())?, &condition)?)
     });
     Ok(PutObjectOutput { e_tag: quoted(written.await?), ..Default::default() })
+}
+
+/// A bucket that is spread over several members finds only a source that is held where the copy is.
+pub(super) async fn copy(request: S3Request<CopyObjectInput>) -> S3Result<CopyObjectOutput> {
+    let (passage, input) = Passage::of(request);
+    let CopySource::Bucket { bucket, key, .. } = &input.copy_source else {
+        return Err(s3_error!(NotImplemented, "A copy's source is a bucket and a key."));
+    };
+    let source = find(&passage, bucket, key).await?;
+    passage.admit(Charge::Put, &input.key).await?;
+    let path = path(&input.bucket, &input.key);
+    let written = passage.write(Access::Write, move |store| {
+        Ok(store.commit(&path, store.stage_joined(&path, &[source])?, &Condition::Always)?)
+    });
+    let result = dto::CopyObjectResult { e_tag: quoted(written.await?), ..Default::default() };
+    Ok(CopyObjectOutput { copy_object_result: Some(result), ..Default::default() })
 }
 
 pub(super) async fn get(request: S3Request<GetObjectInput>) -> S3Result<GetObjectOutput> {

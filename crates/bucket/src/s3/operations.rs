@@ -18,6 +18,13 @@ impl S3 for Operations {
         Ok(S3Response::with_headers(objects::put(request).await?, headers))
     }
 
+    async fn copy_object(
+        &self,
+        request: S3Request<dto::CopyObjectInput>,
+    ) -> Reply<dto::CopyObjectOutput> {
+        objects::copy(request).await.map(S3Response::new)
+    }
+
     async fn get_object(
         &self,
         request: S3Request<dto::GetObjectInput>,

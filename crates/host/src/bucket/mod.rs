@@ -17,7 +17,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{
-    GetOptions, GetRange, ObjectMeta, ObjectStore, PutMode, UpdateVersion, collect_bytes,
+    CopyOptions, GetOptions, GetRange, ObjectMeta, ObjectStore, PutMode, UpdateVersion,
+    collect_bytes,
 };
 use roost_node::world::{
     BoxFuture, Bucket, BucketError, Condition, Object, Progress, Put, Runtime, Version,
@@ -147,6 +148,19 @@ impl Bucket for CloudBucket {
             keys.sort_unstable();
             keys.truncate(limit);
             Ok(keys)
+        })
+    }
+
+    fn copy(
+        &self,
+        runtime: Runtime,
+        from: &str,
+        to: &str,
+    ) -> BoxFuture<'static, Result<(), BucketError>> {
+        let (store, from, to) = (self.store(runtime), self.path(from), self.path(to));
+        self.handles.within(runtime, async move {
+            let copied = store.copy_opts(&from, &to, CopyOptions::default()).await;
+            copied.map_err(|error| BucketError::Failed(vetting::reason(&error)))
         })
     }
 

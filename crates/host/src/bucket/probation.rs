@@ -74,6 +74,15 @@ impl Bucket for OnProbation {
         self.once_passed(self.bucket.put(runtime, key, bytes, when))
     }
 
+    fn copy(
+        &self,
+        runtime: Runtime,
+        from: &str,
+        to: &str,
+    ) -> BoxFuture<'static, Result<(), BucketError>> {
+        self.once_passed(self.bucket.copy(runtime, from, to))
+    }
+
     fn delete(
         &self,
         runtime: Runtime,

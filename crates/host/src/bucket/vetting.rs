@@ -58,9 +58,10 @@ impl HttpService for VettingClient {
             let uncached = HeaderValue::from_static("no-cache, no-store");
             request.headers_mut().insert(CACHE_CONTROL, uncached);
         }
+        let is_copy = request.headers().keys().any(|name| name.as_str().ends_with("-copy-source"));
         let response = self.0.execute(request).await?;
-        // An object may be large, so it is vetted by its reader, which gathers it anyway.
-        if kind == Request::Read || !response.status().is_success() {
+        // An object may be large, so it is vetted by its reader, which gathers it anyway. So is a copy.
+        if kind == Request::Read || is_copy || !response.status().is_success() {
             return Ok(response);
         }
         let (head, body) = response.into_parts();

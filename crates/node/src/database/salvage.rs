@@ -42,8 +42,8 @@ use crate::runtime::steps::Steps;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::storage::record::is_marked;
 use crate::storage::store::Written;
+use crate::wal::fence_without_record;
 use crate::wal::recovery::Unreadable;
-use crate::wal::taker::fence_without_record;
 use crate::world::{Condition, Instant, Runtime};
 
 /// More claims than any database sees between two losses, and in thousands, more commits.
@@ -428,7 +428,8 @@ fn unfenced(term: TermId, slot: &Damaged) -> Failure {
     let (record, log) = (keys::term(term), keys::log(term));
     Failure::Damaged(format!(
         "The database may still have an owner, which cannot be fenced while neither {record} nor {} \
-        can be read. Put one back, or give up all the damaged objects under {log} by removing them",
+        can be read and the bucket does not copy the latter. Try again, put one back, or give up all \
+        the damaged objects under {log} by removing them",
         slot.key
     ))
 }

@@ -32,7 +32,8 @@ pub(super) async fn erase_deleted(store: &Store, dead: TermId, sealed: Option<&T
     if let Some(sealed) = sealed {
         cells = store.list(WHY, &keys::log(dead), None).await;
         let lost = BTreeSet::from_iter(sealed.losses.iter().map(|loss| sealed.key_of(loss.slot)));
-        cells.retain(|key| !lost.contains(key));
+        // What a fence has set aside from a cell has a key that begins with the cell's.
+        cells.retain(|key| !lost.iter().any(|cell| key.starts_with(cell)));
     }
     let segments = indexes(store, cells).await;
     let runs = packs.iter().chain(&segments).flat_map(|(_, runs)| runs);

@@ -14,7 +14,7 @@ use super::{Inspector, WHY};
 use crate::request::Damaged;
 use crate::storage::store::Store;
 use crate::wal::recovery::Unreadable;
-use crate::wal::{Survey, is_free, seal_for};
+use crate::wal::{Survey, behind_fence, is_free, seal_for};
 use crate::world::Condition;
 
 const SLOTS_AT_ONCE: usize = 64;
@@ -136,7 +136,9 @@ impl Inspector {
                 return (slot, Bytes::new());
             }
             match found {
-                Some(held) if !is_free(term, slot, Some(&held)) => (slot, held.bytes),
+                Some(held) if !is_free(term, slot, Some(&held)) => {
+                    (slot, behind_fence(&self.store, WHY, record, slot, held).await.bytes)
+                }
                 free => (slot, seal_for(record, slot, &Condition::of(free))),
             }
         };

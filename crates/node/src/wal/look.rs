@@ -37,13 +37,6 @@ pub(crate) async fn look(cluster: &Cluster, record: &TermRecord, known: Option<S
     look
 }
 
-/// For a log whose watermark is not known, where any gap could pass for its end.
-pub(super) async fn look_everywhere(cluster: &Cluster, record: &TermRecord) -> Look {
-    let mut look = Look::begin(cluster);
-    look.read(cluster, record, 0..record.ring.cells(), |_| false).await;
-    look
-}
-
 impl Look {
     fn begin(cluster: &Cluster) -> Self {
         Self { sighting: Sighting { newest: None, at: cluster.tasks.now() }, free: BTreeMap::new() }

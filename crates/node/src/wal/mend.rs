@@ -8,12 +8,13 @@ use bytes::Bytes;
 use futures::future::join;
 use futures::{StreamExt, stream};
 use quick_cache::UnitWeighter;
+use roost_format::bundle::Displaced;
 use roost_format::{Slot, Stored, TermId, TermRecord, TermState, bundle, keys};
 use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_protocol::mending::Mending;
 use tokio::sync::Mutex;
 
-use super::{is_free, pack_for_another};
+use super::{behind_fence, is_free, pack_for_another};
 use crate::cluster::Cluster;
 use crate::runtime::purpose::Purpose;
 use crate::storage::cache;
@@ -94,5 +95,12 @@ async fn content_of(
             Written::Lost(instead) => instead?,
         };
     }
-    Some(found.bytes)
+    if Displaced::by(&found.bytes).is_err() {
+        return Some(found.bytes);
+    }
+    let version = found.version.clone();
+    let content = behind_fence(&cluster.store, Purpose::InTurn, sealed, slot, found).await;
+    // Behind a fence too, an older segment is no repair.
+    let was_free = [version, content.version].iter().any(|it| mending.was_free(slot, &it.0));
+    (was_free || content.bytes != bundle::seal()).then_some(content.bytes)
 }

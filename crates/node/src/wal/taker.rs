@@ -8,44 +8,15 @@ use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use roost_breaks::broken;
 use roost_format::bundle::{self, Label};
-use roost_format::{Damage, LogRecord, Loss, Member, Slot, TermId, TermRecord};
+use roost_format::{Damage, LogRecord, Slot, TermRecord};
 use roost_protocol::log::WINDOW;
 use roost_protocol::seal::Tail;
 
-use super::look::look_everywhere;
-use super::{Look, Survey, is_free, seal_for};
+use super::{Survey, behind_fence, is_free, seal_for};
 use crate::cluster::Cluster;
-use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
 use crate::world::{Condition, Instant, Object, Version};
-
-/// Ends the log of a term that cannot be sealed, because its record is lost. Its holder can get no new
-/// read lease after this. If the record is put back, a sealer finds these seals as it would a rival's.
-///
-/// It fails at a slot that cannot be read and may be free, since only the record could tell.
-pub(crate) async fn fence_without_record(cluster: &Cluster, term: TermId) -> Result<(), Damaged> {
-    let nobody = Member { term, name: "".into(), address: "".into(), started_ms: 0 };
-    let record = TermRecord::open(nobody, cluster.config.ring);
-    let Look { sighting, free } = look_everywhere(cluster, &record).await;
-    let tail = Tail::new(term, record.ring, sighting.newest.unwrap_or_default(), sighting.newest);
-    let mut found = Found { tail, newest_seen: sighting.at, versions: BTreeMap::new() };
-    let taker = Taker { cluster, sealing: &record, sighted: sighting.newest, free };
-    taker.take_all(&mut found, oneshot::channel().0).await;
-    let tail = found.tail;
-    // In the ring's first round, a cell that has an object is full.
-    let has_gone_round = tail.used_to().0 + WINDOW > record.ring.cells();
-    let may_be_free = |loss: &Loss| has_gone_round && tail.may_be_free(loss);
-    let unfenced = |slot| Err(Damaged::at(&record.key_of(slot))(Damage::Checksum));
-    if let Some(loss) = tail.losses().into_iter().find(may_be_free) {
-        return unfenced(loss.slot);
-    }
-    // What looked like the end of a first round may be a stretch that was removed.
-    let rest = Vec::from_iter((tail.used_to().0 + WINDOW..record.ring.cells()).map(Slot));
-    let contents = join_all(rest.iter().map(|&slot| taker.take(slot))).await;
-    let is_seal = |content: &Object| Label::of_whole(&content.bytes) == Ok(Label::Seal);
-    contents.iter().position(|it| !is_seal(it)).map_or(Ok(()), |index| unfenced(rest[index]))
-}
 
 /// It is no loss, though we cannot read it. A newer node will finish the seal.
 pub(crate) fn too_new(tail: &Tail) -> Option<(Slot, Damage)> {
@@ -84,7 +55,7 @@ impl Taker<'_> {
 
     /// `read` is given the records so far, once all slots up to the sighting are known.
     pub async fn take_all(&self, found: &mut Found, read: oneshot::Sender<Vec<LogRecord>>) {
-        let take = async |slot| (slot, self.take(slot).await);
+        let take = async |slot| (slot, self.behind_fence(slot, self.take(slot).await).await);
         let (mut takes, mut begun, mut read) =
             (FuturesUnordered::new(), BTreeSet::new(), Some(read));
         loop {
@@ -112,14 +83,19 @@ impl Taker<'_> {
     /// Goes on from whatever the [survey](Self::survey) has found beyond the end.
     pub async fn take_beyond_a_hole(&self, found: &mut Found, full: Vec<Slot>) {
         let end = Slot(found.tail.used_to().0 + WINDOW);
-        let read = async |slot| (slot, self.read(slot, &self.sealing.key_of(slot)).await);
-        for (slot, held) in join_all(full.into_iter().filter(|&slot| slot >= end).map(&read)).await
-        {
-            if let Held::Content(content) = held {
-                found.add(slot, content, self.cluster.tasks.now());
-            }
+        let read = async |slot| match self.read(slot, &self.sealing.key_of(slot)).await {
+            Held::Content(content) => Some((slot, self.behind_fence(slot, content).await)),
+            Held::Nothing(_) => None,
+        };
+        let beyond = join_all(full.into_iter().filter(|&slot| slot >= end).map(&read)).await;
+        for (slot, content) in beyond.into_iter().flatten() {
+            found.add(slot, content, self.cluster.tasks.now());
         }
         self.take_all(found, oneshot::channel().0).await;
+    }
+
+    async fn behind_fence(&self, slot: Slot, content: Object) -> Object {
+        behind_fence(&self.cluster.store, Purpose::Seal, self.sealing, slot, content).await
     }
 
     /// Puts a seal in the slot unless it is full.
@@ -129,8 +105,7 @@ impl Taker<'_> {
             Some(when) => Held::Nothing(when.clone()),
             None => self.read(slot, &key).await,
         };
-        let announced = self.sealing.needless.iter().find(|(its_slot, _)| *its_slot == slot);
-        let mut announced = announced.map(|(_, version)| Version(version.clone()));
+        let mut announced = self.sealing.announced(slot).cloned().map(Version);
         loop {
             let when = match held {
                 // What cannot be read may be an old segment. If so, this swap wins.

@@ -15,7 +15,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use roost_format::{DatabaseName, DatabaseRecord, Epoch, TermId, TxId};
+use roost_format::bundle::Displaced;
+use roost_format::{DatabaseName, DatabaseRecord, Epoch, TermId, TxId, keys};
 
 use self::durability::Durability;
 use self::fencing::Fencing;
@@ -79,7 +80,11 @@ impl Audit {
     }
 
     pub(crate) fn handle_write(&self, from: Machine, key: &str, bytes: &Bytes) {
+        // Only a term whose record has been tampered with is fenced without it.
+        let is_of_a_fence =
+            || key.starts_with(keys::LOGS) && (key.contains('.') || Displaced::by(bytes).is_ok());
         match Change::of_write(key, bytes) {
+            Err(_) if is_of_a_fence() && self.books.lock().is_stopped => {}
             Ok(change) => self.handle(from, key, change, bytes),
             Err(damage) => self.sim.uphold("objects decode", Err(format!("{key}: {damage}"))),
         }

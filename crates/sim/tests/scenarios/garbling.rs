@@ -9,7 +9,7 @@ use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault::{
-    CachesBadCopies, CutsObjects, Garbles, LateWrites, StallUnder,
+    CachesBadCopies, CannotCopy, CutsObjects, Garbles, LateWrites, StallUnder,
 };
 use roost_sim::world::{Cut, Machine};
 
@@ -140,7 +140,7 @@ async fn delete_behind_a_frozen_owner(stage: Stage, cut: Cut, harm: Harm) {
     let reply = stage.request(owner, pipeline(0, insert)).await;
     let has_written = reply.is_ok_and(|reply| !String::from_utf8_lossy(&reply).contains("error"));
     assert!(!(deleted.is_ok() && has_written), "a write to a deleted database was acknowledged");
-    assert!(deleted.is_ok() || is_record_lost, "{deleted:?}");
+    deleted.unwrap();
 }
 
 async fn delete_through(stage: &Stage, via: Machine) -> Result<(), Unanswered> {
@@ -183,9 +183,8 @@ fn nor_does_one_whose_log_has_lost_its_start_too() {
     }
 }
 
-/// A known issue: the owner is about to replace an old segment, and nothing says which.
+/// The owner is about to replace an old segment, and nothing says which.
 #[test]
-#[should_panic(expected = "a write to a deleted database was acknowledged")]
 fn nor_does_one_whose_log_has_lost_its_end_too() {
     play(2, Config { ring: Ring::of(100), ..small_ring() }, async |stage| {
         stage.sim.sleep(seconds(70)).await;
@@ -216,6 +215,7 @@ fn a_database_whose_log_is_all_noise_is_deleted_whether_or_not_its_owner_answers
             }
             stage.sim.sleep(seconds(30)).await;
             if is_record_lost {
+                let _no_copies = stage.bucket.inject(None, CannotCopy);
                 let refusal = format!("{:?}", delete_through(&stage, other).await);
                 assert!(refusal.contains(&keys::log(term)), "{refusal}");
                 cells.iter().for_each(|key| stage.bucket.tamper(key, REMOVE));
@@ -225,9 +225,7 @@ fn a_database_whose_log_is_all_noise_is_deleted_whether_or_not_its_owner_answers
     }
 }
 
-/// A known issue: the old segments' versions were in the record, and no other may be written over.
 #[test]
-#[should_panic(expected = "the damaged database cannot be deleted")]
 fn a_database_whose_term_has_lost_both_its_record_and_its_log_is_deleted() {
     play(1, small_ring(), async |stage| {
         stage.run(0, &["CREATE TABLE t (x)"]).await;
@@ -237,9 +235,76 @@ fn a_database_whose_term_has_lost_both_its_record_and_its_log_is_deleted() {
         let harm =
             || objects.iter().for_each(|it| stage.bucket.tamper(it, |_| Some(b"noise".into())));
         replace_the_node(&stage, harm).await;
-        let is_refused =
-            matches!(stage.delete(0).await, Err(Unanswered::Failed(Failure::Damaged(_))));
-        assert!(!is_refused, "the damaged database cannot be deleted");
+        stage.delete(0).await.expect("the damaged database cannot be deleted");
+    });
+}
+
+/// The second database's last commits are in segments alone. The term's record is removed, and the
+/// first database is deleted `meanwhile`. Then the record is put back.
+async fn fence_and_put_back(stage: &Stage, meanwhile: impl AsyncFnOnce(TermId)) {
+    stage.write_all(3, Manner::DOGGED).await;
+    stage.until(|| stage.times(Moment::CellReused) > 8).await;
+    let term = term_of_the_first(stage);
+    let no_pack = stage.bucket.inject(None, StallUnder("packs/"));
+    stage.write_all(3, Manner::DOGGED).await;
+    let mut intact = Vec::new();
+    let remove = || {
+        intact = stage.bucket.bytes(&keys::term(term));
+        stage.bucket.tamper(&keys::term(term), REMOVE);
+        drop(no_pack);
+    };
+    replace_the_node(stage, remove).await;
+    meanwhile(term).await;
+    stage.bucket.restore(&keys::term(term), intact);
+    stage.sim.sleep(seconds(30)).await;
+}
+
+fn roomy_ring() -> Config {
+    Config { ring: Ring::of(64), ..small_ring() }
+}
+
+/// The second deletion cannot read the first one's seals either.
+#[test]
+fn a_fence_behind_a_bad_cache_destroys_no_other_databases_commits() {
+    for is_sealed_behind_it in [false, true] {
+        play(1, roomy_ring(), move |stage| async move {
+            let mut garbling = None;
+            let delete = async |_| {
+                garbling = Some(stage.bucket.inject(None, CachesBadCopies("log/")));
+                stage.delete(0).await.unwrap();
+                stage.delete(2).await.unwrap();
+                garbling.take_if(|_| !is_sealed_behind_it);
+            };
+            fence_and_put_back(&stage, delete).await;
+            drop(garbling);
+            stage.sim.sleep(seconds(10)).await;
+            stage.clients.read_back(&name(1)).await;
+        });
+    }
+}
+
+/// The keys of a log's cells, by the slots that they hold.
+fn cells_in_order(stage: &Stage, term: TermId) -> Vec<String> {
+    let mut cells = stage.bucket.keys(&keys::log(term));
+    cells.sort_by_key(|key| match Label::of(&stage.bucket.bytes(key)) {
+        Ok(Label::Segment(_, slot)) => slot,
+        other => panic!("{other:?}"),
+    });
+    cells
+}
+
+#[test]
+fn a_fence_does_not_hide_that_the_last_segments_were_removed() {
+    play(1, roomy_ring(), async |stage| {
+        let harm_and_delete = async |term| {
+            cells_in_order(&stage, term)[54..]
+                .iter()
+                .for_each(|it| stage.bucket.tamper(it, REMOVE));
+            stage.delete(0).await.unwrap();
+        };
+        fence_and_put_back(&stage, harm_and_delete).await;
+        let exported = stage.export(1).await;
+        assert!(matches!(exported, Err(Unanswered::Failed(Failure::Damaged(_)))), "it is older");
     });
 }
 

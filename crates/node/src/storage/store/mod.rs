@@ -45,6 +45,7 @@ pub(crate) const LATE_WRITES: Duration = Duration::from_secs(360);
 /// What every store gives in one reply to a listing.
 pub(crate) const PAGE_KEYS: usize = 1000;
 
+const COPY_TIME: Duration = Duration::from_secs(5);
 const DAMAGE_LOGGED_EVERY: Duration = Duration::from_millis(100);
 
 /// How a conditional write ended, once all doubt is gone.
@@ -228,6 +229,15 @@ impl Store {
                 self.bucket.delete(why.runtime(), batch.to_vec())
             })
             .await;
+        }
+    }
+
+    /// One attempt, which may fail or land late. Only a read of `to` tells.
+    pub async fn copy(&self, why: Purpose<'_>, from: &str, to: &str) {
+        self.writes.take(why.priority(), self.payer(why), 1).await;
+        let copied = self.tasks.within(COPY_TIME, self.bucket.copy(why.runtime(), from, to)).await;
+        if let Some(Err(error)) = copied {
+            tracing::debug!(%error, from, "a copy failed");
         }
     }
 

@@ -175,6 +175,23 @@ impl world::Bucket for Port {
         sent.map(move |answer| answer.or_else(judge)).boxed()
     }
 
+    fn copy(
+        &self,
+        _: Runtime,
+        source: &str,
+        key: &str,
+    ) -> BoxFuture<'static, Result<(), BucketError>> {
+        let (from, source, target) = (self.machine, source.to_owned(), key.to_owned());
+        let sent = self.send(Verb::Put, key, 0, Progress::default(), move |bucket| {
+            if bucket.has_fault(from, |it| it == BucketFault::CannotCopy) {
+                return Err(Mishap::Store(501, "NotImplemented"));
+            }
+            let bytes = bucket.get(&source, None)?.bytes;
+            bucket.put(from, target, bytes, &Condition::Absent).map(|_| ((), 0))
+        });
+        sent.map(|answer| answer.map_err(|mishap| BucketError::Failed(mishap.reason()))).boxed()
+    }
+
     fn delete(&self, _: Runtime, keys: Vec<String>) -> BoxFuture<'static, Result<(), BucketError>> {
         let (from, first) = (self.machine, keys.first().cloned().unwrap_or_default());
         let sent = self.send(Verb::Delete, &first, 0, Progress::default(), move |bucket| {

@@ -1,0 +1,106 @@
+//! Ending the log of a term that cannot be sealed, because its record is lost.
+//!
+//! Without the record nothing says which segments are needless, and if cells have been removed or
+//! damaged nothing says where the log ends either. So every cell of the ring gets a seal, which leaves
+//! the holder nowhere to write. What a cell held is first *set aside* under another key, and the seal
+//! says where. If the record is put back, whoever reads the log looks behind those seals, and finds it
+//! as it was.
+//!
+//! The seal is a swap on the version that was read before the copy was made. So if it wins, the copy is
+//! of what it replaced. An object that fails its checksums is copied by the store itself, since the
+//! fault may be that of a cache on the way to us.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use roost_format::bundle::{self, Displaced, Label};
+use roost_format::{Cell, Damage, Slot, TermId, TermRecord, keys};
+
+use super::{is_free, seal_for};
+use crate::cluster::Cluster;
+use crate::request::Damaged;
+use crate::runtime::purpose::Purpose;
+use crate::storage::store::{Store, Written};
+use crate::world::{Condition, Object, Version};
+
+const WHY: Purpose<'static> = Purpose::Seal;
+const CELLS_AT_ONCE: usize = 64;
+/// A fence that cannot read an earlier one's seal sets that aside in its turn.
+const MOST_FENCES: usize = 100;
+
+/// The holder can land no segment after this, and so get no new read lease.
+///
+/// It fails at an object that cannot be read, if the store does not copy it.
+pub(crate) async fn fence_without_record(cluster: &Cluster, term: TermId) -> Result<(), Damaged> {
+    let ring = cluster.config.ring;
+    let cells = (0..ring.cells()).map(|slot| seal_cell(cluster, term, ring.cell(Slot(slot))));
+    stream::iter(Vec::from_iter(cells)).buffer_unordered(CELLS_AT_ONCE).try_collect().await
+}
+
+async fn seal_cell(cluster: &Cluster, term: TermId, cell: Cell) -> Result<(), Damaged> {
+    let (store, key) = (&cluster.store, keys::cell(term, cell));
+    loop {
+        let (displaced, when) = match store.get_checked(WHY, &key, None, bundle::check).await {
+            None => (Displaced::Nothing, Condition::Absent),
+            Some((found, Ok(()))) if Label::of(&found.bytes) == Ok(Label::Seal) => return Ok(()),
+            Some((found, checked)) => {
+                let number = cluster.tasks.random();
+                let aside = keys::set_aside(&key, number);
+                if !set_aside(store, &key, &aside, &found, checked).await {
+                    return Err(Damaged { key, damage: checked.err().unwrap_or(Damage::Changing) });
+                }
+                let version = found.version.0.clone();
+                (Displaced::Object { number, version }, Condition::Matches(found.version))
+            }
+        };
+        if let Written::Won(_) = store.write(WHY, &key, displaced.seal(), when).await {
+            return Ok(());
+        }
+    }
+}
+
+async fn set_aside(
+    store: &Store,
+    key: &str,
+    aside: &str,
+    found: &Object,
+    checked: Result<(), Damage>,
+) -> bool {
+    if checked.is_ok() {
+        let written = store.write(WHY, aside, found.bytes.clone(), Condition::Absent).await;
+        return matches!(written, Written::Won(_));
+    }
+    // Only the copy itself shows that the store has made one.
+    let length = found.bytes.len();
+    store.copy(WHY, key, aside).await;
+    let copy = store.get(WHY, aside, Some(0..length as u64 + 1)).await;
+    copy.is_some_and(|copy| copy.bytes.len() == length)
+}
+
+/// What a slot holds for good, given the `content` of its cell: that itself, unless it is the seal of a
+/// fence. The version is then that of the object which the fence replaced, if there was one.
+pub(crate) async fn behind_fence(
+    store: &Store,
+    why: Purpose<'_>,
+    record: &TermRecord,
+    slot: Slot,
+    mut content: Object,
+) -> Object {
+    for _ in 0..MOST_FENCES {
+        let (number, version) = match Displaced::by(&content.bytes) {
+            Err(_) => break,
+            Ok(Displaced::Nothing) => {
+                return Object { bytes: seal_for(record, slot, &Condition::Absent), ..content };
+            }
+            Ok(Displaced::Object { number, version }) => (number, Version(version)),
+        };
+        let aside = keys::set_aside(&record.key_of(slot), number);
+        let found = store.get_checked(why, &aside, None, bundle::check).await;
+        content = Object { bytes: found.map_or(Bytes::new(), |(it, _)| it.bytes), version };
+        if is_free(record.member.term, slot, Some(&content))
+            || record.announced(slot) == Some(&content.version.0)
+        {
+            content.bytes = bundle::seal();
+        }
+    }
+    content
+}
