@@ -145,7 +145,7 @@ impl Failure {
     /// Clients find the stamp in this message with [`KeyStamp::named_in`].
     pub(crate) fn keys_lost(stamp: u32) -> Self {
         let message = format!(
-            "The database was damaged and has been replaced, so whether an earlier copy of this request \
+            "Damage has taken some of the database's keys, so whether an earlier copy of this request \
             applied is unknown. This copy was not executed. If no other can have been, send it under a \
             new Idempotency-Key that begins with {} and otherwise look.",
             KeyStamp(stamp)

@@ -122,7 +122,8 @@ async fn settle<F: Future<Output = Result<Answer, Failure>>>(
             return Ok(Answer::Refused(Failure::key_reused()));
         }
     }
-    lost_keys::note_replacement(&term.service, &call.account(), replacement).await;
+    let has_marker = database.image().record.has_marker;
+    lost_keys::note_replacement(&term.service, &call.account(), has_marker, replacement).await;
     let failure = match lost_keys::refusal(term, call, database, &holder, replacement.key).await? {
         Some(refusal) => refusal,
         None => match work(key.clone()).await {

@@ -10,13 +10,14 @@
 //!
 //! The replacement itself is asked for no stamp, since any client must be able to restore. So the keys
 //! of deletions and imports are kept in the creation marker too, where the same damage does not reach.
+//! If it does reach them, the marker gets a notice of its own, and then a replacement is asked too.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use roost_format::{
-    Age, CreationMarker, DatabaseRecord, Epoch, IdempotencyBlock, IdempotencyRecord, RequestKey,
-    Stored, keys,
+    Age, CreationMarker, Damage, DatabaseRecord, Epoch, IdempotencyBlock, IdempotencyRecord,
+    RequestKey,
 };
 use roost_protocol::idempotency::LIFETIME;
 use roost_protocol::scheduler::Account;
@@ -28,8 +29,6 @@ use super::{Service, Term, marker, repeats};
 use crate::cluster::admin::{AdminKind, Replacement};
 use crate::cluster::messages::Call;
 use crate::request::Failure;
-use crate::runtime::purpose::Purpose;
-use crate::storage::store::Written;
 
 const NOTICE: RequestKey = RequestKey(*b"records are lost");
 /// A database's age stands still while it sleeps, so the wall clock ends a notice too. This is twice
@@ -80,10 +79,17 @@ fn in_doubt() -> Failure {
     Failure::unknown("Damage has taken the record of whether an earlier attempt applied")
 }
 
+/// What takes the place of a creation marker that is lost.
+pub(super) fn marker_with_notice(service: &Service) -> CreationMarker {
+    let replacements = vec![(NOTICE, service.tasks.wall_clock().as_secs())];
+    CreationMarker { replacements, ..CreationMarker::default() }
+}
+
 /// Comes before anything that settles a replacement under a client's key.
 pub(super) async fn note_replacement(
     service: &Service,
     account: &Account,
+    has_marker: bool,
     Replacement { key, kind, .. }: &Replacement,
 ) {
     if key.is_made_up() || *kind == AdminKind::Fork {
@@ -93,16 +99,16 @@ pub(super) async fn note_replacement(
         let (mut marker, when) = match marker::read(service, account).await {
             (Ok(marker), when) => (marker, when),
             (Err(damage), _) if damage.is_of_version() => return,
-            (Err(_), when) => (CreationMarker::default(), when),
+            (Err(Damage::Missing), when) if !has_marker => (CreationMarker::default(), when),
+            (Err(_), when) => (marker_with_notice(service), when),
         };
         let now = service.tasks.wall_clock();
-        if has_noted(&marker, *key, now, NOTE_RENEWED_AFTER) {
+        if noted_at(&marker, *key, now, NOTE_RENEWED_AFTER).is_some() {
             return;
         }
         marker.replacements.retain(|&(it, at_s)| it != *key && since(at_s, now) <= NOTICE_LASTS);
         marker.replacements.push((*key, now.as_secs()));
-        let (why, place) = (Purpose::Client(account), keys::creation_marker(&account.database));
-        if let Written::Won(_) = service.store.write(why, &place, marker.encode(), when).await {
+        if marker::write(service, account, &marker, when).await {
             return;
         }
     }
@@ -117,19 +123,41 @@ pub(super) async fn check_replacement(
     if key.is_made_up() {
         return if call.is_in_doubt { Err(in_doubt()) } else { Ok(()) };
     }
-    let (marker, _) = read_marker(service, &call.account()).await?;
-    if has_noted(&marker, key, service.tasks.wall_clock(), NOTICE_LASTS) {
+    let account = call.account();
+    let marker = loop {
+        let (found, when) = read_marker(service, &account).await?;
+        if let Some(marker) = found {
+            break marker;
+        }
+        // Every node must name the same stamp.
+        let marker = marker_with_notice(service);
+        if marker::write(service, &account, &marker, when).await {
+            break marker;
+        }
+    };
+    let noted_at = |key| noted_at(&marker, key, service.tasks.wall_clock(), NOTICE_LASTS);
+    if noted_at(key).is_some() {
         return Err(Failure::Damaged(
             "The database is damaged, and an earlier copy of this request may have applied before \
             that. This copy did not. To replace the database now, use a new Idempotency-Key"
                 .into(),
         ));
     }
-    Ok(())
+    match noted_at(NOTICE).map(|at_s| at_s as u32).filter(|&stamp| stamp != key.stamp()) {
+        Some(_) if call.is_in_doubt => Err(in_doubt()),
+        Some(stamp) => Err(Failure::keys_lost(stamp)),
+        None => Ok(()),
+    }
 }
 
-fn has_noted(marker: &CreationMarker, key: RequestKey, now: Duration, within: Duration) -> bool {
-    marker.replacements.iter().any(|&(it, at_s)| it == key && since(at_s, now) <= within)
+fn noted_at(
+    marker: &CreationMarker,
+    key: RequestKey,
+    now: Duration,
+    within: Duration,
+) -> Option<u64> {
+    let is_it = |&&(it, at_s): &&(_, u64)| it == key && since(at_s, now) <= within;
+    marker.replacements.iter().find(is_it).map(|&(_, at_s)| at_s)
 }
 
 fn since(at_s: u64, now: Duration) -> Duration {

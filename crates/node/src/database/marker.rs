@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::join;
-use roost_format::{CreationMarker, Damage, DatabaseName, DatabaseRecord, keys};
+use roost_format::{CreationMarker, Damage, DatabaseName, DatabaseRecord, Stored, keys};
 use roost_protocol::scheduler::Account;
 use tokio::sync::Mutex;
 
@@ -21,7 +21,7 @@ use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
 use crate::storage::record::{is_marked, read_record_or_mark};
-use crate::storage::store::Store;
+use crate::storage::store::{Store, Written};
 use crate::world::{Condition, Instant, Runtime};
 
 const SIGHTING_KEPT: Duration = Duration::from_secs(1);
@@ -117,6 +117,17 @@ pub(super) async fn read(
         Some((object, read)) => (read, Condition::Matches(object.version)),
         None => (Err(Damage::Missing), Condition::Absent),
     }
+}
+
+/// Whether it has won.
+pub(super) async fn write(
+    service: &Service,
+    account: &Account,
+    marker: &CreationMarker,
+    when: Condition,
+) -> bool {
+    let (why, key) = (Purpose::Client(account), keys::creation_marker(&account.database));
+    matches!(service.store.write(why, &key, marker.encode(), when).await, Written::Won(_))
 }
 
 /// For a claim that has won. The write goes out beside the first commit's segment. It shares the claim's

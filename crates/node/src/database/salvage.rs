@@ -318,7 +318,8 @@ impl Remains {
             return Ok(None);
         }
         let (marker, when) = read_marker(service, account).await?;
-        let CreationMarker { jumped_to: earlier, replacements } = marker;
+        let CreationMarker { jumped_to: earlier, replacements } =
+            marker.unwrap_or_else(|| lost_keys::marker_with_notice(service));
         let why = Purpose::Client(account);
         let listed = service.store.list(why, &keys::jumps(&self.record.name), None).await;
         let listed = listed.iter().filter_map(|key| keys::number_of(key)).map(Epoch);
@@ -351,11 +352,9 @@ impl Remains {
         if let Some(Jump { marker, when }) = jump {
             epoch = marker.jumped_to;
             txid = txid.max(TxId(epoch.0.saturating_mul(1000)));
-            let key = keys::creation_marker(&old.name);
-            let Written::Won(_) = service.store.write(why, &key, marker.encode(), when).await
-            else {
+            if !marker::write(service, account, &marker, when).await {
                 return None;
-            };
+            }
             let key = keys::jump(&old.name, epoch);
             service.store.write(why, &key, Bytes::new(), Condition::Absent).await;
         }
@@ -365,7 +364,7 @@ impl Remains {
         let old = DatabaseRecord { txid, ..old };
         let mut record = replaced(term, old, replacement, &own, contents).await;
         let spill = Spill::write(term, why, &mut record).await;
-        lost_keys::note_replacement(service, account, replacement).await;
+        lost_keys::note_replacement(service, account, record.has_marker, replacement).await;
         record.epoch = epoch;
         begin_epoch(&mut record);
         let key = keys::database(&record.name);
@@ -392,17 +391,17 @@ async fn is_sealed(service: &Service, why: Purpose<'_>, term: TermId) -> Result<
     write_off(service, why, damaged).await.map(|()| false)
 }
 
-/// An empty one stands in for one that is lost.
+/// `None` if it is lost.
 pub(super) async fn read_marker(
     service: &Service,
     account: &Account,
-) -> Result<(CreationMarker, Condition), Failure> {
+) -> Result<(Option<CreationMarker>, Condition), Failure> {
     let (read, when) = marker::read(service, account).await;
     if let Err(damage) = read {
         let key = keys::creation_marker(&account.database);
         write_off(service, Purpose::Client(account), Damaged { key, damage }).await?;
     }
-    Ok((read.unwrap_or_default(), when))
+    Ok((read.ok(), when))
 }
 
 /// Whether to go on without an object. Not if it is of another format, or is denied only to readers.
@@ -414,12 +413,15 @@ async fn write_off(service: &Service, why: Purpose<'_>, damaged: Damaged) -> Res
     }
 }
 
-/// No key can be bound to a refusal here, so none must pass for final.
+/// No key can be bound to a refusal here, so none must pass for final. `KEYS_LOST` never speaks for
+/// another copy.
 fn unbound(refusal: Failure) -> Failure {
     match refusal {
-        Failure::BadRequest { message, .. } => Failure::Damaged(format!(
-            "The database is damaged, and this copy of the request did not replace it. {message}"
-        )),
+        Failure::BadRequest { code, message } if code != Failure::KEYS_LOST => {
+            Failure::Damaged(format!(
+                "The database is damaged, and this copy of the request did not replace it. {message}"
+            ))
+        }
         other => other,
     }
 }

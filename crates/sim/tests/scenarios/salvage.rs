@@ -481,16 +481,37 @@ fn nor_does_a_repeat_of_a_deletion_that_replaced_it_before() {
     });
 }
 
-/// A known issue: nothing tells it from the request that an operator would send to restore the database.
 #[test]
-#[should_panic(expected = "the repeat replaced the database")]
 fn nor_does_one_whose_marker_was_lost_too() {
-    play(1, config(), async |stage| {
-        let file = import_and_lose(&stage, "entities/").await;
-        stage.bucket.tamper(&keys::creation_marker(&name(0)), FLIP_FIRST);
-        _ = stage.import_once(own(), "first".into(), &file).await;
-        assert!(stage.export(0).await.is_err(), "the repeat replaced the database");
-    });
+    for (kind, harm) in [("entities/", FLIP_FIRST), ("layers/", FLIP_FIRST), ("layers/", REMOVE)] {
+        play(1, config(), move |stage| async move {
+            let file = import_and_lose(&stage, kind).await;
+            stage.bucket.tamper(&keys::creation_marker(&name(0)), harm);
+            for _ in 0..2 {
+                _ = stage.import_once(own(), "first".into(), &file).await;
+                assert!(stage.export(0).await.is_err(), "the repeat replaced the database");
+            }
+            stage.import(own(), "restore", &file).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn nor_does_one_whose_marker_was_lost_and_has_been_written_again() {
+    for harm in [FLIP_FIRST, REMOVE] {
+        play(1, config(), move |stage| async move {
+            stage.run(0, &["CREATE TABLE t (x)"]).await;
+            let file = stage.export(0).await.unwrap();
+            stage.import(own(), "first", &file).await.unwrap();
+            stage.bucket.tamper(&keys::creation_marker(&name(0)), harm);
+            stage.import_once(own(), "second".into(), &file).await.unwrap();
+            stage.run(0, &["CREATE TABLE since (x)"]).await;
+            let lose = || stage.bucket.tamper(&keys::database(&name(0)), REMOVE);
+            replace_the_node(&stage, lose).await;
+            _ = stage.import_once(own(), "first".into(), &file).await;
+            assert!(stage.export(0).await.is_err(), "the repeat replaced the database");
+        });
+    }
 }
 
 impl Stage {
