@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | [`log`] | A sealed log holds all that its owner will ever take for durable. | |
 //! | [`conformance`] | The real `Log` does only what the owner in that model may. | |
+//! | [`fence`] | A cell that cannot be read is fenced, with the record or without, and no segment is destroyed. | |
 //! | [`read_leases`] | No read that arrives after a term's seal passes its gate. | |
 //! | [`packs`] | Packs keep what the record lacks, and go only when nobody needs them. | `log` |
 //! | [`ownership`] | A database has one history, with every acknowledged commit in it. | `log`, `packs` |
@@ -18,6 +19,7 @@
 
 pub mod check;
 pub mod conformance;
+pub mod fence;
 pub mod layers;
 pub mod log;
 pub mod ownership;
