@@ -8,7 +8,7 @@ One found that storage can leak; see below.
 
 ## Shape
 
-Six models, each of which takes the others' promises as given. That they fit together is argued, not checked.
+Seven models, each of which takes the others' promises as given. That they fit together is argued, not checked.
 There is no step for a crash: any actor may stop for ever, and what it has sent may still land. A swap that landed
 and was replaced may pass for lost, as it does in `Store::write`.
 
@@ -59,6 +59,8 @@ a read lease dated from its resend, and one trusted for 1.85 s. In `Suspicion`: 
 | log | a sealed log holds every durable commit | no window; acknowledging when sent, or past a gap; packing only what is durable; reusing a cell before the watermark is published, or with no condition; sealing only empty cells, or past the ring's end; a watermark that moves while sealing; sealing only the next slot; gaps left open; a late sealer that overwrites |
 | | no write succeeds that the seal did not find | a sweep that deletes seals |
 | | sealers find the same commits | gaps left open; sealing only empty cells |
+| fence | no segment counts that landed after the log was ended | counting a write over a version that was not announced; leaving a cell that cannot be read, or an empty one |
+| | a segment is in its cell, or behind the seal there | sealing over what cannot be read; setting aside the bytes of a bad read; a swap with no condition |
 | conformance | the real log is within the model | a stand-in with a narrower window, durable past a gap, or a smaller ring |
 | read leases | no read is answered that arrived after the seal | no wait; a read lease dated from its reply; counting a sighting of an older slot, or of none; not waiting anew for a later segment; sealing only empty cells; sealing itself, or giving up its term to a peer, with the gate open; a strict read that takes a segment in flight; a clock at 89% of the sealer's; a trust that runs out before an earlier one; a short wait with no segment above the watermark, or after another's fence; fencing before every slot is taken; a claim of a term that is only fenced |
 | packs | every durable commit can be recovered | leaving out before the checkpoint wins; publishing or fencing before the pack is written; deleting before the renewal wins; a successor that reads before the fence, or claims with no condition |

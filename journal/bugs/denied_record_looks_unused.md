@@ -18,4 +18,8 @@ a read can find.
 That did close the case in the simulator. But then any token, a read-only one too, leaves an object for good with each name that it asks about, outside every quota, and a read costs a write. The object cannot be deleted again, since another node may have claimed it meanwhile.
 That is worse than a 404 which lasts only while the store breaks its word, so it was taken out. A swap on a false version writes nothing, but shows nothing either where a store refuses it alike for a key that it has and one that it has not.
 
+**Why no fix is possible.** Let one bucket have the database, and another never have had it. If the first answers every read and listing of those keys as the second does, then a node that only reads gets the same replies from both, and must say 404 to both or to neither.
+To neither would take away the 404. So it must write, and the write must be one whose outcome differs: one that is refused in both shows nothing, on a store that refuses alike for a key that it has and one that it has not.
+That leaves a write which wins in one of them. One that wins only where the record is needs its version, which the store withholds. One that wins only where there is none is the attempt above. And a store that lies to writes too is one from which both objects [were removed](expired_database.md).
+
 **Attacked.** By reading, with nothing found.

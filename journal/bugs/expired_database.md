@@ -14,8 +14,13 @@ Nor does a node that starts make a new `fleet` while any term's record is left.
 **Test.** `no_name_is_unused_while_the_fleets_record_has_expired`. `a_node_does_not_start_without_its_fleets_secret` now creates its database before
 it removes `fleet`, and still writes to it afterwards.
 
-Nor can a node notice that one record was removed with its marker. What is left under that name is what an unused one has, and a third witness would only move the case
-to three removals. `a_record_that_is_removed_with_its_creation_marker_is_missed` is expected to fail.
+Nor does a node notice that one record was removed with its marker. `a_record_that_is_removed_with_its_creation_marker_is_missed` is expected to fail.
+
+**Why no fix is possible,** while a name can be given up by hand. Removing the record and the marker is how an operator has been told to give a database up, and the name must then start again, as `a_name_that_was_given_up_never_gets_its_old_commits_back` requires.
+The accident makes the same two requests to the bucket. A node that answers `DAMAGED` after one does so after the other.
+
+Without that feature the argument is narrower than this page used to say. A further witness of the name's own only moves the case to three removals, since an unused name has no object at all.
+But a catalogue that names share, in objects that exist beforehand and that `fleet` vouches for, would notice any removal. It has not been built. Each first commit would wait for a swap of an object that other creations contend for, and one damaged part would stop all creations among its names.
 
 **Cost.** At most one more read a second on each node, and only while unused names are asked for. No database can be created while `fleet` is missing.
 

@@ -1,6 +1,6 @@
 # keys_lost_with_damage: a repeat applied again once its damaged database had been restored or deleted
 
-**Status:** fixed; open if the creation marker is lost too. **Kind:** wrong answer.
+**Status:** fixed; a reply that the damage destroyed cannot be given again. **Kind:** wrong answer.
 
 **How it showed.** In the simulator: a keyed write, a checkpoint, a flipped bit in the database's record, an import of its backup, and a repeat of the write within its ten minutes.
 In the same way a repeated import undid the restore, and a repeated `COMMIT` was told that it had not committed.
@@ -38,5 +38,10 @@ Races for the marker were only read: each write is a swap from what was read, an
 
 With real nodes, the first build of version 2 served a database whose age had jumped, passed calls both ways, and read the new markers. It refuses no repeat, and hashes a stamped key differently, so finish an upgrade before restoring.
 
-**What is left.** A repeat whose reply was lost with the damage cannot be given it. If the marker is lost with the record, nothing knows the key of a deletion or an import, and its repeat replaces the damaged database.
-`nor_does_one_whose_marker_was_lost_too` shows that, and is expected to fail. A wall clock that is over ten minutes ahead of the replacing node's ends the notice early.
+**A marker that is lost too.** Nothing then knew the key of a deletion or an import, and its repeat replaced the damaged database. So it did if another request had meanwhile written a new, empty marker.
+Now whoever finds the marker lost writes one with a notice. For twenty minutes, a keyed replacement of the damaged database gets `KEYS_LOST` unless it bears that notice's stamp. One with no key goes ahead.
+`nor_does_one_whose_marker_was_lost_too` and the test after it failed before. It costs a client that sets its own keys one more attempt at such a restore. That refusal binds no key, since the database can commit nothing.
+
+**Why no fix is possible** for the first reply. It was computed from a state that has gone, and its only stored copy is in the object that was destroyed. Two histories that differ only in that reply leave the same bucket, so no node can give the right one in both. It gives an error.
+
+A wall clock that is over ten minutes ahead of the replacing node's ends a notice early.

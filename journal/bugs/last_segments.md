@@ -1,6 +1,6 @@
 # last_segments: the removal of a dead node's last segments lost their commits without an error
 
-**Status:** fixed; open until a log has gone round once. **Kind:** lost data.
+**Status:** fixed; open until a log has gone round once, for segments that its sealer has not heard of. **Kind:** lost data.
 
 **How it showed.** The last cells of a log that had gone round its ring were deleted between the kill and the seal. The successor served the database without an
 acknowledged row, and `verify` passed.
@@ -15,7 +15,10 @@ Three things keep that safe. The loss arises only if a write on condition of abs
 names its own slot, so a second sealer, who finds no empty cell, records the same loss. And the slot counts as used, so the 32 after it are sealed, as a mending
 assumes.
 
-**Test.** `a_logs_last_segments_are_missed_until_they_are_put_back`, `the_seal_of_a_removed_cell_is_a_loss_for_every_sealer_and_moves_the_end_of_the_seal`, and
+In the first round only a peer can know. Each answer to a ping says how far the log has landed, and the sealer is usually the node that pings it four times a second. If it finds that slot free, it records a loss in the same way.
+So a peer's word can add an error, and never a commit. On a sound bucket the slot is full, or below the watermark.
+
+**Test.** `a_young_logs_last_segments_are_missed_by_the_peer_that_watched_it`, `a_logs_last_segments_are_missed_until_they_are_put_back`, `the_seal_of_a_removed_cell_is_a_loss_for_every_sealer_and_moves_the_end_of_the_seal`, and
 against false alarms `a_cell_whose_only_write_failed_is_not_missed`.
 
 **Cost.** Format: one list in the term's record. Availability: the removal of an old segment from one of the cells that a sealer takes, which used to be

@@ -156,6 +156,8 @@ fn specimens() -> Vec<(String, Bytes)> {
         (keys::member(TERM), Bytes::new()),
         (cell(3), segment.encode(TERM)),
         (cell(4), bundle::seal()),
+        (cell(5), bundle::Displaced::Nothing.seal()),
+        (cell(6), bundle::Displaced::Object { number: 7, version: "tag".into() }.seal()),
         (keys::pack(pack_id()), bundle::encode(Label::Pack(pack_id()), [pointer].iter())),
         (keys::overflow_object(TERM, 5), overflow.remove(0)),
         (keys::database(&name()), database().encode()),

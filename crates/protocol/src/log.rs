@@ -27,8 +27,8 @@ pub const WINDOW: u64 = 32;
 /// Twice what the fastest log uses between writing a slot and publishing a watermark above it.
 pub const RING: Ring = Ring::of(512);
 
-/// As much of a ring as its owner may fill. A window is kept clear, so that a fence which does not know
-/// the watermark replaces only segments that are packed. The smaller rings of tests cannot spare one.
+/// As much of a ring as its owner may fill. A window is kept clear, because an earlier build that fences
+/// a log without its record sets nothing aside. The smaller rings of tests cannot spare one.
 pub fn fillable(ring: Ring) -> Ring {
     if ring.cells() < RING.cells() { ring } else { Ring::of((ring.cells() - WINDOW) as u16) }
 }
