@@ -419,3 +419,29 @@ fn a_client_that_retries_each_refusal_at_once_makes_few_attempts() {
         }
     });
 }
+
+/// A known issue: a request that only waited for the writer's turn is taken for a slow one.
+#[test]
+#[should_panic(expected = "Too many slow requests on this node are being sent again")]
+fn writers_that_gave_up_waiting_for_their_turn_wait_again_and_are_not_refused() {
+    play(1, fixed(), async |stage| {
+        let database = prepare(&stage, 1).await[0];
+        let give_up_and_ask_again = async |writer| {
+            let query = format!(
+                "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {QUICK}) \
+                 SELECT count(*), {writer} FROM n"
+            );
+            let requests = [&query, "BEGIN IMMEDIATE", "ROLLBACK"]
+                .map(|sql| json!({"type": "execute", "stmt": {"sql": sql}}));
+            let request = pipeline(database, json!({ "requests": requests }).to_string());
+            stage.sim.sleep(seconds(1) / 2).await;
+            let first = stage.request(OWNER, request.clone());
+            assert!(stage.sim.within(seconds(3) / 2, first).await.is_none(), "it did not wait");
+            stage.sim.sleep(ROUND_TRIP).await;
+            stage.request(OWNER, request).await.unwrap();
+        };
+        let busy = name(database);
+        let transaction = stage.clients.transact(&busy, ROW, seconds(4), Manner::once_via(OWNER));
+        assert!(join(transaction, join_all((0..3).map(give_up_and_ask_again))).await.0.is_some());
+    });
+}
