@@ -92,6 +92,11 @@ def answer(method, path, headers, body):
         return listing(query)
     if method in ("GET", "HEAD") and key:
         return read(key, headers["Range"])
+    if method == "PUT" and key and (source := headers["x-goog-copy-source"]):
+        if not (found := objects.get(unquote(source).lstrip("/").partition("/")[2])):
+            return error(404, "NoSuchKey")
+        write(key, found.body, None)
+        return xml(200, "<CopyObjectResult></CopyObjectResult>")
     if method == "PUT" and key:
         return write(key, body, headers["x-goog-if-generation-match"])
     if method == "DELETE" and key:
