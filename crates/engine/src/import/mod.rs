@@ -69,6 +69,9 @@ impl Engine {
             queued_statement_time: Duration::MAX,
             // A rewrite holds a second copy of the schema, and the check one of its names.
             memory_bytes: usual.memory_bytes + usual.schema_bytes(),
+            // SQLite makes an object by a statement that quotes the object's text and its names, and ALTER
+            // TABLE may have made those as long as can be parsed. The file itself has the usual limit.
+            statement_bytes: usual.statement_bytes * 8,
             ..usual.clone()
         };
         // An engine of its own, for those limits.
@@ -107,7 +110,7 @@ fn examine(
     let name = "import".parse().expect("a valid name");
     let Database(empty) = &engine.open(name, Epoch(0), TxId(0), TxId(0), 0, Arc::new(NoPages));
     let context = Context::new(View::new(empty.clone(), TxId(0)));
-    spools::with_connection(context, &engine.0.limits, files, |file| {
+    spools::with_connection(context, usual, files, |file| {
         // A client too can have rows that break a CHECK, and this way no CHECK is evaluated.
         sql::run_own(file, "PRAGMA ignore_check_constraints = ON")?;
         sql::run_own(file, "PRAGMA cell_size_check = ON")?;

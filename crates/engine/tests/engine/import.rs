@@ -314,6 +314,31 @@ async fn whatever_sql_can_build_can_be_imported() {
     assert_eq!(TestDatabase::new().client().send(&by_a_client).await[0]["type"], "error");
 }
 
+/// SQLite makes an object by a statement that quotes the object's own, and so is longer.
+#[tokio::test]
+async fn an_object_that_alter_table_has_made_long_can_be_imported() {
+    let quotes = "'".repeat(300_000);
+    let uses = ["x"; 300].join(",");
+    for script in [
+        format!(
+            "CREATE TABLE t (x); ALTER TABLE t ADD y /*{quotes}*/; ALTER TABLE t ADD z /*{quotes}*/"
+        ),
+        format!(
+            "CREATE TABLE t (x); CREATE VIEW v AS SELECT 1 IN ({uses}) FROM t; \
+             ALTER TABLE t RENAME x TO [{}]",
+            &quotes[..3000]
+        ),
+        format!(
+            "CREATE VIRTUAL TABLE f USING fts5(x /*{}*/); ALTER TABLE f RENAME TO {}",
+            " ".repeat(900_000),
+            "g".repeat(100_000)
+        ),
+    ] {
+        assert_eq!(import(export_of(&script).await).await.map(drop), Ok(()), "{script:.50}");
+    }
+    assert_refused(file(&format!("CREATE TABLE t (x /*{}*/)", quotes.repeat(4))), "too big").await;
+}
+
 #[tokio::test]
 async fn an_index_on_like_can_be_imported_whatever_its_writers_case_sensitivity() {
     let script = "CREATE TABLE t (x); CREATE INDEX i ON t (x LIKE 'a'); PRAGMA case_sensitive_like = ON; \
