@@ -141,7 +141,8 @@ impl Reply {
         });
     }
 
-    pub fn describe(&mut self, description: &Description<'_>) {
+    /// `hold` is as for [`Rows::columns`].
+    pub fn describe(&mut self, description: &Description<'_>, hold: impl Fn(usize) -> bool) {
         let max_bytes = self.max_bytes;
         self.respond("describe", |out| {
             out.extend(br#","result":{"params":["#);
@@ -152,7 +153,7 @@ impl Reply {
                 out.push(b'}');
             }
             out.extend(b"],");
-            write_columns(out, description.columns.iter().copied(), max_bytes)?;
+            write_columns(out, description.columns.iter().copied(), max_bytes, hold)?;
             out.extend(br#","is_explain":"#);
             write_json(out, &description.is_explain);
             out.extend(br#","is_readonly":"#);
@@ -316,20 +317,22 @@ pub struct Rows<'a> {
 }
 
 impl Rows<'_> {
-    /// Fails only if they alone are too large for a reply.
+    /// Fails if they alone are too large for a reply. `hold` is told how long the reply is after each
+    /// column, and they count as too large if it finds no memory for that.
     pub fn columns<'c>(
         &mut self,
         columns: impl Iterator<Item = Column<'c>>,
+        hold: impl Fn(usize) -> bool,
     ) -> Result<(), TooLarge> {
         if let Some(step) = self.cursor_step {
             self.out.extend(br#"{"type":"step_begin","step":"#);
             write_integer(self.out, step);
             self.out.push(b',');
-            write_columns(self.out, columns, self.max_bytes)?;
+            write_columns(self.out, columns, self.max_bytes, hold)?;
             self.out.extend(b"}\n");
         } else {
             self.out.push(b'{');
-            write_columns(self.out, columns, self.max_bytes)?;
+            write_columns(self.out, columns, self.max_bytes, hold)?;
             self.out.extend(br#","rows":["#);
         }
         Ok(())
@@ -424,6 +427,7 @@ fn write_columns<'c>(
     out: &mut Vec<u8>,
     columns: impl Iterator<Item = Column<'c>>,
     max_bytes: usize,
+    hold: impl Fn(usize) -> bool,
 ) -> Result<(), TooLarge> {
     let start = out.len();
     out.extend(br#""cols":["#);
@@ -435,6 +439,9 @@ fn write_columns<'c>(
         write_optional_text(out, column.declared_type);
         out.push(b'}');
         check_size(&out[start..], max_bytes)?;
+        if !hold(out.len()) {
+            return Err(TooLarge { max_bytes });
+        }
     }
     out.push(b']');
     Ok(())

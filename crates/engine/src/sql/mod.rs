@@ -20,8 +20,8 @@ pub use sandbox::{Action, Leaves, Verdict};
 pub use schema::{check_schema_opens, refresh_schema};
 pub use settings::{ChangeCounts, Flags, Settings};
 pub use statement::{
-    Failure, NO_STATEMENT, bind, check_text, compile, compile_afresh, compile_first, run, run_own,
-    with_own,
+    Failure, NO_STATEMENT, bind, check_text, compile, compile_afresh, compile_first,
+    parameter_name, run, run_own, with_own,
 };
 pub use transaction::Transaction;
 
@@ -123,14 +123,8 @@ impl Context {
         self.view.shared().engine.env.random()
     }
 
-    /// `None` if it would be too long for a value.
-    pub fn random_blob(&self, len: usize) -> Option<Vec<u8>> {
-        if len > self.view.shared().engine.limits.value_bytes {
-            return None;
-        }
+    pub fn fill_randomly(&self, bytes: &mut [u8]) {
         let seed = [(); 4].map(|()| self.random().to_le_bytes());
-        let mut blob = vec![0; len];
-        blake3::Hasher::new().update(seed.as_flattened()).finalize_xof().fill(&mut blob);
-        Some(blob)
+        blake3::Hasher::new().update(seed.as_flattened()).finalize_xof().fill(bytes);
     }
 }

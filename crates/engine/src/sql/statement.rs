@@ -12,6 +12,7 @@ use crate::BadRequest;
 use crate::vfs::{self, Connection, SqliteError, Statement, codes};
 
 pub const NO_STATEMENT: &str = "SQL_NO_STATEMENT";
+const FEW_PARAMETERS: usize = 64;
 
 #[derive(Debug)]
 pub enum Failure {
@@ -138,7 +139,7 @@ pub fn bind(
     }
     let mut used = vec![false; named.len()];
     for index in 0..count {
-        let name = if named.is_empty() { None } else { statement.parameter_name(index) };
+        let name = if named.is_empty() { None } else { parameter_name(statement, index)? };
         let value = match name.and_then(|name| find_named(named, name, index)) {
             Some(position) => {
                 used[position] = true;
@@ -154,6 +155,18 @@ pub fn bind(
         Some(unused) => Err(mismatch(format!("no parameter is named {:?}", named[unused].name))),
         None => Ok(()),
     }
+}
+
+/// SQLite searches all the names for it, and [`find_named`] all the arguments. For thousands that takes
+/// seconds, so it ticks.
+pub fn parameter_name<'s>(
+    statement: &'s Statement<'_>,
+    index: usize,
+) -> Result<Option<&'s [u8]>, Failure> {
+    if index >= FEW_PARAMETERS && !statement.connection().context().tick() {
+        return Err(stopped(codes::SQLITE_INTERRUPT));
+    }
+    Ok(statement.parameter_name(index))
 }
 
 /// An argument's name may leave out the parameter's first character, such as `:`. Arguments tend
@@ -189,7 +202,7 @@ pub fn run<'c>(
 
     let mut at_row = statement.step()?;
     if let Some((rows, want_rows)) = out {
-        if let Err(too_large) = rows.columns(statement.columns()) {
+        if let Err(too_large) = rows.columns(statement.columns(), vfs::hold_columns) {
             // The statement may have committed already, which only the request's failure undoes.
             let Error { code, message } = too_large.into();
             connection.context().view.fail(BadRequest { code, message }.into());

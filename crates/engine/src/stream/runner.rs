@@ -176,10 +176,10 @@ impl<'a> Runner<'a> {
     /// It ticks, since a pipeline can be long and slow without beginning a statement. Nobody will read
     /// the reply of one that has failed.
     fn may_go_on(&self, reply_bytes: usize) -> bool {
-        self.connection.context().tick();
-        // Its rows were counted as they came, but not the names of columns, nor errors. If it is only
-        // the request's own limit that is reached, the next statement fails.
+        // Its rows and columns were counted as they came, but not its errors. If it is only the
+        // request's own limit that is reached, the next statement fails.
         vfs::hold_reply(reply_bytes);
+        self.connection.context().tick();
         vfs::refusal().into_iter().for_each(|refusal| self.fail(refusal.into()));
         check_reply_size(self.connection, reply_bytes).is_ok()
             && self.connection.context().view.failure().is_none()
@@ -241,8 +241,12 @@ impl<'a> Runner<'a> {
         sql::check_text(script).inspect_err(|error| self.halt_if_unbegun(script, error))?;
         // Only compiling a script tells its statements apart, so quarantine holds it whole.
         let activity = self.connection.context().trail.statement(script);
+        if !vfs::hold_script(script.len()) {
+            // The whole request fails, and nobody will read this.
+            return Err(Error::new("SQLITE_ABORT", ""));
+        }
         // With no NUL to end it, SQLite would copy the rest of the script for each statement.
-        let script = format!("{script}\0");
+        let script = [script, "\0"].concat();
         let mut rest = script.as_str();
         let connection = self.connection;
         while rest != "\0" {
@@ -302,13 +306,16 @@ impl<'a> Runner<'a> {
         if self.trace.lost_temp && !kind.ends_transaction() {
             return Err(self.transaction_lost());
         }
-        let parameters = 0..statement.parameter_count();
-        reply.describe(&Description {
-            parameters: parameters.map(|index| statement.parameter_name(index)).collect(),
+        let parameters = (0..statement.parameter_count())
+            .map(|index| sql::parameter_name(&statement, index))
+            .collect::<Result<_, _>>();
+        let description = Description {
+            parameters: parameters.map_err(|failure| sql::explain(connection, failure))?,
             columns: statement.columns().collect(),
             is_explain: statement.is_explain(),
             is_readonly: statement.is_readonly(),
-        });
+        };
+        reply.describe(&description, vfs::hold_columns);
         Ok(())
     }
 

@@ -49,6 +49,8 @@ pub(super) struct Heap {
     refusal: Cell<Option<OverShare>>,
     /// The longest that its reply has been.
     reply_bytes: Cell<usize>,
+    /// The same, of its scripts.
+    script_bytes: Cell<usize>,
     /// What the ledger has granted.
     granted_bytes: Cell<usize>,
     limit_bytes: usize,
@@ -70,6 +72,7 @@ impl Heap {
             memory: RefCell::new(memory),
             refusal: Cell::new(None),
             reply_bytes: Cell::new(0),
+            script_bytes: Cell::new(0),
             growth_bytes: Cell::new(0),
             allocations: Cell::new(0),
             overdraft_bytes: Cell::new(None),
@@ -147,6 +150,20 @@ pub fn hold_reply(bytes: usize) -> bool {
         Some(())
     });
     held != Some(None)
+}
+
+/// The same for the names of columns, which come when their statement may have committed. They fail
+/// only for a [`refusal`], and so with their whole request.
+pub fn hold_columns(bytes: usize) -> bool {
+    hold_reply(bytes) || refusal().is_none()
+}
+
+/// Counts a copy of a script, of which a request has one at a time. It fails only for a [`refusal`].
+pub fn hold_script(bytes: usize) -> bool {
+    let longest = |Fiber { heap, .. }: &Fiber<'_>| {
+        heap.script_bytes.replace(heap.script_bytes.get().max(bytes))
+    };
+    hold_pages(bytes.saturating_sub(fiber::with_current(longest).unwrap_or(0)))
 }
 
 /// Counts more changed pages, which have a limit of their own.

@@ -3,7 +3,7 @@
 
 use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
-use std::{iter, ptr};
+use std::{iter, ptr, slice};
 
 use roost_sqlite::SQLITE_PROGRESS_ABANDON;
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
@@ -273,15 +273,21 @@ unsafe extern "C" fn random_blob(
     _: c_int,
     args: *mut *mut sqlite3_value,
 ) {
-    // SAFETY: SQLite passes the call in progress with its one argument, and copies the result.
+    // SAFETY: SQLite passes the call in progress with its one argument. The block is ours, and zeroed,
+    // until the result takes it.
     unsafe {
         let len = ffi::sqlite3_value_int64(*args).max(1) as usize;
-        match with_context(ffi::sqlite3_user_data(call), |context| context.random_blob(len)) {
-            Some(blob) => {
-                let (bytes, len) = (blob.as_ptr().cast(), blob.len() as u64);
-                ffi::sqlite3_result_blob64(call, bytes, len, ffi::SQLITE_TRANSIENT());
-            }
-            None => ffi::sqlite3_result_error_toobig(call),
+        let db = ffi::sqlite3_context_db_handle(call);
+        if len > ffi::sqlite3_limit(db, ffi::SQLITE_LIMIT_LENGTH, -1) as usize {
+            return ffi::sqlite3_result_error_toobig(call);
         }
+        // From SQLite's allocator, so that it is paid for before it is taken.
+        let blob = ffi::sqlite3_malloc64(len as u64);
+        if blob.is_null() {
+            return ffi::sqlite3_result_error_nomem(call);
+        }
+        let bytes = slice::from_raw_parts_mut(blob.cast(), len);
+        with_context(ffi::sqlite3_user_data(call), |context| context.fill_randomly(bytes));
+        ffi::sqlite3_result_blob64(call, blob, len as u64, Some(ffi::sqlite3_free));
     }
 }

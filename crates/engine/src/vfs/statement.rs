@@ -95,6 +95,10 @@ impl Statement<'_> {
         self.cache_as = (sql.len() <= MAX_CACHED_SQL_BYTES).then(|| sql.into());
     }
 
+    pub fn connection(&self) -> &Connection {
+        self.connection
+    }
+
     pub fn is_large(&self) -> bool {
         self.compiled.as_ref().expect("present until dropped").is_large
     }

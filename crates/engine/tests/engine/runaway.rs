@@ -371,3 +371,20 @@ async fn a_write_that_is_stopped_or_abandoned_anywhere_is_applied_whole_or_not_a
     }
     assert!(stopped > 20 && abandoned > 3, "{stopped} were stopped and {abandoned} abandoned");
 }
+
+/// Each name is found by a search through all, in SQLite and among the arguments.
+#[tokio::test(start_paused = true)]
+async fn looking_up_thousands_of_parameters_by_name_is_stopped() {
+    let mut client = hurried(&[], 4 * SHORT).await;
+    let sql = format!("SELECT 1 IN ({})", list(2000, ",", |n| format!(":p{n}")));
+    let value = json!({"type": "null"});
+    let named = Vec::from_iter((0..2000).map(|n| json!({"name": format!("p{n}"), "value": value})));
+    let requests = [
+        json!({"type": "execute", "stmt": {"sql": sql, "args": vec![value; 2000]}}),
+        json!({"type": "execute", "stmt": {"sql": sql, "named_args": named}}),
+        json!({"type": "describe", "sql": sql}),
+    ];
+    let results = client.send(&requests).await;
+    let codes = Vec::from_iter(results.iter().map(|result| result["error"]["code"].as_str()));
+    assert_eq!(codes, [None, Some("SQLITE_INTERRUPT"), Some("SQLITE_INTERRUPT")]);
+}
