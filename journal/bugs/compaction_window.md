@@ -12,6 +12,4 @@
 
 **Cost.** A read with a limit fetches one item more.
 
-**Attacked.** A summary that is made from a response's id still erased what that response never saw: see [summary_of_a_response](summary_of_a_response.md). The rest was read against the SDK's code, and nothing was found.
-
-**What is left.** Under an outer `EncryptedSession`, a read that the application makes from within the summary's own task passes for the SDK's.
+**Attacked.** A summary that is made from a response's id still erased what that response never saw: see [summary_of_a_response](summary_of_a_response.md). A later attack found [summary_of_a_stale_read](summary_of_a_stale_read.md).

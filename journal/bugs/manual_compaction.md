@@ -6,7 +6,7 @@
 
 **Cause.** The replacement began with a bare `DELETE`. With the encryption outermost, the SDK also does not notice a turn that is added while the model summarises.
 
-**Fix.** Every replacement is a compare-and-swap on the id of the newest item. Each addition starts a random way past the last id, so an id does not come back after a pop or a clearing. The id must be the one that this task saw at both of its last two reads, which the SDK makes before and after the summary. Otherwise it raises `Conflict`.
+**Fix.** Every replacement is a compare-and-swap on the id of the newest item. Each addition starts a random way past the last id, so an id does not come back after a pop or a clearing. The id must be the one that the SDK [read for the summary](summary_of_a_stale_read.md). Otherwise it raises `Conflict`.
 
 **Test.** `test_a_requested_compaction_keeps_a_turn_that_is_added_at_any_moment` adds a turn after each request in turn. It fails without the fix.
 

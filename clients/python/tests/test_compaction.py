@@ -8,10 +8,10 @@ from types import SimpleNamespace
 from typing import Any, cast
 
 import pytest
-from agents import Agent, Runner, TResponseInputItem
+from agents import Agent, RunConfig, Runner, TResponseInputItem, function_tool
 from agents.extensions.memory.encrypt_session import EncryptedSession
-from agents.memory import OpenAIResponsesCompactionSession, Session
-from agents.testing import ScriptedModel, assistant_message
+from agents.memory import OpenAIResponsesCompactionSession, Session, SessionSettings
+from agents.testing import ScriptedModel, assistant_message, function_call
 from proxy import Proxy
 from test_session import OFFLINE, said
 
@@ -307,3 +307,113 @@ async def test_one_worker_can_have_its_latest_response_summarised_at_any_time(
         for _ in range(2):
             await session.run_compaction({"force": True, "response_id": "latest"})
             assert await session.get_items() == SUMMARY
+
+
+@pytest.mark.parametrize("budget", [None, 100])
+async def test_a_session_that_the_sdk_remembers_as_empty_is_not_replaced_by_a_summary_of_nothing(
+    client: roost.Client, name: str, budget: int | None
+) -> None:
+    session, other = compacting(RoostSession(name, client)), RoostSession(name, client)
+    session.max_rollback_items = budget
+    await session.clear_session()
+    await other.add_items(HISTORY)
+    hesitant = compacting(other)
+    hesitant.should_trigger_compaction = lambda _: False
+    await hesitant.run_compaction()
+    assert await session.get_items() == HISTORY
+    with pytest.raises(roost.Conflict):
+        await session.run_compaction({"force": True})
+    assert await other.get_items() == HISTORY
+    await session.run_compaction({"force": True})
+    assert await other.get_items() == SUMMARY
+
+
+@pytest.mark.parametrize("history", [[], said("yes")])
+async def test_a_turn_that_comes_between_two_reads_before_the_summary_is_kept(
+    client: roost.Client,
+    proxied: roost.Client,
+    proxy: Proxy,
+    name: str,
+    history: list[TResponseInputItem],
+) -> None:
+    def interfere() -> None:
+        if len(proxy.seen) == 1:
+            asyncio.run(other.add_items(said("news", "yes")))
+
+    other = encrypted(RoostSession(name, client))
+    await other.add_items(history)
+    proxy.after_each = interfere
+    with pytest.raises(roost.Conflict):
+        await encrypted(compacting(RoostSession(name, proxied))).run_compaction({"force": True})
+    assert await other.get_items() == [*history, *said("news", "yes")]
+
+
+class InTasks:
+    """A wrapper that leaves no trace of its caller on the stack, as `asyncio.shield` does."""
+
+    def __init__(self, session: RoostSession) -> None:
+        self.session_id = session.session_id
+        for method in ("get_items", "add_items", "pop_item", "clear_session"):
+            setattr(self, method, self._in_a_task(getattr(session, method)))
+
+    @staticmethod
+    def _in_a_task(method: Any) -> Any:
+        return lambda *args, **kwargs: asyncio.create_task(method(*args, **kwargs))
+
+
+async def test_a_wrapper_that_works_in_tasks_of_its_own_cannot_clear_and_refill_either(
+    client: roost.Client, name: str
+) -> None:
+    other = RoostSession(name, client)
+    await other.add_items(HISTORY)
+    wrapper = cast(Any, InTasks(RoostSession(name, client)))
+    clear = wrapper.clear_session
+
+    async def clear_after_news() -> None:
+        await other_worker(client, name, "news")
+        await RoostSession(f"{name}-unrelated", client).clear_session()
+        await clear()
+
+    wrapper.clear_session = lambda: asyncio.create_task(clear_after_news())
+    with pytest.raises(roost.Rejected, match="UNSAFE_COMPACTION"):
+        await compacting(wrapper).run_compaction({"force": True})
+    assert await other.get_items() == [*HISTORY, *said("news")]
+
+
+async def other_worker(client: roost.Client, name: str, text: str) -> None:
+    await asyncio.to_thread(asyncio.run, RoostSession(name, client).add_items(said(text)))
+
+
+@pytest.mark.parametrize("turn", ["limited", "resumed"])
+@pytest.mark.parametrize("has_news", [False, True])
+async def test_the_summary_of_a_response_needs_the_model_and_not_just_the_sdk_to_have_seen_all(
+    client: roost.Client, name: str, turn: str, has_news: bool
+) -> None:
+    @function_tool(needs_approval=True)
+    def pay() -> str:
+        return "Paid."
+
+    async def add_news() -> None:
+        if has_news:
+            await other_worker(client, name, "news")
+
+    session = compacting(RoostSession(name, client))
+    session.compaction_mode, session.should_trigger_compaction = "auto", lambda _: False
+    asks = [[function_call("pay", "{}", call_id="1")]] * (turn == "resumed")
+    model = ScriptedModel([*asks, [assistant_message("Hello.")]])
+    agent = Agent(name="scripted", model=model, tools=[pay])
+    if turn == "limited":
+        await add_news()
+        await other_worker(client, name, "latest")
+        limited = RunConfig(tracing_disabled=True, session_settings=SessionSettings(limit=1))
+        await Runner.run(agent, "Hi.", session=session, run_config=limited)
+    else:
+        state = (await Runner.run(agent, "Hi.", session=session, run_config=OFFLINE)).to_state()
+        await add_news()
+        state.approve(state.get_interruptions()[0])
+        await Runner.run(agent, state, session=session, run_config=OFFLINE)
+    session = compacting(session.underlying_session)
+    session.compaction_mode = "auto"
+    with pytest.raises(roost.Conflict) if has_news else contextlib.nullcontext():
+        await session.run_compaction({"force": True, "response_id": "latest"})
+    assert (await session.get_items() == SUMMARY) != has_news

@@ -1,11 +1,12 @@
 """A session for the OpenAI Agents SDK."""
 
+import asyncio
 import functools
 import inspect
 import json
 import secrets
 import traceback
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from itertools import takewhile
@@ -44,6 +45,11 @@ _EXPECT_NEWEST = expect(_CHANGED, "(SELECT max(id) FROM items) IS ?")
 _REFILLERS = ("_replace_underlying_session_items", "_restore_underlying_session_items")
 # Those in which it reads for a compaction, and not for a model.
 _COMPACTORS = ("_run_compaction_locked", "_defer_compaction")
+# Of a compaction's reads, only those made in this one go into the summary.
+_READS_FOR_A_SUMMARY = ("_ensure_compaction_candidates",)
+# The runner reads through the first, and only what it reads in the second is for a model.
+_READS_FOR_A_RUN = ("_session_get_items",)
+_READS_FOR_A_MODEL = ("prepare_input_with_session",)
 
 
 @dataclass
@@ -67,6 +73,8 @@ class _Read:
     """Its caller's limit hid nothing that the session would have shown without it."""
     is_for_a_response: bool = False
     """It served a requested compaction that summarises a model's response, and not the items."""
+    compaction: object = None
+    """The SDK's session that it served."""
 
 
 _F = TypeVar("_F", bound=Callable[..., Awaitable[list[TResponseInputItem]]])
@@ -74,8 +82,8 @@ _F = TypeVar("_F", bound=Callable[..., Awaitable[list[TResponseInputItem]]])
 # These belong to a task, since others may use the same session meanwhile.
 _replacement: ContextVar[_Replacement | None] = ContextVar("replacement", default=None)
 _this_read: ContextVar[_Read | None] = ContextVar("this_read", default=None)
-_last_reads: ContextVar[tuple[_Read, ...]] = ContextVar("last_reads", default=())
-"""The last two calls of `get_items`."""
+_summarised: ContextVar[_Read | None] = ContextVar("summarised", default=None)
+"""What the latest compaction read for its summary, unless it remembered an empty session."""
 _turn: ContextVar[tuple[object, set[_History]] | None] = ContextVar("turn", default=None)
 """The session that was last read for a model, what it held, and what it has made of that since."""
 
@@ -95,13 +103,32 @@ def _as_one_read(get_items: _F) -> _F:
             items = await get_items(*args, **kwargs)
         finally:
             _this_read.reset(token)
-        if seen.newest:
-            _last_reads.set((*_last_reads.get()[-1:], seen))
-            if compactor is None:
-                _turn.set((args[0], set(seen.newest)))
+        if compactor is not None:
+            _note_for_summary(seen, compactor)
+        elif seen.newest:
+            _note_for_turn(seen, args[0])
         return items
 
     return cast(_F, remembering)
+
+
+def _note_for_summary(seen: _Read, compactor: FrameType) -> None:
+    seen.compaction = compactor.f_locals.get("self")
+    if _caller_among(_READS_FOR_A_SUMMARY):
+        _summarised.set(seen)
+    elif (earlier := _summarised.get()) and earlier.compaction is not seen.compaction:
+        _summarised.set(None)
+
+
+def _note_for_turn(seen: _Read, session: "RoostSession") -> None:
+    """A read that shows no model all there is can only confirm that nothing is new."""
+    is_for_a_model = _caller_among(_READS_FOR_A_MODEL) or not _caller_among(_READS_FOR_A_RUN)
+    if seen.is_whole and is_for_a_model:
+        _turn.set((session, set(seen.newest)))
+    else:
+        earlier, known = _turn.get() or (None, set())
+        known = known if earlier is session else set()
+        _turn.set((session, {it for it in seen.newest if it in {*known, session._end_of_turn}}))
 
 
 @dataclass(frozen=True)
@@ -168,7 +195,7 @@ class RoostSession(SessionABC):
             await self._change([], then_add=items)
 
     async def pop_item(self) -> TResponseInputItem | None:
-        _refuse_to_refill()
+        self._refuse_to_empty_for_a_refill()
         pop = self._databases.arun(or_empty(self._database.execute(_POP), None))
         popped = await await_session_mutation(pop)
         return json.loads(popped.rows[0][0]) if popped and popped.rows else None
@@ -178,9 +205,18 @@ class RoostSession(SessionABC):
         if replacement := self._replacement_under_way():
             replacement.items.clear()
             return
-        _refuse_to_refill()
+        self._refuse_to_empty_for_a_refill()
         await await_session_mutation(self._databases.arun(self._database.delete()))
-        _last_reads.set((_Read({(self.database_name, None)}, is_whole=True),))
+        _summarised.set(None)
+
+    def _refuse_to_empty_for_a_refill(self) -> None:
+        """A wrapper may call from a task of its own, and then the SDK is on another's stack."""
+        _refuse_to_refill()
+        for frame in _frames_of_tasks():
+            if frame.f_code.co_name in _REFILLERS:
+                target = frame.f_locals["self"].underlying_session
+                if target.session_id == self.session_id and not isinstance(target, RoostSession):
+                    raise _unsafe_compaction()
 
     # The SDK's compaction looks for the next two by name. Without them it clears the session and
     # then refills it, and a worker that dies in between has lost the whole conversation.
@@ -188,15 +224,15 @@ class RoostSession(SessionABC):
     async def _atomic_replace_items(self, items: list[TResponseInputItem]) -> bool:
         """For a compaction that has no snapshot, such as one that the application asked for.
 
-        The SDK has read the history before it had it summarised, and again afterwards. If it has
-        changed since either, this raises: after a False the SDK would clear the session. The same
-        goes if it read only as many items as it knew of, and another worker's lie before those.
+        If the history has changed since the SDK read it for the summary, this raises: after a False
+        the SDK would clear the session. The same goes if it read only as many items as it knew of,
+        and another worker's lie before those.
         """
-        reads = _last_reads.get()
-        newest = {it for seen in reads for name, it in seen.newest if name == self.database_name}
-        if len(newest) != 1 or not all(seen.is_whole for seen in reads):
+        seen = _summarised.get() or _Read({(self.database_name, None)}, is_whole=True)
+        newest = {it for name, it in seen.newest if name == self.database_name}
+        if len(newest) != 1 or not seen.is_whole:
             raise _conflict()
-        if reads[-1].is_for_a_response and self._end_of_turn not in reads[-1].newest:
+        if seen.is_for_a_response and self._end_of_turn not in seen.newest:
             message = (
                 "the response to be summarised may not have seen the whole session, which is left "
                 'as it is; pass compaction_mode="input"'
@@ -307,8 +343,20 @@ def _summarises_a_response(compactor: FrameType | None) -> bool:
 
 def _refuse_to_refill() -> None:
     if _caller_among(_REFILLERS):
-        raise Rejected(
-            "UNSAFE_COMPACTION",
-            "a wrapper between the compaction and this session would clear it and then refill it, "
-            "which can lose the conversation; put the wrapper around the compaction",
-        )
+        raise _unsafe_compaction()
+
+
+def _frames_of_tasks() -> Iterator[FrameType]:
+    for task in asyncio.all_tasks():
+        awaited: Any = task.get_coro()
+        while frame := getattr(awaited, "cr_frame", None):
+            yield frame
+            awaited = awaited.cr_await
+
+
+def _unsafe_compaction() -> Rejected:
+    return Rejected(
+        "UNSAFE_COMPACTION",
+        "a wrapper between the compaction and this session would clear it and then refill it, "
+        "which can lose the conversation; put the wrapper around the compaction",
+    )
