@@ -18,6 +18,7 @@ class Fault:
     code: str | None = None
     sends_half: bool = False
     message: str = "spoilt"
+    states_length: bool = True
 
 
 LOST_REQUEST = Fault()
@@ -61,6 +62,11 @@ def proxy_to(node: str) -> Iterator[Proxy]:
             if fault is None or fault.forwards:
                 reply = http.request(self.command, node + self.path, headers=headers, content=body)
                 proxy.after_each()
+                if fault is not None and not fault.states_length:
+                    self.send_response_only(reply.status_code)
+                    self.end_headers()
+                    self.wfile.write(reply.content[: len(reply.content) // 2])
+                    return None
                 if fault is None or fault.sends_half:
                     return self.answer(reply.status_code, reply.content, whole=fault is None)
             if fault.status is not None:

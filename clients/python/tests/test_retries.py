@@ -3,6 +3,7 @@
 import asyncio
 import os
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import httpx
@@ -195,3 +196,33 @@ def test_an_import_that_a_proxy_has_taken_long_to_pass_on_is_sent_again_without_
     with roost.Client(proxy.url, deadline_s=1e-9) as hasty:
         hasty.database(db.name).import_file(tmp_path / "backup")
     assert ["Roost-Not-After" in seen.headers for seen in proxy.seen] == [True, False]
+
+
+@pytest.mark.parametrize("page", [Fault(status=200), Fault(status=200, code="MAINTENANCE")])
+def test_a_200_that_is_not_a_nodes_acknowledges_nothing_and_replaces_no_backup(
+    proxied: roost.Client, proxy: Proxy, db: roost.Database, tmp_path: Path, page: Fault
+) -> None:
+    backup, through = tmp_path / "backup", proxied.database(db.name)
+    db.export_file(backup)
+    whole, proxy.faults = backup.read_bytes(), [page] * 5
+    with pytest.raises(roost.NotExecuted):
+        through.export_file(backup)
+    assert backup.read_bytes() == whole
+    writes: list[Callable[[], object]] = [
+        through.delete,
+        lambda: through.import_file(backup),
+        lambda: through.fork("copy"),
+        lambda: through.execute(INSERT),
+    ]
+    for write in writes:
+        with pytest.raises(roost.OutcomeUnknown):
+            write()
+
+
+def test_an_export_that_a_proxy_has_ended_early_replaces_no_backup(
+    proxied: roost.Client, proxy: Proxy, db: roost.Database, tmp_path: Path
+) -> None:
+    proxy.faults = [Fault(forwards=True, sends_half=True, states_length=False)]
+    with pytest.raises(roost.NotExecuted):
+        proxied.database(db.name).export_file(tmp_path / "backup")
+    assert not [*tmp_path.iterdir()]

@@ -194,7 +194,6 @@ impl Client {
                 }
                 Err(Miss::Final(error)) if error.code == Failure::KEYS_LOST => {
                     match KeyStamp::named_in(&error.message) {
-                        _ if in_doubt_since.is_some() => return Err(in_doubt(&error.message)),
                         Some(stamp) => self.stamp.set(Some(stamp)),
                         None => return Err(error),
                     }
@@ -245,9 +244,9 @@ impl Client {
             return Ok(response);
         }
         let body = response.bytes().await.map_err(|error| self.broken(&error))?;
+        // If it is from a load balancer, that may have passed the request on. Its errors may be JSON too.
+        let may_pass = matches!(status.as_u16(), 408 | 429 | 500 | 502..=504 | 506..);
         let Ok(mut error) = serde_json::from_slice::<Error>(&body) else {
-            // From a load balancer, which may have passed the request on.
-            let may_pass = matches!(status.as_u16(), 408 | 429 | 500 | 502..=504);
             let why = format!("{} answered {status}", self.url());
             return Err(if may_pass { Miss::InDoubt(why) } else { self.stranger(&why) });
         };
@@ -255,12 +254,12 @@ impl Client {
             (_, "RETRY" | "OVERLOADED" | "RATE_LIMITED" | "BODY_INCOMPLETE") => {
                 return Err(Miss::NotExecuted(error.message));
             }
-            (_, "OUTCOME_UNKNOWN") => return Err(Miss::InDoubt(error.message)),
+            (_, "DAMAGED") => Exit::Damaged,
+            _ if may_pass => return Err(Miss::InDoubt(error.message)),
             (_, "NO_SUCH_DATABASE") => Exit::NoSuchDatabase,
             (_, "QUARANTINED" | "DATABASE_QUOTA_EXCEEDED" | "STORAGE_QUOTA_EXCEEDED") => {
                 Exit::Failed
             }
-            (_, "DAMAGED") => Exit::Damaged,
             (_, "REPLY_DELETED") => Exit::OutcomeUnknown,
             (401 | 403, _) => Exit::Denied,
             _ => Exit::Failed,
@@ -314,9 +313,11 @@ impl Client {
 
     async fn json<T: DeserializeOwned>(&self, response: Response) -> std::result::Result<T, Miss> {
         let body = response.bytes().await.map_err(|error| self.broken(&error))?;
-        let senseless =
-            |error| self.stranger(&format!("{} gave a senseless answer ({error})", self.url()));
-        serde_json::from_slice(&body).map_err(senseless)
+        serde_json::from_slice(&body).map_err(|error| {
+            let why = format!("{} gave a senseless answer ({error})", self.url());
+            // Through a proxy that states no length, a reply that breaks off seems to have ended.
+            if error.is_eof() { Miss::InDoubt(why) } else { self.stranger(&why) }
+        })
     }
 
     fn silent(&self) -> Miss {
@@ -340,14 +341,20 @@ impl Client {
     }
 }
 
-/// Whether a refusal holds for earlier copies too. Not so a proxy's, one of our own, or one for a token
-/// that has expired, a file that has changed or a record that cannot be read since a copy was executed.
+/// Whether a refusal is known to hold for earlier copies too. Not so a proxy's, one of our own, or one for a
+/// token that has expired, a file that has changed or a record that cannot be read since a copy was executed.
 fn settles_doubt(error: &Error) -> bool {
-    let is_of_this_copy =
-        ["FAILED", "IDEMPOTENCY_KEY_REUSED", "FILE_TOO_LARGE"].contains(&&*error.code);
-    !(is_of_this_copy
-        || error.code.starts_with("BATON_")
-        || matches!(error.exit, Exit::Denied | Exit::Damaged))
+    let bind_their_key = [
+        Failure::NO_SUCH_DATABASE,
+        Failure::DATABASE_EXISTS,
+        Failure::DATABASE_QUOTA,
+        Failure::STORAGE_QUOTA,
+        Failure::QUARANTINED,
+        Failure::REPLY_DELETED,
+        Failure::TOO_LARGE_FOR_NODE,
+        "BAD_FILE",
+    ];
+    bind_their_key.contains(&&*error.code)
 }
 
 fn in_doubt(why: &str) -> Error {

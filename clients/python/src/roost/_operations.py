@@ -7,9 +7,12 @@ import uuid
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import BinaryIO
+
+import httpx
 
 from . import _hrana as hrana
-from ._errors import OutcomeUnknown, Rejected
+from ._errors import NotExecuted, OutcomeUnknown, Rejected
 from ._fleet import FIRST_PATIENCE_S, MAX_DEADLINE_S, Call, Fleet
 from ._hrana import Json, Result, Statement
 from ._names import checked
@@ -51,12 +54,7 @@ class Operations:
             patience_s=patience_s,
             deadline_s=deadline_s,
         )
-        response = yield from self._fleet.call(call)
-        try:
-            reply: Json = response.json()
-        except ValueError:
-            raise OutcomeUnknown("HTTP_200", f"{response.url} does not speak Hrana") from None
-        return reply
+        return _reply((yield from self._fleet.call(call)), "results")
 
     def execute(self, statement: Statement) -> Plan[Result]:
         body = hrana.pipeline([hrana.execute(statement), hrana.CLOSE], None)
@@ -80,14 +78,13 @@ class Operations:
 
     def delete(self) -> Plan[bool]:
         response = yield from self._fleet.call(Call("DELETE", self._path, answers=_MISSING))
-        return response.status_code == 200
+        return response.status_code == 200 and bool(_reply(response, "name"))
 
     def fork(self, to: str) -> Plan[None]:
         body = json.dumps({"to": checked(to)}).encode()
         path = f"{self._path}/fork"
-        yield from self._fleet.call(
-            Call("POST", path, body, patience_s=HOLD_PATIENCE_S, is_bulk=True)
-        )
+        call = Call("POST", path, body, patience_s=HOLD_PATIENCE_S, is_bulk=True)
+        _reply((yield from self._fleet.call(call)), "name")
 
     def export_file(self, path: FilePath) -> Plan[None]:
         if log := _log_beside(Path(path)):
@@ -97,10 +94,12 @@ class Operations:
         partial = Path(f"{os.fspath(path)}.{uuid.uuid4().hex[:8]}.partial")
         source = f"{self._path}/file"
         try:
-            with partial.open("xb") as sink:
-                yield from self._fleet.call(
+            with partial.open("x+b") as sink:
+                response = yield from self._fleet.call(
                     Call("GET", source, sink=sink, patience_s=HOLD_PATIENCE_S, is_bulk=True)
                 )
+                if not _is_whole_export(sink, response):
+                    raise NotExecuted("HTTP_200", f"{response.url} gave no whole database")
                 sink.flush()
                 os.fsync(sink.fileno())
             partial.replace(path)
@@ -114,9 +113,28 @@ class Operations:
         with Path(path).open("rb") as file:
             # Enough to check any file but one with very slow indexes. It doubles with each try.
             patience_s = HOLD_PATIENCE_S + 10 * os.fstat(file.fileno()).st_size / (16 << 20)
-            yield from self._fleet.call(
-                Call("PUT", f"{self._path}/file", file, patience_s=patience_s, is_bulk=True)
-            )
+            call = Call("PUT", f"{self._path}/file", file, patience_s=patience_s, is_bulk=True)
+            _reply((yield from self._fleet.call(call)), "name")
+
+
+def _reply(response: httpx.Response, field: str) -> Json:
+    """A node's has this field. A proxy's own page can come with a 200 too."""
+    with contextlib.suppress(ValueError):
+        reply = response.json()
+        if isinstance(reply, dict) and field in reply:
+            return reply
+    raise OutcomeUnknown("HTTP_200", f"the reply from {response.url} is not Roost's")
+
+
+def _is_whole_export(file: BinaryIO, response: httpx.Response) -> bool:
+    """By its own header, since a proxy may have dropped the reply's length."""
+    size = file.seek(0, os.SEEK_END)
+    if size == 0:
+        return "Roost-Txid" in response.headers and response.headers.get("Content-Length") == "0"
+    file.seek(0)
+    header = file.read(100)
+    page_bytes, pages = int.from_bytes(header[16:18]), int.from_bytes(header[28:32])
+    return header.startswith(b"SQLite format 3\0") and size >= max(pages * page_bytes, 512)
 
 
 def _log_beside(file: Path) -> Path | None:

@@ -207,6 +207,31 @@ async fn a_proxys_refusal_of_a_repeat_leaves_the_first_copy_in_doubt() {
 }
 
 #[tokio::test]
+async fn no_answer_of_a_proxys_own_is_taken_for_a_nodes() {
+    let fleet = Fleet::start(1).await;
+    let problem = r#"{"code":"Gateway","message":"no"}"#;
+    let cases: [&[_]; 4] =
+        [&[(504, problem)], &[(524, "")], &[(200, r#"{"na"#)], &[(502, ""), (404, problem)]];
+    for answers in cases {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("--url=http://{}", listener.local_addr().unwrap());
+        let answer = async {
+            for (status, body) in answers.iter().cycle() {
+                let mut client = listener.accept().await.unwrap().0;
+                assert_ne!(client.read(&mut [0; 4096]).await.unwrap(), 0);
+                let reply = format!("HTTP/1.0 {status} Proxy\r\n\r\n{body}");
+                client.write_all(reply.as_bytes()).await.unwrap();
+            }
+        };
+        let delete = ["delete", "a", &url, "--patience=1ms"];
+        tokio::select! {
+            () = answer => unreachable!(),
+            ran = fleet.roost(&delete) => ran.fails(6, "may or may not"),
+        };
+    }
+}
+
+#[tokio::test]
 async fn files_go_in_and_out_and_an_export_that_breaks_off_leaves_the_old_file() {
     let fleet = Fleet::start(2).await;
     let file = file_of_notes("", 300);
