@@ -17,3 +17,4 @@ The question is an ordinary `Prepare` for a file that does not exist, so an olde
 
 **Attacked.** In the simulator, the first question started the clock on the key's [note in the marker](keys_lost_with_damage.md), which then ended too soon. That is mended.
 The rest was only read. A question that meets the import's own record changes no answer, and another copy that applies while layers are written ends their epoch, so the key is looked up again.
+One that is refused does not: see [slow_copy_outlasts_refusal](slow_copy_outlasts_refusal.md).

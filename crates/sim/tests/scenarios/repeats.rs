@@ -201,6 +201,41 @@ fn no_copy_of_a_refused_fork_applies() {
 }
 
 #[test]
+fn nor_does_one_that_is_still_writing_its_layers_when_the_refusal_expires() {
+    play(1, Config { slice_bytes: 16 << 10, ..config() }, async |stage| {
+        stage.must(&["CREATE TABLE t AS SELECT randomblob(3000000)"]).await;
+        stage.export(0).await.unwrap();
+        let meanwhile = async {
+            let layers = || stage.bucket.keys("layers/").len();
+            let before = layers();
+            stage.until(|| layers() > before).await;
+            // Two layers get through in each round.
+            for round in 0..42 {
+                let stall = stage.bucket.inject(None, BucketFault::StallUnder("layers/"));
+                let pause = stage.sim.sleep(seconds(16));
+                if round == 0 {
+                    stage.run(1, &[CREATE]).await;
+                    assert_eq!(told(&stage.fork_once(0, 1).await), Failure::DATABASE_EXISTS);
+                    // Records expire only once a checkpoint has packed them.
+                    stage.export(1).await.unwrap();
+                }
+                pause.await;
+                drop(stall);
+                let (wanted, by) = (layers() + 2, stage.sim.now() + seconds(3));
+                while layers() < wanted && stage.sim.now() < by {
+                    stage.sim.sleep(ROUND_TRIP / 10).await;
+                }
+            }
+            let delete =
+                async |node: Node| node.delete(&account(1), Caller::ANY_WRITER, None).await;
+            stage.ask(delete).await.unwrap();
+        };
+        let (slow, ()) = join(stage.fork_once(0, 1), meanwhile).await;
+        assert_eq!(told(&slow), Failure::DATABASE_EXISTS);
+    });
+}
+
+#[test]
 fn a_transaction_that_committed_is_not_called_lost_under_any_key_or_baton() {
     for keys in [[Some("a"), Some("b")], [None, Some("b")], [Some("a"), None]] {
         play(2, config(), move |stage| async move {

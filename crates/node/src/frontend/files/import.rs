@@ -16,19 +16,14 @@ use tokio::sync::Mutex;
 use super::export::Snapshot;
 use super::spool::Spool;
 use super::stage::{Stretches, replace};
-use super::{ask, confirm, in_background};
-use crate::cluster::admin::{AdminKind, AdminOp, Answer, Replacement};
+use super::{confirm, in_background, watch_key};
+use crate::cluster::admin::{AdminKind, Answer, Replacement};
 use crate::frontend::Frontend;
 use crate::request::Failure;
-use crate::runtime::tasks::unless;
 
 /// Packing this many pages takes about a millisecond.
 const PAGES_PER_TURN: u32 = 64;
 const AUTHORIZED_EVERY: Duration = Duration::from_secs(1);
-/// A dated copy arrives with two minutes of its key left.
-const PROBE_EVERY: Duration = Duration::from_secs(60);
-/// With the time that an answer may take, this is less than a key lasts.
-const MAX_UNWATCHED: Duration = Duration::from_secs(480);
 
 impl Frontend {
     /// The most that a file may have.
@@ -45,10 +40,12 @@ impl Frontend {
         file: impl Stream<Item = Result<Bytes, E>> + Unpin,
     ) -> Result<(), E> {
         let (key, settled) = (self.request_key(key), Arc::default());
-        let watch = watch_key(self, account, caller, key, &settled);
+        let watch = watch_upload(self, account, caller, key, &settled);
         let import = self.import_unless_settled(account, caller, key, file, settled.clone());
-        let unwatched = || Failure::unknown("The database's owner has not answered for too long");
-        unless(watch, import).await.ok_or_else(unwatched)?
+        match select(pin!(watch), pin!(import)).await {
+            Either::Left((unwatched, _)) => Err(unwatched.into()),
+            Either::Right((ended, _)) => ended,
+        }
     }
 
     async fn import_unless_settled<E: From<Failure>>(
@@ -134,34 +131,20 @@ impl Frontend {
     }
 }
 
-/// An upload and its check may outlast the record of another copy, and would then apply again. So the
-/// owner is asked now and then whether the key has been used. Returns if a record could have come and
-/// gone since its last answer.
-async fn watch_key(
+/// Watches the key of an import whose file is still being read or checked. Returns only if that fails.
+async fn watch_upload(
     frontend: &Arc<Frontend>,
     account: &Account,
     caller: Caller,
     key: RequestKey,
     settled: &OnceLock<Failure>,
-) {
+) -> Failure {
     // The file's hash is not known yet. No file has this one, so any record is another request's.
     let probe = Replacement::new(caller, &account.tenant, key, AdminKind::Import, b"");
-    let tasks = &frontend.tasks;
-    let next_answer = async || loop {
-        tasks.sleep(PROBE_EVERY).await;
-        if let Ok(answer) = ask(frontend, account, AdminOp::Prepare(probe)).await {
-            break answer;
-        }
-    };
-    while !key.is_made_up() && settled.get().is_none() {
-        match tasks.within(MAX_UNWATCHED, Box::pin(next_answer())).await {
-            Some(Answer::Refused(why)) if why == Failure::key_reused() => {
-                _ = settled.set(Failure::outlived_key());
-            }
-            Some(Answer::Refused(why)) => _ = settled.set(why),
-            Some(_) => {}
-            None => return,
-        }
+    match watch_key(frontend, account, probe).await {
+        Ok(Answer::Refused(why)) if why != Failure::key_reused() => _ = settled.set(why),
+        Ok(_) => _ = settled.set(Failure::outlived_key()),
+        Err(unwatched) => return unwatched,
     }
     std::future::pending().await
 }

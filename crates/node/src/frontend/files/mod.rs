@@ -11,6 +11,7 @@ mod spool;
 mod stage;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use roost_engine::Caller;
@@ -27,6 +28,11 @@ use crate::database::quota::Ledgers;
 use crate::request::Failure;
 use crate::runtime::tasks::unless;
 use crate::world::Runtime;
+
+/// A dated copy arrives with two minutes of its key left.
+const PROBE_EVERY: Duration = Duration::from_secs(60);
+/// With the time that an answer may take, this is less than a key lasts.
+const MAX_UNWATCHED: Duration = Duration::from_secs(480);
 
 impl Frontend {
     pub async fn delete(
@@ -111,6 +117,34 @@ async fn stay(frontend: &Arc<Frontend>, account: &Account, pin: Pin) {
         frontend.tasks.sleep(Pin::LASTS / 4).await;
         if let Ok(Answer::EpochOver) = ask(frontend, account, AdminOp::Stay(pin)).await {
             return;
+        }
+    }
+}
+
+/// A slow replacement may outlast the record of another copy, and would then apply in spite of it. So the
+/// owner is asked now and then, and this returns the first answer that ends the request. It fails if a
+/// record could have come and gone since the last answer.
+async fn watch_key(
+    frontend: &Arc<Frontend>,
+    account: &Account,
+    replacement: Replacement,
+) -> Result<Answer, Failure> {
+    if replacement.key.is_made_up() {
+        return std::future::pending().await;
+    }
+    let next_answer = async || loop {
+        frontend.tasks.sleep(PROBE_EVERY).await;
+        if let Ok(answer) = ask(frontend, account, AdminOp::Prepare(replacement)).await {
+            break answer;
+        }
+    };
+    loop {
+        match frontend.tasks.within(MAX_UNWATCHED, Box::pin(next_answer())).await {
+            Some(Answer::Ready(_)) => {}
+            Some(ended) => return Ok(ended),
+            None => {
+                return Err(Failure::unknown("The database's owner has not answered for too long"));
+            }
         }
     }
 }

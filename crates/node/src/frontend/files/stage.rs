@@ -3,10 +3,12 @@
 //! The layers bear the owner's present epoch, and only that epoch can name them. So they are orphans
 //! by the usual rule once it is over, and may be gone: if it ends too soon they are written again.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use futures::future::{Either, select};
 use futures::stream::BoxStream;
 use roost_format::{
     DatabaseRecord, LayerId, LayerRef, NewLayer, PAGE_BYTES, PackedPage, PageNo, keys,
@@ -14,7 +16,7 @@ use roost_format::{
 use roost_protocol::scheduler::Account;
 
 use super::limits::size_buffer;
-use super::{ask, conclude, stay};
+use super::{ask, conclude, stay, watch_key};
 use crate::cluster::admin::{AdminOp, Answer, Contents, Pin, Replacement};
 use crate::frontend::Frontend;
 use crate::request::Failure;
@@ -53,10 +55,13 @@ pub(super) async fn replace<F: Future<Output = Result<Stretches, Failure>>>(
         };
         let mut stage = Stage::new(frontend, account, pin);
         let write = async { stage.write(read().await?).await };
-        let contents = match unless(stay(frontend, account, pin), write).await {
-            Some(Ok(contents)) => contents,
-            Some(Err(Halt::Failed(failure))) => return Err(failure),
-            Some(Err(Halt::EpochOver)) | None => continue,
+        let write = unless(stay(frontend, account, pin), write);
+        let watch = watch_key(frontend, account, replacement);
+        let contents = match select(pin!(write), pin!(watch)).await {
+            Either::Left((Some(Ok(contents)), _)) => contents,
+            Either::Left((Some(Err(Halt::Failed(failure))), _)) => return Err(failure),
+            Either::Left((Some(Err(Halt::EpochOver)) | None, _)) => continue,
+            Either::Right((settled, _)) => return conclude(name, &settled?),
         };
         // From here on the layers may be named, and are not this node's to delete.
         let written = std::mem::take(&mut stage.unoffered);
