@@ -245,6 +245,11 @@ impl Connection {
         }
     }
 
+    /// Whether it may keep memory while it is idle. That leaves half of all there is to those that are in use.
+    pub fn may_keep_memory(&self) -> bool {
+        self.all.held_bytes.load(Relaxed) <= self.all.max_bytes / 2
+    }
+
     pub fn is_strangers(&self) -> bool {
         self.place.standing.lock().tenant.is_none()
     }

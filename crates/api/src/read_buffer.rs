@@ -1,10 +1,10 @@
 //! Charging the read buffers of HTTP/1 connections.
 //!
 //! A buffer grows to hold a request's head, or to take a body in few reads, and never shrinks. Nobody
-//! can tell whose a head is until it has ended, and a connection may carry many tenants' requests. So all
-//! buffers are charged to one account, for as long as their connections last. When that is full, a
-//! connection whose head needs more is closed at once, and one whose body did is closed after its
-//! reply. Ordinary requests are too short to count.
+//! can tell whose a head is until it has ended, and a connection may carry many tenants' requests. So a
+//! buffer is charged to its [connection](crate::connections), for as long as that lasts. While
+//! connections hold much, one whose buffer has grown is closed after its reply, which loses nothing.
+//! Ordinary requests are too short to count.
 
 use std::io;
 use std::pin::Pin;
@@ -12,16 +12,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use parking_lot::Mutex;
-use roost_node::Account;
-use roost_protocol::scheduler::memory::{Charge, Holder, Ledger, Use};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::connections::{Connection, Held};
 
 /// A connection's buffer begins with this much room.
 const UNCHARGED_BYTES: usize = 8 << 10;
-
-pub fn holder(ledger: &Arc<Ledger>) -> Holder {
-    ledger.holder(&Account::own(&"read-buffers".parse().expect("a valid name")))
-}
 
 /// One connection's read buffer, as far as it can be told from what is read.
 #[derive(Clone)]
@@ -31,8 +27,7 @@ struct State {
     reading: Reading,
     /// The most that it has had to hold.
     largest: usize,
-    memory: Charge,
-    is_paid_for: bool,
+    held: Held,
 }
 
 enum Reading {
@@ -44,10 +39,9 @@ enum Reading {
 }
 
 impl ReadBuffer {
-    pub fn new(holder: &Holder) -> Self {
-        let (memory, largest) = (holder.charge(Use::Requests, 0), UNCHARGED_BYTES);
-        let state = State { reading: Reading::Head(0), largest, memory, is_paid_for: true };
-        Self(Arc::new(Mutex::new(state)))
+    pub fn new(connection: &Arc<Connection>) -> Self {
+        let (held, largest) = (connection.hold(0), UNCHARGED_BYTES);
+        Self(Arc::new(Mutex::new(State { reading: Reading::Head(0), largest, held })))
     }
 
     pub fn end_head(&self) {
@@ -58,19 +52,19 @@ impl ReadBuffer {
     pub fn end(&self) {
         let mut state = self.0.lock();
         state.reading = Reading::Other;
-        state.memory.resize(0);
+        state.held.resize(0);
     }
 
     /// Returns whether the connection may stay open for another request.
     pub fn end_request(&self) -> bool {
         let mut state = self.0.lock();
         state.reading = Reading::Head(0);
-        state.is_paid_for
+        state.largest == UNCHARGED_BYTES || state.held.connection().may_keep_memory()
     }
 
-    fn grow(&self, read: usize) -> io::Result<()> {
-        let State { reading, largest, memory, is_paid_for } = &mut *self.0.lock();
-        let held = match reading {
+    fn grow(&self, read: usize) {
+        let State { reading, largest, held } = &mut *self.0.lock();
+        let needed = match reading {
             Reading::Head(bytes) => {
                 *bytes += read;
                 *bytes
@@ -78,16 +72,11 @@ impl ReadBuffer {
             Reading::Body => read,
             Reading::Other => 0,
         };
-        if held > *largest {
-            *largest = held;
+        if needed > *largest {
+            *largest = needed;
             // The buffer doubles as it grows.
-            let charged = memory.try_resize(2 * (held - UNCHARGED_BYTES));
-            *is_paid_for = charged.is_ok();
-            if let Reading::Head(_) = reading {
-                charged.map_err(io::Error::other)?;
-            }
+            held.resize(2 * (needed - UNCHARGED_BYTES));
         }
-        Ok(())
     }
 }
 
@@ -102,7 +91,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for Counted<S> {
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.0).poll_read(context, buffer))?;
-        Poll::Ready(self.1.grow(buffer.filled().len() - before))
+        self.1.grow(buffer.filled().len() - before);
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -138,23 +128,36 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Counted<S> {
 
 #[cfg(test)]
 mod tests {
+    use roost_protocol::scheduler::memory::{Ledger, Use};
+
     use super::*;
+    use crate::connections::tests::connections;
 
     #[test]
     fn a_buffer_that_grew_is_charged_while_idle_and_costs_its_connection_once_there_is_no_room() {
-        let holder = holder(&Ledger::new(4 << 20));
+        let ledger = Ledger::new(4 << 20);
+        let connect = connections(&ledger, 1000);
         let after_a_large_body = || {
-            let buffer = ReadBuffer::new(&holder);
-            buffer.grow(200).unwrap();
+            let connection = connect();
+            let buffer = ReadBuffer::new(&connection);
+            buffer.grow(200);
             buffer.end_head();
-            buffer.grow(64 << 10).expect("a body is never cut short for its buffer");
+            buffer.grow(64 << 10);
+            assert!(!connection.cut().is_cancelled(), "a body was cut short for idle buffers");
             buffer.end_request().then_some(buffer)
         };
         let kept: Vec<_> = std::iter::from_fn(after_a_large_body).take(100).collect();
         assert!((1..40).contains(&kept.len()), "{}", kept.len());
-        assert!(ReadBuffer::new(&holder).grow(UNCHARGED_BYTES).is_ok());
-        assert!(ReadBuffer::new(&holder).grow(64 << 10).is_err());
-        drop(kept);
+        let small = ReadBuffer::new(&connect());
+        small.grow(UNCHARGED_BYTES);
+        assert!(small.end_request());
+
+        let strangers = Vec::from_iter((0..100).map(|_| connect()));
+        let long_heads = Vec::from_iter(strangers.iter().map(ReadBuffer::new));
+        long_heads.iter().for_each(|buffer| buffer.grow(64 << 10));
+        assert!(ledger.held_bytes(Use::Requests) > 0);
+        assert!(strangers.iter().filter(|it| !it.cut().is_cancelled()).count() < 10);
+        drop((kept, long_heads));
         assert!(after_a_large_body().is_some());
     }
 }

@@ -11,7 +11,7 @@ use hyper::server::conn::{http1, http2};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use roost_host::Listener;
-use roost_node::Node;
+use roost_node::{Account, Node};
 use roost_protocol::pauses::LOOK_EVERY;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
@@ -24,7 +24,7 @@ use crate::connections::{Connection, Connections};
 use crate::cork::Corked;
 use crate::handler::Handler;
 use crate::http2::{Meter, Metered, PREFACE};
-use crate::read_buffer::{self, Counted, ReadBuffer};
+use crate::read_buffer::{Counted, ReadBuffer};
 use crate::refusals::SlowToRefuse;
 use crate::tls::Tls;
 use crate::turns::{Executor, Turns};
@@ -101,7 +101,8 @@ async fn accept(
     closing: CancellationToken,
     tasks: TaskTracker,
 ) {
-    let memory = read_buffer::holder(handler.node.memory());
+    let account = Account::own(&"read-buffers".parse().expect("a valid name"));
+    let memory = handler.node.memory().holder(&account);
     let connections = Connections::new(listener.max_connections(), memory);
     let turns = Turns::new(threads());
     let generation_after = |pauses| Generation { pauses, closing: closing.child_token() };
@@ -187,7 +188,7 @@ impl Client {
 
     async fn serve_http(&self, stream: impl Stream, meter: &Meter) {
         let Self { connection, handler, closing, .. } = self;
-        let buffer = ReadBuffer::new(&read_buffer::holder(handler.node.memory()));
+        let buffer = ReadBuffer::new(connection);
         let socket = Corked::new(Counted(Metered(stream, meter.clone()), buffer.clone()));
         let service = service_fn(|request: Request<_>| {
             buffer.end_head();

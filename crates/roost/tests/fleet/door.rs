@@ -228,3 +228,25 @@ async fn an_error_does_not_send_a_long_request_back() {
         assert!(reply.status == 400 && reply.bytes.len() < 4000, "{}", reply.bytes.len());
     }
 }
+
+#[tokio::test]
+async fn strangers_who_hold_all_that_connections_may_get_no_tenants_long_request_cut() {
+    let issuer = Issuer::new().await;
+    let fleet = Fleet::start_with_keys_and_flags(1, &issuer, &["--memory-mb=256"]).await;
+    let mut strangers = Vec::new();
+    for _ in 0..200 {
+        let mut stranger = Plain::connect(fleet.address(0)).await;
+        // HTTP/2's preface, its settings, and a head that does not end.
+        stranger.send(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await;
+        _ = stranger.0.write_all(b"\0\0\x01\x01\0\0\0\0\x01\x82").await;
+        strangers.push(stranger);
+    }
+    let (token, body) = (issuer.token("--db a").await, r#"{"requests":[]}"#);
+    let headers = format!("Authorization: Bearer {token}\r\nContent-Length: 20000");
+    for _ in 0..10 {
+        let mut calm = Plain::connect(fleet.address(0)).await;
+        calm.send(format!("POST /db/a/v3/pipeline HTTP/1.1\r\n{headers}\r\n\r\n{body:20000}"))
+            .await;
+        assert_eq!(calm.status().await, Some(200));
+    }
+}
