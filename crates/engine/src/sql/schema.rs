@@ -52,6 +52,16 @@ pub fn refresh_schema(connection: &Connection) -> Result<(), SqliteError> {
     Ok(())
 }
 
+/// Of the schema that the connection has parsed. Counting it takes time in proportion.
+pub fn check_schema_size(connection: &Connection) -> Result<(), BadRequest> {
+    let max_bytes = connection.context().view.shared().engine.limits.schema_bytes();
+    if connection.schema_bytes() > max_bytes {
+        let message = format!("a schema may take {max_bytes} bytes of memory; drop some of it");
+        return Err(BadRequest { code: "SCHEMA_TOO_LARGE", message });
+    }
+    Ok(())
+}
+
 /// Refuses commits after which no connection could be opened, and so no SQL could even undo them.
 ///
 /// If they may have added to what is parsed then, a new connection parses it. That has half the time
@@ -73,6 +83,10 @@ pub fn check_schema_opens(connection: &Connection) -> Result<(), ExecuteError> {
     let loaded = load(&trial);
     // What it took is not the stream's connection's.
     vfs::take_growth();
+    if loaded.is_ok() {
+        // The stream's own connection may have forgotten its schema, or gone on to another.
+        check_schema_size(&trial)?;
+    }
     let mut trial = trial.context();
     trial.tick();
     if let Some(refusal) = vfs::refusal() {

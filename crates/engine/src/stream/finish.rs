@@ -256,11 +256,7 @@ fn check_schema_size(ticket: &Ticket, connection: &Connection) -> Result<(), Bad
     let max_bytes = ticket.shared.engine.limits.schema_bytes();
     let may_have_grown = connection.context().sandbox.is_tainted();
     let is_heavy = connection.context().weight_bytes > max_bytes;
-    if may_have_grown && is_heavy && connection.schema_bytes() > max_bytes {
-        let message = format!("a schema may take {max_bytes} bytes of memory; drop some of it");
-        return Err(BadRequest { code: "SCHEMA_TOO_LARGE", message });
-    }
-    Ok(())
+    if may_have_grown && is_heavy { sql::check_schema_size(connection) } else { Ok(()) }
 }
 
 fn destination(

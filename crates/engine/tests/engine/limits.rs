@@ -381,6 +381,30 @@ async fn a_transaction_cannot_build_a_schema_that_is_too_large_to_open() {
     db.fail_over().client().all_ok(&["DROP TABLE t"]).await;
 }
 
+/// No import would take it, and no request could parse it and have room to drop some of it.
+#[tokio::test(start_paused = true)]
+async fn a_schema_that_is_too_large_is_not_hidden_by_what_follows_its_commit() {
+    let any = Vec::from_iter((0..900).map(|n| format!("x = {n}"))).join(" OR ");
+    let mut counts = Vec::new();
+    for after in ["", "BEGIN; CREATE TABLE u(x); ROLLBACK", "BEGIN; DROP TABLE t"] {
+        let db = database_with(Limits { memory_bytes: 8 << 20, ..Limits::default() }).await;
+        let mut count = 0;
+        loop {
+            let (mut client, create) =
+                (db.client(), format!("CREATE INDEX i{count} ON t(x) WHERE {any}"));
+            let sql = Vec::from_iter([&*create].into_iter().chain(after.split_terminator(';')));
+            let Ok(executed) = client.attempt(&sql, db.new_key()).await else { break };
+            if client.accept(executed)[0]["type"] != "ok" {
+                break;
+            }
+            client.send(&[json!({"type": "close"})]).await;
+            count += 1;
+        }
+        counts.push(count);
+    }
+    assert_eq!(counts, [counts[0]; 3]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn what_else_a_request_holds_does_not_lower_the_limit_on_its_schema() {
     let db = database_with(Limits { memory_bytes: 8 << 20, ..Limits::default() }).await;
