@@ -37,6 +37,7 @@ const PATCHES: &[&str] = &[
     "patches/check-progress.patch",
     "patches/joined-tables.patch",
     "patches/added-checks.patch",
+    "patches/check-in-parts.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

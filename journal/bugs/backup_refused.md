@@ -50,3 +50,5 @@ A fifth found that `ADD COLUMN` still took `CHECK (1 OR unknown(x))`, whose call
 On a real node, 48 files that each take over an hour to check left small queries and a small import unhindered, and their checks ended with their connections. Being 48 tenants, they left a query of half a second
 too small a share, and it got 429. A client that sends more bytes behind its file and then hangs up is not noticed until the check ends, which gains it no more than staying would.
 `an_export_with_a_slow_index_can_be_imported` went by the wall clock, and failed twice on a crowded machine. It now counts steps.
+
+A sixth went for what `ALTER TABLE` and many requests can add up to: see [grown_object_refused](grown_object_refused.md), [schema_size_hidden](schema_size_hidden.md) and [check_holds_too_much](check_holds_too_much.md).

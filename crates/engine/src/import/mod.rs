@@ -82,7 +82,13 @@ impl Engine {
         let work = move || {
             let _noted = vfs::note(evidence);
             vfs::offload();
-            let examined = examine(&engine, (&mut file, &mut spare), &header, &usual);
+            let mut check = |by| examine(&engine, (&mut file, &mut spare), &header, &usual, by);
+            let examined = match check(CheckBy::Table) {
+                Err(error) if error == ImportError::too_greedy() && vfs::refusal().is_none() => {
+                    check(CheckBy::Index)
+                }
+                examined => examined,
+            };
             (vfs::refusal().map_or(examined, |refusal| Err(refusal.into())), file, spare)
         };
         let memory = holder.try_charge(Use::Requests, SQL_PIECE_BYTES)?;
@@ -100,12 +106,21 @@ impl Engine {
     }
 }
 
+/// How much one statement of the integrity check takes on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CheckBy {
+    Table,
+    /// It is slower, and only for a table whose indexes do not fit in memory together.
+    Index,
+}
+
 /// Returns whether the database is now in the second spool. `usual` are the limits that it must live within.
 fn examine(
     engine: &Engine,
     files: (&mut dyn Spool, &mut dyn Spool),
     header: &Header,
     usual: &Limits,
+    by: CheckBy,
 ) -> Result<bool, ImportError> {
     let name = "import".parse().expect("a valid name");
     let Database(empty) = &engine.open(name, Epoch(0), TxId(0), TxId(0), 0, Arc::new(NoPages));
@@ -126,6 +141,9 @@ fn examine(
         schema::replay(file, &sql::connect(empty, &Settings::default(), false)?, usual)?;
         #[cfg(feature = "deliberate-crashes")]
         vfs::deliberate::crash_if_table_exists(file, c"roost_crash_on_import");
+        if by == CheckBy::Index {
+            sql::run_own(file, "PRAGMA check_by_index = ON")?;
+        }
         check_integrity(file)?;
         let must_rewrite = header.page_bytes as usize != PAGE_BYTES;
         if must_rewrite {
@@ -174,16 +192,20 @@ impl ImportError {
     fn too_slow() -> Self {
         Self::BadFile("checking it takes too long".into())
     }
+
+    fn too_greedy() -> Self {
+        Self::BadFile("checking it takes too much memory".into())
+    }
 }
 
 impl From<SqliteError> for ImportError {
     fn from(error: SqliteError) -> Self {
-        Self::BadFile(match error.code() {
-            codes::SQLITE_FULL => return Self::TooLarge,
-            codes::SQLITE_INTERRUPT => return Self::too_slow(),
-            codes::SQLITE_NOMEM => "checking it takes too much memory".to_owned(),
-            _ => error.message,
-        })
+        match error.code() {
+            codes::SQLITE_FULL => Self::TooLarge,
+            codes::SQLITE_INTERRUPT => Self::too_slow(),
+            codes::SQLITE_NOMEM => Self::too_greedy(),
+            _ => Self::BadFile(error.message),
+        }
     }
 }
 

@@ -36,7 +36,7 @@ pub(super) fn replay(
     limits: &Limits,
 ) -> Result<(), ImportError> {
     sql::run_own(empty, "PRAGMA importing = ON")?;
-    sql::run_own(empty, "SAVEPOINT empty")?;
+    sql::run_own(empty, "BEGIN")?;
     sql::with_own(file, OBJECTS, |mut objects| {
         if file.schema_bytes() > limits.schema_bytes() {
             let most = limits.schema_bytes();
@@ -75,7 +75,10 @@ impl Replay<'_> {
         let explain = |failure| sql::explain(empty, failure).message;
         empty.context().begin_statement();
         if stands_alone {
-            sql::run_own(empty, "ROLLBACK TO empty").map_err(|error| error.message)?;
+            // A virtual table stays in memory until its transaction ends, so a savepoint would not do.
+            for sql in ["ROLLBACK", "BEGIN"] {
+                sql::run_own(empty, sql).map_err(|error| error.message)?;
+            }
         }
         let statement = sql::compile_afresh(empty, text).map_err(explain)?;
         if statement.kind() != Kind::Schema {

@@ -528,6 +528,45 @@ async fn checking_a_file_takes_little_more_memory_than_its_schema() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn virtual_tables_that_cannot_all_be_connected_at_once_are_imported() {
+    let statement_time = Duration::from_secs(3600);
+    let limits = Limits { memory_bytes: 8 << 20, statement_time, ..Limits::default() };
+    let db = TestDatabase::with_limits(limits.clone());
+    for batch in 0..12 {
+        let create = |n| format!("CREATE VIRTUAL TABLE r{batch}_{n} USING rtree(id, a, b);");
+        let script = json!({"type": "sequence", "sql": String::from_iter((0..100).map(create))});
+        assert_eq!(db.client().send(&[script]).await[0]["type"], "ok");
+    }
+    assert_eq!(import_within(limits, pages_of(&db)).await.map(drop), Ok(()));
+}
+
+/// Each has the code of all the columns that its own is computed from.
+#[tokio::test(start_paused = true)]
+async fn indexes_that_cannot_all_be_compiled_at_once_are_checked_one_by_one() {
+    let statement_time = Duration::from_secs(3600);
+    let limits = Limits { memory_bytes: 2 << 20, statement_time, ..Limits::default() };
+    let doubled = Vec::from_iter((0..11).map(|n| format!("g{} AS (g{n} + g{n})", n + 1))).join(",");
+    for (key, rowid) in [("", ""), ("PRIMARY KEY", "WITHOUT ROWID")] {
+        let db = TestDatabase::with_limits(limits.clone());
+        let table = format!("CREATE TABLE t (g0 {key}, {doubled}) {rowid}");
+        db.client().all_ok(&[&table, "INSERT INTO t VALUES (1)"]).await;
+        for n in 0..40 {
+            let index = format!("CREATE INDEX i{n} ON t (g11 + {n}) WHERE g0 + {n} > 9");
+            db.client().all_ok(&[&index]).await;
+        }
+        assert_eq!(import_within(limits.clone(), pages_of(&db)).await.map(drop), Ok(()));
+
+        for (sound, damaged) in [("+ 39)", "- 39)"), ("20 > 9", "20 < 9"), (" 0 > 9", " 0 < 9")] {
+            let mut file = pages_of(&db);
+            let at = file.windows(sound.len()).rposition(|it| it == sound.as_bytes()).unwrap();
+            file[at..][..sound.len()].copy_from_slice(damaged.as_bytes());
+            let refusal = import_within(limits.clone(), file).await.map(drop).unwrap_err();
+            assert!(refusal.to_string().contains("integrity check"), "{damaged}: {refusal}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_schema_as_large_as_sql_can_make_it_is_imported() {
     let statement_time = Duration::from_secs(3600);
     let limits = Limits { memory_bytes: 32 << 20, statement_time, ..Limits::default() };
