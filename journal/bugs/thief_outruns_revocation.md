@@ -1,13 +1,23 @@
-# thief_outruns_revocation: a stolen operator's token can put off its own revocation
+# thief_outruns_revocation: a stolen operator's token could put off its own revocation
 
-**Status:** open. **Kind:** security.
+**Status:** fixed. **Kind:** security.
 
 **How it showed.** In the simulator, with round trips of 100 ms, a thief kept changes of the rules under way at one node while its token was revoked through another. Beside 16 of them the revocation took up to 7 s.
-Beside 64 it ended in 504 in one run of three. That answer is true, and a revocation that is acknowledged holds.
+Beside 64 it ended in 504 in one run of three. A thief that had filled the list of rules could also take each place that an operator freed for the revocation.
 
-**Cause.** Every change is a swap of `policy`, and each editor is as likely to win it as any other.
+**Cause.** Every change is a swap of `policy`, and each editor was as likely to win it as any other.
 
-**Test.** `so_is_one_that_sends_hundreds_of_changes_at_once`, which is expected to fail. `a_thief_that_keeps_changing_the_rules_is_revoked` passes.
+**Fix.** A revocation that loses a swap, or finds the list full, is announced to every peer. Each then refuses that token's changes with 503, until the token or its revoker has been revoked, or for a minute.
+The thief gains nothing by announcing revocations of its own, since it could as well make them, and does not know a new token's id. Two tokens that revoke each other still race.
+A node that hears from under half of its peers may have missed the news, so there a token begins one change in every 16 round trips to the bucket. `policy/revoking.rs` has both.
 
-**What is left to try.** No fix was built. One change at a time for each token and node would still leave a thief as many as the fleet has nodes. Letting revocations go first would not help, since the thief can send those too.
-Removing the key that signed the token takes no swap, and stops it.
+**Test.** In the simulator's `tenants.rs`: `so_is_one_that_sends_hundreds_of_changes_at_once`, `so_is_one_that_sends_revocations_through_every_node`, `so_is_one_whose_node_hears_from_no_peer`
+and `so_is_one_that_keeps_the_list_of_rules_full`. Each fails without the fix. `of_two_tokens_that_revoke_each_other_one_is_left` guards against a deadlock that it could bring.
+
+**Cost.** Protocol: one message between nodes, which an older build does not heed. Nothing is stored, and a change that meets no other costs what it did. After a revocation that failed, its token can change no rule for a minute.
+A node that is cut off, or whose only peer has just died, takes about a dozen changes from one token in 20 s.
+
+**What failed.** The announcement alone left the thief a node that was cut off from its peers.
+
+**Limits.** If a partition leaves the thief many nodes that the revoker's cannot reach, the revocation must be sent to one of those. Of several stolen tokens, each must be revoked within a minute of the others.
+Removing the key that signed them takes no swap.

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::admin::{AdminOp, Answer};
+use super::policy::revoking::Revocation;
 use crate::request::{Description, Failure};
 use crate::storage::store::{Excerpt, TimeLimit, Trial};
 use crate::storage::warm::Wanted;
@@ -75,6 +76,8 @@ pub(crate) enum Message {
     Claim(Tenant, Box<Released>),
     /// The record of this database cannot be read. Answered with whether you hold it.
     Holds(DatabaseName),
+    /// This has lost a swap, so hold back its token's edits of the rules.
+    Revoking(Revocation),
 }
 
 /// A record that has just been written, and its version in the bucket.

@@ -86,6 +86,10 @@ impl Node {
                 server.policy.learn_rules(*rules);
                 Reply::of(&())
             }
+            Message::Revoking(revocation) => {
+                server.policy.handle_announcement(revocation);
+                Reply::of(&())
+            }
             Message::RulesAfter(revision) => Reply::of(&server.policy.rules_after(revision)),
             Message::Permits { tenant, per_s } => {
                 Reply::of(&server.policy.permits.grant(&tenant, per_s, server.tasks.now()))

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use roost_format::{DatabaseName, PolicyRecord, Quota, Sender, Stored as _, Tenant, TokenId, keys};
 use roost_node::{Account, Admitted, Caller, Config, Edit, Failure, Node, Request, Signer, Stored};
 use roost_protocol::quota::charge;
-use roost_protocol::rules::edited;
+use roost_protocol::rules::{MAX_RULES, edited};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
 use roost_sim::clients::Effect;
@@ -1118,9 +1118,104 @@ fn a_thief_that_keeps_changing_the_rules_is_revoked() {
     play(2, config(), |stage| revoke_beside_a_thief(stage, 2));
 }
 
-/// A known issue: each editor is as likely to win a swap as any other.
 #[test]
-#[should_panic(expected = "the thief has outrun its revocation")]
 fn so_is_one_that_sends_hundreds_of_changes_at_once() {
     play_seeds(8, 2, config(), |stage| revoke_beside_a_thief(stage, 300));
+}
+
+impl Stage {
+    async fn edit_as(&self, token: u8, via: Machine, edit: Edit) -> Result<(), Unanswered> {
+        let (sender, pauses) =
+            (Sender::Token(TokenId([token; 8])), self.node(via).unwrap().pauses());
+        let admitted = Some(Admitted { signer: None, is_suspendable: false, pauses });
+        let caller = Caller { sender, admitted, ..Caller::ANY_WRITER };
+        let key = format!("{token} {:?}", self.sim.now());
+        self.call(via, async move |node: Node| {
+            node.edit_rules(&edit, caller, None, Some(&key)).await
+        })
+        .await
+    }
+
+    /// Runs `work` while token 1 keeps `edits_at_once` under way, spread over these nodes.
+    async fn beside_a_thief(
+        &self,
+        nodes: &[Machine],
+        edits_at_once: usize,
+        work: impl Future<Output = ()>,
+    ) {
+        let is_over = AtomicBool::new(false);
+        let keep_editing = async |number: usize| {
+            while !is_over.load(Relaxed) {
+                self.sim.sleep(self.sim.dice().seconds(0.001..0.1)).await;
+                let other = TokenId((1000 + number as u64).to_be_bytes());
+                _ = self.edit_as(1, nodes[number % nodes.len()], Edit::Revoke(other, None)).await;
+            }
+        };
+        let work = async {
+            self.sim.sleep(seconds(3)).await;
+            work.await;
+            is_over.store(true, Relaxed);
+        };
+        join(join_all((0..edits_at_once).map(&keep_editing)), work).await;
+    }
+}
+
+fn revoke(token: u8) -> Edit {
+    Edit::Revoke(TokenId([token; 8]), None)
+}
+
+#[test]
+fn so_is_one_that_sends_revocations_through_every_node() {
+    play_seeds(4, 5, config(), async |stage| {
+        let work = async {
+            let revoked = stage.edit_as(2, Machine(0), revoke(1)).await;
+            assert!(revoked.is_ok(), "the thief has outrun its revocation");
+        };
+        stage.beside_a_thief(&stage.running(), 300, work).await;
+        stage.edit_as(2, Machine(1), Edit::Reinstate(TokenId([1; 8]))).await.unwrap();
+        stage.edit_as(1, Machine(2), Edit::Resume(tenant())).await.unwrap();
+    });
+}
+
+#[test]
+fn so_is_one_whose_node_hears_from_no_peer() {
+    play_seeds(4, 2, config(), async |stage| {
+        let (cut_off, other) = (Machine(0), Machine(1));
+        let _cuts = [(cut_off, other), (other, cut_off)]
+            .map(|(from, to)| stage.network.cut(from, to, Cut::Refused));
+        let work = async {
+            let revoked = stage.edit_as(2, other, revoke(1)).await;
+            assert!(revoked.is_ok(), "the thief has outrun its revocation");
+        };
+        stage.beside_a_thief(&[cut_off], 300, work).await;
+    });
+}
+
+#[test]
+fn so_is_one_that_keeps_the_list_of_rules_full() {
+    play_seeds(2, 2, config(), async |stage| {
+        let junk = |number: usize| TokenId((number as u64 + 5000).to_be_bytes());
+        let mut record = PolicyRecord::decode(&stage.bucket.bytes(keys::POLICY)).unwrap();
+        record.rules.revoked.extend((0..MAX_RULES).map(|number| (junk(number), None)));
+        record.rules.revision += 1;
+        stage.bucket.restore(keys::POLICY, record.encode().into());
+        let work = async {
+            assert!(stage.edit_as(2, Machine(0), revoke(1)).await.is_err());
+            stage.edit_as(2, Machine(0), Edit::Reinstate(junk(0))).await.unwrap();
+            stage.sim.sleep(seconds(5)).await;
+            let revoked = stage.edit_as(2, Machine(0), revoke(1)).await;
+            assert!(revoked.is_ok(), "the thief has outrun its revocation");
+        };
+        stage.beside_a_thief(&[Machine(1)], 1, work).await;
+    });
+}
+
+#[test]
+fn of_two_tokens_that_revoke_each_other_one_is_left() {
+    play(2, config(), async |stage| {
+        let crowd = (0..8)
+            .map(|it| stage.edit_as(1 + it % 2, Machine((it % 2).into()), revoke(2 - it % 2)));
+        join_all(crowd).await;
+        assert_eq!(stage.node(Machine(0)).unwrap().in_force().rules.revoked.len(), 1);
+    });
 }

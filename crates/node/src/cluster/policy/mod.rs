@@ -16,8 +16,10 @@
 mod copies;
 pub(crate) mod quarantine;
 mod repeats;
+pub(crate) mod revoking;
 mod rules;
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -25,7 +27,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use roost_engine::{Engine, Signer};
-use roost_format::{Damage, PolicyRecord, Stored, keys};
+use roost_format::{Damage, PolicyRecord, Sender, Stored, keys};
 use roost_protocol::quarantine::{Crashes, Holds};
 use roost_protocol::rules::InForce;
 use tokio::sync::{Notify, watch};
@@ -66,6 +68,9 @@ struct Known {
     crashes: Crashes,
     holds: Arc<Holds>,
     in_force: Arc<InForce>,
+    announced: revoking::Announced,
+    /// When each sender may next begin an edit, if this node is still cut off then.
+    next_edits: BTreeMap<Sender, Instant>,
     /// The state of the bucket's object, if that was last seen to hold exactly this.
     stored_as: Option<Condition>,
     /// When the bucket or a peer was last asked for news, and answered.

@@ -19,6 +19,8 @@ use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
 use crate::world::{Condition, Instant, Runtime};
 
+const BEING_REVOKED: &str = "An operator is revoking this token";
+
 impl Policy {
     pub fn in_force(&self) -> Arc<InForce> {
         self.known.lock().in_force.clone()
@@ -74,12 +76,18 @@ impl Policy {
     ) -> Result<(), Failure> {
         let Cluster { tasks, config, .. } = &*self.cluster;
         let (deadline, request) = (tasks.now() + config.patience, Request::new(key, edit));
+        if self.must_give_way(edit, by.sender) {
+            return Err(Failure::retry(BEING_REVOKED));
+        }
         let work = async {
             // `policy` may be an older one that someone has put back. An edit of that would be
             // undone by any peer or copy with a later revision.
             let peers = self.peers();
             let asked = join_all(peers.iter().map(|peer| self.ask_for_rules(peer)));
-            join(asked, self.learn_latest_copy()).await;
+            let (answers, ()) = join(asked, self.learn_latest_copy()).await;
+            if answers.iter().filter(|&&it| it).count() * 2 < answers.len() {
+                self.leave_a_gap(by.sender).await;
+            }
             self.spread(self.store_edit(edit, request, by, tenant, deadline).await?).await;
             // An editor of an older build settles no intent.
             _ = self.record(request, Ok(Vec::new())).await;
@@ -128,7 +136,11 @@ impl Policy {
     ) -> Result<Rules, Failure> {
         let mut may_have_landed = false;
         let Cluster { tasks, store, .. } = &*self.cluster;
+        let mut has_lost = false;
         loop {
+            if std::mem::replace(&mut has_lost, true) {
+                self.announce(edit, by.sender).await;
+            }
             let found = read_stored(store).await;
             let mut records = self.read_records().await;
             // After a pause of this process, the timer may be the last to know.
@@ -150,6 +162,11 @@ impl Policy {
             if let Some(earlier) = records.outcome(request) {
                 return earlier.map(|_| rules).map_err(refusal);
             }
+            match self.must_give_way(edit, by.sender) {
+                true if may_have_landed => return Err(Failure::unknown(BEING_REVOKED)),
+                true => return Err(Failure::retry(BEING_REVOKED)),
+                false => {}
+            }
             let next = edited(&rules, edit, tasks.wall_clock()).map_err(|why| format!("{why}."));
             match &next {
                 Ok(next) => records.intend(request, next),
@@ -161,6 +178,10 @@ impl Policy {
             // against the revocation of its token.
             if !self.swap_records(records).await || self.authorize(by, tenant).is_err() {
                 continue;
+            }
+            if next.is_err() {
+                // Or a thief that has filled the list would take each place that is freed.
+                self.announce(edit, by.sender).await;
             }
             let rules = next.map_err(refusal)?;
             let (record, when) = (PolicyRecord { crashes, rules }, Condition::of(found));
@@ -180,6 +201,7 @@ impl Policy {
         let Rules { revision, revoked, suspended, quotas } = &rules;
         let (revoked, suspended, quotas) = (revoked.len(), suspended.len(), quotas.len());
         tracing::info!(revision, revoked, suspended, quotas, "new rules are in force");
+        known.announced.forget_settled(&rules);
         (known.in_force, known.stored_as) = (Arc::new(InForce::new(rules)), None);
         drop(known);
         self.changed.send_replace(());

@@ -1,0 +1,103 @@
+//! Keeping a stolen token from outrunning its revocation.
+//!
+//! Every edit of the rules is a compare-and-swap, and an editor with hundreds under way would win
+//! nearly all of them. So a revocation that has lost one is announced to every peer, and the token's own
+//! edits are refused until it has landed. A revocation that loses none announces nothing.
+//!
+//! A node that is cut off from most of its peers may hear no announcement. There each token's edits
+//! leave gaps, which are long enough for another's to win.
+//!
+//! A thief can announce revocations too, but only of tokens that it could simply revoke, and a new
+//! token's id is not among those. No announcement has to arrive: it only ever delays an edit.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use roost_format::{Rules, Sender, TokenId};
+use roost_protocol::rules::Edit;
+use serde::{Deserialize, Serialize};
+
+use super::Policy;
+use crate::cluster::Cluster;
+use crate::cluster::messages::Message;
+use crate::world::Instant;
+
+/// Long enough for an operator to make room, if the thief has filled the list of rules.
+const HEEDED_FOR: Duration = Duration::from_secs(60);
+/// An edit needs four in which no other writes, and itself writes for about eight.
+const ROUND_TRIPS_BETWEEN_EDITS: u32 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Revocation {
+    token: TokenId,
+    by: Sender,
+}
+
+impl Revocation {
+    fn of(edit: &Edit, by: Sender) -> Option<Self> {
+        let &Edit::Revoke(token, _) = edit else { return None };
+        Some(Self { token, by })
+    }
+
+    fn is_pending(self, rules: &Rules) -> bool {
+        let is_revoked =
+            |sender| matches!(sender, Sender::Token(id) if rules.revoked.contains_key(&id));
+        !is_revoked(Sender::Token(self.token)) && !is_revoked(self.by)
+    }
+}
+
+/// The pending revocations, and when each was last announced.
+#[derive(Default)]
+pub(super) struct Announced(BTreeMap<Revocation, Instant>);
+
+impl Announced {
+    pub fn forget_settled(&mut self, rules: &Rules) {
+        self.0.retain(|revocation, _| revocation.is_pending(rules));
+    }
+}
+
+impl Policy {
+    /// Does nothing unless the edit revokes another's token.
+    pub(super) async fn announce(&self, edit: &Edit, by: Sender) {
+        let Cluster { tasks, network, .. } = &*self.cluster;
+        let revocation = Revocation::of(edit, by).filter(|it| Sender::Token(it.token) != by);
+        if let Some(revocation) = revocation {
+            self.handle_announcement(revocation);
+            self.tell_peers(Message::Revoking(revocation), tasks, &**network).await;
+        }
+    }
+
+    pub fn handle_announcement(&self, revocation: Revocation) {
+        let (now, mut known) = (self.cluster.tasks.now(), self.known.lock());
+        known.announced.0.retain(|_, at| now - *at < HEEDED_FOR);
+        if revocation.is_pending(&known.in_force.rules) {
+            known.announced.0.insert(revocation, now);
+        }
+    }
+
+    pub(super) async fn leave_a_gap(&self, by: Sender) {
+        let Cluster { tasks, store, .. } = &*self.cluster;
+        let take_turn = || {
+            let (now, mut known) = (tasks.now(), self.known.lock());
+            known.next_edits.retain(|_, at| *at > now);
+            let taken_until = known.next_edits.get(&by).copied();
+            let gap = store.link().round_trip * ROUND_TRIPS_BETWEEN_EDITS;
+            known.next_edits.entry(by).or_insert(now + gap);
+            taken_until
+        };
+        while let Some(at) = take_turn() {
+            tasks.sleep(at - tasks.now()).await;
+        }
+    }
+
+    /// Two tokens that revoke each other race as ever, since otherwise neither could.
+    pub(super) fn must_give_way(&self, edit: &Edit, by: Sender) -> bool {
+        let now = self.cluster.tasks.now();
+        let target = Revocation::of(edit, by).map(|it| Sender::Token(it.token));
+        self.known.lock().announced.0.iter().any(|(revocation, &at)| {
+            Sender::Token(revocation.token) == by
+                && Some(revocation.by) != target
+                && now - at < HEEDED_FOR
+        })
+    }
+}
