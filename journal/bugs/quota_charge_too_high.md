@@ -1,6 +1,6 @@
 # quota_charge_too_high: a fault could leave a tenant charged for storage that it had freed
 
-**Status:** fixed; open for about 40 s after an import that fails at the last moment. **Kind:** false refusal.
+**Status:** fixed; open for about 40 s after an import that runs out of time at the last moment, or fails beside another transfer. **Kind:** false refusal.
 
 **How it showed.** A database of 1 MB was emptied, and its node killed at once. After a wake and a sleep the tenant was still charged the megabyte.
 
@@ -25,5 +25,11 @@ that it keeps, at the cost of one more commit (`audits_go_round_the_ledger_and_s
 (`a_damaged_database_keeps_no_audit_from_finding_a_lost_refund`).
 
 **Attacked again.** While the raise of a failed import stood, a write that was within the quota got a final 403, which also bound its key. The ledger now answers 503 for as long as an import's raise is unsettled
-(`a_refusal_for_the_room_of_an_import_that_failed_is_not_final`). The room still cannot be used meanwhile: `the_room_of_an_import_that_failed_can_be_used_at_once` is expected to fail.
+(`a_refusal_for_the_room_of_an_import_that_failed_is_not_final`).
 A ledger whose record, or whose dead owner's, is damaged stops no deletion (`a_damaged_ledger_stops_no_deletion`). By reading: one that hangs does, with 503, and 32 rows stay unsettled only while their databases are damaged or stay awake after a failed deletion.
+
+**A further fix.** An owner that itself refuses an import after its raise now drops that import's pin and ends the epoch in its next round, so the room is back within a second or two
+(`the_room_of_an_import_that_failed_can_be_used_at_once`). Bringing the epoch's end forward alone did nothing, since the pin kept the database awake.
+
+**What is left.** The epoch cannot end under another transfer's pin without failing that transfer, nor while an attempt that timed out may be repeated. Lowering the charge within the epoch would let such an attempt exceed the quota.
+The tenant gets 503 for that room meanwhile: `so_can_that_of_one_whose_database_is_being_exported` is expected to fail.

@@ -11,7 +11,7 @@ use roost_protocol::scheduler::Account;
 use super::checkpoint::{Then, checkpoint};
 use super::gc::GcIntent;
 use super::open::{HeldKey, MaintenanceLock, OpenDatabase};
-use super::quota::ask_to_replace_open;
+use super::quota::{abandon_import, ask_to_replace_open};
 use super::repeats::KeyUse;
 use super::replace::{recall, replace};
 use super::serve::{admit, pass_gate};
@@ -68,7 +68,8 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
                 if let Err(exists) = check_target(&database, replacement) {
                     return Ok(Answer::Refused(exists));
                 }
-                Ok(Answer::Ready(Pin::to(&database.pin(term.tasks.now())?.record)))
+                let image = database.pin(Some(replacement.key), term.tasks.now())?;
+                Ok(Answer::Ready(Pin::to(&image.record)))
             };
             settle(term, call, &database, replacement, prepare).await?
         }
@@ -167,7 +168,12 @@ async fn swap_in(
         let _key = key;
         replace(&term, lock, &replacement, &tenant, &contents, deadline).await
     };
-    see_through(term, database, work).await?
+    let replaced = see_through(term, database, work).await?;
+    if let Err(Failure::BadRequest { .. }) = replaced {
+        database.pins().end_for(replacement.key);
+        abandon_import(&term.service, database, deadline);
+    }
+    replaced
 }
 
 /// A checkpoint puts all that was committed where any node can read it, and has passed the gate.
@@ -192,7 +198,7 @@ async fn snapshot(
         let _memory = database.memory_to_checkpoint()?;
         see_through(term, database, catch_up).await?;
     }
-    Ok(database.pin(term.tasks.now())?.record.clone())
+    Ok(database.pin(None, term.tasks.now())?.record.clone())
 }
 
 /// Runs maintenance in a task of its own, because a swap must be seen through even if its client leaves.

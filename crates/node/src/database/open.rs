@@ -331,11 +331,11 @@ impl OpenDatabase {
     }
 
     /// Begins a pin to the record as it is now.
-    pub fn pin(&self, now: Instant) -> Result<Arc<Image>, Failure> {
+    pub fn pin(&self, only_for: Option<RequestKey>, now: Instant) -> Result<Arc<Image>, Failure> {
         let State { pins, base, is_over: false, .. } = &mut *self.state.lock() else {
             return Err(ExecuteError::Closed.into());
         };
-        let has_begun = pins.begin(&base.image, now);
+        let has_begun = pins.begin(&base.image, only_for, now);
         let refusal = || Failure::overloaded("Too many transfers of this database are under way");
         has_begun.then(|| base.image.clone()).ok_or_else(refusal)
     }

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use roost_format::RequestKey;
+
 use super::gc::GcIntent;
 use crate::cluster::admin::Pin;
 use crate::storage::image::Image;
@@ -13,9 +15,16 @@ const MAX_PINS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Pins {
-    /// Each is an image, whose layers are not deleted while it is held, and the time at which it ends.
-    open: Vec<(Arc<Image>, Instant)>,
+    open: Vec<Held>,
     uploads: Option<Uploads>,
+}
+
+struct Held {
+    /// Its layers are not deleted while it is held.
+    image: Arc<Image>,
+    until: Instant,
+    /// The key of the replacement that it is for, unless any other transfer has it too.
+    only_for: Option<RequestKey>,
 }
 
 /// Other nodes are writing layers under this epoch, and may die before those are named. They can be
@@ -36,20 +45,36 @@ impl Drop for Uploads {
 
 impl Pins {
     /// False if there are too many.
-    pub fn begin(&mut self, image: &Arc<Image>, now: Instant) -> bool {
-        if self.extend(Pin::to(&image.record), now) {
+    pub fn begin(
+        &mut self,
+        image: &Arc<Image>,
+        only_for: Option<RequestKey>,
+        now: Instant,
+    ) -> bool {
+        if let Some(held) = self.renew(Pin::to(&image.record), now) {
+            held.only_for.take_if(|key| Some(*key) != only_for);
             return true;
         }
         let has_room = self.open.len() < MAX_PINS;
-        self.open.extend(has_room.then(|| (image.clone(), now + Pin::LASTS)));
+        let until = now + Pin::LASTS;
+        self.open.extend(has_room.then(|| Held { image: image.clone(), until, only_for }));
         has_room
     }
 
     /// False if it is over.
     pub fn extend(&mut self, pin: Pin, now: Instant) -> bool {
+        self.renew(pin, now).is_some()
+    }
+
+    fn renew(&mut self, pin: Pin, now: Instant) -> Option<&mut Held> {
         self.uploads.iter_mut().for_each(|uploads| uploads.last_heard = now);
-        let found = self.open.iter_mut().find(|(image, _)| Pin::to(&image.record) == pin);
-        found.map(|(_, end)| *end = now + Pin::LASTS).is_some()
+        let held = self.open.iter_mut().find(|it| Pin::to(&it.image.record) == pin)?;
+        held.until = now + Pin::LASTS;
+        Some(held)
+    }
+
+    pub fn end_for(&mut self, key: RequestKey) {
+        self.open.retain(|it| it.only_for != Some(key));
     }
 
     pub fn expect_layers(&mut self, gc_intent: GcIntent, now: Instant) {
@@ -66,7 +91,7 @@ impl Pins {
 
     /// Returns whether any is left.
     pub fn expire(&mut self, now: Instant) -> bool {
-        self.open.retain(|&(_, end)| now < end);
+        self.open.retain(|it| now < it.until);
         !self.open.is_empty()
     }
 }

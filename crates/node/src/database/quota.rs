@@ -187,6 +187,13 @@ pub(super) async fn ask_to_replace_open(
     asked
 }
 
+/// For an import that has been refused after its raise, and so will not be tried again in this epoch.
+pub(super) fn abandon_import(service: &Service, database: &OpenDatabase, deadline: Instant) {
+    if let Some(by) = database.must_end_by.lock().as_mut().filter(|by| **by == deadline) {
+        *by = service.tasks.now();
+    }
+}
+
 /// Whether some quota may refuse what `tenant` writes to this database.
 pub(super) fn has_a_say(service: &Service, name: &DatabaseName, tenant: &Tenant) -> bool {
     !matches!(quota_for(service, name, tenant), Ok(None))

@@ -358,29 +358,52 @@ async fn fail_an_import(stage: &Stage, bytes: u64) {
     assert!(join(stage.call(Machine(0), import), remove_its_key).await.0.is_err());
 }
 
+/// The last of them keeps the epoch from ending for a while, and so the raise from being refunded.
+async fn fail_an_import_beside_exports(stage: &Stage, bytes: u64) {
+    let export = async {
+        loop {
+            stage.sim.sleep(seconds(5)).await;
+            _ = stage.export(0).await;
+        }
+    };
+    futures::future::select(Box::pin(export), Box::pin(fail_an_import(stage, bytes))).await;
+}
+
 #[test]
 fn a_refusal_for_the_room_of_an_import_that_failed_is_not_final() {
     play(1, config(), async |stage| {
-        fail_an_import(&stage, 2_500_000).await;
+        fail_an_import_beside_exports(&stage, 2_500_000).await;
         let written = format!("{:?}", stage.sql(2, &FILL).await);
         assert!(!written.contains("QUOTA"), "{written}");
     });
 }
 
-/// A known issue: its raise stands until its owner has ended the epoch.
+async fn use_the_room_of_the_import(stage: &Stage) {
+    let keep_it_awake = async {
+        for _ in 0..30 {
+            stage.sql(0, &["SELECT 1"]).await.unwrap();
+            stage.sim.sleep(seconds(1)).await;
+        }
+    };
+    let (written, ()) = join(stage.sql(2, &FILL), keep_it_awake).await;
+    assert!(written.is_ok_and(|it| it["type"] == "ok"), "refused within its quota");
+}
+
 #[test]
-#[should_panic(expected = "refused within its quota")]
 fn the_room_of_an_import_that_failed_can_be_used_at_once() {
     play_seeds(1, 1, config(), async |stage| {
         fail_an_import(&stage, 2_500_000).await;
-        let keep_it_awake = async {
-            for _ in 0..30 {
-                stage.sql(0, &["SELECT 1"]).await.unwrap();
-                stage.sim.sleep(seconds(1)).await;
-            }
-        };
-        let (written, ()) = join(stage.sql(2, &FILL), keep_it_awake).await;
-        assert!(written.is_ok_and(|it| it["type"] == "ok"), "refused within its quota");
+        use_the_room_of_the_import(&stage).await;
+    });
+}
+
+/// A known issue: its raise stands until its owner has ended the epoch, and a transfer puts that off.
+#[test]
+#[should_panic(expected = "refused within its quota")]
+fn so_can_that_of_one_whose_database_is_being_exported() {
+    play_seeds(1, 1, config(), async |stage| {
+        fail_an_import_beside_exports(&stage, 2_500_000).await;
+        use_the_room_of_the_import(&stage).await;
     });
 }
 
@@ -409,7 +432,7 @@ fn a_damaged_ledger_stops_no_deletion() {
 #[test]
 fn an_import_that_fails_is_refunded_although_its_database_never_sleeps() {
     play(1, config(), async |stage| {
-        fail_an_import(&stage, 1 << 30).await;
+        fail_an_import_beside_exports(&stage, 1 << 30).await;
         let (counted, truth) = stage.counted_and_true().await;
         assert_ne!(counted, truth);
         for _ in 0..60 {
