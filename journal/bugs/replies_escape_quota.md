@@ -1,6 +1,6 @@
 # replies_escape_quota: a tenant could keep any amount in the bucket for good, as the replies of failed writes
 
-**Status:** fixed; open for replies whose merge finds no memory. **Kind:** broken promise.
+**Status:** fixed. **Kind:** broken promise.
 
 **How it showed.** A tenant with a quota of 1 MiB kept 100 MB under names that stood for no database.
 
@@ -19,8 +19,10 @@ Both now leave a [deferred search](late_layer.md), which names the tenant and is
 and their layer is rewritten even if it is larger than other merges may be. That can cost eight bytes written for each that is dropped. The tests are `large_replies_do_not_stay_although_the_sweep_could_not_wake_their_database`,
 `large_replies_do_not_stay_under_a_name_outside_every_quota_when_their_owner_dies`, `expired_replies_do_not_stay_in_a_layer_that_is_mostly_live_pages` and `expired_replies_do_not_stay_beside_more_pages_than_a_checkpoint_may_merge`.
 
-**The slack.** Expired replies may stay beside pages of eight times their size, as old pages may. A merge never waits for memory, so one that finds none is left for the database's next checkpoint, which may never come:
-`expired_replies_do_not_stay_although_memory_was_short_when_they_expired` is expected to fail.
+**The slack.** Expired replies may stay beside pages of eight times their size, as old pages may.
+
+**A third fix.** A merge never waits for memory, and one that found none was left for the database's next checkpoint, which might never come. A sleep that leaves more expired replies than a full merge would
+now leaves a deferred search too, which wakes the database again with backoff. That costs a write, and a wake some minutes later. The test is `expired_replies_do_not_stay_although_memory_was_short_when_they_expired`.
 
 **Attacked again.** In the simulator, the sweep of a node with 103 such databases ended 3.5 s later than that of a node with none, and their replies left the bucket. So did those of a fleet that was drained whole. By reading: a wake that is held back keeps one of the sweep's 16 places for up to 20 s, which delays only the deletion of that log.
 

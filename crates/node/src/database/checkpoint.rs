@@ -140,6 +140,8 @@ pub(super) async fn checkpoint(
         Then::Keep if is_under_quota => budget_under_quota(&layers, record.age),
         Then::Keep => MAX_MERGE_BYTES,
     };
+    let may_stay = (is_under_quota && then == Then::Release)
+        .then(|| replies_left_after(&layers, record.age, budget_under_quota(&layers, record.age)));
     let mut spilled = None;
     if then != Then::HandOver || Spill::is_needed(&record, &service.config) {
         layers.retain(|stock| stock.live_bytes(record.age) > 0);
@@ -190,6 +192,11 @@ pub(super) async fn checkpoint(
         layers.insert(0, Stock { layer, first_block, live: Vec::new() });
     }
     record.layers = layers.iter().map(|stock| stock.layer.reference).collect();
+    let staying = record.layers.iter().map(|layer| hoarded_bytes(layer, record.age));
+    if may_stay.is_some_and(|bytes| staying.sum::<u64>() > bytes) {
+        // The merge was cut short, and no other checkpoint need ever come.
+        quota::look_again_later(term, database);
+    }
 
     if broken!(DeleteBeforeTheSwap)
         && let Some(gc_intent) = &gc_intent

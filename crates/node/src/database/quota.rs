@@ -231,10 +231,15 @@ pub(super) fn stay_in_log(term: &Term, database: &OpenDatabase) {
 /// For a database that is kept awake under a name that no quota covers. A sweep could not tell whose
 /// replies those are, so the bucket is told.
 pub(super) fn name_the_hoarder(term: &Term, database: &OpenDatabase) {
+    if term.service.policy.in_force().storage_quota_over(&database.name).is_none() {
+        look_again_later(term, database);
+    }
+}
+
+/// Leaves a deferred search, which wakes the database for as long as it sleeps on too many replies.
+pub(super) fn look_again_later(term: &Term, database: &OpenDatabase) {
     let (service, Account { tenant, database: name }) = (term.service.clone(), &database.account);
-    if service.policy.in_force().storage_quota_over(name).is_none()
-        && !database.has_deferred_search.swap(true, Relaxed)
-    {
+    if !database.has_deferred_search.swap(true, Relaxed) {
         let subject = Subject::Quota(tenant.clone(), name.clone());
         let write = async move { defer(&service, subject, FIRST_WAIT).await };
         term.service.tasks.spawn(Runtime::Background, write);

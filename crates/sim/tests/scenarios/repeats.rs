@@ -534,9 +534,7 @@ fn expired_replies_do_not_stay_beside_more_pages_than_a_checkpoint_may_merge() {
     });
 }
 
-/// A known issue: a merge never waits for memory, and the database then sleeps.
 #[test]
-#[should_panic(expected = "expired replies are still in the bucket")]
 fn expired_replies_do_not_stay_although_memory_was_short_when_they_expired() {
     play_seeds(1, 1, Config { memory_bytes: 4 << 30, ..sleepy() }, async |stage| {
         stage.allow_bytes(20_000_000).await;
