@@ -28,6 +28,7 @@ const PATCHES: &[&str] = &[
     "patches/fts5-locale.patch",
     "patches/whole-writes.patch",
     "patches/inner-parents.patch",
+    "patches/inner-children.patch",
     "patches/concat.patch",
     "patches/fts5-utf16.patch",
     "patches/fts5-secure-delete.patch",

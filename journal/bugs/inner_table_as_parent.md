@@ -14,4 +14,8 @@ the export failed the integrity check. So it did after a `DELETE` that a key to 
 **Cost.** A key to `NAME_content` works in stock SQLite for as long as it refuses nothing. Here its child cannot be written while foreign keys are on, and its actions do not run.
 
 **Attacked.** On a real node, with a key to an inner table of `vec0`, and one to a table that became an inner one later. Both exports were imported. The cost is a real difference from stock SQLite, and
-`api.md` states it. A child's rows from before stay when their parent goes.
+`api.md` states it.
+
+**A second fix.** A child could still have rows, from an import or from a time when foreign keys were off, and they were orphaned without an error when their parent went.
+With `inner-children.patch`, a client's write to the virtual table, or its `DROP`, fails with `SQLITE_CONSTRAINT` while such a child has any row and foreign keys are on. The check comes before the module is called,
+and the message names the child. `the_children_of_an_inner_table_are_not_orphaned` fails without it. It costs such a database every write to that index, where stock SQLite refuses only some, until the child is rebuilt without its key.

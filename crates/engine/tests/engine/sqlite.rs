@@ -634,12 +634,48 @@ async fn an_inner_table_of_an_index_is_no_parent_of_a_foreign_key() {
         let create = "CREATE VIRTUAL TABLE f USING fts5(x)";
         client.all_ok(&[create, "INSERT INTO f VALUES ('old')", &child]).await;
         assert_eq!(client.sql("INSERT INTO child VALUES (1, 1)").await, "SQLITE_ERROR", "{parent}");
-        let orphan = "INSERT INTO child VALUES (1, 1)";
-        client.all_ok(&["PRAGMA foreign_keys = OFF", orphan, "PRAGMA foreign_keys = ON"]).await;
         let writes = ["INSERT INTO f VALUES ('new')", "DELETE FROM f WHERE rowid = 1"];
         client.all_ok(&["BEGIN", writes[0], writes[1], "SAVEPOINT flush", "COMMIT"]).await;
         let checks = ["SELECT rowid FROM f('old OR new')", "PRAGMA integrity_check"];
         assert_eq!(client.all(&checks).await, ["2", "ok"], "{parent}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_children_of_an_inner_table_are_not_orphaned() {
+    for (module, row, parent, shape) in [
+        ("fts5(x)", "(rowid, x) VALUES (1, 'a')", "f_content ON DELETE CASCADE", ""),
+        ("fts4(x)", "(rowid, x) VALUES (1, 'a')", "F_CONTENT", "WITHOUT ROWID"),
+        ("rtree(id, x, y)", "VALUES (1, 0, 0)", "f_rowid", ""),
+        ("vec0(x float[1])", "(rowid, x) VALUES (1, '[0]')", "f_rowids", ""),
+    ] {
+        let mut client = with_vectors(Limits::default().memory_bytes);
+        let (insert, replace) = (format!("INSERT INTO f {row}"), format!("REPLACE INTO f {row}"));
+        client
+            .all_ok(&[
+                &format!("CREATE VIRTUAL TABLE f USING {module}"),
+                &format!("CREATE VIRTUAL TABLE g USING {module}"),
+                &format!("CREATE TABLE child(a PRIMARY KEY REFERENCES {parent}) {shape}"),
+                &format!("CREATE TABLE childless(a REFERENCES {parent})"),
+                "CREATE TABLE t(x)",
+                "CREATE TRIGGER clear AFTER INSERT ON t BEGIN DELETE FROM f; END",
+                &insert,
+                "PRAGMA foreign_keys = OFF",
+                "INSERT INTO child VALUES (1)",
+                "PRAGMA foreign_keys = ON",
+                "BEGIN",
+                &format!("INSERT INTO g {row}"),
+            ])
+            .await;
+        let update = "UPDATE f SET x = x WHERE rowid = 1";
+        for sql in ["DELETE FROM f", &replace, update, "INSERT INTO t VALUES (1)", "DROP TABLE f"] {
+            let told = client.sql(sql).await;
+            assert!(told.starts_with("SQLITE_CONSTRAINT"), "{module}: {sql}: {told}");
+        }
+        let checks = ["SELECT f.rowid FROM f, g", "PRAGMA integrity_check"];
+        client.all_ok(&["COMMIT"]).await;
+        assert_eq!(client.all(&checks).await, ["1", "ok"], "{module}");
+        client.all_ok(&["DROP TABLE child", "DELETE FROM f", "DROP TABLE f"]).await;
     }
 }
 
