@@ -49,6 +49,8 @@ const HABIT_PRAGMAS: &[&str] = &[
     "wal_autocheckpoint",
 ];
 
+pub(super) const HIDDEN_OPTIMIZE: &str = "a query cannot optimize through a view; call optimize(...) or pragma_optimize in the query itself";
+
 #[derive(Clone, Copy, Debug)]
 pub enum Action<'a> {
     /// `file` is `None` if it is computed.
@@ -101,6 +103,8 @@ pub(super) struct Asked {
     pub drop_cascades: bool,
     /// It may commit new statistics, or a merged search index, although SQLite calls it a read.
     pub optimizes: bool,
+    /// SQLite calls it a write. This is known even of one from the cache.
+    writes: bool,
     /// It goes through a view or a trigger.
     is_indirect: bool,
     reads_a_table: bool,
@@ -168,8 +172,21 @@ impl Sandbox {
         (self.asked, self.dropped_table) = (Asked::default(), None);
     }
 
-    pub fn note_optimize(&mut self) {
+    /// A search table reads its content only as it runs, when its query already counts as a read.
+    pub fn judge_optimize(&mut self) -> Verdict {
+        if !self.compiling && !self.trusted {
+            if !self.asked.optimizes && !self.asked.writes {
+                return self.deny(HIDDEN_OPTIMIZE);
+            }
+            // The table may keep what it has compiled.
+            self.taint();
+        }
         self.asked.optimizes = true;
+        Verdict::Allow
+    }
+
+    pub fn note_write(&mut self) {
+        self.asked.writes = true;
     }
 
     pub fn note_drop(&mut self, table: &str) {

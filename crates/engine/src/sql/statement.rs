@@ -5,8 +5,9 @@ use std::ffi::c_int;
 use roost_hrana::{Effect, Error, NamedArg, RowError, Rows, TooLarge, Value, ValueRef};
 
 use super::errors::may_leave_a_trace;
+use super::intent::may_optimize;
 use super::kind::begins_read_only;
-use super::sandbox::StandIn;
+use super::sandbox::{HIDDEN_OPTIMIZE, StandIn};
 use super::{Kind, PARSE_ERROR, settings};
 use crate::BadRequest;
 use crate::vfs::{self, Connection, SqliteError, Statement, codes};
@@ -103,13 +104,16 @@ pub fn compile_first<'c, 's>(
     let (own, rest) = compiled?;
     let empty = || invalid(NO_STATEMENT, "the SQL is empty");
     let mut statement = own.ok_or_else(empty)?;
+    let text = &sql[..sql.len() - rest.len()];
     let kind = match asked.kind {
         _ if statement.is_explain() => Kind::Other,
-        Kind::Begin { .. } => {
-            Kind::Begin { read_only: begins_read_only(&sql[..sql.len() - rest.len()]) }
-        }
+        Kind::Begin { .. } => Kind::Begin { read_only: begins_read_only(text) },
         kind => kind,
     };
+    let is_query = statement.is_readonly() && !statement.is_explain() && kind != Kind::Pragma;
+    if asked.optimizes && is_query && !may_optimize(text) {
+        return Err(invalid("SQLITE_AUTH", HIDDEN_OPTIMIZE));
+    }
     if let (Kind::Pragma, Some(stand_in)) = (kind, asked.stand_in) {
         let query = match stand_in {
             StandIn::Query(query) => query.to_owned(),

@@ -440,6 +440,9 @@ impl<'a> Runner<'a> {
         let has_compiled = compiled.is_ok();
         let outcome = compiled.and_then(|mut statement| {
             let is_readonly = statement.is_readonly();
+            if !is_readonly {
+                connection.context().sandbox.note_write();
+            }
             let optimizes = connection.context().sandbox.latest_optimizes();
             // SQLite asks nothing about a DROP TRIGGER IF EXISTS that finds none, and calls it a read.
             let is_query = is_readonly && kind != Kind::Unknown && !optimizes;

@@ -111,8 +111,10 @@ unsafe extern "C" fn authorize(
     };
     // SAFETY: as above, and the name is null, which differs from any other, or a string.
     unsafe {
-        if optimizer.is_some_and(|(name, its)| ffi::sqlite3_stricmp(name, its.as_ptr()) == 0) {
-            with_context(data, |context| context.sandbox.note_optimize());
+        if optimizer.is_some_and(|(name, its)| ffi::sqlite3_stricmp(name, its.as_ptr()) == 0)
+            && with_context(data, |context| context.sandbox.judge_optimize()) == Verdict::Deny
+        {
+            return ffi::SQLITE_DENY;
         }
     }
     if code == ffi::SQLITE_READ {

@@ -120,11 +120,10 @@ async fn a_request_that_optimizes_binds_its_key() {
         "PRAGMA main.OPTIMIZE(2)",
         "SELECT * FROM t CROSS JOIN pragma_optimize",
         "SELECT optimize(f) FROM f",
-        "SELECT * FROM tidy",
+        "SELECT \"OPTIMIZE\" (f) FROM f",
     ] {
         let db = TestDatabase::new();
-        let view = "CREATE VIEW tidy AS SELECT optimize(f) FROM f";
-        db.client().all_ok(&["CREATE TABLE t(x UNIQUE)", view]).await;
+        db.client().all_ok(&["CREATE TABLE t(x UNIQUE)"]).await;
         // With a second table to look at, the pragma is a write to SQLite too.
         let searches = sql.starts_with("SELECT") && !sql.contains("pragma");
         let search = if searches { "VIRTUAL TABLE f USING fts4" } else { "TABLE f(x)" };
@@ -144,23 +143,45 @@ async fn a_request_that_optimizes_binds_its_key() {
     }
 }
 
-/// A known issue: nothing tells that query from one that only reads, and a read must cost no write.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a late copy commits")]
 async fn no_copy_of_a_failed_query_that_optimizes_commits() {
-    let db = TestDatabase::with_table().await;
-    let (txid, query) = (db.opened.txid(), "SELECT * FROM tidy");
-    assert_eq!(db.client().sql(query).await, "SQLITE_ERROR");
-    let is_bound = db.opened.txid() > txid;
-    db.client()
-        .all_ok(&[
-            "CREATE VIRTUAL TABLE f USING fts4",
-            "CREATE VIEW tidy AS SELECT optimize(f) FROM f",
-            "INSERT INTO f VALUES ('a')",
-            "INSERT INTO f VALUES ('b')",
-        ])
-        .await;
-    let pages = db.recover();
-    db.client().all_ok(&[query]).await;
-    assert!(is_bound || db.recover() == pages, "a late copy commits");
+    for (query, runs) in [
+        ("SELECT optimize(f) FROM f", true),
+        ("SELECT * FROM f CROSS JOIN pragma_optimize", true),
+        ("SELECT optimize/**/(f) FROM f", false),
+        ("SELECT * FROM tidy", false),
+        ("SELECT * FROM analysed", false),
+        ("SELECT * FROM over_tidy", false),
+    ] {
+        let db = TestDatabase::with_table().await;
+        let txid = db.opened.txid();
+        assert_eq!(db.client().sql(query).await, "SQLITE_ERROR");
+        assert_eq!(db.opened.txid() > txid, runs, "whether {query} binds its key");
+        db.client()
+            .all_ok(&[
+                "CREATE VIRTUAL TABLE f USING fts4",
+                "CREATE VIEW tidy AS SELECT docid AS rowid, optimize(f) AS a FROM f",
+                "CREATE VIEW analysed AS SELECT * FROM pragma_optimize",
+                "CREATE VIRTUAL TABLE over_tidy USING fts4(a, content=tidy)",
+                "INSERT INTO f VALUES ('a')",
+                "INSERT INTO f VALUES ('b')",
+            ])
+            .await;
+        let pages = db.recover();
+        let told = db.client().sql(query).await;
+        assert_eq!(!told.starts_with("SQLITE_"), runs, "{query}: {told}");
+        assert!(runs || db.recover() == pages, "a late copy of {query} commits");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_may_optimize_through_a_trigger_that_is_newer_than_its_compilation() {
+    let db = TestDatabase::new();
+    let (mut writer, insert) = (db.client(), "INSERT INTO t VALUES (1)");
+    let tables = ["CREATE TABLE t(x)", "CREATE VIRTUAL TABLE f USING fts4"];
+    db.client().all_ok(&tables).await;
+    writer.all_ok(&["CREATE TEMP TABLE kept(x)", insert, insert]).await;
+    let trigger = "CREATE TRIGGER g AFTER INSERT ON t BEGIN SELECT optimize(f) FROM f; END";
+    db.client().all_ok(&[trigger]).await;
+    writer.all_ok(&[insert, insert]).await;
 }

@@ -276,6 +276,11 @@ async fn whatever_sql_can_build_can_be_imported() {
         "CREATE TABLE t (x); CREATE VIRTUAL TABLE content USING fts4(content=t)",
         "CREATE TABLE t (x); CREATE VIRTUAL TABLE [a b] USING fts4(content=t, languageid=content)",
         "CREATE VIRTUAL TABLE r USING rtree(id, a, b); CREATE TABLE t (x REFERENCES r_parent(none))",
+        "CREATE TABLE f_docsize (id INTEGER PRIMARY KEY); CREATE TABLE t (x REFERENCES f_docsize); \
+         INSERT INTO t VALUES (NULL); DROP TABLE f_docsize; CREATE VIRTUAL TABLE f USING fts5(x)",
+        "CREATE VIRTUAL TABLE f USING fts4; INSERT INTO f VALUES ('a'); \
+         CREATE VIEW v AS SELECT docid AS rowid, optimize(f) AS x FROM f; \
+         CREATE VIRTUAL TABLE g USING fts4(x, content=v)",
         "CREATE TABLE docs_source (body); CREATE VIRTUAL TABLE docs USING fts4(content=docs_source)",
         "CREATE TABLE f_content (x); CREATE TRIGGER g AFTER INSERT ON f_content BEGIN SELECT 1; END; \
          CREATE VIRTUAL TABLE f USING fts4(content=f_content)",
