@@ -1,16 +1,19 @@
 # subgraph_save_dropped: a LangGraph run returned, though its subgraph had failed to save
 
-**Status:** fixed for `interrupt()`; open for a subgraph's breakpoints without `durability="sync"`. **Kind:** lost data.
+**Status:** fixed. **Kind:** lost data.
 
-**How it showed.** Two workers answered the first of a subgraph's two questions. Both were shown the second, and only one answer was stored. The other's save had been refused with `Conflict`. Any other error of a save would do the same.
+**How it showed.** Two workers answered the first of a subgraph's two questions. Both were shown the second, and only one answer was stored. The other's save had been refused with `Conflict`. Any other error of a save did the same,
+at a breakpoint too, and when a subgraph sent its parent a `Command`. `durability="sync"` did not help at an `interrupt_after`, which stops the subgraph before LangGraph waits for the save.
 
-**Cause.** LangGraph raises the error of a background save only if no exception is on its way, and a subgraph stops by raising one. The root then stored the interrupt as usual.
+**Cause.** LangGraph raises the error of a background save only if no exception is on its way, and a subgraph stops by raising one.
 
-**Fix.** The saver remembers that a subgraph's save has failed, until that subgraph is tried again, and raises the error when the same run's root stores an interrupt.
+**Fix.** Importing `roost.langgraph` wraps the exits of LangGraph's two executors. If the exception is only such a signal, and a task has failed with one of Roost's errors, that error is raised instead.
+So the subgraph's node fails just as it does when the subgraph runs to its end.
 
-**Test.** `test_a_run_whose_subgraph_could_not_save_its_answer_does_not_show_the_next_question`, which fails without the fix under each durability.
-The `exit` case of `test_a_run_whose_subgraph_could_not_save_does_not_stop_quietly_at_its_breakpoint` is expected to fail.
+**Test.** `test_a_run_whose_subgraph_could_not_save_its_answer_does_not_show_the_next_question`, `test_a_run_whose_subgraph_could_not_save_does_not_stop_quietly_at_its_breakpoint`
+and `test_no_way_out_of_a_nested_subgraph_drops_the_error_of_its_last_save`. Each fails without the fix.
 
-**Cost.** A saver remembers the errors of its last 1,024 such steps.
+**Cost.** The package depends on a private module of LangGraph's, and warns as it is imported if that has gone.
 
-**What is left.** At an `interrupt_before` or `interrupt_after` the root stores nothing, so the saver may not be called again and cannot raise. With `sync`, LangGraph itself waits for each checkpoint and raises its error.
+**What failed.** The first fix remembered the error in the saver, and raised it when the root stored the interrupt. But at a breakpoint the root stores nothing, and need not call the saver again.
+By reading, a saver cannot add a callback to a run that has begun either.

@@ -605,14 +605,7 @@ def test_a_run_whose_subgraph_could_not_save_its_answer_does_not_show_the_next_q
     assert slow.invoke(Command(resume="next"), thread(name))["log"] == ["fast", "next"]
 
 
-UNTOLD = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="LangGraph drops the error, and calls the saver no more",
-)
-
-
-@pytest.mark.parametrize("durability", ["sync", pytest.param("exit", marks=UNTOLD)])
+@pytest.mark.parametrize("durability", ["sync", "exit"])
 def test_a_run_whose_subgraph_could_not_save_does_not_stop_quietly_at_its_breakpoint(
     proxied: roost.Client, proxy: Proxy, name: str, durability: Durability
 ) -> None:
@@ -627,3 +620,37 @@ def test_a_run_whose_subgraph_could_not_save_does_not_stop_quietly_at_its_breakp
     proxy.after_each = refuse_the_subgraphs_saves
     with pytest.raises(roost.Rejected):
         graph.invoke(None, thread(name), durability=durability)
+
+
+class Unlucky(RoostSaver):
+    """Loses the innermost graph's save after its first node."""
+
+    def _thread_of(self, config: Any) -> Any:
+        thread = super()._thread_of(config)
+        put = thread.put
+
+        def fail(config: Any, checkpoint: Any, metadata: Any, versions: Any) -> Any:
+            if "|" in config["configurable"]["checkpoint_ns"] and metadata["step"] == 1:
+                raise roost.Rejected("TOKEN_EXPIRED", "the token has expired")
+            return put(config, checkpoint, metadata, versions)
+
+        thread.put = fail  # type: ignore[method-assign, assignment]
+        return thread
+
+
+@pytest.mark.parametrize("durability", ["sync", "async", "exit"])
+@pytest.mark.parametrize("stop", ["interrupt_after", "interrupt_before", "command"])
+async def test_no_way_out_of_a_nested_subgraph_drops_the_error_of_its_last_save(
+    client: roost.Client, name: str, durability: Durability, stop: str
+) -> None:
+    inner = StateGraph(Turns).add_node("first", lambda _: {"log": ["first"]})
+    inner.add_node("second", lambda _: Command(graph=Command.PARENT, update={"log": ["second"]}))
+    options: dict[str, Any] = {stop: ["first" if stop == "interrupt_after" else "second"]}
+    inner.add_edge(START, "first").add_edge("first", "second")
+    graph: Any = inner.compile() if stop == "command" else inner.compile(**options)
+    for saver in (None, Unlucky(client)):
+        graph = StateGraph(Turns).add_node("in", graph).add_edge(START, "in").compile(saver)
+    with pytest.raises(roost.Rejected):
+        graph.invoke({"log": []}, thread(name), durability=durability)
+    with pytest.raises(roost.Rejected):
+        await graph.ainvoke({"log": []}, thread(f"{name}-async"), durability=durability)

@@ -19,7 +19,6 @@ INLINE_BYTES = 256
 _REMEMBERED_THREADS = 4096
 _REMEMBERED_CHANNELS = 64
 _REMEMBERED_SAVES = 16384
-_REMEMBERED_FAILURES = 1024
 
 
 class Tip(NamedTuple):
@@ -69,29 +68,12 @@ class Hints:
 
     It also has the ids of the latest saves. LangGraph may store a task's writes before their
     checkpoint, so only one that is known to have been saved can be missed.
-
-    And it has the errors of subgraphs' saves, which LangGraph drops if the subgraph is interrupted.
     """
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._tips: OrderedDict[str, Tips] = OrderedDict()
         self._saved: OrderedDict[str, None] = OrderedDict()
-        self._failed: OrderedDict[str, dict[str, Exception]] = OrderedDict()
-
-    def note_failure(self, step: str, ns: str, error: Exception) -> None:
-        with self._lock:
-            self._failed.setdefault(step, {})[ns] = error
-            if len(self._failed) > _REMEMBERED_FAILURES:
-                self._failed.popitem(last=False)
-
-    def forget_failure(self, step: str, ns: str) -> None:
-        with self._lock:
-            self._failed.get(step, {}).pop(ns, None)
-
-    def failure(self, step: str) -> Exception | None:
-        with self._lock:
-            return next(iter(self._failed.get(step, {}).values()), None)
 
     def note_saved(self, checkpoint_id: str) -> None:
         with self._lock:

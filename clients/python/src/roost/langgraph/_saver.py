@@ -18,8 +18,11 @@ from .._async import AsyncClient
 from .._databases import Databases
 from .._plan import Plan
 from .._sync import Client
+from ._background import raise_dropped_errors
 from ._pieces import Hints
 from ._thread import Thread
+
+raise_dropped_errors()
 
 
 class RoostSaver(BaseCheckpointSaver[str]):

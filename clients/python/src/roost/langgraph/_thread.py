@@ -112,7 +112,7 @@ class Thread:
                 *([(sql.EXPECT_CHANNELS, [ns, _json(unsent)])] if unsent else []),
             ], {key: piece.tip for key, piece in pieces.items()}
 
-        yield from self._save(config, statements)
+        yield from self._save(statements)
         self._hints.note_saved(checkpoint["id"])
         return self._config(ns, checkpoint["id"])
 
@@ -139,24 +139,12 @@ class Thread:
                 seen = [ns, checkpoint_id, checkpoint_id.run, checkpoint_id.latest]
                 batch.append((sql.EXPECT_NOT_OVERTAKEN, seen))
             if any(name == INTERRUPT for name, _ in writes):
-                if not ns and (unsaved := self._hints.failure(_step(checkpoint_id))):
-                    raise unsaved
                 batch += _expect_no_rival_at_interrupt(ns, checkpoint_id, task)
         batch += inserts(sql.PUT_WRITES, [ns, checkpoint_id, task, path], rows)
         if rows:
-            yield from self._save(config, lambda *_: (batch, {}))
+            yield from self._save(lambda *_: (batch, {}))
 
-    def _save(self, config: RunnableConfig, statements: _Statements) -> Plan[None]:
-        try:
-            yield from self._send(statements)
-        except Error as error:
-            if root := _root_checkpoint(config):
-                # A copy, since the traceback would keep the whole state in memory.
-                copy = type(error)(error.code, error.message)
-                self._hints.note_failure(_step(root), _namespace(config), copy)
-            raise
-
-    def _send(self, statements: _Statements) -> Plan[None]:
+    def _save(self, statements: _Statements) -> Plan[None]:
         """One request, unless what it builds on has been deleted or pruned. Then it sends all."""
         name = self._database.name
         known, is_whole = self._hints.get(name), False
@@ -178,9 +166,6 @@ class Thread:
 
     def get(self, config: RunnableConfig) -> Plan[CheckpointTuple | None]:
         ns = _namespace(config)
-        if root := _root_checkpoint(config):
-            # The subgraph is tried again.
-            self._hints.forget_failure(_step(root), ns)
         queries = [sql.GET_CHECKPOINT, sql.GET_CHANNELS, sql.GET_PIECES, sql.GET_WRITES]
         args = [ns, get_checkpoint_id(config) or None]
         results = yield from or_empty(read(self._database, [(it, args) for it in queries]), [])
@@ -331,11 +316,6 @@ def _root_checkpoint(config: RunnableConfig) -> str | None:
     """For a running subgraph, the checkpoint that the root graph is at."""
     root: str | None = config["configurable"].get("checkpoint_map", {}).get("")
     return root if _namespace(config) and _is_of_a_run(config) else None
-
-
-def _step(checkpoint_id: str) -> str:
-    """Names one run's step from a checkpoint. Only the run that made it has its bare id."""
-    return checkpoint_id.run if isinstance(checkpoint_id, _ReadId) else checkpoint_id
 
 
 def _expect_no_rival(
