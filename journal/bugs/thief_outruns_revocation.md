@@ -7,14 +7,14 @@ Beside 64 it ended in 504 in one run of three. A thief that had filled the list 
 
 **Cause.** Every change is a swap of `policy`, and each editor was as likely to win it as any other.
 
-**Fix.** A revocation that loses a swap, or finds the list full, is announced to every peer. Each then refuses that token's changes with 503, until the token or its revoker has been revoked, or for a minute.
+**Fix.** A revocation that loses a swap, or finds the list full, is announced to every peer. Each then refuses that token's changes with 503, and its keyed lifts of quarantines, which swap `rules/replies` as a change does. That lasts until the token or its revoker has been revoked, or for a minute.
 The thief gains nothing by announcing revocations of its own, since it could as well make them, and does not know a new token's id. Two tokens that revoke each other still race.
 A node that hears from under half of its peers may have missed the news, so there a token begins one change in every 16 round trips to the bucket. `policy/revoking.rs` has both.
 
 **Test.** In the simulator's `tenants.rs`: `so_is_one_that_sends_hundreds_of_changes_at_once`, `so_is_one_that_sends_revocations_through_every_node`, `so_is_one_whose_node_hears_from_no_peer`
 and `so_is_one_that_keeps_the_list_of_rules_full`. Each fails without the fix. `of_two_tokens_that_revoke_each_other_one_is_left` guards against a deadlock that it could bring.
 
-**Cost.** Protocol: one message between nodes, which an older build does not heed. Nothing is stored, and a change that meets no other costs what it did. After a revocation that failed, its token can change no rule for a minute.
+**Cost.** Protocol: one message between nodes, which an older build does not heed. Nothing is stored, and a change that meets no other costs what it did. A lift now asks the peers first, as a change does. After a revocation that failed, its token can change no rule for a minute.
 A node that is cut off, or whose only peer has just died, takes about a dozen changes from one token in 20 s.
 
 **What failed.** The announcement alone left the thief a node that was cut off from its peers.

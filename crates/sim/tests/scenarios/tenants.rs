@@ -1147,19 +1147,21 @@ fn so_is_one_that_sends_hundreds_of_changes_at_once() {
 }
 
 impl Stage {
-    async fn edit_as(&self, token: u8, via: Machine, edit: Edit) -> Result<(), Unanswered> {
+    fn operator(&self, token: u8, via: Machine) -> Caller {
         let (sender, pauses) =
             (Sender::Token(TokenId([token; 8])), self.node(via).unwrap().pauses());
         let admitted = Some(Admitted { signer: None, is_suspendable: false, pauses });
-        let caller = Caller { sender, admitted, ..Caller::ANY_WRITER };
-        let key = format!("{token} {:?}", self.sim.now());
-        self.call(via, async move |node: Node| {
-            node.edit_rules(&edit, caller, None, Some(&key)).await
-        })
-        .await
+        Caller { sender, admitted, ..Caller::ANY_WRITER }
     }
 
-    /// Runs `work` while token 1 keeps `edits_at_once` under way, spread over these nodes.
+    async fn edit_as(&self, token: u8, via: Machine, edit: Edit) -> Result<(), Unanswered> {
+        let (caller, key) = (self.operator(token, via), format!("{token} {:?}", self.sim.now()));
+        let edit = async move |node: Node| node.edit_rules(&edit, caller, None, Some(&key)).await;
+        self.call(via, edit).await
+    }
+
+    /// Runs `work` while token 1 keeps so many requests under way, spread over these nodes. Every other
+    /// one is a revocation, and the rest are lifts.
     async fn beside_a_thief(
         &self,
         nodes: &[Machine],
@@ -1171,7 +1173,16 @@ impl Stage {
             while !is_over.load(Relaxed) {
                 self.sim.sleep(self.sim.dice().seconds(0.001..0.1)).await;
                 let other = TokenId((1000 + number as u64).to_be_bytes());
-                _ = self.edit_as(1, nodes[number % nodes.len()], Edit::Revoke(other, None)).await;
+                let via = nodes[number % nodes.len()];
+                if number.is_multiple_of(2) {
+                    _ = self.edit_as(1, via, Edit::Revoke(other, None)).await;
+                } else {
+                    let (thief, key) = (self.operator(1, via), format!("{:?}", self.sim.now()));
+                    let lift = async move |node: Node| {
+                        node.lift_quarantine(None, thief, None, Some(&key)).await
+                    };
+                    _ = self.call(via, lift).await;
+                }
             }
         };
         let work = async {

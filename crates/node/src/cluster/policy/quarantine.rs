@@ -70,12 +70,12 @@ impl Policy {
             })
         };
         let lift = async {
-            self.reconcile(&self.cluster.store).await;
+            join(self.consult_peers(by.sender), self.reconcile(&self.cluster.store)).await;
             let chosen = self.known.lock().crashes.lifting(is_chosen);
             self.authorize(by, tenant)?;
             // The record comes first, so that every copy lifts the same crashes.
             let ids = chosen.iter().map(|crash| crash.id.to_string()).collect();
-            let ids = self.record(request, Ok(ids)).await.unwrap_or_default();
+            let ids = self.record(request, Ok(ids), by, tenant).await?.unwrap_or_default();
             if key.is_some() {
                 // Another copy may have chosen crashes that this node has not heard of.
                 self.reconcile(&self.cluster.store).await;

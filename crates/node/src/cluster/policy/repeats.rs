@@ -7,12 +7,14 @@
 //! the same compare-and-swap as intents, so no copy applies beside one that is refused.
 
 use bytes::Bytes;
-use roost_format::{EditIntent, OperatorReplies, OperatorReply, Rules, Stored, keys};
+use roost_engine::Caller;
+use roost_format::{EditIntent, OperatorReplies, OperatorReply, Rules, Stored, Tenant, keys};
 use roost_protocol::rules::MAX_RULES;
 use serde::Serialize;
 
 use super::Policy;
-use crate::request::Damaged;
+use super::revoking::BEING_REVOKED;
+use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
 use crate::world::Condition;
@@ -83,11 +85,22 @@ impl Records {
 
 impl Policy {
     /// Returns what the operator is to be told, which is another copy's outcome if that was first.
-    pub(super) async fn record(&self, request: Request, outcome: Outcome) -> Outcome {
+    /// It fails if the operator is being stopped, since a revocation needs this object too.
+    pub(super) async fn record(
+        &self,
+        request: Request,
+        outcome: Outcome,
+        by: Caller,
+        tenant: Option<&Tenant>,
+    ) -> Result<Outcome, Failure> {
         while request.0.is_some() {
             let mut records = self.read_records().await;
             if let Some(first) = records.outcome(request) {
-                return first;
+                return Ok(first);
+            }
+            self.authorize(by, tenant)?;
+            if self.must_give_way(None, by.sender) {
+                return Err(Failure::retry(BEING_REVOKED));
             }
             records.stored.intents.retain(|it| Some(it.request) != request.0);
             records.add(request, outcome.clone());
@@ -95,7 +108,7 @@ impl Policy {
                 break;
             }
         }
-        outcome
+        Ok(outcome)
     }
 
     pub(super) async fn swap_records(&self, Records { stored, when, .. }: Records) -> bool {

@@ -2,7 +2,8 @@
 //!
 //! Every edit of the rules is a compare-and-swap, and an editor with hundreds under way would win
 //! nearly all of them. So a revocation that has lost one is announced to every peer, and the token's own
-//! edits are refused until it has landed. A revocation that loses none announces nothing.
+//! edits, and its lifts of quarantines, are refused until it has landed.
+//! A revocation that loses none announces nothing.
 //!
 //! A node that is cut off from most of its peers may hear no announcement. There each token's edits
 //! leave gaps, which are long enough for another's to win.
@@ -13,6 +14,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::join_all;
 use roost_format::{Rules, Sender, TokenId};
 use roost_protocol::rules::Edit;
 use serde::{Deserialize, Serialize};
@@ -22,6 +24,7 @@ use crate::cluster::Cluster;
 use crate::cluster::messages::Message;
 use crate::world::Instant;
 
+pub(super) const BEING_REVOKED: &str = "An operator is revoking this token";
 /// Long enough for an operator to make room, if the thief has filled the list of rules.
 const HEEDED_FOR: Duration = Duration::from_secs(60);
 /// An edit needs four in which no other writes, and itself writes for about eight.
@@ -75,7 +78,13 @@ impl Policy {
         }
     }
 
-    pub(super) async fn leave_a_gap(&self, by: Sender) {
+    /// Learns the peers' rules, and waits for the sender's turn if most of them do not answer.
+    pub(super) async fn consult_peers(&self, by: Sender) {
+        let peers = self.peers();
+        let answers = join_all(peers.iter().map(|peer| self.ask_for_rules(peer))).await;
+        if answers.iter().filter(|&&it| it).count() * 2 >= answers.len() {
+            return;
+        }
         let Cluster { tasks, store, .. } = &*self.cluster;
         let take_turn = || {
             let (now, mut known) = (tasks.now(), self.known.lock());
@@ -91,9 +100,9 @@ impl Policy {
     }
 
     /// Two tokens that revoke each other race as ever, since otherwise neither could.
-    pub(super) fn must_give_way(&self, edit: &Edit, by: Sender) -> bool {
+    pub(super) fn must_give_way(&self, edit: Option<&Edit>, by: Sender) -> bool {
         let now = self.cluster.tasks.now();
-        let target = Revocation::of(edit, by).map(|it| Sender::Token(it.token));
+        let target = edit.and_then(|it| Revocation::of(it, by)).map(|it| Sender::Token(it.token));
         self.known.lock().announced.0.iter().any(|(revocation, &at)| {
             Sender::Token(revocation.token) == by
                 && Some(revocation.by) != target

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use futures::future::{join, join_all};
+use futures::future::join;
 use roost_engine::Caller;
 use roost_format::{Damage, PolicyRecord, Rules, Sender, Stored, Tenant, keys};
 use roost_protocol::rules::{Edit, InForce, edited};
 use tokio::sync::watch;
 
 use super::repeats::Request;
+use super::revoking::BEING_REVOKED;
 use super::{ANSWER_LIMIT, Policy, copies, read_stored};
 use crate::cluster::Cluster;
 use crate::cluster::envelope::ask;
@@ -18,8 +19,6 @@ use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::Written;
 use crate::world::{Condition, Instant, Runtime};
-
-const BEING_REVOKED: &str = "An operator is revoking this token";
 
 impl Policy {
     pub fn in_force(&self) -> Arc<InForce> {
@@ -76,21 +75,16 @@ impl Policy {
     ) -> Result<(), Failure> {
         let Cluster { tasks, config, .. } = &*self.cluster;
         let (deadline, request) = (tasks.now() + config.patience, Request::new(key, edit));
-        if self.must_give_way(edit, by.sender) {
+        if self.must_give_way(Some(edit), by.sender) {
             return Err(Failure::retry(BEING_REVOKED));
         }
         let work = async {
             // `policy` may be an older one that someone has put back. An edit of that would be
             // undone by any peer or copy with a later revision.
-            let peers = self.peers();
-            let asked = join_all(peers.iter().map(|peer| self.ask_for_rules(peer)));
-            let (answers, ()) = join(asked, self.learn_latest_copy()).await;
-            if answers.iter().filter(|&&it| it).count() * 2 < answers.len() {
-                self.leave_a_gap(by.sender).await;
-            }
+            join(self.consult_peers(by.sender), self.learn_latest_copy()).await;
             self.spread(self.store_edit(edit, request, by, tenant, deadline).await?).await;
             // An editor of an older build settles no intent.
-            _ = self.record(request, Ok(Vec::new())).await;
+            _ = self.record(request, Ok(Vec::new()), by, tenant).await;
             Ok(())
         };
         tasks.within(config.patience, work).await.ok_or_else(too_late)?
@@ -162,7 +156,7 @@ impl Policy {
             if let Some(earlier) = records.outcome(request) {
                 return earlier.map(|_| rules).map_err(refusal);
             }
-            match self.must_give_way(edit, by.sender) {
+            match self.must_give_way(Some(edit), by.sender) {
                 true if may_have_landed => return Err(Failure::unknown(BEING_REVOKED)),
                 true => return Err(Failure::retry(BEING_REVOKED)),
                 false => {}
@@ -228,7 +222,7 @@ impl Policy {
     }
 
     /// Returns whether the peer answered.
-    async fn ask_for_rules(&self, peer: &Peer) -> bool {
+    pub(super) async fn ask_for_rules(&self, peer: &Peer) -> bool {
         let (cluster, route) = (&self.cluster, peer.route());
         let question = Message::RulesAfter(self.in_force().rules.revision);
         let answer = ask::<Option<Rules>>(cluster, &peer.member, route.relay.as_deref(), &question);
