@@ -28,7 +28,7 @@ name their children twice, since a file has no more renewals than its bytes time
 A small file can now keep a check busy for hours, but no more than a client that repeats slow SQL: it runs in slices in its tenant's share, and ends when its client goes or an operator stops its token.
 Each step has half as much time again as a statement. On a node that is slower by more than that, an entry that took all of its 10 s is still refused.
 The tests are `an_export_with_a_slow_index_can_be_imported` and `whatever_sql_had_the_time_to_build_there_is_time_to_check`, which failed before, `a_file_whose_check_finds_rows_for_ever_is_refused`,
-and the fleet's `the_check_of_a_file_ends_with_its_token`.
+and the fleet's `the_check_of_a_file_ends_with_its_token`, which times out if the check does not ask the rules.
 
 **Attacked.** Some seventy scripts were exported and imported, and five more kinds were refused. Two are [stored_like](stored_like.md) and
 [search_table_names](search_table_names.md), and one is [stale_index](stale_index.md). An FTS4 table with `compress=` is no longer held against its content.

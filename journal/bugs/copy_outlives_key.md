@@ -21,3 +21,8 @@ The date helps only if the client's clock is under a minute ahead of the node's,
 And the date made the Python client fail any import that a buffering proxy took over 8 minutes to pass on. With no copy in doubt, it now sends that again undated, as the command does
 (`test_an_import_that_a_proxy_has_taken_long_to_pass_on_is_sent_again_without_its_date`, which failed before). On real nodes, malformed dates got 400, and the released build ignored the header.
 By reading, both clients call a 412 unknown after an attempt in doubt, and a copy is dated only where it enters the fleet.
+
+**Why no fix is possible.** Take a node that is sent an undated `INSERT` under the key K, long after its database last saw any key. In one history K was used before, and the request must apply nothing. In another it was not, and it must apply.
+The request is the same, and so is its connection, since a proxy opens those as it likes. So the stored state must differ, for every set of keys that clients may have chosen, and it must then grow without bound, against the rule that
+every cache has one. Any bounded summary, such as a Bloom filter, either forgets a key or comes to refuse new writes. A longer memory only moves the limit. Refusing undated writes would refuse every stock client,
+and a time read out of the key would trust a clock that the client never offered. Someone who had not written the first argument checked it, and added the last three points.

@@ -29,3 +29,8 @@ And a pragma inside a transaction is ignored by SQLite itself, so there the `DEL
 
 **The judgement, checked.** By reading the two tests. Their streams are the same, and one wants the cascade that the other forbids, so no server passes both. The same is true of the `DROP`, where the refusal was chosen:
 so what is shown is that a refusal costs a promise, and not that none can be built.
+
+**Why no fix is possible.** A stream turns foreign keys off, runs a statement and closes. The same token then deletes a parent on a new stream. A node can cascade, keep the children, or refuse.
+The last two make the second stream's answer depend on the first one's setting, which the promises forbid twice over (P6, and D24), and which two connections to a stock SQLite do not do. Nothing else in the requests says whether
+their sender took the setting to last. So every answer but the present one is itself a broken promise, for the application that did nothing wrong. The refusal of a `DROP` is such a breach, and was accepted since no application drops tables as everyday work.
+The one case that a node can recognise, a pragma with no statement after it, already gets an error. Someone who had written neither fix checked this against the promises and both tests.
