@@ -21,4 +21,8 @@ A write cannot simply expect its checkpoint, or expect it to be the latest: Lang
 
 **Attacked.** One worker played 878 random histories of eight steps here and on `InMemorySaver`: nested subgraphs, the functional API, `Send`, parallel interrupts, retries, edits, forks and time travel, under each durability.
 The only `Conflict` was the documented one, for parallel calls of a subgraph that has `checkpointer=True`. Of 445 histories with no failing node, 5 differed, and each of those differs from run to run in memory too.
-Of the rest, whose nodes may fail at every other call and so race with their neighbours, 14 differed; those were not traced. Then a second worker was let in between two requests, 522 times. That found [subgraph_save_dropped](subgraph_save_dropped.md).
+Of the rest, whose nodes may fail at every other call and so race with their neighbours, 14 differed. Then a second worker was let in between two requests, 522 times. That found [subgraph_save_dropped](subgraph_save_dropped.md).
+
+**Those differences, traced.** They are LangGraph's own. When a node fails, a neighbour's result is stored only if it came before the run's executor shut down, and a slower saver changes who is first.
+That harness was not kept, so `clients/python/tests/differential.py` was written in its likeness, with more failing nodes. Of 900 histories with synchronous `invoke`, 124 differed from `InMemorySaver`.
+In all 124, that saver also differed from itself when its calls were delayed by up to 20 ms. All 900 were then played with each call given to both savers in one order, and every read agreed. None met a `Conflict`.
