@@ -34,6 +34,11 @@ pub trait Offload: Sync {
     fn take_preempted(&self) -> Duration {
         Duration::ZERO
     }
+
+    /// Asked before each slice. If so, the request is undone and refused as that slice begins.
+    fn is_crowded_out(&self) -> bool {
+        false
+    }
 }
 
 impl<F: Fn(Box<dyn FnOnce() + Send>) + Sync> Offload for F {

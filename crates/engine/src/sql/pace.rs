@@ -75,6 +75,9 @@ impl Pace {
                 view.fail(ExecuteError::CrowdedOut);
             }
         }
+        if vfs::is_crowded_out() {
+            view.fail(ExecuteError::CrowdedOut);
+        }
         view.failure().is_none() && !self.is_overdue(view)
     }
 

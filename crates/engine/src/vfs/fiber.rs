@@ -47,6 +47,7 @@ pub(super) struct Fiber<'a> {
     stays_offloaded: Cell<bool>,
     waited: Cell<Duration>,
     preempted: Cell<Duration>,
+    is_crowded_out: Cell<bool>,
     pub cancelled: Cell<bool>,
 }
 
@@ -54,8 +55,14 @@ pub(super) struct Fiber<'a> {
 #[derive(Clone, Copy, Debug)]
 pub struct Cancelled;
 
-/// With what [`Offload::take_preempted`] has said.
-type Resume = Result<Duration, Cancelled>;
+/// What [`Offload`] has said of a slice.
+#[derive(Clone, Copy, Default)]
+struct Slice {
+    preempted: Duration,
+    is_crowded_out: bool,
+}
+
+type Resume = Result<Slice, Cancelled>;
 type Poller<'a> = dyn FnMut(&mut Context<'_>) -> Poll<()> + Send + 'a;
 
 enum Pause {
@@ -88,7 +95,7 @@ pub async fn run<T: Send + 'static>(
             (suspended, outcome) = Box::pin(suspended.resume_offloaded(offload, allowance)).await?;
             outcome
         } else {
-            suspended.resume(Ok(Duration::ZERO))
+            suspended.resume(Ok(Slice::default()))
         };
         match outcome {
             CoroutineResult::Return(output) => return Ok(output),
@@ -133,6 +140,10 @@ pub fn take_preempted() -> Duration {
     with_current(|fiber| fiber.preempted.take()).unwrap_or_default()
 }
 
+pub fn is_crowded_out() -> bool {
+    with_current(|fiber| fiber.is_crowded_out.get()).unwrap_or(false)
+}
+
 pub fn is_offloaded() -> bool {
     with_current(|fiber| fiber.stays_offloaded.get()).unwrap_or(false)
 }
@@ -164,7 +175,9 @@ impl Fiber<'_> {
             let (began, _taken_along) = (self.engine.env.stopwatch(), super::note(None));
             let resume = self.yielder.suspend(pause);
             self.cancelled.set(resume.is_err());
-            self.preempted.set(self.preempted.get() + resume.unwrap_or_default());
+            let slice = resume.unwrap_or_default();
+            self.preempted.set(self.preempted.get() + slice.preempted);
+            self.is_crowded_out.set(slice.is_crowded_out);
             self.waited.set(self.waited.get() + self.engine.env.stopwatch().saturating_sub(began));
             self.running_since.set(None);
             swap_current(ptr::from_ref(self).cast());
@@ -215,6 +228,7 @@ impl<T: Send + 'static> Suspended<T> {
                 stays_offloaded: Cell::new(false),
                 waited: Cell::new(Duration::ZERO),
                 preempted: Cell::new(Duration::ZERO),
+                is_crowded_out: Cell::new(false),
                 cancelled: Cell::new(resume.is_err()),
             };
             swap_current(ptr::from_ref(&fiber).cast());
@@ -234,10 +248,11 @@ impl<T: Send + 'static> Suspended<T> {
         let (hand_back, handed_back) = oneshot::channel();
         // It stays ours until its turn, so that it is cancelled as soon as this is dropped.
         let waiting = Arc::new(Mutex::new(Some(self)));
-        let (wanted, preempted) = (Arc::downgrade(&waiting), offload.take_preempted());
+        let wanted = Arc::downgrade(&waiting);
+        let slice = Slice { preempted: offload.take_preempted(), is_crowded_out: offload.is_crowded_out() };
         offload.offload(Box::new(move || {
             let Some(mut fiber) = wanted.upgrade().and_then(|it| it.lock().take()) else { return };
-            let outcome = fiber.resume(Ok(preempted));
+            let outcome = fiber.resume(Ok(slice));
             // If nobody is waiting any more, the fiber is cancelled here.
             drop(hand_back.send((fiber, outcome)));
             drop(thread);

@@ -21,7 +21,9 @@ use std::sync::Once;
 
 pub use connection::{Connection, SqliteError};
 pub use crash::{note, note_activity, note_reach, report_crash_with};
-pub use fiber::{is_cancelled, is_offloaded, offload, run, take_preempted, wait, waited};
+pub use fiber::{
+    is_cancelled, is_crowded_out, is_offloaded, offload, run, take_preempted, wait, waited,
+};
 pub use heap::{
     allow_overdraft, hold_columns, hold_pages, hold_reply, hold_script, is_overdrawn,
     may_keep_memory, refusal, renew_limit, return_memory, take_growth, wait_if_owed,

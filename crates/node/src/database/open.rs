@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use roost_breaks::broken;
-use roost_engine::{Caller, Closed, Cut, Database, ExecuteError, SourceError};
+use roost_engine::{Caller, Closed, Cut, Database, ExecuteError, Offload, SourceError};
 use roost_format::{
     Age, Changes, Commit, DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock, IdempotencyRecord,
     LayerId, LogRecord, MAX_INLINE_BYTES, RequestKey, Tenant, TxId,
@@ -442,6 +442,7 @@ impl OpenDatabase {
         first: &FirstCopy,
         request: &roost_engine::Request,
         running: Option<Permit<Runner>>,
+        offload: &dyn Offload,
         deadline: Instant,
     ) -> Result<Ungated, Failure> {
         let account = request.holder().account();
@@ -449,11 +450,10 @@ impl OpenDatabase {
         authorize()?;
         let _executing = self.begin_executing(request)?;
         let key = u128::from_le_bytes(first.key().0);
-        let offload = term.service.scheduler.offload.of(account);
         let began = term.tasks.now();
         // As long as it would wait for CPU, which leaves it time to run.
         let patience = (deadline - began).saturating_sub(term.service.config.patience / 4);
-        let executed = self.engine.execute_in(running, patience, request, key, &offload).await?;
+        let executed = self.engine.execute_in(running, patience, request, key, offload).await?;
         let mut needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
         if let Some(are_on) = executed.foreign_keys {
             let remember = foreign_keys::remember(term, self, request, are_on, deadline);

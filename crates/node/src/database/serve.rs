@@ -22,7 +22,7 @@ use super::table::{Absent, IfUnused};
 use super::{Service, Term, admin, foreign_keys, marker};
 use crate::cluster::messages::{Addressee, Call, Outcome, Sql, Work};
 use crate::request::{Description, Failure};
-use crate::runtime::scheduler::{Permit, Run, Turn};
+use crate::runtime::scheduler::{Permit, Run, Scheduler, Turn};
 use crate::runtime::tasks::unless;
 use crate::world::{Condition, HangUp, Instant};
 
@@ -125,12 +125,16 @@ async fn run(
                 term.service.cpu_meter.count_request(&account);
                 let cpu = &term.service.scheduler.cpu;
                 // Boxed, or every request that waits for its turn would have room for it.
-                let work = Box::pin(in_use.execute(term, &first, &request, running, call.deadline));
-                let work = cpu.run(&account, turn, &mut run.used, work);
-                let executed = unless(hang_up, work).await;
+                let work =
+                    in_use.execute(term, &first, &request, running, &run.slices, call.deadline);
+                let work = cpu.run(&account, turn, &mut run.used, Box::pin(work));
+                let executed = unless(&mut hang_up, work).await;
                 feedback.used += run.used;
                 match executed {
-                    None | Some(Err(Failure::Overloaded(_))) => drop(run),
+                    None => drop(run),
+                    Some(Err(Failure::Overloaded(_))) => {
+                        unless(hang_up, Box::pin(run.refuse(call.deadline))).await;
+                    }
                     Some(_) => run.finish(),
                 }
                 match executed.ok_or_else(hung_up)? {
@@ -206,15 +210,13 @@ async fn admit_run<'a>(
     request: &Request,
     call: &Call,
 ) -> Result<Run<'a>, Failure> {
-    let reruns = &term.service.scheduler.reruns;
-    if request.in_transaction() {
-        return Ok(reruns.begin(account, request.body_hash()));
-    }
+    let Scheduler { reruns, offload, .. } = &*term.service.scheduler;
+    let mut run = reruns.begin(offload.of(account), request.caller().read_only, request.body_hash());
     let wait = LONGEST_WAIT.min((call.deadline - term.tasks.now()) / 2);
-    let run = reruns.admit(account, request.body_hash(), wait).await;
-    run.ok_or_else(|| {
-        Failure::overloaded("Too many slow requests on this node are being sent again")
-    })
+    if request.in_transaction() || run.admit(wait).await {
+        return Ok(run);
+    }
+    Err(Failure::overloaded("Too many slow requests on this node are being sent again"))
 }
 
 /// Waits until the request may begin. `None` if that takes too long.

@@ -14,7 +14,7 @@ use roost_sim::world::{Dropped, Machine};
 use roost_sim::{CpuCost, Process, Unanswered};
 use serde_json::json;
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, seconds};
 
 /// Several times a real machine's, so that a few hundred requests a second are too many.
 const COST: CpuCost = CpuCost {
@@ -321,9 +321,7 @@ fn slow_queries_whose_clients_give_up_early_end_in_turn_and_hold_up_no_small_com
     });
 }
 
-/// A known issue: a rerun is known by its body.
 #[test]
-#[should_panic(expected = "they never end")]
 fn slow_queries_whose_retries_have_other_bodies_end_in_turn() {
     play(1, fixed(), async |stage| {
         let databases = prepare(&stage, 16).await;
@@ -340,9 +338,39 @@ fn slow_queries_whose_retries_have_other_bodies_end_in_turn() {
     });
 }
 
-/// A known issue: two tenants can take all the places for reruns.
+/// Each attempt of `count` clients on `databases` has another body, and ends with the node's answer.
+fn ask_in_other_words(count: usize, databases: usize, rows: u64, time: Duration) {
+    play_seeds(1, 1, fixed(), move |stage| async move {
+        let (stage, databases) = (&stage, &prepare(&stage, databases).await);
+        let ask = async |client: usize| {
+            let database = databases[client % databases.len()];
+            for rows in (rows + client as u64..).step_by(count) {
+                if stage.request(OWNER, count_to(rows, None, database)).await.is_ok() {
+                    return;
+                }
+            }
+        };
+        let all = join_all((0..count).map(&ask));
+        assert!(stage.sim.within(time, all).await.is_some(), "they never end");
+    });
+}
+
 #[test]
-#[should_panic(expected = "Too many slow requests on this node are being sent again")]
+fn so_do_those_of_one_database() {
+    ask_in_other_words(12, 1, 5 * SLOW, seconds(150));
+}
+
+#[test]
+fn so_do_those_that_each_need_a_whole_thread() {
+    ask_in_other_words(3, 3, 21 * SLOW, seconds(100));
+}
+
+#[test]
+fn so_do_hundreds() {
+    ask_in_other_words(300, 300, SLOW / 4, seconds(120));
+}
+
+#[test]
 fn the_reruns_of_two_tenants_runaways_get_no_other_tenants_rerun_refused() {
     play(1, fixed(), async |stage| {
         let databases = prepare(&stage, 3).await;

@@ -16,28 +16,40 @@ pub(crate) struct OffloadThreads {
     queue: Mutex<OffloadQueue<Slice>>,
 }
 
-struct OneRequest<'a> {
+pub(crate) struct OneRequest<'a> {
     threads: &'a Arc<OffloadThreads>,
-    account: &'a Account,
-    preempted: Arc<Mutex<Duration>>,
+    pub(super) account: &'a Account,
+    times: Arc<Mutex<Times>>,
+}
+
+#[derive(Default)]
+struct Times {
+    ran: Duration,
+    preempted: Duration,
+}
+
+impl OneRequest<'_> {
+    pub(super) fn ran(&self) -> Duration {
+        self.times.lock().ran
+    }
 }
 
 impl roost_engine::Offload for OneRequest<'_> {
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
-        let slice = Slice { work, preempted: self.preempted.clone() };
+        let slice = Slice { work, times: self.times.clone() };
         self.threads.queue.lock().push(self.account, slice);
         self.threads.begin_slices();
     }
 
     fn take_preempted(&self) -> Duration {
-        std::mem::take(&mut self.preempted.lock())
+        std::mem::take(&mut self.times.lock().preempted)
     }
 }
 
 struct Slice {
     work: Box<dyn FnOnce() + Send>,
     /// Its request's.
-    preempted: Arc<Mutex<Duration>>,
+    times: Arc<Mutex<Times>>,
 }
 
 impl Waiter for Slice {
@@ -53,8 +65,8 @@ impl OffloadThreads {
     }
 
     /// Where the engine should send slices that are to be charged to `account`.
-    pub fn of<'a>(self: &'a Arc<Self>, account: &'a Account) -> impl roost_engine::Offload + 'a {
-        OneRequest { threads: self, account, preempted: Arc::default() }
+    pub fn of<'a>(self: &'a Arc<Self>, account: &'a Account) -> OneRequest<'a> {
+        OneRequest { threads: self, account, times: Arc::default() }
     }
 
     /// Returns for how long `work` lost its processor to SQL on the request threads. What other
@@ -73,13 +85,15 @@ impl OffloadThreads {
 
     pub(super) fn begin_slices(self: &Arc<Self>) {
         let next_turn = || self.queue.lock().next_turn(self.tasks.now());
-        while let Some((id, account, Slice { work, preempted })) = next_turn() {
+        while let Some((id, account, Slice { work, times })) = next_turn() {
             let threads = self.clone();
             self.tasks.offload(Box::new(move || {
                 let began = threads.tasks.stopwatch();
                 let lost = threads.run_preemptible(work);
-                *preempted.lock() += lost;
                 let took = threads.tasks.stopwatch().saturating_sub(began);
+                let mut times = times.lock();
+                (times.ran, times.preempted) = (times.ran + took, times.preempted + lost);
+                drop(times);
                 threads.meter.record_offloaded(&account, took);
                 threads.queue.lock().handle_ran(id, &account, took);
                 threads.begin_slices();

@@ -1,159 +1,110 @@
-//! Admission control for slow requests that have been dropped unfinished, and are sent again.
-//!
-//! Equal shares of the CPU can be too small for any request to end by its deadline, and the same
-//! requests would then fail together for ever. So their *reruns* take turns: a few begin at a time,
-//! and the rest are refused before they have cost anything. A rerun is known by its account and its
-//! body, so no other request waits here.
+//! Runs a node's [`Reruns`](cpu::Reruns).
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_format::Tenant;
-use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::tuning::cpu::{
-    BURST, DROPPED_MEMORY, LONGEST_WAIT, RERUNS_PER_DATABASE, RERUNS_PER_THREAD,
-};
-use rustc_hash::FxHashMap;
+use roost_engine::Offload;
+use roost_protocol::scheduler::cpu::{self, Attempt, Had};
+use tokio::sync::Notify;
 
-use super::{Permit, Semaphores};
-use crate::runtime::tasks::Tasks;
+use super::offload::OneRequest;
+use crate::runtime::tasks::{Tasks, until};
 use crate::world::Instant;
-
-/// With the hash of its body.
-type RequestId = (Account, u64);
 
 pub(crate) struct Reruns {
     tasks: Tasks,
-    dropped: Mutex<Dropped>,
-    few: Places,
-    alone: Places,
+    state: Mutex<cpu::Reruns>,
+    place_freed: Notify,
 }
 
-#[derive(Clone, Copy)]
-enum Lane {
-    /// No one tenant can fill it.
-    Few,
-    /// One for each thread, for those that were dropped even among a few.
-    Alone,
-}
-
-#[derive(Default)]
-struct Dropped {
-    /// Where each is to run next, and when it was last seen.
-    requests: FxHashMap<RequestId, (Lane, Instant)>,
-    last_swept: Instant,
-}
-
-/// They are taken in this order, so a tenant's backlog does not stand in the node's line.
-struct Places {
-    of_account: Semaphores<Account>,
-    of_tenant: Semaphores<Tenant>,
-    of_node: Semaphores<()>,
-}
-
-type Place = (Permit<Account>, Permit<Tenant>, Permit<()>);
-
-/// A request that may run. Unless it is [finished](Self::finish), it has been dropped.
+/// One attempt at a request. Unless it is [finished](Self::finish), it has been dropped.
 pub(crate) struct Run<'a> {
-    reruns: &'a Reruns,
-    request: (&'a Account, u64),
-    began: Instant,
+    pub slices: Slices<'a>,
     /// Its time on the request threads.
     pub used: Duration,
-    place: Option<Box<Place>>,
     is_finished: bool,
+}
+
+/// The offload threads, for as long as the attempt may have them.
+pub(crate) struct Slices<'a> {
+    reruns: &'a Reruns,
+    attempt: Mutex<Attempt>,
+    threads: OneRequest<'a>,
 }
 
 impl Reruns {
     pub fn new(tasks: Tasks, threads: usize) -> Self {
-        let few = RERUNS_PER_THREAD * threads;
-        Self {
-            tasks,
-            dropped: Mutex::default(),
-            few: Places::new(RERUNS_PER_DATABASE, few / 2, few),
-            alone: Places::new(1, threads, threads),
-        }
+        Self { tasks, state: Mutex::new(cpu::Reruns::new(threads)), place_freed: Notify::new() }
     }
 
-    /// `None` if it is a rerun, and has found no place within `wait`.
-    pub async fn admit<'a>(
-        &'a self,
-        account: &'a Account,
-        body_hash: u64,
-        wait: Duration,
-    ) -> Option<Run<'a>> {
-        let lane = self.dropped.lock().lane(account, body_hash, self.tasks.now());
-        let mut place = None;
-        if let Some(lane) = lane {
-            let places = match lane {
-                Lane::Few => &self.few,
-                Lane::Alone => &self.alone,
-            };
-            place = Some(Box::pin(self.tasks.within(wait, places.acquire(account))).await?);
+    pub fn begin<'a>(&'a self, threads: OneRequest<'a>, read_only: bool, hash: u64) -> Run<'a> {
+        let sender = (threads.account.clone(), read_only);
+        let attempt = Mutex::new(Attempt::new(sender, hash, self.tasks.now()));
+        Run {
+            slices: Slices { reruns: self, attempt, threads },
+            used: Duration::ZERO,
+            is_finished: false,
         }
-        let mut run = self.begin(account, body_hash);
-        run.place = place;
-        Some(run)
-    }
-
-    /// For a request that must not wait.
-    pub fn begin<'a>(&'a self, account: &'a Account, body_hash: u64) -> Run<'a> {
-        let (request, began) = ((account, body_hash), self.tasks.now());
-        Run { reruns: self, request, began, used: Duration::ZERO, place: None, is_finished: false }
-    }
-}
-
-impl Dropped {
-    fn lane(&mut self, account: &Account, body_hash: u64, now: Instant) -> Option<Lane> {
-        if self.requests.is_empty() {
-            return None;
-        }
-        if now - self.last_swept > DROPPED_MEMORY / 2 {
-            self.last_swept = now;
-            self.requests.retain(|_, (_, seen)| now - *seen < DROPPED_MEMORY);
-        }
-        let (lane, seen) = self.requests.get_mut(&(account.clone(), body_hash))?;
-        *seen = now;
-        Some(*lane)
-    }
-}
-
-impl Places {
-    fn new(account: usize, tenant: usize, node: usize) -> Self {
-        Self {
-            of_account: Semaphores::new(account),
-            of_tenant: Semaphores::new(tenant),
-            of_node: Semaphores::new(node),
-        }
-    }
-
-    async fn acquire(&self, account: &Account) -> Box<Place> {
-        Box::new((
-            self.of_account.acquire(account.clone()).await,
-            self.of_tenant.acquire(account.tenant.clone()).await,
-            self.of_node.acquire(()).await,
-        ))
     }
 }
 
 impl Run<'_> {
+    /// False if its body is a rerun's, and it has found no place within `wait`.
+    pub async fn admit(&mut self, wait: Duration) -> bool {
+        let (Reruns { tasks, state, place_freed }, attempt) =
+            (self.slices.reruns, self.slices.attempt.get_mut());
+        state.lock().recognise(attempt, tasks.now());
+        if !attempt.lacks_place() {
+            return true;
+        }
+        let place = until(place_freed, || state.lock().admit(attempt, tasks.now()).then_some(()));
+        Box::pin(tasks.within(wait, place)).await.is_some()
+    }
+
     /// It has had an answer that its client need not ask for again.
     pub fn finish(mut self) {
         self.is_finished = true;
+    }
+
+    /// It is refused. If that is for want of a place, this takes a random time, so that a crowd comes back spread out.
+    pub async fn refuse(mut self, deadline: Instant) {
+        let (Reruns { tasks, state, .. }, pauses) =
+            (self.slices.reruns, self.slices.attempt.get_mut().lacks_place());
+        drop(self);
+        if pauses {
+            let longest = (2 * state.lock().pause()).min((deadline - tasks.now()) * 3 / 4);
+            tasks.sleep(longest.mul_f64(tasks.random() as f64 / u64::MAX as f64)).await;
+        }
+    }
+}
+
+impl Offload for Slices<'_> {
+    fn offload(&self, slice: Box<dyn FnOnce() + Send>) {
+        self.threads.offload(slice);
+    }
+
+    fn take_preempted(&self) -> Duration {
+        self.threads.take_preempted()
+    }
+
+    fn is_crowded_out(&self) -> bool {
+        let Reruns { tasks, state, .. } = self.reruns;
+        !state.lock().may_go_on(&mut self.attempt.lock(), self.threads.ran(), tasks.now())
     }
 }
 
 impl Drop for Run<'_> {
     fn drop(&mut self) {
-        let Self { reruns, request: (account, body_hash), .. } = *self;
-        let request = || (account.clone(), body_hash);
-        if self.is_finished {
-            if self.place.is_some() {
-                reruns.dropped.lock().requests.remove(&request());
-            }
-        } else if self.used > BURST && reruns.tasks.now() - self.began > LONGEST_WAIT {
-            let lane = if self.place.is_some() { Lane::Alone } else { Lane::Few };
-            reruns.dropped.lock().requests.insert(request(), (lane, reruns.tasks.now()));
+        let (Reruns { tasks, state, place_freed }, attempt) =
+            (self.slices.reruns, self.slices.attempt.get_mut());
+        let had = Had { on_request_threads: self.used, offloaded: self.slices.threads.ran() };
+        if !self.is_finished {
+            state.lock().handle_dropped(attempt, had, tasks.now());
+        } else if attempt.has_place() || !had.offloaded.is_zero() {
+            state.lock().handle_finished(attempt, had, tasks.now());
+        }
+        if attempt.has_place() {
+            place_freed.notify_waiters();
         }
     }
 }

@@ -5,11 +5,14 @@
 //! account that has to wait in them is held back by the nodes that take its requests ([`Window`]).
 
 mod offload;
+mod places;
 mod queue;
+mod reruns;
 mod sustained;
 mod window;
 
 pub use self::offload::{OffloadQueue, SliceId};
 pub use self::queue::CpuQueue;
+pub use self::reruns::{Attempt, Had, Reruns};
 pub use self::sustained::Sustained;
 pub use self::window::{Feedback, Window};

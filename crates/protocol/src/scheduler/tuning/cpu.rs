@@ -40,7 +40,11 @@ pub const OFFLOAD_THREADS_PER_TENANT: usize = OFFLOAD_THREADS / 8;
 pub const RERUNS_PER_THREAD: usize = 4;
 /// A database has no more offload threads than this.
 pub const RERUNS_PER_DATABASE: usize = 2;
-/// Such a request is forgotten once it has not been sent for this long.
+/// A rerun with another body is taken for one once it has had one part in this many of what the last had.
+pub const RERUN_SHOWS_AT: u32 = 4;
+/// A tenant that was refused a place keeps its turn for this long, which outlasts most clients' backoff.
+pub const TURN_KEPT: Duration = Duration::from_secs(10);
+/// A dropped request is forgotten once it has not been sent for this long.
 pub const DROPPED_MEMORY: Duration = Duration::from_secs(60);
 
 /// How long calls should wait at a busy owner: long enough that it never runs dry between two
