@@ -19,7 +19,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::connections::Connection;
 use crate::handler::Reply;
+use crate::http2::HEAD_BYTES;
 use crate::problem::Problem;
+use crate::server::STREAM_WINDOW_BYTES;
 
 pub const MAX_BODY_BYTES: usize = 32 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -172,6 +174,15 @@ pub async fn collect(
     Ok(bytes.into())
 }
 
+/// What HTTP/2 takes in of a body that is not being read: a stream's window, and trailers.
+pub fn unread_bytes(connection: &Connection, body: &impl Chunks) -> usize {
+    if !connection.is_multiplexed() {
+        return 0;
+    }
+    let window = u64::from(STREAM_WINDOW_BYTES);
+    body.size_hint().upper().unwrap_or(window).min(window) as usize + HEAD_BYTES
+}
+
 /// Many clients read no reply until they have sent everything. Closing on them would show as a
 /// broken connection, which hides both our advice and the fact that nothing was executed.
 ///
@@ -297,7 +308,7 @@ mod tests {
         let _held = calm.charge(Use::Requests, REQUEST_BYTES);
         let _hoard = holder(&ledger, 1).charge(Use::Requests, 400 << 20);
         ledger.handle_resident(2 << 30, 2 << 30);
-        connection.begin_request().charge_to(&calm, 0).expect("its head is refused");
+        connection.begin_request().charge_to(&calm).expect("its head is refused");
         let shrink = async {
             sleep(Duration::from_secs(1)).await;
             ledger.handle_resident(1 << 30, 2 << 30);

@@ -373,13 +373,12 @@ impl OpenRequest {
         self.unpaid.connection()
     }
 
-    /// With `more_bytes` that it may come to hold unseen.
-    pub fn charge_to(&mut self, holder: &Holder, more_bytes: usize) -> Result<(), OverShare> {
+    pub fn charge_to(&mut self, holder: &Holder) -> Result<(), OverShare> {
         self.connection().belongs_to(&holder.account().tenant);
-        match holder.try_charge(Use::Requests, REQUEST_BYTES + more_bytes) {
+        match holder.try_charge(Use::Requests, REQUEST_BYTES) {
             Ok(paid) => self.paid = Some(paid),
             // Its connection pays for its head, and it waits for all else that its tenant is owed.
-            Err(OverShare { cause: Cause::Owed(_), .. }) if more_bytes == 0 => {}
+            Err(OverShare { cause: Cause::Owed(_), .. }) => {}
             Err(refusal) => return Err(refusal),
         }
         Ok(())
@@ -452,7 +451,7 @@ pub mod tests {
         };
         let (proxy, strangers) = (connect(), Vec::from_iter((0..500).map(|_| connect())));
         let mut write = proxy.begin_request();
-        write.charge_to(&holder(&ledger, "tenant"), 0).unwrap();
+        write.charge_to(&holder(&ledger, "tenant")).unwrap();
         let mut unsent = Vec::from_iter(strangers.iter().cycle().take(500 * 32).map(refuse));
         assert_eq!(count_cut(&strangers), 0);
         unsent.extend((0..5000).map(|_| refuse(&proxy)));

@@ -14,7 +14,7 @@ use hyper::body::{Body as _, Frame};
 use roost_node::{Account, Caller, Failure};
 use serde::Deserialize;
 use serde_json::json;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::body;
 use crate::connections::Connection;
@@ -54,6 +54,12 @@ impl Handler {
         let (account, caller) = (holder.account(), access.caller());
         let mut name = account.database.clone();
         let unread = (operation == Operation::Import).then(|| connection.leave_body_unread());
+        let _window = match body::unread_bytes(connection, body) {
+            bytes @ 1.. if unread.is_some() => {
+                Some(holder.charge_or_wait(bytes, sleep).await.map_err(Failure::from)?)
+            }
+            _ => None,
+        };
         let read_target = async {
             if operation != Operation::Fork {
                 return Ok(None);

@@ -31,7 +31,7 @@ use crate::problem::Problem;
 use crate::route::Route;
 use crate::shedding::{Attempt, Shedder};
 use crate::token::UnixTime;
-use crate::{body, http2, server, socket};
+use crate::{body, socket};
 
 pub const MAX_KEY_BYTES: usize = 128;
 
@@ -120,7 +120,7 @@ impl Handler {
         let (head, body) = request.into_parts();
         let asked_first = head.headers.contains_key(EXPECT);
         let mut open = connection.begin_request();
-        let job = self.admit(head, &body, &mut open);
+        let job = self.admit(head, &mut open);
         open.hold(if let Ok(Job::Fleet(.., head)) = &job { head.query.len() } else { 0 });
         let body = match &job {
             // HTTP/2 would go on taking it in, for nobody.
@@ -169,7 +169,7 @@ impl Handler {
         open.until_sent(refusal)
     }
 
-    fn admit(&self, head: Parts, body: &Incoming, open: &mut OpenRequest) -> Result<Job, Problem> {
+    fn admit(&self, head: Parts, open: &mut OpenRequest) -> Result<Job, Problem> {
         self.guard.check_sender(&head)?;
         check_in_time(&head.headers)?;
         let (headers, connection) = (&head.headers, open.connection().clone());
@@ -179,15 +179,15 @@ impl Handler {
             Ok::<_, Problem>(access.after_pauses(connection.pauses()))
         };
         type Needs = fn(&Access, &DatabaseName) -> Result<Account, Denied>;
-        let mut pass = |name: DatabaseName, needs: Needs, more_bytes| {
+        let mut pass = |name: DatabaseName, needs: Needs| {
             let access = access(Some(&name))?;
             let holder = self.node.memory().holder(&needs(&access, &name)?);
-            open.charge_to(&holder, more_bytes).map_err(Failure::from)?;
+            open.charge_to(&holder).map_err(Failure::from)?;
             Ok::<_, Problem>(Pass { access, holder })
         };
         Ok(match Route::find(&head.method, head.uri.path())? {
             Route::Hrana(name, endpoint) => {
-                let pass = pass(name, Access::read, 0)?;
+                let pass = pass(name, Access::read)?;
                 let account = pass.holder.account();
                 let sql = SqlHead {
                     endpoint,
@@ -202,12 +202,11 @@ impl Handler {
             Route::Describe(name) if socket::is_asked_for(&head) => {
                 Job::Answered(socket::accept(name, head, &connection)?)
             }
-            Route::Describe(name) => Job::Describe(pass(name, Access::read, 0)?),
+            Route::Describe(name) => Job::Describe(pass(name, Access::read)?),
             Route::Whole(operation, name) => {
                 let pass = match operation {
-                    Operation::Export | Operation::Fork => pass(name, Access::read, 0),
-                    Operation::Delete => pass(name, Access::replace, 0),
-                    Operation::Import => pass(name, Access::replace, unread_bytes(&head, body)),
+                    Operation::Export | Operation::Fork => pass(name, Access::read),
+                    Operation::Delete | Operation::Import => pass(name, Access::replace),
                 }?;
                 let key = idempotency_key(headers, pass.access.caller())?;
                 Job::Whole(pass, operation, key)
@@ -279,8 +278,14 @@ impl Handler {
         let Pass { access, holder } = pass;
         let SqlHead { endpoint, idempotency_key, strict, wants_route, attempt, .. } = head;
         let account @ Account { tenant, database: name } = holder.account();
-        let (body, _charge) =
-            self.count_while(account, body::read(&holder, connection, body)).await?;
+        let read = self.count_while(account, body::read(&holder, connection, body)).await;
+        if let Err(Problem::TooLargeForNode) = read {
+            let key = idempotency_key.as_deref();
+            return Err(Box::pin(self.node.refuse_body(account, access.caller(), key))
+                .await
+                .into());
+        }
+        let (body, _charge) = read?;
         self.confirm(&access, Some(name)).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
         let (tenant, caller) = (tenant.clone(), access.caller());
@@ -320,21 +325,16 @@ async fn pass_if_a_step(
 ) -> Result<(), Problem> {
     let mut charge = holder.charge(Use::Requests, 0);
     let read = timeout(REFUSAL_DELAY, body::collect(connection, body, &mut charge)).await;
-    let bytes = read.or(Err(Problem::Surplus))??;
+    let bytes = match read {
+        // That is final only once its key is bound.
+        Err(_) | Ok(Err(Problem::TooLargeForNode)) => return Err(Problem::Surplus),
+        Ok(read) => read?,
+    };
     if !continues_a_stream(&bytes) {
         return Err(Problem::Surplus);
     }
     *body = Either::Right(Full::new(bytes));
     Ok(())
-}
-
-/// What HTTP/2 takes in of a body that is not being read: a stream's window, and trailers.
-fn unread_bytes(head: &Parts, body: &Incoming) -> usize {
-    if head.version != Version::HTTP_2 {
-        return 0;
-    }
-    let window = u64::from(server::STREAM_WINDOW_BYTES);
-    body.size_hint().upper().unwrap_or(window).min(window) as usize + http2::HEAD_BYTES
 }
 
 /// Each caller has keys of its own, so guessing another's gets it no reply and spoils no request.

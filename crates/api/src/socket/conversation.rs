@@ -10,7 +10,7 @@ use roost_hrana::socket::{
     ClientMessage, CloseCode, Farewell, Frame, MAX_MESSAGE_BYTES, Request, hello_answer,
 };
 use roost_node::Caller;
-use roost_protocol::scheduler::memory::{Charge, Use};
+use roost_protocol::scheduler::memory::{Cause, Charge, Use};
 use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, SOCKET_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
@@ -102,7 +102,10 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
                 tokio::task::yield_now().await;
             }
             self.work.until_rules_are_fresh().await;
-            self.listen()?;
+            if self.wire.has_input() {
+                self.listen()?;
+                self.count_memory().await?;
+            }
             if !self.wire.is_backlogged() {
                 self.work.begin_calls();
             }
@@ -150,9 +153,6 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
 
     /// Takes all that has arrived before any of it is begun, so that it can share calls.
     fn listen(&mut self) -> Result<(), Ending> {
-        if !self.wire.has_input() {
-            return Ok(());
-        }
         while self.has_room() {
             let max_bytes =
                 if self.work.token.is_some() { MAX_MESSAGE_BYTES } else { MAX_HELLO_BYTES };
@@ -168,7 +168,7 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
                 Frame::Close(farewell) => return Err(Ending::Theirs(farewell)),
             }
         }
-        Ok(self.count_memory()?)
+        Ok(())
     }
 
     fn handle_message(&mut self, text: &str) -> Result<(), Farewell> {
@@ -214,10 +214,19 @@ impl<'a, S: AsyncRead + AsyncWrite> Conversation<'a, S> {
         self.wire.memory_bytes() + self.work.session.memory_bytes()
     }
 
-    fn count_memory(&mut self) -> Result<(), Farewell> {
+    /// Nothing more is read while it waits for memory that its tenant is owed.
+    async fn count_memory(&mut self) -> Result<(), Farewell> {
         let bytes = self.memory_bytes();
-        match self.charge.as_mut().map(|charge| charge.try_resize(SOCKET_BYTES + bytes)) {
-            Some(charged) => charged.map_err(|refusal| CloseCode::TryLater.because(refusal)),
+        match &mut self.charge {
+            Some(charge) => {
+                let charged = charge.resize_or_wait(SOCKET_BYTES + bytes, sleep).await;
+                charged.map_err(|refusal| match refusal.cause {
+                    Cause::TooLarge { .. } => {
+                        CloseCode::TooLarge.because("it is more than this node can ever hold")
+                    }
+                    _ => CloseCode::TryLater.because(refusal),
+                })
+            }
             None if bytes <= MAX_HELLO_BYTES => Ok(()),
             None => Err(CloseCode::Policy.because("too much came before a hello")),
         }

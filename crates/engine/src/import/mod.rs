@@ -91,7 +91,7 @@ impl Engine {
             };
             (vfs::refusal().map_or(examined, |refusal| Err(refusal.into())), file, spare)
         };
-        let memory = holder.try_charge(Use::Requests, SQL_PIECE_BYTES)?;
+        let memory = holder.charge_or_wait(SQL_PIECE_BYTES, |time| common.env.sleep(time)).await?;
         let (examined, file, spare) = vfs::run(&common, &allowance, offload, memory, work)
             .await
             .or(Err(ImportError::Unavailable))?;

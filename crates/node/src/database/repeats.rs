@@ -300,8 +300,8 @@ async fn unpack_offloaded(
     // No refusal will do here, since an earlier copy has probably committed.
     let unknown = || Failure::unknown("There is no memory for the reply to an earlier copy");
     // The block, and the reply that is copied out of it.
-    let memory =
-        holder.try_charge(Use::Requests, 2 * block.plain_bytes()).map_err(|_| unknown())?;
+    let memory = holder.charge_or_wait(2 * block.plain_bytes(), |time| term.tasks.sleep(time));
+    let memory = memory.await.map_err(|_| unknown())?;
     let (send, sent) = oneshot::channel();
     term.service.scheduler.offload.of(holder.account()).offload(Box::new(move || {
         if !send.is_canceled() {

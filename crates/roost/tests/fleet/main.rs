@@ -9,6 +9,7 @@ mod commands;
 mod doctor;
 mod door;
 mod failover;
+mod full_memory;
 mod harness;
 mod hostile_sql;
 mod idempotency;

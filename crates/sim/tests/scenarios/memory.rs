@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use roost_format::Quota;
-use roost_node::{Account, Caller, Config, Edit, Failure, Request};
+use roost_node::{Account, Caller, Config, Edit, Failure, Node, Request};
 use roost_protocol::scheduler::memory::{Charge, Use};
 use roost_sim::Unanswered;
 use roost_sim::clients::Manner;
@@ -389,6 +389,30 @@ fn a_tenant_within_its_share_waits_while_many_that_came_first_give_memory_back()
         while late.iter_mut().filter_map(grow).count() > 0 {}
         let write = stage.unless_refused(NODE, begin("calm", 0, &[blob]));
         assert_eq!(write.await.expect("it is refused")["results"][0]["type"], "ok");
+    });
+}
+
+#[test]
+fn a_transfer_within_its_share_waits_for_memory_wherever_it_finds_the_node_full() {
+    play_seeds(1, 1, config(), async |stage| {
+        stage.write(0, ROW).await;
+        let (node, file) = (stage.node(NODE).unwrap(), stage.export(0).await.unwrap());
+        let hoarder = node.memory().holder(&Account::own(&name(OTHERS)));
+        for step in 0..20 {
+            let hoard = async || {
+                if step > 0 {
+                    stage.sim.sleep(ROUND_TRIP / 2 * step).await;
+                }
+                let _held = hoarder.charge(Use::Requests, hoarder.ledger_bytes() * 5 / 8);
+                stage.sim.sleep(seconds(2)).await;
+            };
+            let [from, copy, twin] =
+                [0, 1 + step, 100 + step].map(|it| Account::own(&name(it as usize)));
+            let fork = async move |node: Node| node.fork(&from, &twin, Caller::ANY_WRITER, None).await;
+            join(hoard(), stage.export(0)).await.1.unwrap();
+            join(hoard(), stage.import(copy, "k", &file)).await.1.unwrap();
+            join(hoard(), stage.call(NODE, fork)).await.1.unwrap();
+        }
     });
 }
 

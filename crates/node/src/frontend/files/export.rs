@@ -11,7 +11,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_format::{Damage, DatabaseName, DatabaseRecord, PAGE_BYTES, PackedPage, TxId, keys};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Charge, Holder, Use};
+use roost_protocol::scheduler::memory::{Charge, Holder};
 use tokio::sync::mpsc;
 
 use super::limits::size_buffer;
@@ -59,7 +59,9 @@ impl Frontend {
         let len_bytes = u64::from(snapshot.pages.page_count()) * PAGE_BYTES as u64;
         // One more chunk waits for a place in the queue, and another is on its way to the client.
         let chunks_bytes = (CHUNKS_QUEUED + 2) * PAGES_PER_CHUNK * PAGE_BYTES;
-        let memory = holder.try_charge(Use::Requests, chunks_bytes.min(len_bytes as usize))?;
+        let memory = holder
+            .charge_or_wait(chunks_bytes.min(len_bytes as usize), |time| self.tasks.sleep(time))
+            .await?;
         let (sender, receiver) = mpsc::channel(CHUNKS_QUEUED);
         self.tasks.spawn(Runtime::Background, async move {
             let sent = snapshot.while_staying(snapshot.send_to(&sender));
@@ -96,7 +98,8 @@ impl Snapshot {
         };
         let file_bytes = record.page_count as usize * PAGE_BYTES;
         let held = |read_ahead: usize| image_bytes(&record) + read_ahead.min(file_bytes);
-        let (read_ahead_bytes, memory) = size_buffer(holder, READ_AHEAD_BYTES, held)?;
+        let (read_ahead_bytes, memory) =
+            size_buffer(&frontend.tasks, holder, READ_AHEAD_BYTES, held).await?;
         let open = StoredPages::open(&record, frontend.store.clone(), account);
         let opened = frontend.tasks.within(frontend.config.patience, open);
         match opened.await.ok_or_else(stalled)? {

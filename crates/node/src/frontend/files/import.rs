@@ -59,7 +59,7 @@ impl Frontend {
         let (frontend, account, name) = (self.clone(), account.clone(), account.database.clone());
         let turn = self.transfers.take(&self.tasks, &account).await?;
         let holder = self.service.memory.holder(&account);
-        let (mut spool, mut hash) = (Spool::new(&frontend, &holder)?, blake3::Hasher::new());
+        let (mut spool, mut hash) = (Spool::new(&frontend, &holder).await?, blake3::Hasher::new());
         while let Some(chunk) = file.try_next().await? {
             if spool.len_bytes() + chunk.len() as u64 > self.max_file_bytes() {
                 return Err(failure(&frontend, ImportError::TooLarge).into());
@@ -77,8 +77,10 @@ impl Frontend {
         let work = async move {
             let _turn = turn;
             frontend.policy.holds().check(&evidence)?;
-            let (spare, offload) =
-                (Spool::new(&frontend, &holder)?, frontend.service.scheduler.offload.of(&account));
+            let (spare, offload) = (
+                Spool::new(&frontend, &holder).await?,
+                frontend.service.scheduler.offload.of(&account),
+            );
             let engine = &frontend.service.engine;
             let check = pin!(engine.import(&holder, spool, spare, Some(evidence), &offload));
             let checked =

@@ -2,7 +2,7 @@
 
 use roost_format::Tenant;
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
+use roost_protocol::scheduler::memory::{Charge, Holder, OverShare};
 use roost_protocol::scheduler::tuning::transfers::{
     BUFFER_HALVINGS, TRANSFERS_PER_DATABASE, TRANSFERS_PER_TENANT, TURN_WAIT,
 };
@@ -43,7 +43,8 @@ impl Turns {
 
 /// Chooses the size of a buffer, up to `best_bytes`, and charges for it. `held` says how much the
 /// transfer will really hold with a buffer of some size, which for a small file is far less.
-pub(super) fn size_buffer(
+pub(super) async fn size_buffer(
+    tasks: &Tasks,
     holder: &Holder,
     best_bytes: usize,
     held: impl Fn(usize) -> usize,
@@ -51,5 +52,5 @@ pub(super) fn size_buffer(
     let mut sizes = (0..BUFFER_HALVINGS).map(|halvings| best_bytes >> halvings);
     let size = sizes.find(|&size| holder.can_spare(held(size)));
     let size = size.unwrap_or(best_bytes >> BUFFER_HALVINGS);
-    Ok((size, holder.try_charge(Use::Requests, held(size))?))
+    Ok((size, holder.charge_or_wait(held(size), |time| tasks.sleep(time)).await?))
 }

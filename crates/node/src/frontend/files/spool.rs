@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use roost_breaks::broken;
-use roost_protocol::scheduler::memory::{Charge, Holder, Use};
+use roost_protocol::scheduler::memory::{Charge, Holder};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::space::{File, Space};
@@ -46,7 +46,7 @@ struct Block {
 }
 
 impl Spool {
-    pub fn new(frontend: &Frontend, holder: &Holder) -> Result<Self, Failure> {
+    pub async fn new(frontend: &Frontend, holder: &Holder) -> Result<Self, Failure> {
         Ok(Self {
             file: None,
             space: frontend.space.clone(),
@@ -54,7 +54,7 @@ impl Spool {
             len_bytes: 0,
             hashes: Vec::new(),
             in_memory: Vec::new(),
-            memory: holder.try_charge(Use::Requests, BLOCK_BYTES)?,
+            memory: holder.charge_or_wait(BLOCK_BYTES, |time| frontend.tasks.sleep(time)).await?,
             most_memory_bytes: frontend.config.spool_bytes(),
             has_failed: false,
         })

@@ -122,8 +122,9 @@ impl<'a> Stage<'a> {
         // A slice is held as pages, and as the layer that is made of them.
         let held = |buffer_bytes| 2 * slice_of(buffer_bytes).min(file_bytes);
         let holder = self.frontend.service.memory.holder(self.account);
-        let (buffer_bytes, _memory) =
-            size_buffer(&holder, self.frontend.config.slice_bytes, held).map_err(Failure::from)?;
+        let buffer =
+            size_buffer(&self.frontend.tasks, &holder, self.frontend.config.slice_bytes, held);
+        let (buffer_bytes, _memory) = buffer.await.map_err(Failure::from)?;
         let slice_bytes = slice_of(buffer_bytes);
         let mut record = DatabaseRecord::unused(self.account.database.clone());
         let (mut numbers, mut slice, mut bytes) = ((1..).map(PageNo), Vec::new(), 0);

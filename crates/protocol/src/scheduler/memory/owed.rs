@@ -120,6 +120,18 @@ impl Holder {
             && held <= self.ledger().equal_share_bytes()
     }
 
+    /// As [`Self::try_charge`] for a request, but it waits for memory that is owed.
+    pub async fn charge_or_wait<F: Future<Output = ()>>(
+        &self,
+        bytes: usize,
+        sleep: impl Fn(Duration) -> F,
+    ) -> Result<Charge, OverShare> {
+        match self.try_charge(Use::Requests, bytes) {
+            Err(refusal) => Box::pin(self.wait_if_owed(refusal, sleep)).await,
+            granted => granted,
+        }
+    }
+
     /// Follows up a `refusal`. If that was of memory which is owed, it waits some seconds for it.
     pub async fn wait_if_owed<F: Future<Output = ()>>(
         &self,

@@ -114,8 +114,12 @@ impl Holder {
     ///
     /// Once the node is tight it goes by the measure that refuses. Otherwise a tenant could keep what it
     /// got while there was plenty, in a few databases, while one that holds less was refused.
+    /// A tenant within its equal share is spared, unless the process itself is near its limit.
     pub fn is_hoarding(&self) -> bool {
         let Above { tenant, ledger } = &self.0.parent;
+        if self.is_owed(&tenant.balance.read(), Use::Requests, 0) && !self.is_process_overgrown() {
+            return false;
+        }
         let free = ledger.free_for(Use::Requests, &ledger.node.read());
         let [tenant, database] =
             [&tenant.balance, &self.0.balance].map(|it| it.read().of(Use::Requests));

@@ -159,6 +159,17 @@ fn a_backlog_of_requests_leaves_room_to_run_them_and_to_commit() {
 }
 
 #[test]
+fn a_slow_client_within_its_share_is_cut_short_only_when_the_process_is_near_its_limit() {
+    let ledger = Ledger::new(1 << 30);
+    let [calm, greedy] =
+        ["calm", "greedy"].map(|it| ledger.holder(&Account::own(&it.parse().unwrap())));
+    let _held = (calm.charge(Use::Requests, 1 << 20), greedy.charge(Use::Requests, 1 << 30));
+    assert!(greedy.is_hoarding() && !calm.is_hoarding());
+    ledger.handle_resident(2 << 30, 2 << 30);
+    assert!(calm.is_hoarding());
+}
+
+#[test]
 fn replies_that_were_granted_in_plenty_are_taken_back_before_a_smaller_holder_is_refused() {
     let ledger = Ledger::new(CAPACITY);
     let hoarder = |n| holder(&ledger, "replies", n).try_charge(Use::Requests, 45 * MIB).unwrap();

@@ -92,7 +92,7 @@ impl Fleet {
     }
 }
 
-pub struct Objects(CloudBucket);
+pub struct Objects(pub CloudBucket);
 
 impl Objects {
     pub async fn keys(&self, prefix: &str) -> Vec<String> {

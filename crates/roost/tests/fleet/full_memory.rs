@@ -1,0 +1,90 @@
+//! Clients within their shares, on a node whose memory another has filled.
+//!
+//! The node runs in the test's own process, so that the test can hold its memory.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqwest::Client;
+use roost_api::{Guard, Server};
+use roost_host::{Handles, Port, ScratchFile, TcpNetwork};
+use roost_node::world::World;
+use roost_node::{Account, Config, Node};
+use roost_protocol::scheduler::memory::{Charge, Use};
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::harness::{Db, Fleet, Socket};
+
+/// Long enough for a request to arrive and for a slow client to be looked at, and far short of a wait's limit.
+const A_WHILE: Duration = Duration::from_secs(1);
+
+struct OwnNode {
+    node: Node,
+    address: SocketAddr,
+    _running: (Server, Fleet),
+}
+
+impl OwnNode {
+    async fn start() -> Self {
+        let (fleet, handles) = (Fleet::start(0).await, Handles::shared());
+        let port = Port::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = port.address().unwrap();
+        let world = World {
+            bucket: Arc::new(fleet.objects().0),
+            network: Arc::new(TcpNetwork::new(address.ip(), &handles)),
+            disk: Arc::new(ScratchFile::open(&fleet.data(0)).await.unwrap()),
+            host: Arc::new(handles),
+        };
+        let config = Config::new("n0", "127.0.0.1:1");
+        let config = Config { memory_bytes: 1 << 30, cache_bytes: 64 << 20, ..config };
+        let node = Node::start(config, world).await.unwrap();
+        let server = Server::start(port.listen(100).unwrap(), node.clone(), Guard::Loopback, None);
+        Db::new(address, "calm").create_notes().await;
+        Self { node, address, _running: (server, fleet) }
+    }
+
+    /// Takes so many fortieths of the ledger. Requests can have 25 in all.
+    fn hoard(&self, fortieths: usize) -> Charge {
+        let holder = self.node.memory().holder(&Account::own(&"hoarder".parse().unwrap()));
+        holder.charge(Use::Requests, holder.ledger_bytes() / 40 * fortieths)
+    }
+
+    async fn full_for_a_while<T>(&self, work: impl Future<Output = T>) -> T {
+        let hoard = self.hoard(40);
+        let give_back = async {
+            sleep(A_WHILE).await;
+            drop(hoard);
+        };
+        tokio::join!(work, give_back).0
+    }
+
+    fn url(&self, path: &str) -> String {
+        format!("http://{}/db/{path}", self.address)
+    }
+}
+
+fn http2() -> Client {
+    Client::builder().tls_certs_only([]).no_proxy().http2_prior_knowledge().build().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_import_over_http2_waits_for_its_share() {
+    let (node, client) = (OwnNode::start().await, http2());
+    let file = client.get(node.url("calm/export")).send().await.unwrap().bytes().await.unwrap();
+    let import = client.put(node.url("copy")).body(file).send();
+    let reply = node.full_for_a_while(import).await.unwrap();
+    assert_eq!(reply.status(), 200, "{:?}", reply.text().await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_socket_waits_for_its_share_and_is_not_closed() {
+    let node = OwnNode::start().await;
+    let mut socket = Socket::open(node.address, "calm").await;
+    let text = "x".repeat(200_000);
+    let stmt = json!({"sql": "SELECT length(?)", "args": [{"type": "text", "value": text}]});
+    let select = socket.ask(json!({"type": "execute", "stream_id": 0, "stmt": stmt}));
+    let response = node.full_for_a_while(select).await.unwrap();
+    assert_eq!(response["result"]["rows"][0][0]["value"], "200000");
+}
