@@ -30,6 +30,9 @@ const MAX_DISCARDED_BYTES: usize = 4 * MAX_BODY_BYTES;
 
 /// A connection's buffer grows to twice its largest read while a body comes.
 const READ_BUFFER_BYTES: usize = 128 << 10;
+/// When more wait for memory on one connection, each must have room in its tenant's share for what it
+/// takes in meanwhile. So one tenant cannot have a proxy's connection suspected of any amount.
+const UNCHARGED_WAITING_BODIES: usize = 8;
 /// A longer reply is handed to its connection in pieces of this size, so that the rest can be dropped.
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -168,7 +171,14 @@ pub async fn collect(
         if charge.try_resize(held).is_err() {
             // HTTP/2 takes in more meanwhile, and has it until the body has been read.
             unread.get_or_insert_with(|| connection.leave_body_unread());
-            charge.resize_or_wait(held, sleep).await.map_err(Failure::from)?;
+            let is_in_a_crowd = connection.unread_bodies() > UNCHARGED_WAITING_BODIES;
+            let coming = if is_in_a_crowd { unread_bytes(connection, body) } else { 0 };
+            charge.resize_or_wait(held + coming, sleep).await.map_err(|refusal| {
+                match refusal.cause {
+                    Cause::TooLarge { .. } if coming == 0 => Problem::TooLargeForNode,
+                    _ => Failure::from(refusal).into(),
+                }
+            })?;
         }
     }
     Ok(bytes.into())
@@ -299,6 +309,24 @@ mod tests {
         };
         let (read, ()) = tokio::join!(super::read(&calm, &connection, &mut body), give_back);
         assert!(read.is_ok() && !connection.has_unread_body());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_bodies_that_wait_on_a_connection_can_take_in_little_more_than_their_share() {
+        let ledger = ledger();
+        let (connection, greedy) = (connections(&ledger, 10)(), holder(&ledger, 0));
+        connection.note_multiplexing();
+        let _hoard = holder(&ledger, 1).charge(Use::Requests, 1 << 30);
+        let send = async |_| {
+            let mut body = streamed(stream::repeat(Bytes::from("{")));
+            super::read(&greedy, &connection, &mut body).await
+        };
+        let look = async {
+            sleep(Duration::from_secs(1)).await;
+            connection.unread_bodies()
+        };
+        let (_, waiting) = tokio::join!(futures::future::join_all((0..500).map(send)), look);
+        assert!((20..40).contains(&waiting), "{waiting}");
     }
 
     #[tokio::test(start_paused = true)]

@@ -310,8 +310,12 @@ impl Connection {
         self.unread_bodies.clone()
     }
 
+    pub fn unread_bodies(&self) -> usize {
+        Arc::strong_count(&self.unread_bodies) - 1
+    }
+
     pub fn has_unread_body(&self) -> bool {
-        Arc::strong_count(&self.unread_bodies) > 1
+        self.unread_bodies() > 0
     }
 
     /// Whether there has been any since the last call.

@@ -20,6 +20,7 @@ use crate::server::MAX_STREAMS;
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEADER_BYTES: usize = 9;
+const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 pub const RST_STREAM: u8 = 3;
 const SETTINGS: u8 = 4;
@@ -48,8 +49,10 @@ const REMEMBERED_RESETS: usize = 2 * MAX_STREAMS as usize;
 /// Its table of headers has room for over a hundred such slices. So has a body that is not being
 /// read, for thousands.
 const PINNED_BY_TABLE_BYTES: usize = 2 << 20;
-/// It queues up to so many frames of bodies, each in a quarter of a place.
+/// It queues the frames of a body that is not being read, each in a quarter of a place. So many of a
+/// connection's frames are taken to be those. Any more that are shorter than their places are suspected.
 const QUEUED_FRAMES: usize = 32 << 10;
+const QUEUED_FRAME_BYTES: usize = STREAM_BYTES / 4;
 /// What is gathered for a client that is not reading, by us or by TLS.
 const BLOCKED_BYTES: usize = 64 << 10;
 /// While a client reads slowly, an answer is taken to have left with each so many bytes.
@@ -75,6 +78,7 @@ struct State {
     /// Frames that may each have an answer waiting for the client to read it.
     unanswered: usize,
     most_places: usize,
+    most_scraps: usize,
     resets: Resets,
 }
 
@@ -112,6 +116,8 @@ enum Table {
 #[derive(Default)]
 struct Traffic {
     frames: usize,
+    /// Short frames from the middle of a body.
+    scraps: usize,
     read_bytes: usize,
     written_bytes: usize,
 }
@@ -131,6 +137,7 @@ impl Meter {
             is_blocked: false,
             unanswered: 0,
             most_places: 0,
+            most_scraps: 0,
             resets: Resets { counts: [0; 6], counted_from: Instant::now(), most_remembered: 0 },
         })))
     }
@@ -165,8 +172,10 @@ impl State {
             return;
         }
         self.round.read_bytes += rest.len();
-        self.incoming.scan(rest, |Frame { kind, flags, first_byte }| {
+        self.incoming.scan(rest, |Frame { kind, flags, payload_bytes, first_byte }| {
             self.round.frames += 1;
+            let is_short = payload_bytes < QUEUED_FRAME_BYTES;
+            self.round.scraps += usize::from(kind == DATA && flags & END_STREAM == 0 && is_short);
             if matches!(kind, HEADERS | PUSH_PROMISE | CONTINUATION) {
                 self.is_in_head = flags & END_HEADERS == 0;
             }
@@ -209,11 +218,15 @@ impl State {
     fn count_pinned(&mut self, round: &Traffic) -> usize {
         self.read_bytes = PINNED_BY_TABLE_BYTES.min(self.read_bytes + round.read_bytes);
         self.unread.frames += round.frames;
+        self.unread.scraps += round.scraps;
         self.unread.read_bytes += round.read_bytes;
         if !self.held.connection().has_unread_body() {
             self.unread = Traffic::default();
         }
-        usize::from(self.table != Table::Gone) * self.read_bytes + self.unread.read_bytes
+        self.most_scraps = self.most_scraps.max(self.unread.scraps.saturating_sub(QUEUED_FRAMES));
+        usize::from(self.table != Table::Gone) * self.read_bytes
+            + self.unread.read_bytes
+            + self.most_scraps * QUEUED_FRAME_BYTES
     }
 
     /// The most places that the library's tables have needed.
@@ -231,6 +244,7 @@ impl State {
 pub struct Frame {
     pub kind: u8,
     flags: u8,
+    payload_bytes: usize,
     /// Of its payload.
     first_byte: Option<u8>,
 }
@@ -258,7 +272,7 @@ impl Frames {
         *bytes = &bytes[taken..];
         self.seen_bytes = if taken == left { 0 } else { self.seen_bytes + taken };
         let first_byte = (payload_bytes > 0).then_some(first_byte);
-        (taken == left).then_some(Frame { kind, flags, first_byte })
+        (taken == left).then_some(Frame { kind, flags, payload_bytes, first_byte })
     }
 
     fn scan(&mut self, mut bytes: &[u8], mut ended: impl FnMut(Frame)) {
@@ -409,6 +423,22 @@ mod tests {
     #[should_panic(expected = "idle connections are cut")]
     fn nor_are_very_many_encrypted_ones() {
         assert!(cut_near_the_limit(1500, true, &[AGREE, EMPTY]) == 0, "idle connections are cut");
+    }
+
+    #[test]
+    fn a_body_that_waits_in_tiny_frames_is_suspected_of_their_places() {
+        let ledger = Ledger::new(256 << 20);
+        ledger.handle_resident(500 << 20, 512 << 20);
+        let connection = connections(&ledger, 10)();
+        connection.belongs_to(&"greedy".parse().unwrap());
+        let (meter, _unread) = (Meter::new(&connection, false), connection.leave_body_unread());
+        let (mut state, frames) = (meter.0.lock(), frame(DATA, 0, 1).repeat(100));
+        state.handle_read(PREFACE);
+        for _ in 0..4000 {
+            state.handle_read(&frames);
+            state.end_round();
+        }
+        assert!(connection.cut().is_cancelled());
     }
 
     #[test]

@@ -43,7 +43,9 @@ const MAX_HEAD_BYTES: u32 = 64 << 10;
 /// A proxy may put all its clients on one connection, and in a failover they all wait at once.
 pub const MAX_STREAMS: u32 = 1 << 17;
 pub const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+/// The largest that there is, so that bodies which have to wait hold up no others. What they take in
+/// is [charged](crate::body::unread_bytes) or [suspected](crate::http2).
+const CONNECTION_WINDOW_BYTES: u32 = (1 << 31) - 1;
 
 /// A client's connection, plain or TLS.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}

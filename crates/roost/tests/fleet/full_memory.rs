@@ -72,8 +72,8 @@ fn http2() -> Client {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_import_over_http2_waits_for_its_share() {
     let (node, client) = (OwnNode::start().await, http2());
-    let file = client.get(node.url("calm/export")).send().await.unwrap().bytes().await.unwrap();
-    let import = client.put(node.url("copy")).body(file).send();
+    let file = client.get(node.url("calm/file")).send().await.unwrap().bytes().await.unwrap();
+    let import = client.put(node.url("copy/file")).body(file).send();
     let reply = node.full_for_a_while(import).await.unwrap();
     assert_eq!(reply.status(), 200, "{:?}", reply.text().await);
 }
@@ -87,4 +87,28 @@ async fn a_socket_waits_for_its_share_and_is_not_closed() {
     let select = socket.ask(json!({"type": "execute", "stream_id": 0, "stmt": stmt}));
     let response = node.full_for_a_while(select).await.unwrap();
     assert_eq!(response["result"]["rows"][0][0]["value"], "200000");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bodies_that_wait_for_memory_hold_up_no_other_on_their_connection() {
+    let (node, client) = (OwnNode::start().await, http2());
+    let post = async |name: String, padding_bytes| {
+        let body = format!(r#"{{"requests":[]{}}}"#, " ".repeat(padding_bytes));
+        client
+            .post(node.url(&format!("{name}/v3/pipeline")))
+            .body(body)
+            .send()
+            .await
+            .unwrap()
+            .status()
+    };
+    post("calm".into(), 0).await;
+    let hoard = node.hoard(24);
+    let large = futures::future::join_all((0..12).map(|n| post(format!("d{n}"), 3 << 20)));
+    let small = async {
+        sleep(A_WHILE).await;
+        assert_eq!(post("calm".into(), 100).await, 200);
+        drop(hoard);
+    };
+    assert_eq!(tokio::join!(large, small).0, [200; 12], "they waited in vain, and held it up");
 }
