@@ -51,6 +51,10 @@ pub enum Problem {
     BadListing,
     #[error("the body is over {} MiB; split the work into smaller requests", MAX_BODY_BYTES >> 20)]
     TooLarge,
+    #[error(
+        "the body is more than this node can ever hold, so this copy of the request was not executed"
+    )]
+    TooLargeForNode,
     #[error("the body broke off, so this copy of the request was not executed; send it again")]
     BodyBroken,
     #[error(
@@ -87,7 +91,9 @@ impl Problem {
                 (StatusCode::BAD_REQUEST, "BAD_HEADER")
             }
             Self::TooLate => (StatusCode::PRECONDITION_FAILED, "TOO_LATE"),
-            Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "BODY_TOO_LARGE"),
+            Self::TooLarge | Self::TooLargeForNode => {
+                (StatusCode::PAYLOAD_TOO_LARGE, Failure::BODY_TOO_LARGE)
+            }
             Self::BodyBroken => (StatusCode::BAD_REQUEST, "BODY_INCOMPLETE"),
             Self::BodyTooSlow => (StatusCode::REQUEST_TIMEOUT, "BODY_INCOMPLETE"),
             Self::Node(Failure::BadRequest { code, .. }) => (status_of(code), code),
@@ -141,7 +147,9 @@ fn status_of(code: &str) -> StatusCode {
         | Failure::STORAGE_QUOTA => StatusCode::FORBIDDEN,
         Failure::RATE_LIMITED => StatusCode::TOO_MANY_REQUESTS,
         Failure::REPLY_DELETED => StatusCode::GONE,
-        Failure::FILE_TOO_LARGE | Failure::TOO_LARGE_FOR_NODE => StatusCode::PAYLOAD_TOO_LARGE,
+        Failure::FILE_TOO_LARGE | Failure::BODY_TOO_LARGE | Failure::TOO_LARGE_FOR_NODE => {
+            StatusCode::PAYLOAD_TOO_LARGE
+        }
         _ => StatusCode::BAD_REQUEST,
     }
 }

@@ -138,6 +138,7 @@ impl Database {
         let granted = memory
             .resize_or_wait(part.max(SQL_PIECE_BYTES), |time| shared.engine.env.sleep(time))
             .await;
+        let granted = request.refusal.map_or(granted, Err);
         // A step that can be sent again leaves its transaction as it is.
         if granted.is_err_and(|refusal| !matches!(refusal.cause, Cause::TooLarge { .. })) {
             granted?;

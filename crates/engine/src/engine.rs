@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use roost_format::{Age, DatabaseName, Epoch, Step, TxId};
 use roost_hrana::{Endpoint, Pipeline, Sql, Statement, StreamRequest};
 use roost_protocol::quarantine::Holds;
-use roost_protocol::scheduler::memory::{Holder, Use};
+use roost_protocol::scheduler::memory::{Holder, OverShare, Use};
 
 use crate::allowance::Allowances;
 use crate::blame::Hasher;
@@ -85,11 +85,37 @@ impl Engine {
         endpoint: Endpoint,
         body: &Bytes,
     ) -> Result<Request, BadRequest> {
-        let name = &holder.account().database;
         let pipeline = Pipeline::parse(endpoint, body).map_err(|error| BadRequest {
             code: "BAD_REQUEST",
             message: roost_hrana::abridged(format!("the body is not a Hrana request: {error}")),
         })?;
+        self.request(holder, caller, endpoint, body, pipeline)
+    }
+
+    /// For a body that can never have the memory to be parsed. The request is known as a repeat like any
+    /// other. If it is none, executing it ends its stream and fails with the `refusal`.
+    pub fn skim(
+        &self,
+        holder: &Holder,
+        caller: Caller,
+        endpoint: Endpoint,
+        body: &Bytes,
+        refusal: OverShare,
+    ) -> Result<Request, BadRequest> {
+        let baton = roost_hrana::skim_baton(body).map(str::to_owned);
+        let pipeline = Pipeline { baton, requests: Vec::new() };
+        Ok(Request { refusal: Some(refusal), ..self.request(holder, caller, endpoint, body, pipeline)? })
+    }
+
+    fn request(
+        &self,
+        holder: &Holder,
+        caller: Caller,
+        endpoint: Endpoint,
+        body: &Bytes,
+        pipeline: Pipeline,
+    ) -> Result<Request, BadRequest> {
+        let name = &holder.account().database;
         let baton = match &pipeline.baton {
             Some(text) => self.0.baton_key.verify(name, caller, text)?,
             None => Baton::default(),
@@ -109,6 +135,7 @@ impl Engine {
             body_hash: xxhash_rust::xxh3::xxh3_64_with_seed(body, seed ^ endpoint as u64),
             expects_keys_off: false,
             body_charge_bytes: 0,
+            refusal: None,
         })
     }
 
@@ -139,6 +166,8 @@ pub struct Request {
     pub(crate) body_hash: u64,
     pub(crate) expects_keys_off: bool,
     pub(crate) body_charge_bytes: usize,
+    /// If it was only [skimmed](Engine::skim).
+    pub(crate) refusal: Option<OverShare>,
 }
 
 impl Request {

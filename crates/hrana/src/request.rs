@@ -23,6 +23,20 @@ impl Pipeline {
         body.len() + objects * 2 * size_of::<StreamRequest>()
     }
 
+    /// Only its baton, however that is spelt. No error is made of a value, since that would quote it.
+    pub fn skim(body: &[u8]) -> Self {
+        const LONGEST_BATON: usize = 1 << 20;
+        #[derive(Deserialize)]
+        struct Skimmed<'a> {
+            #[serde(borrow)]
+            baton: &'a serde_json::value::RawValue,
+        }
+        let is_object = body.trim_ascii_start().starts_with(b"{");
+        let skimmed = is_object.then(|| serde_json::from_slice::<Skimmed<'_>>(body).ok()).flatten();
+        let json = skimmed.map(|it| it.baton.get()).filter(|json| json.len() <= LONGEST_BATON);
+        Self { baton: json.and_then(|it| serde_json::from_str(it).ok()), requests: Vec::new() }
+    }
+
     pub fn parse(endpoint: Endpoint, body: &[u8]) -> Result<Self, serde_json::Error> {
         // One check of the whole body is faster than one for each string in it.
         let body = str::from_utf8(body).map_err(serde::de::Error::custom)?;

@@ -56,6 +56,7 @@ impl Failure {
     pub const REPLY_DELETED: &str = "REPLY_DELETED";
     pub const KEYS_LOST: &str = "KEYS_LOST";
     pub const FILE_TOO_LARGE: &str = "FILE_TOO_LARGE";
+    pub const BODY_TOO_LARGE: &str = "BODY_TOO_LARGE";
     pub const TOO_LARGE_FOR_NODE: &str = "TOO_LARGE_FOR_NODE";
     pub const RATE_LIMITED: &str = "RATE_LIMITED";
     pub const DATABASE_QUOTA: &str = "DATABASE_QUOTA_EXCEEDED";
@@ -172,6 +173,12 @@ impl Failure {
             most_bytes >> 20
         );
         Self::bad_request(Self::TOO_LARGE_FOR_NODE, message)
+    }
+
+    pub(crate) fn body_too_large_for_node() -> Self {
+        let message = "The body is more than this node can ever hold, so it was not executed. Split \
+            it, or ask an operator for a larger --memory-mb. Then use a new Idempotency-Key.";
+        Self::bad_request(Self::BODY_TOO_LARGE, message)
     }
 
     pub(crate) fn rate_limited(tenant: &Tenant, per_s: u32) -> Self {

@@ -26,7 +26,7 @@ use crate::world::{Condition, Runtime};
 pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Result<Answer, Absent> {
     let account = call.account();
     let holder = term.service.memory.holder(&account);
-    let _inside = term.admission.admit(&term.tasks, &holder, 0, 0).await?;
+    let _inside = term.admission.admit(&term.tasks, &holder, 0, 0).await.map_err(Failure::from)?;
     admit(term, call, false).await?;
     // Beside the time that any of these takes, it costs nothing to trust no clock.
     let read_lease = term.wal.log.need_read_lease(true);

@@ -10,7 +10,7 @@ use roost_format::{DatabaseRecord, PAGE_BYTES, TxId};
 use roost_hrana::Pipeline;
 use roost_protocol::read_lease;
 use roost_protocol::scheduler::cpu::Feedback;
-use roost_protocol::scheduler::memory::Holder;
+use roost_protocol::scheduler::memory::{Cause, Holder, OverShare};
 use roost_protocol::scheduler::tuning::cpu::{
     LONGEST_WAIT, PARSED_ON_REQUEST_THREAD_BYTES, PARSED_WITHOUT_A_TURN_BYTES,
 };
@@ -22,7 +22,7 @@ use super::table::{Absent, IfUnused};
 use super::{Service, Term, admin, foreign_keys, marker};
 use crate::cluster::messages::{Addressee, Call, Outcome, Sql, Work};
 use crate::request::{Description, Failure};
-use crate::runtime::scheduler::{Permit, Run, Scheduler, Turn};
+use crate::runtime::scheduler::{Permit, Run, Scheduler, Ticket, Turn};
 use crate::runtime::tasks::unless;
 use crate::world::{Condition, HangUp, Instant};
 
@@ -87,9 +87,14 @@ async fn run(
         Origin::Here(hang_up) => (0, sql.body.len(), hang_up),
     };
     let body_bytes = copies * sql.body.len() + Pipeline::bytes_at_most(&sql.body);
-    let mut inside = term.admission.admit(&term.tasks, &holder, body_bytes, charged_bytes).await?;
-    // Parsed before the claim, so that bad input creates nothing.
-    let mut request = parse(term, &holder, sql, feedback).await?;
+    let (mut inside, mut request) =
+        match term.admission.admit(&term.tasks, &holder, body_bytes, charged_bytes).await {
+            // Parsed before the claim, so that bad input creates nothing.
+            Ok(inside) => (inside, parse(term, &holder, sql, feedback).await?),
+            Err(refusal) => {
+                Box::pin(skim(term, &holder, sql, (copies, charged_bytes), refusal)).await?
+            }
+        };
     request.note_body_charge(body_bytes + charged_bytes);
     admit(term, call, request.in_transaction()).await?;
     let read_lease = term.wal.log.need_read_lease(sql.strict && !broken!(StrictReadsTrustTheClock));
@@ -203,6 +208,24 @@ async fn parse(
     }
 }
 
+/// A body that can never fit must be refused for good. That needs a look for its earlier copies, and
+/// its key must be bound, so it goes the usual way without being parsed.
+async fn skim<'a>(
+    term: &'a Term,
+    holder: &Holder,
+    sql: &Sql,
+    (copies, charged_bytes): (usize, usize),
+    refusal: OverShare,
+) -> Result<(Ticket<'a>, Request), Failure> {
+    let Cause::TooLarge { .. } = refusal.cause else { return Err(refusal.into()) };
+    let (Service { engine, scheduler, .. }, account) = (&*term.service, holder.account());
+    let mut inside = term.admission.admit(&term.tasks, holder, 0, charged_bytes).await?;
+    // They are in memory already, and hold back the next such request.
+    inside.memory.resize(inside.memory.bytes() + copies * sql.body.len());
+    let (Sql { caller, endpoint, body, .. }, offload) = (sql, scheduler.offload.of(account));
+    Ok((inside, engine.skim(holder, *caller, *endpoint, body, refusal, &offload).await?))
+}
+
 /// Only a slow request that has been dropped before can wait here.
 async fn admit_run<'a>(
     term: &'a Term,
@@ -211,7 +234,8 @@ async fn admit_run<'a>(
     call: &Call,
 ) -> Result<Run<'a>, Failure> {
     let Scheduler { reruns, offload, .. } = &*term.service.scheduler;
-    let mut run = reruns.begin(offload.of(account), request.caller().read_only, request.body_hash());
+    let mut run =
+        reruns.begin(offload.of(account), request.caller().read_only, request.body_hash());
     let wait = LONGEST_WAIT.min((call.deadline - term.tasks.now()) / 2);
     if request.in_transaction() || run.admit(wait).await {
         return Ok(run);

@@ -145,6 +145,16 @@ impl Node {
         self.0.frontend.delete(account, caller, key).await
     }
 
+    /// The answer to SQL whose body is more than this node can ever hold.
+    pub async fn refuse_body(
+        &self,
+        account: &Account,
+        caller: Caller,
+        key: Option<&str>,
+    ) -> Failure {
+        self.0.frontend.refuse_body(account, caller, key).await
+    }
+
     pub async fn export(&self, account: &Account) -> Result<Export, Failure> {
         self.0.frontend.export(account).await
     }

@@ -142,3 +142,25 @@ async fn garbage_and_half_requests_on_either_port_cost_only_their_connection() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_body_that_is_too_large_for_its_node_is_refused_for_good_unless_a_copy_may_have_applied()
+{
+    let fleet = Fleet::start_with_flags(1, &["--memory-mb=256", "--cache-mb=128"]).await;
+    let db = fleet.db(0, "a");
+    db.create_notes().await;
+    let large = |count| {
+        db.post(format!(r#"{{"requests":[{}]}}"#, vec![r#"{"type":"close"}"#; count].join(",")))
+    };
+    let insert = || db.call(&["INSERT INTO notes(body) VALUES ('small')"]);
+    for (count, code) in [(400_000, "TOO_LARGE_FOR_NODE"), (1_900_000, "BODY_TOO_LARGE")] {
+        for _ in 0..2 {
+            let refusal = large(count).key(code).send().await.refusal();
+            assert_eq!(refusal, (413, code.to_owned()));
+        }
+        assert_ne!(insert().key(code).send().await.status, 200);
+    }
+    insert().key("used").executed().await;
+    assert_eq!(large(1_900_000).key("used").send().await.status, 504);
+    assert_eq!(db.notes().await, ["small"]);
+}

@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Either, join, join_all, select};
 use parking_lot::Mutex;
-use roost_node::{Caller, Config, Failure, Request};
+use roost_node::{Account, Caller, Config, Failure, Request};
+use roost_protocol::scheduler::memory::Use;
 use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::{Dropped, Machine};
@@ -434,7 +435,9 @@ fn copies_of_a_waiting_write_join_it_and_take_no_turns_from_their_database() {
 fn a_client_that_retries_each_refusal_at_once_makes_few_attempts() {
     play(1, Config { memory_bytes: 1 << 30, ..fixed() }, async |stage| {
         let database = prepare(&stage, 1).await[0];
-        let too_large = pipeline(database, vec![0; 200 << 20]);
+        let too_large = pipeline(database, vec![0; 50 << 20]);
+        let holder = stage.node(OWNER).unwrap().memory().holder(&Account::own(&name(database)));
+        let _held = holder.charge(Use::Requests, 200 << 20);
         let (end, mut attempts) = (stage.sim.now() + seconds(6), 0);
         while stage.sim.now() < end {
             let answer = stage.request(OWNER, too_large.clone()).await;

@@ -408,7 +408,8 @@ fn a_transfer_within_its_share_waits_for_memory_wherever_it_finds_the_node_full(
             };
             let [from, copy, twin] =
                 [0, 1 + step, 100 + step].map(|it| Account::own(&name(it as usize)));
-            let fork = async move |node: Node| node.fork(&from, &twin, Caller::ANY_WRITER, None).await;
+            let fork =
+                async move |node: Node| node.fork(&from, &twin, Caller::ANY_WRITER, None).await;
             join(hoard(), stage.export(0)).await.1.unwrap();
             join(hoard(), stage.import(copy, "k", &file)).await.1.unwrap();
             join(hoard(), stage.call(NODE, fork)).await.1.unwrap();
@@ -440,9 +441,7 @@ fn a_request_that_can_never_fit_is_refused_for_good_and_a_smaller_one_runs() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it is told to try again")]
 fn so_is_one_whose_body_can_never_fit() {
     play(1, cramped(), async |stage| {
         let request = begin("t", 0, &vec!["SELECT 1"; 100_000]);
@@ -451,6 +450,34 @@ fn so_is_one_whose_body_can_never_fit() {
             !matches!(failure, Unanswered::Failed(Failure::Overloaded(_))),
             "it is told to try again"
         );
+    });
+}
+
+#[test]
+fn such_a_body_binds_its_key_and_ends_its_transaction_through_any_node() {
+    play_seeds(2, 2, cramped(), async |stage| {
+        for via in stage.running() {
+            let ask = async |baton: &Value, statements: &[&str], key: &str| {
+                let idempotency_key = Some(format!("{via:?}{key}"));
+                let request = Request { idempotency_key, ..sql("t", 0, baton, statements) };
+                match stage.request(via, request).await {
+                    Ok(reply) => Ok(serde_json::from_slice::<Value>(&reply).unwrap()),
+                    Err(Unanswered::Failed(Failure::BadRequest { code, .. })) => Err(code),
+                    Err(other) => panic!("{other:?}"),
+                }
+            };
+            let opened =
+                ask(&Value::Null, &[CREATE, "BEGIN", "INSERT INTO t VALUES (1)"], "a").await;
+            let baton = &opened.unwrap()["baton"];
+            for _ in 0..2 {
+                let refused = ask(baton, &vec!["SELECT 1"; 60_000], "b").await;
+                assert_eq!(refused.unwrap_err(), Failure::TOO_LARGE_FOR_NODE);
+            }
+            assert!(ask(&Value::Null, &["SELECT 1"], "b").await.is_err(), "its key is free");
+            let commit = ask(baton, &["COMMIT"], "c").await.unwrap();
+            assert_eq!(commit["results"][0]["error"]["code"], "TRANSACTION_LOST");
+            assert_eq!(stage.count_rows(via, 0).await, "0");
+        }
     });
 }
 

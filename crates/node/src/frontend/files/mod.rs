@@ -48,6 +48,29 @@ impl Frontend {
         self.policy.release_database(&account.database).await;
         Ok(())
     }
+
+    /// For SQL whose body is more than this node can ever hold. A larger node could take another copy,
+    /// so the owner first binds the key, as it does for a refused file.
+    pub async fn refuse_body(
+        self: &Arc<Self>,
+        account: &Account,
+        caller: Caller,
+        key: Option<&str>,
+    ) -> Failure {
+        let refusal = Failure::body_too_large_for_node();
+        if caller.read_only {
+            return refusal;
+        }
+        let key = self.request_key(key);
+        // No database has this name, so no other request has this hash.
+        let stand_in = Replacement::new(caller, &account.tenant, key, AdminKind::Fork, b"");
+        match confirm(self, account, stand_in, Err(refusal.clone())).await.err() {
+            Some(failure) if failure == Failure::key_reused() => {
+                Failure::unknown("The body is too large for this node, and its key has been used")
+            }
+            failure => failure.unwrap_or(refusal),
+        }
+    }
 }
 
 async fn ask(

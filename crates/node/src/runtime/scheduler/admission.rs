@@ -2,11 +2,10 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use roost_protocol::scheduler::memory::{Charge, Holder};
+use roost_protocol::scheduler::memory::{Charge, Holder, OverShare};
 use roost_protocol::scheduler::tuning::memory::REQUEST_BYTES;
 use tokio::sync::Notify;
 
-use crate::request::Failure;
 use crate::runtime::tasks::{Tasks, until};
 
 /// Counts the requests that are inside.
@@ -30,7 +29,7 @@ impl Admission {
         holder: &Holder,
         body_bytes: usize,
         beside_bytes: usize,
-    ) -> Result<Ticket<'_>, Failure> {
+    ) -> Result<Ticket<'_>, OverShare> {
         let memory = match holder.try_charge_arrival(REQUEST_BYTES + body_bytes, beside_bytes) {
             Ok(memory) => memory,
             Err(refusal) => {

@@ -22,7 +22,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roost_protocol::scheduler::tuning::cpu::TARGET_WAIT;
 
-pub(crate) use self::admission::Admission;
+pub(crate) use self::admission::{Admission, Ticket};
 use self::cpu::Cpu;
 pub(crate) use self::cpu::Turn;
 pub(crate) use self::load::{CpuLoad, watch_load};

@@ -225,7 +225,7 @@ impl Holder {
 
     /// For a request that has just come. A backlog that went all the way to the threshold would leave
     /// no room to run any of it, so a tenant's requests are let in only while they hold less than is
-    /// free, or little. This one holds `beside_bytes` already.
+    /// free, or little. This one holds `beside_bytes` already, which are no backlog.
     pub fn try_charge_arrival(
         &self,
         bytes: usize,
@@ -234,7 +234,7 @@ impl Holder {
         let [node, tenant, database] = self.balances().map(Balance::read);
         let ledger = self.ledger();
         let most = ledger.free_for(Use::Requests, &node).max(ledger.capacity_bytes / SMALL_TENANT);
-        if tenant.of(Use::Requests) > most {
+        if tenant.of(Use::Requests).saturating_sub(beside_bytes) > most {
             let (tenant_bytes, database_bytes) = (tenant.sum(), database.sum());
             let cause = Cause::Threshold;
             return Err(OverShare { wanted_bytes: bytes, database_bytes, tenant_bytes, cause });
