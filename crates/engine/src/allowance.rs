@@ -1,21 +1,21 @@
-//! How many threads one database's SQL may take, for work that may not yield. A database that takes
-//! all that it may holds up only its own requests.
+//! How many threads one tenant's SQL on one database may take, for work that may not yield. An account
+//! that takes all that it may holds up only its own requests.
 
 use std::sync::Arc;
 
-use roost_format::DatabaseName;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use roost_protocol::scheduler::Account;
+use tokio::sync::Semaphore;
 
 use crate::Limits;
 use crate::registry::Registry;
 
 pub struct Allowances {
-    /// By name and not by epoch, because a statement that is stuck outlasts its epoch.
-    by_name: Registry<DatabaseName, Allowance>,
+    /// Not by epoch, because a statement that is stuck outlasts its epoch.
+    by_account: Registry<Account, Allowance>,
 }
 
 pub struct Allowance {
-    name: Option<DatabaseName>,
+    account: Option<Account>,
     /// Its slices that are offloaded, or in line to be. Any of them may never pause.
     threads: Arc<Semaphore>,
     all: Arc<Allowances>,
@@ -23,11 +23,11 @@ pub struct Allowance {
 
 impl Allowances {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { by_name: Registry::new() })
+        Arc::new(Self { by_account: Registry::new() })
     }
 
-    pub fn of(self: &Arc<Self>, name: &DatabaseName, limits: &Limits) -> Arc<Allowance> {
-        self.by_name.get_or_make(name, || self.fresh(Some(name.clone()), limits))
+    pub fn of(self: &Arc<Self>, account: &Account, limits: &Limits) -> Arc<Allowance> {
+        self.by_account.get_or_make(account, || self.fresh(Some(account.clone()), limits))
     }
 
     /// For a file that is no database yet.
@@ -35,22 +35,23 @@ impl Allowances {
         Arc::new(self.fresh(None, limits))
     }
 
-    fn fresh(self: &Arc<Self>, name: Option<DatabaseName>, limits: &Limits) -> Allowance {
+    fn fresh(self: &Arc<Self>, account: Option<Account>, limits: &Limits) -> Allowance {
         let threads = Arc::new(Semaphore::new(limits.threads_per_database));
-        Allowance { name, threads, all: self.clone() }
+        Allowance { account, threads, all: self.clone() }
     }
 }
 
 impl Allowance {
-    pub async fn thread(&self) -> OwnedSemaphorePermit {
-        self.threads.clone().acquire_owned().await.expect("it is never closed")
+    /// The allowance lasts as long as what this returns.
+    pub async fn thread(self: Arc<Self>) -> impl Send {
+        (self.threads.clone().acquire_owned().await.expect("it is never closed"), self)
     }
 }
 
 impl Drop for Allowance {
     fn drop(&mut self) {
-        if let Some(name) = &self.name {
-            self.all.by_name.forget(name);
+        if let Some(account) = &self.account {
+            self.all.by_account.forget(account);
         }
     }
 }

@@ -9,7 +9,6 @@ use roost_protocol::scheduler::memory::{Cause, Reclaimable, Use};
 use roost_protocol::scheduler::tuning::memory::SQL_PIECE_BYTES;
 use tokio::sync::Semaphore;
 
-use crate::allowance::Allowance;
 use crate::engine::Common;
 use crate::pages::{History, Turn, TurnQueue};
 use crate::pool::Pool;
@@ -26,7 +25,6 @@ pub(crate) struct Shared {
     pub epoch: Epoch,
     /// The latest transaction that replaced all its contents.
     pub replaced: TxId,
-    pub allowance: Arc<Allowance>,
     /// The writer's turn, and who waits for it.
     pub turn: Arc<TurnQueue>,
     /// A permit for each writer that may keep its stack while it waits for a client.
@@ -61,13 +59,11 @@ impl Database {
         };
         let turn = Arc::default();
         let seats = Semaphore::new(engine.limits.seated_writers);
-        let allowance = engine.allowances.of(&name, &engine.limits);
         Self(Arc::new(Shared {
             engine,
             name,
             epoch,
             replaced,
-            allowance,
             turn,
             seats,
             state: Mutex::new(state),
@@ -148,9 +144,11 @@ impl Database {
             stream::Admitted::Run(ticket, held) => {
                 // One that is refused for good is told that it is rolled back, as dropping these does.
                 granted?;
+                let Common { allowances, limits, .. } = &*shared.engine;
+                let allowance = || allowances.of(request.holder.account(), limits);
                 let request = request.clone();
                 let run = move || stream::run(&request, ticket, held, turn);
-                vfs::run(&shared.engine, &shared.allowance, offload, memory, run)
+                vfs::run(&shared.engine, allowance, offload, memory, run)
                     .await
                     .or(Err(ExecuteError::Busy))?
             }

@@ -63,17 +63,42 @@ impl Engine {
         body: &Bytes,
         offload: &dyn Offload,
     ) -> Result<Request, ExecuteError> {
-        let allowance = self.0.allowances.of(&holder.account().database, &self.0.limits);
+        let (engine, own, body) = (self.clone(), holder.clone(), body.clone());
+        self.offloaded(holder, offload, move || engine.parse(&own, caller, endpoint, &body)).await
+    }
+
+    /// For a body that can never have the memory to be parsed. The request is known as a repeat like any
+    /// other. If it is none, executing it ends its stream and fails with the `refusal`.
+    pub async fn skim(
+        &self,
+        holder: &Holder,
+        caller: Caller,
+        endpoint: Endpoint,
+        body: &Bytes,
+        refusal: OverShare,
+        offload: &dyn Offload,
+    ) -> Result<Request, ExecuteError> {
+        let (engine, own, body) = (self.clone(), holder.clone(), body.clone());
+        let skim = move || engine.request(&own, caller, endpoint, &body, Pipeline::skim(&body));
+        Ok(Request { refusal: Some(refusal), ..self.offloaded(holder, offload, skim).await? })
+    }
+
+    async fn offloaded(
+        &self,
+        holder: &Holder,
+        offload: &dyn Offload,
+        parse: impl FnOnce() -> Result<Request, BadRequest> + Send + 'static,
+    ) -> Result<Request, ExecuteError> {
+        let allowance = || self.0.allowances.of(holder.account(), &self.0.limits);
         let memory = holder.charge(Use::Requests, 0);
-        let (engine, holder, body) = (self.clone(), holder.clone(), body.clone());
         let parse = move || {
             vfs::offload();
             if vfs::is_cancelled() {
                 return Err(ExecuteError::Closed);
             }
-            Ok(engine.parse(&holder, caller, endpoint, &body)?)
+            Ok(parse()?)
         };
-        vfs::run(&self.0, &allowance, offload, memory, parse).await.or(Err(ExecuteError::Busy))?
+        vfs::run(&self.0, allowance, offload, memory, parse).await.or(Err(ExecuteError::Busy))?
     }
 
     /// Needs no database, so a bad request never wakes one. `holder` names the database, and pays
@@ -90,21 +115,6 @@ impl Engine {
             message: roost_hrana::abridged(format!("the body is not a Hrana request: {error}")),
         })?;
         self.request(holder, caller, endpoint, body, pipeline)
-    }
-
-    /// For a body that can never have the memory to be parsed. The request is known as a repeat like any
-    /// other. If it is none, executing it ends its stream and fails with the `refusal`.
-    pub fn skim(
-        &self,
-        holder: &Holder,
-        caller: Caller,
-        endpoint: Endpoint,
-        body: &Bytes,
-        refusal: OverShare,
-    ) -> Result<Request, BadRequest> {
-        let baton = roost_hrana::skim_baton(body).map(str::to_owned);
-        let pipeline = Pipeline { baton, requests: Vec::new() };
-        Ok(Request { refusal: Some(refusal), ..self.request(holder, caller, endpoint, body, pipeline)? })
     }
 
     fn request(

@@ -22,7 +22,7 @@ pub struct Limits {
     pub reply_bytes: usize,
     /// What one request allocates: sorting, temporary tables and its reply's rows included.
     pub memory_bytes: usize,
-    /// The changed pages that open transactions keep in memory, after others have written.
+    /// The changed pages that one tenant's open transactions keep in memory, after others have written.
     pub snapshot_bytes_per_database: usize,
     /// The SQL that one stream has stored. It travels in the baton.
     pub stored_sql_bytes: usize,
@@ -54,7 +54,7 @@ pub struct Limits {
 
     /// Requests that are running or waiting. Each has a stack, which costs two memory mappings.
     pub requests_per_node: usize,
-    /// How many threads one database can tie up with SQL that never pauses.
+    /// How many threads each tenant of a database can tie up with SQL that never pauses.
     pub threads_per_database: usize,
     /// Streams that keep a connection between requests, for a transaction or for TEMP objects.
     pub held_streams_per_database: usize,

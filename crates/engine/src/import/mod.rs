@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use roost_format::{Epoch, Evidence, PAGE_BYTES, Page, PageNo, TxId};
 use roost_hrana::ValueRef;
-use roost_protocol::scheduler::memory::{Holder, OverShare, Use};
+use roost_protocol::scheduler::memory::{Holder, OverShare};
 use roost_protocol::scheduler::tuning::memory::SQL_PIECE_BYTES;
 
 use self::header::Header;
@@ -92,9 +92,10 @@ impl Engine {
             (vfs::refusal().map_or(examined, |refusal| Err(refusal.into())), file, spare)
         };
         let memory = holder.charge_or_wait(SQL_PIECE_BYTES, |time| common.env.sleep(time)).await?;
-        let (examined, file, spare) = vfs::run(&common, &allowance, offload, memory, work)
-            .await
-            .or(Err(ImportError::Unavailable))?;
+        let (examined, file, spare) =
+            vfs::run(&common, || allowance.clone(), offload, memory, work)
+                .await
+                .or(Err(ImportError::Unavailable))?;
         // SQLite reports some failures to read as damage.
         if file.has_failed() || spare.has_failed() {
             return Err(ImportError::Unavailable);

@@ -267,9 +267,16 @@ impl Streams {
             reader.snapshot.resize(added as usize * PAGE_BYTES);
         }
         let max_pages = (limits.snapshot_bytes_per_database / PAGE_BYTES) as u64;
-        let doomed = (0..old.len()).take_while(|&from| Footprint::pages(&old[from..]) > max_pages);
-        let Some(last) = doomed.last().map(|index| old[index]) else { return Vec::new() };
-        self.remove_where(|held| footprint(held).is_some_and(|footprint| footprint <= last))
+        let mut by_tenant = BTreeMap::<Tenant, Vec<Footprint>>::new();
+        for (footprint, reader) in readers {
+            by_tenant.entry(reader.tenant().clone()).or_default().push(footprint);
+        }
+        self.remove_where(|held| {
+            let (Some(own), Some(all)) = (footprint(held), by_tenant.get(held.tenant())) else {
+                return false;
+            };
+            Footprint::pages(&all[all.partition_point(|&other| other < own)..]) > max_pages
+        })
     }
 
     /// As [`Self::expire`], for the stream that a waiting writer is held up by.

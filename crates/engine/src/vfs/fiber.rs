@@ -82,7 +82,7 @@ unsafe impl Send for Awaited {}
 /// If this is dropped while the fiber is offloaded, `body` goes on to its next pause or its end.
 pub async fn run<T: Send + 'static>(
     engine: &Arc<Common>,
-    allowance: &Arc<Allowance>,
+    allowance: impl Fn() -> Arc<Allowance>,
     offload: &dyn Offload,
     memory: Charge,
     body: impl FnOnce() -> T + Send + 'static,
@@ -92,7 +92,8 @@ pub async fn run<T: Send + 'static>(
     loop {
         let outcome = if is_offloaded {
             let outcome;
-            (suspended, outcome) = Box::pin(suspended.resume_offloaded(offload, allowance)).await?;
+            (suspended, outcome) =
+                Box::pin(suspended.resume_offloaded(offload, allowance())).await?;
             outcome
         } else {
             suspended.resume(Ok(Slice::default()))
@@ -242,14 +243,15 @@ impl<T: Send + 'static> Suspended<T> {
     async fn resume_offloaded(
         self,
         offload: &dyn Offload,
-        allowance: &Allowance,
+        allowance: Arc<Allowance>,
     ) -> io::Result<(Self, CoroutineResult<Pause, T>)> {
         let thread = allowance.thread().await;
         let (hand_back, handed_back) = oneshot::channel();
         // It stays ours until its turn, so that it is cancelled as soon as this is dropped.
         let waiting = Arc::new(Mutex::new(Some(self)));
         let wanted = Arc::downgrade(&waiting);
-        let slice = Slice { preempted: offload.take_preempted(), is_crowded_out: offload.is_crowded_out() };
+        let slice =
+            Slice { preempted: offload.take_preempted(), is_crowded_out: offload.is_crowded_out() };
         offload.offload(Box::new(move || {
             let Some(mut fiber) = wanted.upgrade().and_then(|it| it.lock().take()) else { return };
             let outcome = fiber.resume(Ok(slice));

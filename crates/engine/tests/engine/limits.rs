@@ -306,9 +306,7 @@ async fn the_oldest_readers_are_ended_when_snapshots_keep_too_much() {
     assert_eq!(outcomes, ["TRANSACTION_LOST", "TRANSACTION_LOST", "1", "1", "1"]);
 }
 
-/// A known issue: a database has one allowance of old snapshots, and the oldest reader pays.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "ended for the guest's snapshots")]
 async fn a_guests_snapshots_end_no_other_tenants_transaction() {
     let limits = Limits { snapshot_bytes_per_database: 2 << 20, ..Limits::default() };
     let (db, mut guests) = (database_with(limits).await, Vec::new());
@@ -327,9 +325,7 @@ async fn a_guests_snapshots_end_no_other_tenants_transaction() {
     assert!(owner.sql("SELECT count(*) FROM t").await == "0", "ended for the guest's snapshots");
 }
 
-/// A known issue: a database has one allowance of threads.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "held up by the guest's threads")]
 async fn a_guests_stuck_statements_keep_no_other_tenant_from_a_thread() {
     const OFFLOADED: &str = "SELECT length(randomblob(100000) || '')";
     let db = database_with(Limits { threads_per_database: 1, ..Limits::default() }).await;
