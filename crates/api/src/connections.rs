@@ -120,6 +120,7 @@ impl Connections {
             was_used,
             transfers,
             unread_bodies,
+            tls_buffer_bytes: AtomicUsize::new(0),
             upgrade,
         })
     }
@@ -207,6 +208,7 @@ pub struct Connection {
     transfers: Arc<()>,
     /// And with each body that is not being read.
     unread_bodies: Arc<()>,
+    tls_buffer_bytes: AtomicUsize,
     /// What it is to become, once HTTP has finished with it.
     pub upgrade: Mutex<Option<Upgrade>>,
 }
@@ -248,6 +250,15 @@ impl Connection {
     /// Whether it may keep memory while it is idle. That leaves half of all there is to those that are in use.
     pub fn may_keep_memory(&self) -> bool {
         self.all.held_bytes.load(Relaxed) <= self.all.max_bytes / 2
+    }
+
+    /// TLS may have this much more than it has when it is idle.
+    pub fn note_tls_buffers(&self, bytes: usize) {
+        self.tls_buffer_bytes.store(bytes, Relaxed);
+    }
+
+    pub fn tls_buffer_bytes(&self) -> usize {
+        self.tls_buffer_bytes.load(Relaxed)
     }
 
     pub fn is_strangers(&self) -> bool {

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use crate::connections::{Connection, Held};
 use crate::server::MAX_STREAMS;
+use crate::tls;
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEADER_BYTES: usize = 9;
@@ -37,8 +38,9 @@ const ROUND_BYTES: usize = 256 << 10;
 
 /// Its buffers for frames and its tables of headers.
 const CONNECTION_BYTES: usize = 32 << 10;
-/// The keys of TLS, and its buffer with a record that has not ended.
-const TLS_BYTES: usize = 48 << 10;
+/// The keys of TLS, and its empty buffer.
+const IDLE_TLS_BYTES: usize = 10 << 10;
+const TLS_BYTES: usize = IDLE_TLS_BYTES + tls::BUFFERS_BYTES;
 /// The largest head, decoded, with the frames that it came in. Two kilobytes can stand for it.
 pub const HEAD_BYTES: usize = 256 << 10;
 /// A stream's place in the library's tables, which never shrink.
@@ -199,7 +201,11 @@ impl State {
         let round = std::mem::take(&mut self.round);
         let buffers = usize::from(self.is_http2()) + usize::from(self.is_encrypted);
         let mut bytes = usize::from(self.is_blocked) * buffers * BLOCKED_BYTES;
-        let mut suspected_bytes = usize::from(self.is_encrypted) * TLS_BYTES;
+        let mut suspected_bytes = match self.held.connection() {
+            _ if !self.is_encrypted => 0,
+            stranger if stranger.is_strangers() => TLS_BYTES,
+            known => IDLE_TLS_BYTES + known.tls_buffer_bytes(),
+        };
         if self.is_http2() {
             suspected_bytes += self.count_pinned(&round);
             // They are certain, but a proxy that passes on a flood should be cut only if it must be.
@@ -418,9 +424,7 @@ mod tests {
         }
     }
 
-    /// A known issue: nothing outside the library of TLS shows how much it has buffered.
     #[test]
-    #[should_panic(expected = "idle connections are cut")]
     fn nor_are_very_many_encrypted_ones() {
         assert!(cut_near_the_limit(1500, true, &[AGREE, EMPTY]) == 0, "idle connections are cut");
     }

@@ -1,7 +1,9 @@
 //! TLS for clients.
 
-use std::io;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -9,11 +11,12 @@ use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::io::InspectReader;
 
-use crate::connections::Connection;
+use crate::connections::{Connection, Held};
 use crate::server::Stream;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,6 +24,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MESSAGE_BYTES: usize = 64 << 10;
 /// An honest client sends no more than this, which is a record and a read, before some of it is data.
 const RECORD_BYTES: usize = 24 << 10;
+/// The library's buffer, once it has nothing in it.
+const IDLE_BUFFER_BYTES: usize = 4 << 10;
+/// What it may have besides: a record that has not ended, and data that has not been taken.
+pub const BUFFERS_BYTES: usize = 38 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BadCertificate {
@@ -56,18 +63,91 @@ impl Tls {
         connection: &Arc<Connection>,
     ) -> io::Result<impl Stream + use<S>> {
         let _handshake = connection.hold(MESSAGE_BYTES);
-        // The bytes that have come since the last data, and their charge.
-        let gathered = Arc::new(Mutex::new((0, connection.hold(0))));
-        let update = move |count: &dyn Fn(usize) -> usize| {
-            let (bytes, held) = &mut *gathered.lock();
-            *bytes = count(*bytes);
-            held.resize(if *bytes > RECORD_BYTES { MESSAGE_BYTES } else { 0 });
-        };
-        let reset = update.clone();
-        let stream = InspectReader::new(stream, move |read| update(&|bytes| bytes + read.len()));
-        let handshake = self.0.read().accept(stream);
+        let (latest_bytes, gathered_bytes, held) = (0, 0, connection.hold(0));
+        let intake =
+            Arc::new(Mutex::new(Intake { latest_bytes, left_bytes: 0, gathered_bytes, held }));
+        let handshake = self.0.read().accept(Watched(stream, intake.clone()));
         let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-        Ok(InspectReader::new(stream, move |_| reset(&|_| 0)))
+        Ok(InspectReader::new(stream, move |_| intake.lock().handle_data()))
+    }
+}
+
+/// What the library may be keeping of the bytes that it has read. It reads only when it has no data
+/// left to give, and then into the free end of its one buffer.
+struct Intake {
+    latest_bytes: usize,
+    /// Of the read that brought the last data. What followed that data may still be in the buffer.
+    left_bytes: usize,
+    /// Since the last data.
+    gathered_bytes: usize,
+    held: Held,
+}
+
+impl Intake {
+    fn handle_read(&mut self, bytes: usize) {
+        (self.latest_bytes, self.gathered_bytes) = (bytes, self.gathered_bytes + bytes);
+        self.held.resize(if self.gathered_bytes > RECORD_BYTES { MESSAGE_BYTES } else { 0 });
+        self.held.connection().note_tls_buffers(BUFFERS_BYTES);
+    }
+
+    fn handle_data(&mut self) {
+        (self.left_bytes, self.gathered_bytes) = (self.latest_bytes, 0);
+        self.held.resize(0);
+    }
+
+    fn handle_wait(&self, free_bytes: usize) {
+        // A vector that has grown may be half empty.
+        let buffer_bytes = 2 * (self.left_bytes + self.gathered_bytes + free_bytes);
+        let beyond_idle = buffer_bytes.saturating_sub(2 * IDLE_BUFFER_BYTES);
+        self.held.connection().note_tls_buffers(beyond_idle.min(BUFFERS_BYTES));
+    }
+}
+
+struct Watched<S>(S, Arc<Mutex<Intake>>);
+
+impl<S: Stream> AsyncRead for Watched<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let free_bytes = buffer.remaining();
+        let polled = Pin::new(&mut self.0).poll_read(context, buffer);
+        match polled {
+            Poll::Ready(_) => self.1.lock().handle_read(free_bytes - buffer.remaining()),
+            Poll::Pending => self.1.lock().handle_wait(free_bytes),
+        }
+        polled
+    }
+}
+
+impl<S: Stream> AsyncWrite for Watched<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.0.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
     }
 }
 
@@ -96,8 +176,9 @@ mod tests {
     use super::*;
     use crate::connections::tests::connections;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_message_that_is_begun_after_the_handshake_is_charged_and_data_is_not() {
+    type Client = tokio_rustls::client::TlsStream<tokio::io::DuplexStream>;
+
+    async fn connect(connection: &Arc<Connection>) -> (Client, impl Stream) {
         let made = rcgen::generate_simple_self_signed(["node".to_owned()]).unwrap();
         let (chain, key) = (made.cert.pem(), made.signing_key.serialize_pem());
         let tls = Tls::new(chain.as_bytes(), key.as_bytes()).unwrap();
@@ -108,11 +189,35 @@ mod tests {
         let mut config = config.with_root_certificates(roots).with_no_client_auth();
         config.enable_secret_extraction = true;
 
-        let (ledger, (near, far)) = (Ledger::new(1 << 30), tokio::io::duplex(1 << 20));
-        let connection = connections(&ledger, 10)();
+        let (near, far) = tokio::io::duplex(1 << 20);
         let client = TlsConnector::from(Arc::new(config)).connect("node".try_into().unwrap(), near);
-        let (mut client, mut server) =
-            tokio::try_join!(client, tls.accept(far, &connection)).unwrap();
+        tokio::try_join!(client, tls.accept(far, connection)).unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_is_suspected_of_buffers_only_while_it_may_have_filled_them() {
+        let connection = connections(&Ledger::new(1 << 30), 10)();
+        let (mut client, mut server) = connect(&connection).await;
+        let mut suspected_after = async |bytes, tail: &[u8]| {
+            let mut data = vec![0; bytes];
+            client.write_all(&data).await.unwrap();
+            client.get_mut().0.write_all(tail).await.unwrap();
+            server.read_exact(&mut data).await.unwrap();
+            assert_eq!(connection.tls_buffer_bytes(), BUFFERS_BYTES, "more data may be waiting");
+            assert!(timeout(HANDSHAKE_TIMEOUT, server.read_u8()).await.is_err());
+            connection.tls_buffer_bytes()
+        };
+        suspected_after(100_000, b"").await;
+        assert!(suspected_after(300, b"").await < 1000);
+        // One byte of a record keeps the buffer as large as it has grown.
+        assert!(suspected_after(16_000, b"\x17").await > 16_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_message_that_is_begun_after_the_handshake_is_charged_and_data_is_not() {
+        let ledger = Ledger::new(1 << 30);
+        let connection = connections(&ledger, 10)();
+        let (mut client, mut server) = connect(&connection).await;
         let mut data = vec![0; 100_000];
         client.write_all(&data).await.unwrap();
         server.read_exact(&mut data).await.unwrap();
