@@ -78,7 +78,7 @@ impl Charges {
 
     /// Whoever has the largest of the charges.
     pub fn holder(&self) -> &Holder {
-        let writes = self.commits.parts().iter().chain(self.idempotency_records.parts());
+        let writes = self.commits.parts().chain(self.idempotency_records.parts());
         writes.max_by_key(|part| part.bytes()).unwrap_or(&self.image).holder()
     }
 
@@ -89,15 +89,22 @@ impl Charges {
     /// Whether some writer would be refused before its uncheckpointed commits had doubled.
     pub fn is_near_refusal(&self) -> bool {
         let could_double = |part: &Charge| part.holder().check(Use::Writes, part.bytes()).is_ok();
-        !self.commits.parts().iter().all(could_double)
+        !self.commits.parts().all(could_double)
     }
 
     /// Whether `holder` may add to what the database's successor would have to read. The tenant that has
     /// most of that is refused first, so that a guest cannot stop the others' writes.
-    pub fn admits(&self, holder: &Holder, commit_bytes: usize, idempotency_bytes: usize) -> bool {
+    pub fn admits(
+        &self,
+        holder: &Holder,
+        commit_bytes: usize,
+        idempotency_bytes: usize,
+        reply_bytes: usize,
+    ) -> bool {
         let admits = |charge: &SplitCharge, bytes| {
             bytes <= MAX_RECOVERY_BYTES
-                || bytes <= MAX_SHARED_RECOVERY_BYTES && charge.is_mostly_others(holder)
+                || bytes <= MAX_SHARED_RECOVERY_BYTES
+                    && charge.is_mostly_others(holder, reply_bytes)
         };
         admits(&self.commits, commit_bytes) && admits(&self.idempotency_records, idempotency_bytes)
     }
@@ -109,6 +116,11 @@ impl Charges {
 
     pub fn set_image(&mut self, image: &Image) {
         self.image.resize(image_bytes(&image.record));
+    }
+
+    /// For idempotency records that have come from the bucket.
+    pub fn inherit(&mut self, idempotency_bytes: usize) {
+        self.idempotency_records.inherit(idempotency_bytes, self.image.holder());
     }
 
     pub fn set_writes(&mut self, commit_bytes: usize, idempotency_bytes: usize) {

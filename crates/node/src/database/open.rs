@@ -97,12 +97,18 @@ struct State {
 impl State {
     /// Whether `memory` may grow to `bytes`, which stand in for what a commit will leave in memory
     /// until that is known.
-    fn admit_commit(&mut self, memory: &mut Charge, bytes: usize) -> Result<(), Failure> {
+    fn admit_commit(
+        &mut self,
+        memory: &mut Charge,
+        bytes: usize,
+        reply_bytes: usize,
+    ) -> Result<(), Failure> {
         let uncheckpointed_bytes = self.standing.uncheckpointed_bytes as usize;
         if !self.charges.admits(
             memory.holder(),
             uncheckpointed_bytes,
             self.idempotency_records.memory_bytes(),
+            reply_bytes,
         ) {
             return Err(Failure::overloaded("This database has too many recent commits"));
         }
@@ -209,7 +215,8 @@ impl OpenDatabase {
             is_in_maintenance: false,
             is_pinned: false,
         };
-        let charges = Charges::new(&term.service.memory.holder(&account), &image);
+        let mut charges = Charges::new(&term.service.memory.holder(&account), &image);
+        charges.inherit(idempotency_records.memory_bytes());
         let database = Self {
             engine: term.service.engine.open(
                 name.clone(),
@@ -519,7 +526,7 @@ impl OpenDatabase {
             return Err(Failure::retry("The request ran out of time"));
         }
         let bytes = commit_bytes(page_bytes, &idempotency_record.reply);
-        state.admit_commit(&mut memory, bytes)?;
+        state.admit_commit(&mut memory, bytes, idempotency_record.reply.len())?;
         let holder = memory.holder().clone();
         // The log's copy of the pages, before another can be given the room that was left for it.
         memory.resize(bytes + page_bytes);
@@ -561,6 +568,7 @@ impl OpenDatabase {
             state.base.first_blocks[rank] = state.idempotency_records.first_block();
         }
         state.unread.clear();
+        state.charges.inherit(state.idempotency_records.memory_bytes());
         state.charge_writes();
     }
 

@@ -172,14 +172,15 @@ fn a_guest_that_fills_a_database_with_replies_is_refused_and_its_other_tenant_is
     });
 }
 
-/// A known issue: nothing stored says whose a reply is.
 #[test]
-#[should_panic(expected = "refused for the guest's replies")]
 fn a_guests_replies_are_not_held_against_the_tenant_that_wakes_their_database() {
     play_seeds(1, 1, Config { memory_bytes: 8 << 30, ..config() }, async |stage| {
         fill_with_a_guests_replies(&stage).await;
         stage.until_asleep(OTHERS).await;
         assert!(may_the_other_tenant_write(&stage).await, "refused for the guest's replies");
+        let stash = begin("guest", 0, &["INSERT INTO t VALUES (1) RETURNING randomblob(15e6)"]);
+        let stash = Request { idempotency_key: Some("more".into()), ..stash };
+        assert!(stage.unless_refused(NODE, stash).await.is_none(), "the guest may go on");
     });
 }
 

@@ -120,3 +120,6 @@ pub const SOCKET_BYTES: usize = 32 << 10;
 pub const MAX_RECOVERY_BYTES: usize = 256 << 20;
 /// The same for a tenant that has less than half of it. One commit cannot cross both.
 pub const MAX_SHARED_RECOVERY_BYTES: usize = MAX_RECOVERY_BYTES * 3 / 2;
+/// Nothing says whose the records from before a wake are. A tenant that has added less than this since
+/// is taken to have none. Ten sleeps fit into a record's life, and leave a guest short of the second limit.
+pub const ADDED_BESIDE_INHERITED_BYTES: usize = 8 << 20;
