@@ -1,6 +1,6 @@
 # largest_requests: on a small node, a value of 15 MiB got 429 however often it was sent
 
-**Status:** fixed, except for a body that is itself too large for its node. **Kind:** broken promise.
+**Status:** fixed. **Kind:** broken promise.
 
 **How it showed.** In the scene `largest-requests` of `tests/audit/shares.py`, on idle nodes.
 
@@ -9,11 +9,16 @@
 **Fix.** While all other requests hold under a 32nd of the ledger, a request may have seven sixteenths of it, its body included. A commit or an open transaction may have three in the same way.
 An idle node always has room for that. A request that is refused for more gets 413 `TOO_LARGE_FOR_NODE`, to which its key is bound, since a larger node could otherwise run a late copy.
 
-**What is left.** A body that takes over seven sixteenths of the ledger before it runs still gets 429: one of 32 MiB on a node of under 512 MiB, or one of a million tiny requests on a larger node.
-It is refused before it is parsed and its key is looked up, so nothing can be said of its other copies.
+**Bodies.** One that was itself too large still got 429: one of 32 MiB on a node of under 512 MiB, or one of a million tiny requests on a larger node. It was refused before its key had been looked up, so the refusal could not be final.
+
+- An owner that could never parse a body now reads only its baton, and sends it the usual way. A repeat gets its first reply. Anything else gets `TOO_LARGE_FOR_NODE`, which binds its key and ends its transaction.
+- A node that cannot even hold a body, such as one of 256 MiB with half of that for its cache, answers 413 `BODY_TOO_LARGE`, once the owner has bound the key as it does for a refused file. If the key has been used, a larger node may have run a copy, and the answer is 504.
+- A WebSocket with such a message is closed with 1009, and not 1013. That has no test.
+
+A request's own body also counted as its tenant's backlog, which refused the largest before their size was looked at.
 
 **Test.** `on_an_idle_node_a_charge_of_any_size_is_granted_or_is_said_to_be_too_large` and the two before it in `protocol`, and `a_request_that_can_never_fit_is_refused_for_good_and_a_smaller_one_runs` in the simulator.
-Beside that, `so_is_one_whose_body_can_never_fit` is expected to fail.
+For bodies, `so_is_one_whose_body_can_never_fit` and the test after it, and on a real node `a_body_that_is_too_large_for_its_node_is_refused_for_good_unless_a_copy_may_have_applied`.
 
 **Cost.** One request can hold four fifths of what is free, where it held a quarter. A tenant with many databases could always hold more.
 

@@ -21,4 +21,4 @@ The shares are of requests and writes together, and neither can take the other's
 **Attacked.** The waiting had brought [four bugs](waits_for_memory.md). All scenes of `greed.py` held once, and fourteen of `shares.py`. But in one of six runs of this scene the process reached 978 MiB, and the calm tenant got 429 fourteen times.
 That near its limit the ledger shrinks until nothing is free, and two refusals did not wait: that of a request's head, and that of a body which was taken for a slow client's while it waited for memory.
 The run kept no messages, so that these were the cause is inferred. Now a head that is owed is charged to its connection, and only a wait for the client counts as slow (`a_small_request_waits_while_the_process_is_at_its_limit`).
-`a_tenant_waits_for_no_more_than_its_share_at_once` fails without its limit. By reading, a waiter holds no thread and no lock, but keeps the writer's turn if it has it. Transfers and WebSockets' buffers are still refused without a wait.
+`a_tenant_waits_for_no_more_than_its_share_at_once` fails without its limit. By reading, a waiter holds no thread and no lock, but keeps the writer's turn if it has it. Transfers and WebSockets' buffers were still [refused without a wait](transfers_refused_at_once.md).

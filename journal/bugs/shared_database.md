@@ -1,6 +1,6 @@
 # shared_database: a guest can get another tenant of the same database refused
 
-**Status:** fixed for the writer's turn, recent commits and kept replies; open for replies after a wake, old snapshots and threads. **Kind:** broken promise.
+**Status:** fixed for the writer's turn, recent commits, kept replies, old snapshots and threads; open for what is listed below. **Kind:** broken promise.
 
 **How it showed.** In the simulator a guest left 256 MB of replies in a database, and another tenant's writes to it got 429 until those expired. Or twenty of the guest's streams queued for the writer's turn and then sat idle in their transactions,
 and the other tenant's write ran out of time behind them.
@@ -13,10 +13,17 @@ and the other tenant's write ran out of time behind them.
 
 **Cost.** A failover of a database with several tenants may have half as much again to read. Its writers are served in order of arrival only within a tenant.
 
-**What is left.** Nothing stored says whose a reply is, so after a sleep, a move or a failover they all count as the waker's:
-`a_guests_replies_are_not_held_against_the_tenant_that_wakes_their_database` is expected to fail. One transaction of the guest's still keeps the turn for as long as any may. The allowances of old snapshots and of threads for slow SQL are shared too:
-the engine's `a_guests_snapshots_end_no_other_tenants_transaction` and `a_guests_stuck_statements_keep_no_other_tenant_from_a_thread` are expected to fail. No fix has been built for these.
-A guest that may write can also drop the other's tables, so only a fork keeps the two apart.
+**Mended later.** Each tenant of a database has its own allowance of old snapshots, and of threads for slow SQL: `a_guests_snapshots_end_no_other_tenants_transaction` and `a_guests_stuck_statements_keep_no_other_tenant_from_a_thread`, in the engine.
+So a database with several tenants can keep more of both, within their shares of the node.
+
+Nothing stored says whose a reply is, so after a sleep, a move or a failover they all counted as the waker's. They now count as nobody's for a tenant that has added under 8 MiB since, and as its own for one that has added more:
+`a_guests_replies_are_not_held_against_the_tenant_that_wakes_their_database`. The cost is that a database can gain 8 MiB of replies with each wake, up to the 384.
+
+**What is left.** Beside 256 MB of a guest's replies from before a wake, another tenant is refused once it has added 8 MiB of its own, until they expire: `nor_against_one_that_then_adds_many_of_its_own` is expected to fail.
+The waker also pays for their memory. Naming their tenant in the database's record would mend both. It was not built, since that record is also inside messages between nodes, where an older build would misread an added field.
+
+**Why no fix is possible** for the rest. A database is serial, so while a guest's transaction has the writer's turn, another writer must wait, or the guest must be refused a transaction within its documented limits.
+And a guest that may write can change the other's answers by dropping its tables. Only a fork keeps the two apart.
 
 **Attacked.** With the round robin, a tenant whose only request gave up and was sent again went behind all other tenants, each time. A repeat now keeps its place among them too (`tenants_take_turns_and_a_repeat_keeps_its_place_among_them`).
 By reading: a guest that has three tenants keeps each under half, and can fill all 384 MB.

@@ -10,6 +10,6 @@
 
 **Test.** The script, which measures the process.
 
-**Cost.** Such an import holds up to 2.25 MiB more of its tenant's share, and gets 429 at once if there is no room for that.
+**Cost.** Such an import holds up to 2.25 MiB more of its tenant's share, and gets 429 if there is no room for that.
 
 **Attacked.** By reading, for trailers and for bodies that no route reads. Nothing was found. An import whose disk stalls was not tried.

@@ -15,4 +15,4 @@ A body that has had to wait counts as unread, as an import's does: the node reac
 **Test.** In that order: `a_request_can_be_dropped_while_it_waits_for_the_memory_of_its_stack` and `a_check_that_is_ended_for_anothers_memory_does_not_blame_its_file` in the engine, `tests/repro/queue_for_memory.py`,
 and `a_connection_answers_for_a_body_that_waits_for_memory` in the API.
 
-**Cost.** Near its limit a node may cut an HTTP/2 connection on which a body waits for memory. Eight such bodies fill a connection's window, and hold up its other bodies for as long as they wait.
+**Cost.** Near its limit a node may cut an HTTP/2 connection on which a body waits for memory. Eight such bodies could [fill a connection's window](waiting_bodies_fill_the_window.md).

@@ -184,6 +184,20 @@ fn a_guests_replies_are_not_held_against_the_tenant_that_wakes_their_database() 
     });
 }
 
+/// A known issue: nothing stored says whose a reply is.
+#[test]
+#[should_panic(expected = "refused for the guest's replies")]
+fn nor_against_one_that_then_adds_many_of_its_own() {
+    play_seeds(1, 1, Config { memory_bytes: 8 << 30, ..config() }, async |stage| {
+        fill_with_a_guests_replies(&stage).await;
+        stage.until_asleep(OTHERS).await;
+        let write = begin("calm", 0, &["INSERT INTO t VALUES (2) RETURNING randomblob(9e6)"]);
+        let write = Request { idempotency_key: Some("own".into()), ..write };
+        let reply = stage.unless_refused(NODE, write).await;
+        assert!(reply.is_some(), "refused for the guest's replies");
+    });
+}
+
 #[test]
 fn a_guests_queue_of_idle_transactions_keeps_no_other_tenant_from_writing() {
     play(1, config(), async |stage| {
