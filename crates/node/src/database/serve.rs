@@ -132,7 +132,7 @@ async fn run(
                 // Boxed, or every request that waits for its turn would have room for it.
                 let work =
                     in_use.execute(term, &first, &request, running, &run.slices, call.deadline);
-                let work = cpu.run(&account, turn, &mut run.used, Box::pin(work));
+                let work = cpu.run(&account, turn, &mut run.used, &mut run.waited, Box::pin(work));
                 let executed = unless(&mut hang_up, work).await;
                 feedback.used += run.used;
                 match executed {
@@ -201,7 +201,10 @@ async fn parse(
         parse()
     } else if body.len() <= PARSED_ON_REQUEST_THREAD_BYTES {
         let turn = scheduler.cpu.turn(account, End::Back).await;
-        scheduler.cpu.run(account, turn, &mut feedback.used, lazy(|_| parse())).await
+        scheduler
+            .cpu
+            .run(account, turn, &mut feedback.used, &mut Duration::default(), lazy(|_| parse()))
+            .await
     } else {
         let offload = scheduler.offload.of(account);
         Ok(Box::pin(engine.parse_offloaded(holder, *caller, *endpoint, body, &offload)).await?)

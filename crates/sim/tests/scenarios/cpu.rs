@@ -451,9 +451,7 @@ fn a_client_that_retries_each_refusal_at_once_makes_few_attempts() {
     });
 }
 
-/// A known issue: a request that only waited for the writer's turn is taken for a slow one.
 #[test]
-#[should_panic(expected = "Too many slow requests on this node are being sent again")]
 fn writers_that_gave_up_waiting_for_their_turn_wait_again_and_are_not_refused() {
     play(1, fixed(), async |stage| {
         let database = prepare(&stage, 1).await[0];

@@ -16,7 +16,7 @@ use roost_protocol::scheduler::{Account, End};
 use super::CpuMeter;
 use super::handoff::Handoff;
 use crate::runtime::tasks::Tasks;
-use crate::world::Runtime;
+use crate::world::{Instant, Runtime};
 
 type Queue = CpuQueue<Handoff<Turn>>;
 
@@ -47,12 +47,14 @@ impl Cpu {
         }
     }
 
-    /// Polls `work` in the `first` turn, and then in others. Adds the time that it takes to `used`.
+    /// Polls `work` in the `first` turn, and then in others. Adds the time that it takes to `used`,
+    /// and the time for which it waits for those to `waited`.
     pub fn run<'a, W: Future>(
         self: &'a Arc<Self>,
         account: &'a Account,
         first: Turn,
         used: &'a mut Duration,
+        waited: &'a mut Duration,
         work: W,
     ) -> InTurns<'a, W> {
         InTurns {
@@ -60,6 +62,7 @@ impl Cpu {
             cpu: self,
             account,
             used,
+            waited,
             first: Some(first),
             queued: None,
             was_blocked: false,
@@ -127,8 +130,9 @@ pin_project! {
         cpu: &'a Arc<Cpu>,
         account: &'a Account,
         used: &'a mut Duration,
+        waited: &'a mut Duration,
         first: Option<Turn>,
-        queued: Option<oneshot::Receiver<Turn>>,
+        queued: Option<(oneshot::Receiver<Turn>, Instant)>,
         // Its last slice ended early, to wait for a page or the writer's turn.
         was_blocked: bool,
     }
@@ -141,10 +145,15 @@ impl<W: Future> Future for InTurns<'_, W> {
         let this = self.project();
         let may_overdraw = || *this.was_blocked && this.cpu.queue.lock().allows_overdraft();
         if this.first.is_none() && this.queued.is_none() && !may_overdraw() {
-            *this.queued = this.cpu.queue_unless_free(this.account, End::Front);
+            let queued = this.cpu.queue_unless_free(this.account, End::Front);
+            *this.queued = queued.map(|queued| (queued, this.cpu.tasks.now()));
         }
         let turn = match this.queued {
-            Some(queued) => ready!(queued.poll_unpin(context)).expect("its waiter is not gone"),
+            Some((queued, since)) => {
+                let turn = ready!(queued.poll_unpin(context)).expect("its waiter is not gone");
+                **this.waited += this.cpu.tasks.now() - *since;
+                turn
+            }
             None => this.first.take().unwrap_or_default(),
         };
         *this.queued = None;

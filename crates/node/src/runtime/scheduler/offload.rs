@@ -9,6 +9,7 @@ use roost_protocol::scheduler::{Account, Waiter};
 
 use super::CpuMeter;
 use crate::runtime::tasks::Tasks;
+use crate::world::Instant;
 
 pub(crate) struct OffloadThreads {
     tasks: Tasks,
@@ -25,17 +26,32 @@ pub(crate) struct OneRequest<'a> {
 #[derive(Default)]
 struct Times {
     ran: Duration,
+    waited: Duration,
+    /// Of the slice that is in line, if there is one.
+    queued: Option<Instant>,
     preempted: Duration,
+}
+
+impl Times {
+    fn end_wait(&mut self, now: Instant) {
+        self.waited += self.queued.take().map_or(Duration::ZERO, |since| now - since);
+    }
 }
 
 impl OneRequest<'_> {
     pub(super) fn ran(&self) -> Duration {
         self.times.lock().ran
     }
+
+    pub(super) fn waited(&self) -> Duration {
+        let Times { waited, queued, .. } = *self.times.lock();
+        waited + queued.map_or(Duration::ZERO, |since| self.threads.tasks.now() - since)
+    }
 }
 
 impl roost_engine::Offload for OneRequest<'_> {
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        self.times.lock().queued = Some(self.threads.tasks.now());
         let slice = Slice { work, times: self.times.clone() };
         self.threads.queue.lock().push(self.account, slice);
         self.threads.begin_slices();
@@ -87,6 +103,7 @@ impl OffloadThreads {
         let next_turn = || self.queue.lock().next_turn(self.tasks.now());
         while let Some((id, account, Slice { work, times })) = next_turn() {
             let threads = self.clone();
+            times.lock().end_wait(self.tasks.now());
             self.tasks.offload(Box::new(move || {
                 let began = threads.tasks.stopwatch();
                 let lost = threads.run_preemptible(work);

@@ -22,6 +22,8 @@ pub(crate) struct Run<'a> {
     pub slices: Slices<'a>,
     /// Its time on the request threads.
     pub used: Duration,
+    /// For turns on them, once it had begun.
+    pub waited: Duration,
     is_finished: bool,
 }
 
@@ -43,6 +45,7 @@ impl Reruns {
         Run {
             slices: Slices { reruns: self, attempt, threads },
             used: Duration::ZERO,
+            waited: Duration::ZERO,
             is_finished: false,
         }
     }
@@ -97,7 +100,9 @@ impl Drop for Run<'_> {
     fn drop(&mut self) {
         let (Reruns { tasks, state, place_freed }, attempt) =
             (self.slices.reruns, self.slices.attempt.get_mut());
-        let had = Had { on_request_threads: self.used, offloaded: self.slices.threads.ran() };
+        let (offloaded, waited) =
+            (self.slices.threads.ran(), self.waited + self.slices.threads.waited());
+        let had = Had { on_request_threads: self.used, offloaded, waited };
         if !self.is_finished {
             state.lock().handle_dropped(attempt, had, tasks.now());
         } else if attempt.has_place() || !had.offloaded.is_zero() {

@@ -17,7 +17,7 @@ use crate::Instant;
 use crate::scheduler::Account;
 use crate::scheduler::tuning::cpu::{
     BURST, DROPPED_MEMORY, LONGEST_WAIT, OFFLOADED_SLICE, RERUN_SHOWS_AT, RERUNS_PER_DATABASE,
-    RERUNS_PER_THREAD,
+    RERUNS_PER_THREAD, TARGET_WAIT,
 };
 
 pub struct Reruns {
@@ -80,6 +80,8 @@ impl Attempt {
 pub struct Had {
     pub on_request_threads: Duration,
     pub offloaded: Duration,
+    /// For either kind of thread, and not for a page or the writer's turn.
+    pub waited: Duration,
 }
 
 impl Reruns {
@@ -142,7 +144,9 @@ impl Reruns {
 
     pub fn handle_dropped(&mut self, attempt: &Attempt, had: Had, now: Instant) {
         self.give_back(attempt, now);
-        let was_slow = had.on_request_threads > BURST && now - attempt.began > LONGEST_WAIT;
+        let was_slow = had.on_request_threads > BURST
+            && had.on_request_threads + had.offloaded + had.waited > TARGET_WAIT
+            && now - attempt.began > LONGEST_WAIT;
         let was_cut_short = attempt.lacks_place() && !attempt.has_known_body;
         if !was_slow && !was_cut_short {
             return;
@@ -187,7 +191,7 @@ mod tests {
     use crate::scheduler::backlog::tests::account;
 
     const SECOND: Duration = Duration::from_secs(1);
-    const HAD: Had = Had { on_request_threads: OFFLOADED_SLICE, offloaded: SECOND };
+    const HAD: Had = Had { on_request_threads: OFFLOADED_SLICE, offloaded: SECOND, waited: SECOND };
 
     #[test]
     fn a_sender_whose_new_requests_keep_being_dropped_needs_places_only_for_others_like_them() {
