@@ -21,5 +21,6 @@ That is worse than a 404 which lasts only while the store breaks its word, so it
 **Why no fix is possible.** Let one bucket have the database, and another never have had it. If the first answers every read and listing of those keys as the second does, then a node that only reads gets the same replies from both, and must say 404 to both or to neither.
 To neither would take away the 404. So it must write, and the write must be one whose outcome differs: one that is refused in both shows nothing, on a store that refuses alike for a key that it has and one that it has not.
 That leaves a write which wins in one of them. One that wins only where the record is needs its version, which the store withholds. One that wins only where there is none is the attempt above. And a store that lies to writes too is one from which both objects [were removed](expired_database.md).
+S3 is documented to refuse a swap on a missing key with 404 and one on a wrong version with 412, so there a refused write might tell. That has not been built: each 404 would send junk to the record's own key, with only the store's handling of a condition between it and a database, on a store that is already lying.
 
 **Attacked.** By reading, with nothing found.

@@ -24,13 +24,17 @@ against false alarms `a_cell_whose_only_write_failed_is_not_missed`.
 **Cost.** Format: one list in the term's record. Availability: the removal of an old segment from one of the cells that a sealer takes, which used to be
 harmless, now stops the term's databases, since it looks exactly the same.
 
-In a log's first round the bucket holds no evidence: with its last segments removed it is, byte for byte, a bucket in which they were never sent. That stays in
-docs/guarantees.md. Writing all 512 cells before a node joins would close it, at 41,000 writes when 80 nodes restart, which P5 has no room for.
-Writing each just ahead of the log costs as many, in the same seconds, and an acknowledgement from any cell that is not yet vouched for reopens the gap. So it takes a second
-write for each segment, against a removal that Roost assumes away.
+**What any fix must do.** Suppose that every key which the owner writes between taking a commit and acknowledging it was absent before. With those keys removed, the bucket is byte for byte that of a sound history in which the owner died first, and which must be served.
+So an acknowledgement must replace an object that is already vouched for. In the first round that takes a second write for each cell, and both ways of making it have been built and taken out.
+A peer's word cannot close the gap either. Its last news is older than the last acknowledgement, and after a restart of the whole fleet nobody has any.
 
-It was tried with no more writes a second than the log has anyway: a term ran no SQL until its log had gone round on empty segments, at full pace. That leaves no first round to remove commits from.
+It was first tried with no more writes a second than the log has anyway: a term ran no SQL until its log had gone round on empty segments, at full pace. That leaves no first round to remove commits from.
 But in a small simulated fleet a request waited 12 s for a node that had just joined, which failed `a_node_that_joins_is_given_its_share`. At the 21 segments a second of 80 nodes it is 24 s, so every restart would break P5. It was taken out.
+
+Then the cells were written just ahead of the log, with a placeholder that looks like an old segment: 40 before the term's record, and from then on four seconds' worth, each batch vouched for by a renewal. The log used only cells that were vouched for.
+In the simulator, one node with a 24th of the bucket's limit restarted under 2,500 active databases. The last was back after 29.9 s where it had been 26.7, with 1,699 writes to the log where there had been 1,054. That is one seed of a rough build, and the simulated log was faster than a real restart's.
+At the real four segments a second it would be about 100 writes for each node, or 0.7 s of the bucket's limit, and [0.4 s](restart_claims_late.md) decided whether `restart.toml` keeps P5. It also made a young log wait for renewals, on every node's ordinary path.
+
 `a_logs_last_segments_are_missed_before_it_has_gone_round` shows what is left, and is expected to fail.
 
 **Attacked.** By reading, no route to a false loss on a sound bucket was found. A failed first write leaves its cell listed, and a false "no such key" can only add to that list or lose a

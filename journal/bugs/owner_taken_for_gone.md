@@ -26,7 +26,7 @@ For the fence without a record: `nor_does_one_whose_log_has_lost_its_end_too`, `
 Speed: one small read for each write to the log that was left in doubt, for which a watermark waits up to 0.3 s, and one more read for a segment whose cell held something unexpected.
 The first replacement behind a lost record reads the whole ring and makes up to 1,024 writes, and each later one 512 small reads. On a large fleet's budget the first may have to be sent again, and goes on where it stopped.
 A fence's seal is a new layout, which earlier builds take for a loss. They destroy nothing, and this build mends it, so the version stays.
-A store that cannot copy an object leaves the replacement with `DAMAGED` while any cell is unreadable, until that is removed. The copy has run only on the test bucket.
+A store that cannot copy an object leaves the replacement with `DAMAGED` while any cell is unreadable, until that is removed. The copy has run on the test bucket, SeaweedFS and Azurite, and on no real cloud.
 
 **What failed.** At first the owner only looked at its record, and did not settle its doubts beforehand. A spell of lost replies then came back a round later as commits of four round trips, which a test forbids.
 Writing an unreadable object elsewhere from what was read is unsound: if the fault is a cache's, what is saved is the bad copy, and the only good one is destroyed.
