@@ -1,6 +1,6 @@
 # damaged_term_keeps_packs: deleted rows stayed in the log of a dead term that could not be swept
 
-**Status:** fixed; open for the segments of a term whose record cannot be read, and for the damaged object itself. **Kind:** deleted data that stays.
+**Status:** fixed; open for the damaged object itself, and the segments beside a damaged pack. **Kind:** deleted data that stays.
 
 **How it showed.** In the simulator a database was deleted, its node crashed, and the term's record was damaged. The deleted rows were still in a pack after the time by which they should have gone.
 A lost segment did the same, and so did a damaged record of any other database in that log.
@@ -8,15 +8,14 @@ A lost segment did the same, and so did a damaged record of any other database i
 **Cause.** A dead term's log is kept while any damage stops its sweep, since a repair needs it. Nothing took the deleted database out of it.
 
 **Fix.** From the time of the last sweep on, the sweeper reads the records of the databases in such a log. Commits that came before their database's last replacement are [blanked where they lie](../../docs/design.md#garbage) in the packs,
-and their overflow objects are deleted. If the term is sealed and its packs are whole, a segment that holds any gives way to a seal. A pack whose index is damaged no longer keeps the sweep from searching for layers.
+and their overflow objects are deleted. If the term is sealed and its packs are whole, a segment that holds any gives way to a seal. A term whose record is lost cannot be sealed, so if a segment holds any it is [fenced](owner_taken_for_gone.md). That sets its segments aside, where they are blanked as packs are. A pack whose index is damaged no longer keeps the sweep from searching for layers.
 
 **Test.** In the simulator's `deletion.rs`: `deleted_data_leaves_the_packs_of_a_term_whose_record_is_damaged`, `deleted_data_leaves_a_log_that_is_kept_for_another_databases_damaged_record` and
-`a_term_whose_record_is_put_back_gives_all_but_what_was_erased`. The last two repair the damage afterwards, and read every other database back.
+`a_term_whose_record_is_put_back_gives_all_but_what_was_erased`. `deleted_data_leaves_the_segments_of_a_term_whose_record_is_damaged` is for the fence. The last three repair the damage afterwards, and read every other database back.
 
-**Cost.** Only while a log is damaged: two reads of each of its objects and one of each database's record, every two minutes. An older build's `verify` takes a blanked commit for damage.
+**Cost.** Only while a log is damaged: two reads of each of its objects and one of each database's record, every two minutes, and once the writes of a fence. An older build's `verify` takes a blanked commit for damage.
 
-**What is left.** A term whose record cannot be read cannot be sealed, and until then only its holder may write in its log. So its segments stay until the record is put back:
-`deleted_data_leaves_the_segments_of_a_term_whose_record_is_damaged` is expected to fail. A pack or a segment that fails a checksum stays as it is, and a damaged pack keeps the segments too: `deleted_data_leaves_a_pack_that_is_damaged` is expected to fail.
+**What is left.** A pack or a segment that fails a checksum stays as it is, and a damaged pack keeps the segments too: `deleted_data_leaves_a_pack_that_is_damaged` is expected to fail.
 
 **What failed.** The first version also erased from a pack that was damaged elsewhere. But a bad copy in a cache can pass for damage, and writing that back would have destroyed other databases' only commits.
 Removing an unsealed term's segments would stop all its databases for good, since its sealer must take each empty cell for a loss.

@@ -80,6 +80,11 @@ pub fn set_aside(cell: &str, number: u64) -> String {
     format!("{cell}.{number:016x}")
 }
 
+/// For a key in a term's log.
+pub fn is_set_aside(key: &str) -> bool {
+    key.contains('.')
+}
+
 pub fn packs(term: TermId) -> String {
     format!("packs/{term}/")
 }

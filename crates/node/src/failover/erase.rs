@@ -18,19 +18,25 @@ use roost_format::{
 };
 
 use super::sweep::DATABASES_AT_ONCE;
+use crate::cluster::Cluster;
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::{Store, Written};
+use crate::wal::fence_without_record;
 use crate::world::{Condition, Object};
 
 const WHY: Purpose<'static> = Purpose::Cleanup;
 
 /// `sealed` is the term's record, if it can be read.
-pub(super) async fn erase_deleted(store: &Store, dead: TermId, sealed: Option<&TermRecord>) {
+pub(super) async fn erase_deleted(cluster: &Cluster, dead: TermId, sealed: Option<&TermRecord>) {
+    let store = &cluster.store;
     let packs = indexes(store, store.list(WHY, &keys::packs(dead), None).await).await;
-    // Until a term is sealed, nobody else may write in its log.
+    // Until a term is sealed, nobody else may write anything but seals in its log's cells.
+    let is_unsealable = sealed.is_none() && has_lost_its_record(store, dead).await;
     let mut cells = Vec::new();
-    if let Some(sealed) = sealed {
+    if sealed.is_some() || is_unsealable {
         cells = store.list(WHY, &keys::log(dead), None).await;
+    }
+    if let Some(sealed) = sealed {
         let lost = BTreeSet::from_iter(sealed.losses.iter().map(|loss| sealed.key_of(loss.slot)));
         // What a fence has set aside from a cell has a key that begins with the cell's.
         cells.retain(|key| !lost.iter().any(|cell| key.starts_with(cell)));
@@ -40,13 +46,18 @@ pub(super) async fn erase_deleted(store: &Store, dead: TermId, sealed: Option<&T
     let replaced = Replacements::read(store, runs.map(|run| run.name.clone()).collect()).await;
     let has_deleted = |(_, runs): &&(String, Vec<Run>)| runs.iter().any(|run| replaced.follow(run));
 
-    for (key, _) in packs.iter().filter(has_deleted) {
+    let (set_aside, doomed): (Vec<_>, Vec<_>) =
+        segments.iter().filter(has_deleted).partition(|(key, _)| keys::is_set_aside(key));
+    for (key, _) in packs.iter().filter(has_deleted).chain(set_aside) {
         let Some(found) = read_in_place(store, dead, key).await else { continue };
         if let Ok((blanked, erased)) = bundle::erase(&found.bytes, |run| replaced.follow(run)) {
             overwrite(store, dead, key, found, blanked, &erased).await;
         }
     }
-    let doomed = Vec::from_iter(segments.iter().filter(has_deleted));
+    // A fence sets the segments aside, where the next attempt finds them.
+    if is_unsealable && !doomed.is_empty() {
+        _ = fence_without_record(cluster, dead).await;
+    }
     let Some(sealed) = sealed.filter(|_| !doomed.is_empty()) else { return };
     // Every commit that a sealed log still needs is in its packs, unless one of those is damaged.
     for pack in &sealed.packs {
@@ -60,6 +71,15 @@ pub(super) async fn erase_deleted(store: &Store, dead: TermId, sealed: Option<&T
         if let Ok((_, erased)) = bundle::erase(&found.bytes, |run| replaced.follow(run)) {
             overwrite(store, dead, key, found, bundle::seal(), &erased).await;
         }
+    }
+}
+
+/// Not if it is of another format, or is denied only to readers.
+async fn has_lost_its_record(store: &Store, term: TermId) -> bool {
+    let key = keys::term(term);
+    match store.read::<TermRecord>(WHY, &key).await {
+        Ok(found) => found.is_none() && !store.is_listed(WHY, &key).await,
+        Err(damaged) => !damaged.damage.is_of_version(),
     }
 }
 

@@ -140,7 +140,7 @@ async fn sweep_for_the_last_time(service: &Arc<Service>, dead: TermId, has_serve
     let record = service.cluster.read_term(dead).await.map(|(record, _)| record);
     if swept.is_err() || record.is_none() {
         let sealed = record.filter(|record| record.state == TermState::Sealed);
-        erase_deleted(&service.store, dead, sealed.as_ref()).await;
+        erase_deleted(&service.cluster, dead, sealed.as_ref()).await;
     }
 }
 

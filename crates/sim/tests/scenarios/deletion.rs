@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_format::bundle::Index;
+use roost_format::bundle::{Displaced, Index};
 use roost_format::{DatabaseRecord, Epoch, IdempotencyBlock, LayerId, Stored, keys};
 use roost_node::{Account, Config, Inspector};
 use roost_sim::check::Moment;
@@ -60,6 +60,7 @@ fn contents(stage: &Stage, key: &str) -> Vec<Bytes> {
                 .chain(replies(idempotency_records))
                 .collect()
         }
+        "log" if Displaced::by(&stored).is_ok() => vec![stored],
         "log" | "packs" => {
             let runs = Index::decode(&stored).unwrap().runs.into_iter();
             let records = runs.flat_map(|(run, place)| {
@@ -311,9 +312,8 @@ fn a_term_whose_record_is_put_back_gives_all_but_what_was_erased() {
     });
 }
 
-/// A known issue: such a term cannot be sealed, and until then only its holder may write in its log.
+/// Such a term cannot be sealed, so it is fenced.
 #[test]
-#[should_panic(expected = "the deleted rows stay in a segment")]
 fn deleted_data_leaves_the_segments_of_a_term_whose_record_is_damaged() {
     play_seeds(1, 1, wakeful(), async |stage| {
         let left = left_beside_damage(&stage, || stage.bucket.keys("terms/").remove(0)).await;
