@@ -13,6 +13,7 @@ A node that hears from under half of its peers may have missed the news, so ther
 
 **Test.** In the simulator's `tenants.rs`: `so_is_one_that_sends_hundreds_of_changes_at_once`, `so_is_one_that_sends_revocations_through_every_node`, `so_is_one_whose_node_hears_from_no_peer`
 and `so_is_one_that_keeps_the_list_of_rules_full`. Each fails without the fix. `of_two_tokens_that_revoke_each_other_one_is_left` guards against a deadlock that it could bring.
+Beside 1,000 requests on 24 nodes, a revocation took at most 1.7 s in 6 seeds. Beside 300 on three nodes, of which one was cut off, it took at most 4.7 s in 40.
 
 **Cost.** Protocol: one message between nodes, which an older build does not heed. Nothing is stored, and a change that meets no other costs what it did. A lift now asks the peers first, as a change does. After a revocation that failed, its token can change no rule for a minute.
 A node that is cut off, or whose only peer has just died, takes about a dozen changes from one token in 20 s.
