@@ -365,6 +365,8 @@ impl Remains {
         let mut record = replaced(term, old, replacement, &own, contents).await;
         let spill = Spill::write(term, why, &mut record).await;
         lost_keys::note_replacement(service, account, record.has_marker, replacement).await;
+        // Those writes may have stalled, and nothing has been given up yet.
+        service.policy.authorize(replacement.caller, Some(&account.tenant)).ok()?;
         record.epoch = epoch;
         begin_epoch(&mut record);
         let key = keys::database(&record.name);

@@ -3,15 +3,15 @@
 use bytes::Bytes;
 use futures::future::join;
 use futures::{TryStreamExt, stream};
-use roost_format::{Quota, keys};
-use roost_node::{Account, Caller, Config, Description, Edit, Failure, KeyStamp, Node};
+use roost_format::{Quota, Sender, TokenId, keys};
+use roost_node::{Account, Admitted, Caller, Config, Description, Edit, Failure, KeyStamp, Node};
 use roost_sim::Unanswered;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::BucketFault;
 use serde_json::json;
 
 use crate::damage::{FLIP_FIRST, FLIP_LABEL_AND_INDEX, REMOVE, expect_damage, replace_the_node};
-use crate::stage::{ROW, Stage, config, name, pipeline, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds};
 
 const CHECK: &str = r#"{"requests":[{"type":"execute","stmt":{"sql":"PRAGMA integrity_check"}}]}"#;
 
@@ -437,6 +437,29 @@ async fn import_and_lose(stage: &Stage, kind: &str) -> Bytes {
     let lose = || stage.bucket.keys(kind).iter().for_each(|key| stage.bucket.tamper(key, REMOVE));
     replace_the_node(stage, lose).await;
     file
+}
+
+#[test]
+fn a_deletion_that_waits_for_the_marker_spares_a_damaged_database_once_its_token_is_revoked() {
+    play(1, config(), async |stage| {
+        import_and_lose(&stage, "entities/").await;
+        let (via, token) = (stage.running()[0], TokenId([1; 8]));
+        let pauses = stage.node(via).unwrap().pauses();
+        let admitted = Some(Admitted { signer: None, is_suspendable: true, pauses });
+        let thief = Caller { sender: Sender::Token(token), admitted, ..Caller::ANY_WRITER };
+        let delete = async move |node: Node| node.delete(&own(), thief, Some("k")).await;
+        let revoke = async {
+            while stage.bucket.keys("jumps/").is_empty() {
+                stage.sim.sleep(ROUND_TRIP / 10).await;
+            }
+            let _stall = stage.bucket.inject(None, BucketFault::StallUnder("births/"));
+            stage.edit(via, Edit::Revoke(token, None)).await;
+            stage.sim.sleep(seconds(10)).await;
+        };
+        _ = join(stage.call(via, delete), revoke).await;
+        assert!(stage.bucket.keys("entities/").is_empty(), "the revoked token deleted it");
+        stage.delete(0).await.unwrap();
+    });
 }
 
 #[test]
