@@ -93,13 +93,6 @@ impl Tail {
         }
     }
 
-    /// Takes note that the owner has told a peer that this slot had landed. That adds no commit to
-    /// the log. It only makes a loss of the slot, should that turn out to be free.
-    pub fn handle_reported(&mut self, slot: Slot) {
-        self.witnessed.insert(slot);
-        self.used_to = self.used_to.max(slot.next());
-    }
-
     /// For an owner that seals its own log: segments that it knows have landed, and what they hold.
     pub fn handle_remembered(&mut self, landed: Vec<Slot>, records: Vec<LogRecord>) {
         self.used_to = landed.iter().map(|slot| slot.next()).fold(self.used_to, Slot::max);

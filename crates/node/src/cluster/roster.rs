@@ -70,11 +70,6 @@ impl Peer {
         }
     }
 
-    /// The newest slot of its log that it has said had landed.
-    pub fn newest_slot(&self) -> Option<Slot> {
-        self.landed_to.lock().and_then(|Slot(next)| next.checked_sub(1)).map(Slot)
-    }
-
     pub fn route(&self) -> Route {
         self.route.lock().clone()
     }

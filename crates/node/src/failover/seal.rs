@@ -42,7 +42,6 @@ pub(crate) struct Leads {
 pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason, leads: Leads) {
     let (began, mut steps) = (failover.tasks.now(), Steps::begin(&failover.tasks));
     let Some(known) = failover.cluster.roster.record(term) else { return };
-    let reported = failover.cluster.roster.peer(term).and_then(|peer| peer.newest_slot());
     // The wait runs from the first sight of the newest segment, so that is not left until later.
     let sight = async {
         match leads.look {
@@ -58,7 +57,7 @@ pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason,
     if !is_fenced {
         let fenced = unless(
             report_progress(failover, term),
-            fence(failover, record, look, leads.remembered, reported),
+            fence(failover, record, look, leads.remembered),
         );
         (record, lease_over_at) = match fenced.await.expect("reporting never ends") {
             Ok(fenced) => fenced,

@@ -18,30 +18,21 @@ use crate::wal::{Look, Remembered, pack_for_another};
 use crate::world::Instant;
 
 /// Returns the record that names all of the log, and when the holder's last read lease will have run out.
-/// `reported` is the newest slot that the holder has told this node of.
 pub(super) async fn fence(
     failover: &Arc<Failover>,
     sealing: TermRecord,
     look: Look,
     remembered: Remembered,
-    reported: Option<Slot>,
 ) -> Result<(TermRecord, Instant), Damaged> {
     let Look { sighting, free } = look;
     let term = sealing.member.term;
     let mut tail = Tail::new(term, sealing.ring, sealing.watermark, sighting.newest);
     tail.handle_remembered(remembered.landed, remembered.records);
-    let reported = reported.filter(|&slot| slot >= sealing.watermark);
-    reported.inspect(|&slot| tail.handle_reported(slot));
     let is_sighted = sighting.newest.map(Slot::next) == Some(tail.used_to());
     let newest_seen = if is_sighted { sighting.at } else { failover.tasks.now() };
     let mut found = Found { tail, newest_seen, versions: BTreeMap::new() };
-    let taker = Taker {
-        cluster: &failover.cluster,
-        sealing: &sealing,
-        sighted: sighting.newest,
-        reported,
-        free,
-    };
+    let taker =
+        Taker { cluster: &failover.cluster, sealing: &sealing, sighted: sighting.newest, free };
 
     let (read, to_pack) = oneshot::channel();
     // The slots past the sighting seldom hold anything new, so the pack does not wait for them.

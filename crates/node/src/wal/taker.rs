@@ -45,8 +45,6 @@ pub(crate) struct Taker<'a> {
     pub cluster: &'a Cluster,
     pub sealing: &'a TermRecord,
     pub sighted: Option<Slot>,
-    /// A slot that had landed, by the holder's word.
-    pub reported: Option<Slot>,
     pub free: BTreeMap<Slot, Condition>,
 }
 
@@ -122,11 +120,7 @@ impl Taker<'_> {
                 }
                 Held::Nothing(when) => when,
             };
-            let bytes = if self.reported == Some(slot) {
-                bundle::seal_of_removed(slot)
-            } else {
-                seal_for(self.sealing, slot, &when)
-            };
+            let bytes = seal_for(self.sealing, slot, &when);
             held = match store.write(Purpose::Seal, &key, bytes.clone(), when).await {
                 Written::Won(version) => return Object { bytes, version },
                 // The write of an earlier round may land first, and then the slot is still free.

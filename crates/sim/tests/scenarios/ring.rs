@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use futures::TryStreamExt;
+use roost_format::Ring;
 use roost_format::bundle::{Index, Label};
-use roost_format::{Ring, keys};
 use roost_node::{Account, Config, Failure, Inspector};
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
@@ -178,31 +178,6 @@ fn a_logs_last_segments_are_missed_before_it_has_gone_round() {
             }
             Err(error) => assert!(matches!(error, Unanswered::Failed(Failure::Damaged(_)))),
         }
-    });
-}
-
-/// Its last answer to a ping has told of them.
-#[test]
-fn a_young_logs_last_segments_are_missed_by_the_peer_that_watched_it() {
-    play(2, config(), async |stage| {
-        stage.write(0, ROW).await;
-        let (owner, term) = (stage.owner(0), stage.audit.record(&name(0)).unwrap().owner.unwrap());
-        let _no_pack = stage.bucket.inject(Some(owner), BucketFault::StallUnder("packs/"));
-        let earlier = stage.bucket.keys(&keys::log(term)).len();
-        stage.write(0, ROW).await;
-        stage.sim.sleep(seconds(1) / 2).await;
-        stage.crash(owner);
-        let later = &stage.bucket.keys(&keys::log(term))[earlier..];
-        let backups = Vec::from_iter(later.iter().map(|key| stage.bucket.bytes(key)));
-        later.iter().for_each(|key| stage.bucket.tamper(key, REMOVE));
-        expect_damage(&stage, "log/").await;
-        later.iter().zip(backups).for_each(|(key, backup)| stage.bucket.restore(key, backup));
-        // The last of them names the others, which are mended in a second attempt.
-        for _ in 0..2 {
-            stage.sim.sleep(seconds(5)).await;
-            _ = stage.export(0).await;
-        }
-        stage.read_back(1).await;
     });
 }
 
