@@ -9,7 +9,7 @@ copy them, and the request was offloaded in between. And a script was copied who
 
 **Fix.** Columns are charged as they are written, a reply before its request may pause, and a script before it is copied. `randomblob` fills a block of SQLite's.
 
-**Test.** `crates/engine/tests/uncharged.rs` holds the process's memory against the ledger whenever a request pauses. All three cases failed before the fix.
+**Test.** `crates/engine/tests/uncharged.rs` holds the process's memory against the ledger whenever a request pauses. All three cases failed before the fix. The real node's peaks are now 375 and 179 MB, in one run each.
 
 **Cost.** One call for each column of a reply. A script counts once more against its tenant's share.
 

@@ -12,19 +12,18 @@
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use roost_hrana::ValueRef;
+
 use super::{ImportError, rows, texts};
 use crate::Limits;
 use crate::sql::{self, Kind};
-use crate::vfs::Connection;
+use crate::vfs::{Connection, SqliteError};
 
-/// Each table or view, and then what belongs to it. SQLite's own tables and indexes are left to the
-/// integrity check. SQLite has held the names and types against the statements, as far as their first NUL.
-const OBJECTS: &str = "WITH named AS (SELECT rowid AS id, lower(format('%s', type)) AS kind, \
-            lower(format('%s', tbl_name)) AS owner FROM sqlite_schema \
-        WHERE sql IS NOT NULL AND \
-            NOT (type = 'table' AND (name = 'sqlite_sequence' OR name GLOB 'sqlite_stat[1-4]'))), \
-    ordered AS MATERIALIZED (SELECT * FROM named ORDER BY owner, kind IN ('index', 'trigger')) \
-    SELECT kind, owner, name, sql FROM ordered CROSS JOIN sqlite_schema ON sqlite_schema.rowid = id";
+/// SQLite has held the names and types against the statements, as far as their first NUL.
+const KIND_AND_OWNER: &str = "lower(format('%s', type)), lower(format('%s', tbl_name))";
+/// SQLite's own tables and indexes are left to the integrity check.
+const IS_JUDGED: &str = "sql IS NOT NULL AND \
+    NOT (type = 'table' AND (name = 'sqlite_sequence' OR name GLOB 'sqlite_stat[1-4]'))";
 
 /// The tables that one statement has made, each with whether it is virtual.
 const MADE: &str = "SELECT lower(name), iif(rootpage, '', 'virtual') FROM sqlite_schema \
@@ -37,25 +36,56 @@ pub(super) fn replay(
 ) -> Result<(), ImportError> {
     sql::run_own(empty, "PRAGMA importing = ON")?;
     sql::run_own(empty, "BEGIN")?;
-    sql::with_own(file, OBJECTS, |mut objects| {
-        if file.schema_bytes() > limits.schema_bytes() {
-            let most = limits.schema_bytes();
-            return Ok(Err(ImportError::BadFile(format!("its schema takes over {most} bytes"))));
-        }
-        let mut replay = Replay { empty, inner: BTreeSet::new(), irregular: BTreeSet::new() };
-        while objects.step()? {
-            let [kind, owner, name, text] = texts(&objects);
+    if file.schema_bytes() > limits.schema_bytes() {
+        let most = limits.schema_bytes();
+        return Err(ImportError::BadFile(format!("its schema takes over {most} bytes")));
+    }
+    let mut replay = Replay { empty, inner: BTreeSet::new(), irregular: BTreeSet::new() };
+    for rowid in in_order(file)? {
+        let query =
+            format!("SELECT {KIND_AND_OWNER}, name, sql FROM sqlite_schema WHERE rowid = {rowid}");
+        // While the statement is at the row, the request pays for a copy of its texts.
+        sql::with_own(file, &query, |mut object| {
+            object.step()?;
+            let [kind, owner, name, text] = texts(&object);
             let verdict = replay.judge(&kind, &owner, &text);
             if !file.context().tick() {
                 return Ok(Err(ImportError::too_slow()));
             }
-            if let Err(why) = verdict {
-                let why = format!("its schema is not allowed, at {name:?}: {why}");
-                return Ok(Err(ImportError::BadFile(why)));
+            Ok(verdict.map_err(|why| {
+                ImportError::BadFile(format!("its schema is not allowed, at {name:?}: {why}"))
+            }))
+        })??;
+    }
+    Ok(())
+}
+
+/// The row of each table or view, and then those of what belongs to it. SQLite could not sort them by
+/// name, since each index has its table's, which together may be far larger than the parsed schema.
+fn in_order(file: &Connection) -> Result<impl Iterator<Item = i64>, SqliteError> {
+    let query = format!("SELECT {KIND_AND_OWNER}, rowid FROM sqlite_schema WHERE {IS_JUDGED}");
+    sql::with_own(file, &query, |mut objects| {
+        let mut order = Vec::new();
+        while objects.step()? {
+            let [kind, owner] = texts(&objects);
+            // A row ends early only for want of memory, which the next step reports.
+            if let Some(ValueRef::Integer(rowid)) = objects.row().nth(2) {
+                order.push((hash(&owner), !stands_alone(&kind), rowid));
             }
         }
-        Ok(Ok(()))
-    })?
+        order.sort_unstable();
+        Ok(order.into_iter().map(|(_, _, rowid)| rowid))
+    })
+}
+
+fn stands_alone(kind: &str) -> bool {
+    !matches!(kind, "index" | "trigger")
+}
+
+fn hash(name: &str) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    name.hash(&mut hasher);
+    hasher.finish()
 }
 
 /// A virtual table keeps its data in plain tables of its own making, and trusts them. So no name may
@@ -71,7 +101,7 @@ struct Replay<'a> {
 impl Replay<'_> {
     /// `owner` is the table or view that the object is, or belongs to.
     fn judge(&mut self, kind: &str, owner: &str, text: &str) -> Result<(), String> {
-        let (empty, stands_alone) = (self.empty, !matches!(kind, "index" | "trigger"));
+        let (empty, stands_alone) = (self.empty, stands_alone(kind));
         let explain = |failure| sql::explain(empty, failure).message;
         empty.context().begin_statement();
         if stands_alone {
@@ -104,9 +134,7 @@ impl Replay<'_> {
     }
 
     fn note(&mut self, name: &str, is_inner: bool) -> Result<(), String> {
-        let mut hasher = DefaultHasher::new();
-        name.hash(&mut hasher);
-        let hash = hasher.finish();
+        let hash = hash(name);
         if is_inner { &mut self.inner } else { &mut self.irregular }.insert(hash);
         if self.inner.contains(&hash) && self.irregular.contains(&hash) {
             return Err(format!("{name} is reserved for a virtual table's own data"));

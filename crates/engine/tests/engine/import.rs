@@ -545,6 +545,23 @@ async fn virtual_tables_that_cannot_all_be_connected_at_once_are_imported() {
     assert_eq!(import_within(limits, pages_of(&db)).await.map(drop), Ok(()));
 }
 
+/// A parsed schema has the name once, and the catalogue once more for each index.
+#[tokio::test(start_paused = true)]
+async fn many_indexes_of_a_table_with_a_long_name_are_imported() {
+    let statement_time = Duration::from_secs(3600);
+    let limits = Limits { memory_bytes: 8 << 20, statement_time, ..Limits::default() };
+    let name = "t".repeat(50_000);
+    let indexes = String::from_iter((0..150).map(|n| format!("CREATE INDEX i{n} ON t (x);")));
+    let script = format!("CREATE TABLE t (x); {indexes} ALTER TABLE t RENAME TO {name}");
+    let roomy = TestDatabase::with_limits(Limits { statement_time, ..Limits::default() });
+    let made = roomy.client().send(&[json!({"type": "sequence", "sql": script})]).await;
+    assert_eq!(made[0]["type"], "ok");
+    // They could all have been made one by one within the limit, as this is.
+    let db = roomy.fail_over_to(limits.clone());
+    db.client().all_ok(&[&format!("CREATE INDEX last ON {name} (x)")]).await;
+    assert_eq!(import_within(limits, pages_of(&db)).await.map(drop), Ok(()));
+}
+
 /// Each has the code of all the columns that its own is computed from.
 #[tokio::test(start_paused = true)]
 async fn indexes_that_cannot_all_be_compiled_at_once_are_checked_one_by_one() {
