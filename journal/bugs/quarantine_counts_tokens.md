@@ -15,9 +15,13 @@ A crash in closing isolates the whole tenant. A history is held only within the 
 
 **Cost.** Format: the evidence has a tenant. Two agents of one tenant can get all its writers held. A statement that many named tenants send ends nodes for three of them, where it used to end two in all.
 
-**What is left.** A token that names one database and no tenant is its own tenant, and one application may have millions. When two have crashed with one history, a third that sends it is either refused for
-the crashes of others, or let through to end a third node, and so on without bound: nothing tells beforehand whether its rows and arguments crash too. So those tokens still share that hold.
-`a_history_is_not_held_for_a_lone_database_either` is expected to fail.
+**What is left.** A token that names one database and no tenant is its own tenant, and one application may have millions. When two have crashed with one history, it is held for all such tokens.
+`a_history_is_not_held_for_a_lone_database_either` is expected to fail. Three named tenants can likewise get a history held for everyone.
+
+**Why no fix is possible.** One statement must end at most two nodes, and nobody may be held for another's SQL. Say that two such tokens have crashed nodes with one history, and a third sends it.
+In one world the two were hostile, and crashed it with rows of their own, so the third must be served. In another, one application sends a statement that crashes on any rows, so the third must be refused.
+Both leave the same evidence, since a hostile token can copy a request byte for byte. Only running the third request tells them apart, and SQLite runs inside the node, which is P6's stated limit.
+A higher count only moves the choice to a later token: with any count, that many hostile tokens get the rest held, and with none, one statement ends every node. The first fix held a history within each named tenant alone, and failed in just that way, as told below.
 
 A kill for memory still blames nobody. A note in a mapped file would say what was running, but the kernel kills whoever touches the next page, and the next process cannot tell that kill from an operator's.
 It would hold bystanders, which `nobody_is_held_when_owners_are_killed_in_the_midst_of_a_request` forbids. It was not built.

@@ -27,11 +27,22 @@ That is one short of what holds it everywhere, and replacing the database does n
 - Replacing a database ended the whole hold there, so a statement through a view could crash there again, and then end a third node elsewhere. Its own text now stays held there:
   `a_statement_through_a_view_ends_two_nodes_although_its_databases_are_replaced`. The cost is that an operator must lift that, even after a sound backup has been put back.
 
-**What is left.** Each has a test that is expected to fail. In both, a statement may have ended two nodes, and is sent to a third database. If it is refused, that may be for another's trap; if it is not,
-it may end a third node. The two cases leave the same evidence, since a sender can lay its own traps, so one of the two promises must give. The bound on nodes is kept.
+**What is left.** Each has a test that is expected to fail.
 
 - Traps in two databases: `traps_in_two_databases_get_nothing_held_on_a_third`.
 - A trap that crashes the close of a shared connection, which has no one suspect, and then that of the victim's own: `a_trap_that_crashes_a_shared_close_first_gets_nothing_held_on_another_database`.
+- A statement that crashes once in itself, and once in the close of a shared connection, can end a third node: `a_statement_that_also_crashes_a_shared_close_ends_two_nodes`.
+
+**Why no fix is possible.** Two promises meet here: one statement ends at most two nodes, and nobody is held for another's SQL. Say that a sender's statement has crashed nodes in databases *a* and *b*, and now comes for *c*.
+In one world, others have laid traps in *a* and *b*, and *c* is sound, so the second promise says to run it. In another, *c* has a trap too, or the statement crashes wherever it goes, so the first says to refuse it.
+Both leave the same crashes, with the same texts, senders and databases. Knowing who wrote each database would not tell them apart, since a third party may have written *c* in both. Only running the statement does,
+and SQLite runs inside the node, which is P6's stated limit. So whatever a node decides breaks a promise in one of the two worlds. The bound on nodes is kept, since its breach harms everyone.
+
+The two other cases are the same choice, where one of the crashes was in a shared close. That has no suspect, so "this request caused both" and "another stream caused the close" leave the same evidence, for as long as streams share connections.
+
+**What failed.** Isolating a sender at its first crash through a database, so that none of its later closes is shared. It was built, and mended one order: a crash in the statement, and then in a close.
+In the other order a third node still ended, since nothing comes before the first crash. And any one trap would have cost its victim a new connection for each stream on every database, and the memory of all its old ones, which are never closed. So it was undone.
+Never sharing a connection would mend both orders, at the price of parsing the schema for every request. That was not built.
 
 **Attacked.** One statement through a view or a `WITH` table ended three nodes, where two are promised. Its text is now held on all after a second database, like any other:
 `a_statement_through_a_view_ends_two_nodes_however_many_databases_it_is_sent_to`.
