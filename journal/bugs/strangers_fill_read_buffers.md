@@ -11,3 +11,5 @@
 **Test.** `strangers_who_hold_all_that_connections_may_get_no_tenants_long_request_cut`, on a real node. It fails without the fix.
 
 **Cost.** A tenant with so many long HTTP/1 requests under way that their buffers take a quarter of the ledger has connections cut, with those requests in doubt. That is nine buffers of the largest size for each 4 MiB of the ledger.
+With 1,000 connections of one tenant each sending 200 KB to a node of 512 MB, 1 to 2% of requests were cut and nearly all others got 429. Before, none were cut if heads came on their own, and three quarters if they came with their bodies.
+That cutting shed load: in those 6 s the old build answered 1,400 to 1,900 requests, and this one 60 to 220. With heads on their own both answer about 50, so this overload collapses in either.
